@@ -1,0 +1,139 @@
+//! A minimal S3 client: one HTTP/1.1 connection, no retries.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use http::{HeaderMap, Request, StatusCode, Uri, header};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use serde::Deserialize;
+use tokio::net::TcpStream;
+
+use crate::signer::Signer;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
+
+type RequestBody =
+    StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
+
+#[derive(Deserialize)]
+pub struct Target {
+    pub endpoints: Vec<String>,
+    pub region: String,
+    pub access_key: String,
+    pub secret_key: String,
+}
+
+pub struct Response {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Vec<Bytes>,
+}
+
+impl Response {
+    pub fn get_etag(&self) -> Option<&str> {
+        Some(self.headers.get(header::ETAG)?.to_str().ok()?.trim_matches('"'))
+    }
+
+    pub fn describe_error(&self) -> String {
+        format!("{}: {:.300}", self.status, String::from_utf8_lossy(&self.body.concat()))
+    }
+}
+
+pub struct Connection {
+    target: Arc<Target>,
+    authority: http::uri::Authority,
+    signer: Signer,
+    sender: Option<SendRequest<RequestBody>>,
+}
+
+impl Connection {
+    /// Uses the endpoint at `endpoint_index` modulo their count. Connects on first use.
+    pub fn new(target: Arc<Target>, endpoint_index: usize) -> anyhow::Result<Self> {
+        let endpoint = target
+            .endpoints
+            .iter()
+            .cycle()
+            .nth(endpoint_index)
+            .context("there are no endpoints")?;
+        let authority = (endpoint.parse::<Uri>().ok())
+            .filter(|uri| uri.scheme_str() == Some("http"))
+            .and_then(|uri| uri.into_parts().authority)
+            .with_context(|| {
+                format!("endpoint={endpoint:?} must have the form http://host:port")
+            })?;
+        Ok(Self { target, authority, signer: Signer::default(), sender: None })
+    }
+
+    pub async fn connect(&mut self) -> anyhow::Result<&mut SendRequest<RequestBody>> {
+        if let Some(mut sender) = self.sender.take()
+            && sender.ready().await.is_ok()
+        {
+            return Ok(self.sender.insert(sender));
+        }
+        let address =
+            format!("{}:{}", self.authority.host(), self.authority.port_u16().unwrap_or(80));
+        let stream = TcpStream::connect(&address)
+            .await
+            .with_context(|| format!("cannot connect to {address}"))?;
+        stream.set_nodelay(true)?;
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(self.sender.insert(sender))
+    }
+
+    /// Signs and sends a request whose body is the concatenation of `segments`.
+    pub async fn send_request(
+        &mut self,
+        head: http::request::Builder,
+        segments: &[Bytes],
+        payload_hash: &str,
+    ) -> anyhow::Result<Response> {
+        let frames: Vec<_> =
+            segments.iter().map(|segment| Ok(Frame::data(segment.clone()))).collect();
+        let mut request = head
+            .header(header::HOST, self.authority.as_str())
+            .body(StreamBody::new(futures::stream::iter(frames)))?;
+        self.signer.sign_request(&self.target, &mut request, payload_hash)?;
+        request
+            .headers_mut()
+            .insert(header::CONTENT_LENGTH, segments.iter().map(Bytes::len).sum::<usize>().into());
+        let exchange = async {
+            let (head, body) = self.connect().await?.send_request(request).await?.into_parts();
+            let body = body.into_data_stream().try_collect().await?;
+            Ok(Response { status: head.status, headers: head.headers, body })
+        };
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange)
+            .await
+            .unwrap_or_else(|error| Err(anyhow::Error::from(error)));
+        if result.is_err() {
+            self.sender = None;
+        }
+        result
+    }
+
+    pub async fn ensure_bucket(&mut self, bucket: &str) -> anyhow::Result<()> {
+        let path = format!("/{bucket}");
+        if !self
+            .send_request(Request::head(&path), &[], UNSIGNED_PAYLOAD)
+            .await?
+            .status
+            .is_success()
+        {
+            let response = self.send_request(Request::put(&path), &[], UNSIGNED_PAYLOAD).await?;
+            anyhow::ensure!(
+                response.status.is_success(),
+                "cannot create bucket={bucket}: {}",
+                response.describe_error()
+            );
+        }
+        Ok(())
+    }
+}

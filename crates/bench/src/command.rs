@@ -1,0 +1,108 @@
+//! `groupstore bench`: one run, or a search for the goodput.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use crate::BenchOptions;
+use crate::bodies::BodyGenerator;
+use crate::client::Connection;
+use crate::keys::KeyGenerator;
+use crate::load::{Workload, run_load};
+use crate::report::Report;
+
+const SEARCH_STEP_FACTOR: f64 = 1.4;
+const SEARCH_PRECISION: f64 = 1.05;
+const MAX_SEARCH_RUNS: usize = 20;
+
+/// Fails if any answer was wrong, or if a single run had an error other than a refusal.
+pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
+    let workload = Arc::new(Workload {
+        target: Arc::new(options.target.load_target()?),
+        keys: KeyGenerator::new(options.keys, options.key_count.get())?,
+        bodies: BodyGenerator::new(options.size.as_u64(), options.size_sigma)?,
+        options,
+    });
+    let options = &workload.options;
+    let mut connection = Connection::new(workload.target.clone(), 0)?;
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(connection.ensure_bucket(&options.target.bucket))?;
+
+    let reports = match options.rate.map(|rate| f64::from(rate.get())) {
+        Some(rate) if options.find_goodput => {
+            let search = search_goodput(&workload, rate)?;
+            print_result(&search, options)?;
+            search.runs
+        }
+        rate => {
+            let report = run_load(&workload, rate)?;
+            print_result(&report, options)?;
+            vec![report]
+        }
+    };
+    for (name, summary) in reports.iter().flat_map(Report::list_summaries) {
+        anyhow::ensure!(
+            summary.wrong_answer_count == 0,
+            "{} {name} answers were wrong",
+            summary.wrong_answer_count
+        );
+        anyhow::ensure!(
+            summary.error_count == 0 || options.find_goodput,
+            "{} {name} requests failed",
+            summary.error_count
+        );
+    }
+    Ok(())
+}
+
+fn print_result(
+    result: &(impl Serialize + fmt::Display),
+    options: &BenchOptions,
+) -> anyhow::Result<()> {
+    println!("{}", if options.json { serde_json::to_string(result)? } else { result.to_string() });
+    Ok(())
+}
+
+#[derive(Serialize)]
+struct Search {
+    /// The highest rate that met the latency limit, or 0.
+    goodput: f64,
+    runs: Vec<Report>,
+}
+
+impl fmt::Display for Search {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(best) = self.runs.iter().find(|run| run.offered_rate == Some(self.goodput)) {
+            writeln!(formatter, "{best}")?;
+        }
+        write!(formatter, "goodput: {} PUT/s", self.goodput)
+    }
+}
+
+fn search_goodput(workload: &Arc<Workload>, mut rate: f64) -> anyhow::Result<Search> {
+    let mut search = Search { goodput: 0.0, runs: Vec::new() };
+    let mut lowest_missed_rate = f64::INFINITY;
+    while lowest_missed_rate > (search.goodput * SEARCH_PRECISION).max(search.goodput + 1.0)
+        && search.runs.len() < MAX_SEARCH_RUNS
+    {
+        eprintln!("offering {rate} PUT/s");
+        let report = run_load(workload, Some(rate))?;
+        if report.meets_latency_limit() {
+            search.goodput = rate;
+        } else {
+            lowest_missed_rate = rate;
+        }
+        search.runs.push(report);
+        rate = if lowest_missed_rate.is_infinite() {
+            (rate * SEARCH_STEP_FACTOR).ceil()
+        } else if search.goodput == 0.0 {
+            (rate / SEARCH_STEP_FACTOR).floor()
+        } else {
+            search.goodput.midpoint(lowest_missed_rate).round()
+        };
+    }
+    Ok(search)
+}

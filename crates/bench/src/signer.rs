@@ -1,0 +1,82 @@
+//! AWS Signature Version 4, with the signing key cached between requests.
+
+use std::fmt::Write;
+
+use hmac::{Hmac, KeyInit, Mac};
+use http::{HeaderValue, Request};
+use sha2::{Digest, Sha256};
+use time::UtcDateTime;
+use time::macros::format_description;
+
+use crate::client::Target;
+
+fn compute_hmac(key: &[u8], message: &str) -> Vec<u8> {
+    let hmac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts any key length");
+    hmac.chain_update(message).finalize().into_bytes().to_vec()
+}
+
+#[derive(Default)]
+pub struct Signer {
+    unix_minute: i64,
+    timestamp: String,
+    scope: String,
+    signing_key: Vec<u8>,
+}
+
+impl Signer {
+    /// Signs every header of `request`, whose path and query must already be canonical.
+    pub fn sign_request<B>(
+        &mut self,
+        target: &Target,
+        request: &mut Request<B>,
+        payload_hash: &str,
+    ) -> anyhow::Result<()> {
+        self.refresh_key(target)?;
+        request.headers_mut().insert("x-amz-date", HeaderValue::from_str(&self.timestamp)?);
+        request.headers_mut().insert("x-amz-content-sha256", HeaderValue::from_str(payload_hash)?);
+        let mut headers: Vec<_> =
+            request.headers().iter().map(|(name, value)| (name.as_str(), value)).collect();
+        headers.sort_unstable();
+        let header_names = headers.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(";");
+
+        let mut canonical = String::with_capacity(512);
+        let uri = request.uri();
+        writeln!(
+            canonical,
+            "{}\n{}\n{}",
+            request.method(),
+            uri.path(),
+            uri.query().unwrap_or_default()
+        )?;
+        for (name, value) in headers {
+            writeln!(canonical, "{name}:{}", value.to_str()?)?;
+        }
+        write!(canonical, "\n{header_names}\n{payload_hash}")?;
+        let Self { timestamp, scope, .. } = &self;
+        let message = format!(
+            "AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n{}",
+            hex::encode(Sha256::digest(canonical))
+        );
+        let authorization = format!(
+            "AWS4-HMAC-SHA256 Credential={}/{scope}, SignedHeaders={header_names}, Signature={}",
+            target.access_key,
+            hex::encode(compute_hmac(&self.signing_key, &message))
+        );
+        request.headers_mut().insert(http::header::AUTHORIZATION, authorization.try_into()?);
+        Ok(())
+    }
+
+    fn refresh_key(&mut self, target: &Target) -> anyhow::Result<()> {
+        let now = UtcDateTime::now();
+        if now.unix_timestamp() / 60 != self.unix_minute {
+            self.unix_minute = now.unix_timestamp() / 60;
+            self.timestamp =
+                now.format(format_description!("[year][month][day]T[hour][minute][second]Z"))?;
+            self.scope = format!("{}/{}/s3/aws4_request", &self.timestamp[..8], target.region);
+            let root_key = format!("AWS4{}", target.secret_key).into_bytes();
+            self.signing_key =
+                self.scope.split('/').fold(root_key, |key, part| compute_hmac(&key, part));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! The injectable interface to one flat directory on one disk.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use groupstore_types::{codec, compute_crc};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The version of every on-disk format: state files, log files and index rows.
+pub const FORMAT_VERSION: u8 = 1;
+
+#[derive(Debug, Clone, Copy)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// Creations, renames and removals are durable only after [`Disk::sync_directory`].
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Fails if `name` exists.
+    async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    async fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    async fn list_files(&self) -> io::Result<Vec<String>>;
+
+    async fn sync_directory(&self) -> io::Result<()>;
+
+    async fn get_space(&self) -> io::Result<DiskSpace>;
+}
+
+/// Writes and truncations are durable only after [`DiskFile::sync_data`].
+#[async_trait]
+pub trait DiskFile: Send + Sync {
+    /// Writes the concatenation of `segments`.
+    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()>;
+
+    /// Returns fewer than `length` bytes only at the end of the file.
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    async fn sync_data(&self) -> io::Result<()>;
+
+    async fn get_length(&self) -> io::Result<u64>;
+
+    async fn set_length(&self, length: u64) -> io::Result<()>;
+}
+
+/// Atomically and durably replaces the small file `name`: format version, `value`, CRC.
+pub async fn write_state_file(
+    disk: &dyn Disk,
+    name: &str,
+    value: &impl Serialize,
+) -> io::Result<()> {
+    let mut contents = codec::encode_after(vec![FORMAT_VERSION], value);
+    contents.extend(compute_crc(&contents).to_le_bytes());
+    let temporary_name = format!("{name}.tmp");
+    match disk.remove_file(&temporary_name).await {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    let file = disk.create_file(&temporary_name).await?;
+    file.write_at(0, vec![contents.into()]).await?;
+    file.sync_data().await?;
+    disk.rename_file(&temporary_name, name).await?;
+    disk.sync_directory().await
+}
+
+/// Reads a file written by [`write_state_file`], or returns `None` if it does not exist.
+pub async fn read_state_file<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+) -> io::Result<Option<T>> {
+    let file = match disk.open_file(name).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let contents = file.read_at(0, file.get_length().await? as usize).await?;
+    let verified =
+        contents.split_last_chunk().filter(|(body, crc)| compute_crc(body).to_le_bytes() == **crc);
+    let message = match verified {
+        Some(([FORMAT_VERSION, value @ ..], _)) => return Ok(Some(codec::decode(value)?)),
+        Some(([version, ..], _)) => {
+            format!(
+                "file {name} has format_version={version}; this build supports {FORMAT_VERSION}"
+            )
+        }
+        _ => format!("file {name} is corrupt: CRC mismatch"),
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}

@@ -1,0 +1,17 @@
+//! Append-only files of checksummed records, written with group commit.
+//!
+//! Storage nodes keep their group files with it, and index nodes their Raft log.
+
+mod disk;
+mod format;
+mod local_disk;
+mod reader;
+mod sync_latency;
+mod writer;
+
+pub use disk::{Disk, DiskFile, DiskSpace, read_state_file, write_state_file};
+pub use format::{Record, format_file_name};
+pub use local_disk::LocalDisk;
+pub use reader::{ReadError, ScanEnd, Scanner, StoredRecord, list_file_ids, read_record};
+pub use sync_latency::{DelayedDisk, SyncLatency};
+pub use writer::{AppendError, LogWriter, Position, WriterOptions};

@@ -1,0 +1,173 @@
+//! Reads records: one by its offset, or a whole file in order.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use groupstore_types::compute_crc;
+
+use crate::format::{MARKER_LENGTH, Marker, RECORD_PREFIX_LENGTH, RecordPrefix};
+use crate::{Disk, DiskFile, Position};
+
+const SCAN_WINDOW_LENGTH: usize = 4 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("no record starts at offset={offset}")]
+    Missing { offset: u64 },
+    #[error("the record at offset={offset} is truncated or fails its CRC")]
+    Corrupt { offset: u64 },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A record whose CRCs were verified.
+#[derive(Debug)]
+pub struct StoredRecord {
+    pub offset: u64,
+    pub header: Bytes,
+    pub payload: Bytes,
+    pub payload_crc: u32,
+}
+
+/// Returns the IDs of the log files with `extension`, in ascending order.
+pub async fn list_file_ids(disk: &dyn Disk, extension: &str) -> io::Result<Vec<u64>> {
+    let parse_id = |name: &String| {
+        u64::from_str_radix(name.strip_suffix(extension)?.strip_suffix('.')?, 16).ok()
+    };
+    let mut file_ids: Vec<_> = disk.list_files().await?.iter().filter_map(parse_id).collect();
+    file_ids.sort_unstable();
+    Ok(file_ids)
+}
+
+/// Reads the record at `offset`, with one disk read if it is at most `length_hint` bytes long.
+pub async fn read_record(
+    file: &dyn DiskFile,
+    offset: u64,
+    length_hint: usize,
+) -> Result<StoredRecord, ReadError> {
+    Window { offset, bytes: Bytes::new(), read_length: length_hint }.take_record(file).await
+}
+
+/// Buffered file contents that start at `offset`.
+struct Window {
+    offset: u64,
+    bytes: Bytes,
+    read_length: usize,
+}
+
+impl Window {
+    async fn fill(&mut self, file: &dyn DiskFile, length: usize) -> io::Result<()> {
+        if self.bytes.len() < length {
+            self.bytes = file.read_at(self.offset, length.max(self.read_length)).await?;
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, length: usize) {
+        self.bytes.advance(length);
+        self.offset += length as u64;
+    }
+
+    async fn take_record(&mut self, file: &dyn DiskFile) -> Result<StoredRecord, ReadError> {
+        let offset = self.offset;
+        self.fill(file, RECORD_PREFIX_LENGTH).await?;
+        let prefix = RecordPrefix::parse(&self.bytes).ok_or(ReadError::Missing { offset })?;
+        self.fill(file, prefix.head_length).await?;
+        if !prefix.verify_head(&self.bytes) {
+            return Err(ReadError::Corrupt { offset });
+        }
+        self.fill(file, prefix.record_length).await?;
+        let payload_range = prefix.head_length..prefix.record_length;
+        if self.bytes.get(payload_range.clone()).map(compute_crc) != Some(prefix.payload_crc) {
+            return Err(ReadError::Corrupt { offset });
+        }
+        let header = self.bytes.slice(RECORD_PREFIX_LENGTH..prefix.head_length);
+        let payload = self.bytes.slice(payload_range);
+        self.advance(prefix.record_length);
+        Ok(StoredRecord { offset, header, payload, payload_crc: prefix.payload_crc })
+    }
+}
+
+/// Why a scan found no further record.
+#[derive(Debug, PartialEq, Eq)]
+pub enum ScanEnd {
+    EndOfFile,
+    /// Unreadable bytes start at `offset`, and nothing shows that they were ever synced.
+    TornTail {
+        offset: u64,
+    },
+    /// Unreadable bytes start at `offset`, and a later batch shows that they were synced.
+    Corrupt {
+        offset: u64,
+    },
+}
+
+/// Reads a file's records in order, up to the first damage.
+pub struct Scanner {
+    file: Arc<dyn DiskFile>,
+    file_id: u64,
+    window: Window,
+    synced_offset: u64,
+}
+
+impl Scanner {
+    pub fn new(file: Arc<dyn DiskFile>, file_id: u64) -> Self {
+        let window = Window { offset: 0, bytes: Bytes::new(), read_length: SCAN_WINDOW_LENGTH };
+        Self { file, file_id, window, synced_offset: 0 }
+    }
+
+    /// The record shares a large buffer: copy its bytes before keeping them.
+    pub async fn read_next(&mut self) -> io::Result<Option<StoredRecord>> {
+        while let Some(marker) = self.peek_marker().await? {
+            self.synced_offset = marker.synced_offset;
+            self.window.advance(MARKER_LENGTH);
+        }
+        match self.window.take_record(&*self.file).await {
+            Ok(record) => Ok(Some(record)),
+            Err(ReadError::Io(error)) => Err(error),
+            Err(ReadError::Missing { .. } | ReadError::Corrupt { .. }) => Ok(None),
+        }
+    }
+
+    /// Classifies what follows the last record, after [`Self::read_next`] returned `None`.
+    pub async fn classify_end(&mut self) -> io::Result<ScanEnd> {
+        let offset = self.window.offset;
+        if self.window.bytes.is_empty() {
+            return Ok(ScanEnd::EndOfFile);
+        }
+        loop {
+            if self.peek_marker().await?.is_some_and(|marker| marker.synced_offset > offset) {
+                return Ok(ScanEnd::Corrupt { offset });
+            }
+            if self.window.bytes.len() < MARKER_LENGTH {
+                return Ok(ScanEnd::TornTail { offset });
+            }
+            self.window.advance(1);
+        }
+    }
+
+    /// Like [`Self::classify_end`], and unless the file is corrupt, makes exactly the scanned
+    /// records durable.
+    ///
+    /// The last batch may have been read from the page cache of a process that died before its
+    /// sync, or whose sync failed and left the pages clean, so it is rewritten before the sync.
+    pub async fn recover_tail(mut self) -> io::Result<ScanEnd> {
+        let valid_length = self.window.offset;
+        let end = self.classify_end().await?;
+        if !matches!(end, ScanEnd::Corrupt { .. }) {
+            let tail_length = (valid_length - self.synced_offset) as usize;
+            let tail = self.file.read_at(self.synced_offset, tail_length).await?;
+            self.file.write_at(self.synced_offset, vec![tail]).await?;
+            self.file.set_length(valid_length).await?;
+            self.file.sync_data().await?;
+        }
+        Ok(end)
+    }
+
+    async fn peek_marker(&mut self) -> io::Result<Option<Marker>> {
+        self.window.fill(&*self.file, MARKER_LENGTH).await?;
+        let position = Position { file_id: self.file_id, offset: self.window.offset };
+        Ok(Marker::parse(&self.window.bytes, position))
+    }
+}

@@ -1,0 +1,140 @@
+//! A stand-in for a slow disk, which performs one delayed sync at a time.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use groupstore_runtime::Environment;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, DiskFile, DiskSpace};
+
+/// A uniform distribution, written in milliseconds as `5` or `2..10`.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncLatency {
+    min_ms: u32,
+    max_ms: u32,
+}
+
+impl FromStr for SyncLatency {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (min, max) = text.split_once("..").unwrap_or((text, text));
+        match (min.parse(), max.parse()) {
+            (Ok(min_ms), Ok(max_ms)) if min_ms <= max_ms => Ok(Self { min_ms, max_ms }),
+            _ => Err("expected whole milliseconds as N or MIN..MAX, such as 2..10".into()),
+        }
+    }
+}
+
+impl fmt::Display for SyncLatency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}..{}", self.min_ms, self.max_ms)
+    }
+}
+
+struct Delay {
+    environment: Environment,
+    latency: Mutex<SyncLatency>,
+    device: tokio::sync::Mutex<()>,
+}
+
+impl Delay {
+    async fn run_sync(&self, sync: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let SyncLatency { min_ms, max_ms } = *self.latency.lock();
+        if max_ms == 0 {
+            return sync.await;
+        }
+        let _device = self.device.lock().await;
+        let range_us = u64::from(min_ms) * 1000..u64::from(max_ms) * 1000 + 1;
+        let delay = Duration::from_micros(self.environment.generate_in_range(range_us));
+        // Tokio's timer would add up to 2 ms of rounding to each delay.
+        self.environment.run_blocking(move || std::thread::sleep(delay)).await;
+        sync.await
+    }
+}
+
+/// Delays every file and directory sync of another [`Disk`] in real time.
+pub struct DelayedDisk {
+    inner: Arc<dyn Disk>,
+    delay: Arc<Delay>,
+}
+
+struct DelayedFile {
+    inner: Arc<dyn DiskFile>,
+    delay: Arc<Delay>,
+}
+
+impl DelayedDisk {
+    pub fn new(environment: Environment, inner: Arc<dyn Disk>, latency: SyncLatency) -> Self {
+        let delay = Delay { environment, latency: Mutex::new(latency), device: Default::default() };
+        Self { inner, delay: Arc::new(delay) }
+    }
+
+    pub fn set_latency(&self, latency: SyncLatency) {
+        *self.delay.latency.lock() = latency;
+    }
+
+    fn wrap_file(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        Arc::new(DelayedFile { inner, delay: self.delay.clone() })
+    }
+}
+
+#[async_trait]
+impl Disk for DelayedDisk {
+    async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.inner.create_file(name).await?))
+    }
+
+    async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.inner.open_file(name).await?))
+    }
+
+    async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.rename_file(old_name, new_name).await
+    }
+
+    async fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name).await
+    }
+
+    async fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files().await
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.delay.run_sync(self.inner.sync_directory()).await
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        self.inner.get_space().await
+    }
+}
+
+#[async_trait]
+impl DiskFile for DelayedFile {
+    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
+        self.inner.write_at(offset, segments).await
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.inner.read_at(offset, length).await
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        self.delay.run_sync(self.inner.sync_data()).await
+    }
+
+    async fn get_length(&self) -> io::Result<u64> {
+        self.inner.get_length().await
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.inner.set_length(length).await
+    }
+}

@@ -1,0 +1,175 @@
+//! Divides a node's store among its groups.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `a`, node ID | a [`Peer`] |
+//! | `m`, group ID | [`GroupMeta`] |
+//! | `r`, group ID, generation, row key | a state machine row |
+//!
+//! An incoming snapshot is staged under the unused generation, and installed by one write of
+//! [`GroupMeta`], so a crash leaves either the old state or the new one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use groupstore_types::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::RaftGroupId;
+use crate::protocol::Peer;
+use crate::store::{Mutation, RowVisitor, ScanStep, StoreReader};
+use crate::transport::AddressBook;
+use crate::wire::{EntryId, Membership};
+
+pub fn encode_peer(peer: &Peer) -> Mutation {
+    Mutation::Put([&b"a"[..], &peer.node_id.0.to_be_bytes()].concat(), codec::encode(peer))
+}
+
+pub fn load_address_book(store: &dyn StoreReader) -> io::Result<AddressBook> {
+    let mut addresses = AddressBook::new();
+    store.scan(b"a", b"b", &mut |_, value| {
+        let Peer { node_id, address } = codec::decode(value)?;
+        addresses.insert(node_id, address);
+        Ok(ScanStep::Next)
+    })?;
+    Ok(addresses)
+}
+
+/// Written atomically with the rows that it describes.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct GroupMeta {
+    /// 0 or 1.
+    pub generation: u8,
+    pub applied: EntryId,
+    pub membership: Membership,
+    pub elapsed_ms: u64,
+}
+
+fn encode_meta_key(group_id: RaftGroupId) -> Vec<u8> {
+    [&b"m"[..], &group_id.0.to_be_bytes()].concat()
+}
+
+impl GroupMeta {
+    pub fn load(store: &dyn StoreReader, group_id: RaftGroupId) -> io::Result<Self> {
+        let value = store
+            .get(&encode_meta_key(group_id))?
+            .ok_or_else(|| io::Error::other(format!("{group_id:?} has no replica on this node")))?;
+        Ok(codec::decode(&value)?)
+    }
+
+    pub fn load_all(store: &dyn StoreReader) -> io::Result<BTreeMap<RaftGroupId, Self>> {
+        let mut groups = BTreeMap::new();
+        store.scan(b"m", b"n", &mut |key, value| {
+            groups.insert(RaftGroupId(u16::from_be_bytes([key[1], key[2]])), codec::decode(value)?);
+            Ok(ScanStep::Next)
+        })?;
+        Ok(groups)
+    }
+
+    pub fn to_mutation(&self, group_id: RaftGroupId) -> Mutation {
+        Mutation::Put(encode_meta_key(group_id), codec::encode(self))
+    }
+}
+
+/// The prefix of all rows of one generation of one group.
+#[derive(Clone, Copy)]
+pub struct RowPrefix([u8; 4]);
+
+impl RowPrefix {
+    pub fn new(group_id: RaftGroupId, generation: u8) -> Self {
+        let [high, low] = group_id.0.to_be_bytes();
+        Self([b'r', high, low, generation])
+    }
+
+    pub fn encode_key(self, key: &[u8]) -> Vec<u8> {
+        [&self.0, key].concat()
+    }
+
+    pub fn to_range(self) -> Range<Vec<u8>> {
+        let [tag, high, low, generation] = self.0;
+        self.0.to_vec()..vec![tag, high, low, generation + 1]
+    }
+}
+
+/// Read access to the rows of one group. A row key must not start with `0xff`.
+pub struct Reader<'a> {
+    store: &'a dyn StoreReader,
+    prefix: RowPrefix,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(store: &'a dyn StoreReader, group_id: RaftGroupId, generation: u8) -> Self {
+        Self { store, prefix: RowPrefix::new(group_id, generation) }
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        decode_row(self.store.get(&self.prefix.encode_key(key))?.as_deref())
+    }
+
+    /// Visits the rows in `start..end` in key order.
+    pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        let prefix = self.prefix;
+        self.store.scan(&prefix.encode_key(start), &prefix.encode_key(end), &mut |key, value| {
+            Ok(match visit(&key[prefix.0.len()..], value)? {
+                ScanStep::Seek(key) => ScanStep::Seek(prefix.encode_key(&key)),
+                step => step,
+            })
+        })
+    }
+}
+
+fn decode_row<T: DeserializeOwned>(value: Option<&[u8]>) -> io::Result<Option<T>> {
+    Ok(value.map(codec::decode).transpose()?)
+}
+
+/// Buffered writes to the rows of one group. Reads see them.
+pub struct Transaction<'a> {
+    reader: Reader<'a>,
+    deleted_ranges: Vec<Range<Vec<u8>>>,
+    /// Newer than `deleted_ranges`. `None` is a deletion.
+    writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(reader: Reader<'a>) -> Self {
+        Self { reader, deleted_ranges: Vec::new(), writes: BTreeMap::new() }
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        if let Some(value) = self.writes.get(key) {
+            decode_row(value.as_deref())
+        } else if self.deleted_ranges.iter().any(|range| *range.start <= *key && *key < *range.end)
+        {
+            Ok(None)
+        } else {
+            self.reader.get(key)
+        }
+    }
+
+    pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.writes.insert(key, Some(codec::encode(value)));
+    }
+
+    pub fn delete(&mut self, key: Vec<u8>) {
+        self.writes.insert(key, None);
+    }
+
+    /// Range tombstones slow every read until they are compacted, so use this rarely.
+    pub fn delete_range(&mut self, range: Range<Vec<u8>>) {
+        self.writes.retain(|key, _| !range.contains(key));
+        self.deleted_ranges.push(range);
+    }
+
+    pub fn into_mutations(self) -> impl Iterator<Item = Mutation> + use<> {
+        let prefix = self.reader.prefix;
+        let range_deletions = self.deleted_ranges.into_iter().map(move |range| {
+            Mutation::DeleteRange(prefix.encode_key(&range.start)..prefix.encode_key(&range.end))
+        });
+        range_deletions.chain(self.writes.into_iter().map(move |(key, value)| match value {
+            Some(value) => Mutation::Put(prefix.encode_key(&key), value),
+            None => Mutation::Delete(prefix.encode_key(&key)),
+        }))
+    }
+}

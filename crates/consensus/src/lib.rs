@@ -1,0 +1,64 @@
+//! Many Raft groups per node, over one group-committed log and one key-value store.
+//!
+//! One driver task owns every replica and performs no I/O. Log syncs, applies, queries and
+//! snapshot transfers run elsewhere and report back as events. Queues and in-flight windows are
+//! per group and per follower, so one slow group or follower does not delay the others.
+
+mod apply;
+mod client;
+mod driver;
+mod keyspace;
+mod node;
+mod proposals;
+pub mod protocol;
+mod reads;
+mod replica;
+mod replica_log;
+mod shared_log;
+mod snapshot;
+pub mod store;
+mod throttle;
+mod transport;
+mod wire;
+
+use std::io;
+
+pub use client::{ExecuteError, GroupClient};
+pub use keyspace::{Reader, Transaction};
+pub use node::{ConsensusNode, NodeOptions, NodeResources};
+use serde::{Deserialize, Serialize};
+pub use throttle::ReplicaThrottle;
+
+/// Group IDs are below this bound.
+pub const MAX_GROUP_COUNT: usize = 1025;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RaftGroupId(pub u16);
+
+/// Time as recorded in a group's log, and therefore equal on all replicas.
+#[derive(Debug, Clone, Copy)]
+pub struct LogTime {
+    /// The sum of intervals measured on leaders' monotonic clocks. Never ahead of real time.
+    pub elapsed_ms: u64,
+    /// `elapsed_ms` of the preceding entry.
+    pub previous_elapsed_ms: u64,
+    /// The proposing leader's wall clock.
+    pub unix_time_ms: u64,
+}
+
+/// The logic of a group. All its state lives in the store, which makes snapshots generic.
+pub trait StateMachine: Send + Sync {
+    /// Applies the commands of one log entry deterministically, and returns one response for
+    /// each. An error stops the node: a rejected command is a response, not an error.
+    fn apply(
+        &self,
+        transaction: &mut Transaction,
+        time: LogTime,
+        commands: &[&[u8]],
+    ) -> io::Result<Vec<Vec<u8>>>;
+
+    /// Answers a linearizable query from one consistent snapshot.
+    fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>>;
+}
+
+pub type StateMachineSelector = fn(RaftGroupId) -> &'static dyn StateMachine;

@@ -1,0 +1,120 @@
+//! One group's commands, from arrival until their entry commits.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use groupstore_rpc::Responder;
+use groupstore_runtime::observe_stage;
+use groupstore_types::codec;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+
+use crate::protocol::{Execute, GroupError};
+use crate::wire::{CommandBatch, EntryId};
+
+/// While this many entries await commit, new commands accumulate into the next entry.
+const MAX_UNCOMMITTED_ENTRIES: usize = 4;
+const MAX_ENTRY_COMMANDS: usize = 4096;
+const MAX_ENTRY_BYTES: usize = 1 << 20;
+
+/// A command or query whose caller waits. It occupies its group's queue until it is answered.
+pub struct Call {
+    pub input: Bytes,
+    pub received_at: Instant,
+    pub deadline: Instant,
+    pub responder: Responder<Execute>,
+    pub _queue_permit: OwnedSemaphorePermit,
+}
+
+impl Call {
+    pub fn complete(self, result: Result<Vec<u8>, GroupError>) {
+        match result {
+            Ok(output) => self.responder.respond_with_payload(&Ok(()), output.into()),
+            Err(error) => self.responder.respond(&Err(error)),
+        }
+    }
+}
+
+pub fn fail_calls(calls: impl IntoIterator<Item = Call>, error: &GroupError) {
+    calls.into_iter().for_each(|call| call.complete(Err(error.clone())));
+}
+
+pub struct ProposalQueue {
+    queued: VecDeque<Call>,
+    uncommitted: VecDeque<(EntryId, Vec<Call>)>,
+    /// The time up to which intervals were recorded in the log.
+    recorded_until: Instant,
+}
+
+impl ProposalQueue {
+    pub fn new() -> Self {
+        Self {
+            queued: VecDeque::new(),
+            uncommitted: VecDeque::new(),
+            recorded_until: Instant::now(),
+        }
+    }
+
+    pub fn push(&mut self, call: Call) {
+        self.queued.push_back(call);
+    }
+
+    /// Returns the data of the next entry and its callers. An expired command is never included,
+    /// so it cannot be ordered after a write that started once its caller had given up.
+    pub fn take_batch(
+        &mut self,
+        unix_time_ms: impl FnOnce() -> u64,
+    ) -> Option<(Vec<u8>, Vec<Call>)> {
+        if self.queued.is_empty() || self.uncommitted.len() >= MAX_UNCOMMITTED_ENTRIES {
+            return None;
+        }
+        let now = Instant::now();
+        let (mut calls, mut commands, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        while calls.len() < MAX_ENTRY_COMMANDS
+            && byte_count < MAX_ENTRY_BYTES
+            && let Some(mut call) = self.queued.pop_front()
+        {
+            if call.deadline <= now {
+                call.complete(Err(GroupError::Expired));
+                continue;
+            }
+            byte_count += call.input.len();
+            commands.push(std::mem::take(&mut call.input));
+            calls.push(call);
+        }
+        observe_stage!("proposal_queue", calls.first()?.received_at);
+        let interval_ms = (now - self.recorded_until).as_millis() as u64;
+        self.recorded_until += Duration::from_millis(interval_ms);
+        let batch = CommandBatch { interval_ms, unix_time_ms: unix_time_ms(), commands };
+        let buffer = Vec::with_capacity(byte_count + 3 * calls.len() + 24);
+        Some((codec::encode_after(buffer, &batch), calls))
+    }
+
+    pub fn record_proposal(&mut self, id: EntryId, calls: Vec<Call>) {
+        self.uncommitted.push_back((id, calls));
+    }
+
+    /// Returns the callers that wait on this node for the committed entry `id`.
+    pub fn take_committed(&mut self, id: EntryId) -> Vec<Call> {
+        self.uncommitted
+            .pop_front_if(|(proposed, _)| *proposed == id)
+            .map_or_else(Vec::new, |(_, calls)| calls)
+    }
+
+    pub fn expire_calls(&mut self, now: Instant) {
+        while let Some(call) = self.queued.pop_front_if(|call| call.deadline <= now) {
+            call.complete(Err(GroupError::Expired));
+        }
+    }
+
+    /// Answers every caller after a change of role or term.
+    pub fn reset(&mut self, not_leader: &GroupError) {
+        fail_calls(self.queued.drain(..), not_leader);
+        fail_calls(
+            self.uncommitted.drain(..).flat_map(|(_, calls)| calls),
+            &GroupError::LeadershipLost,
+        );
+        self.recorded_until = Instant::now();
+    }
+}

@@ -1,0 +1,205 @@
+//! The in-memory view of one group's part of the shared log. Performs no I/O.
+//!
+//! Invariant: every unapplied entry is cached. Older entries keep only their term and file
+//! position, and are fetched asynchronously for a lagging follower.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use groupstore_commit_log::Position;
+use raft::eraftpb::{Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use crate::snapshot::create_raft_snapshot;
+use crate::wire::{EntryId, Membership};
+
+const MAX_APPLIED_CACHE_BYTES: usize = 1 << 20;
+const MAX_ENTRIES_PER_FETCH: usize = 1024;
+
+struct Slot {
+    term: u64,
+    /// The record that holds the entry, once it is durable.
+    position: Option<Position>,
+}
+
+/// Uncached entries that `raft` asked for.
+pub struct FetchRequest {
+    pub first_index: u64,
+    pub positions: Vec<Position>,
+    pub context: GetEntriesContext,
+}
+
+#[derive(Default)]
+pub struct ReplicaLog {
+    pub hard_state: HardState,
+    pub membership: Membership,
+    pub applied: EntryId,
+    /// The entry before `slots[0]`.
+    base: EntryId,
+    slots: VecDeque<Slot>,
+    /// A suffix of the log.
+    cache: VecDeque<Entry>,
+    cached_bytes: usize,
+    /// Consecutive applied entries, held only while `raft` retries the read that missed them.
+    pub fetched: Vec<Entry>,
+    pub fetch_request: RefCell<Option<FetchRequest>>,
+}
+
+fn get_memory_size(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.data.len()
+}
+
+impl ReplicaLog {
+    pub fn base(&self) -> EntryId {
+        self.base
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cached_bytes
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.base.index + self.slots.len() as u64
+    }
+
+    fn get_slot_index(&self, index: u64) -> Option<usize> {
+        index.checked_sub(self.base.index + 1).map(|slot_index| slot_index as usize)
+    }
+
+    fn get_slot(&self, index: u64) -> Option<&Slot> {
+        self.slots.get(self.get_slot_index(index)?)
+    }
+
+    /// Appends `entry` after removing all entries from its index on.
+    pub fn append_entry(&mut self, entry: Entry) {
+        let valid_range = self.base.index + 1..=self.get_last_index() + 1;
+        assert!(
+            valid_range.contains(&entry.index),
+            "index={} is outside {valid_range:?}",
+            entry.index
+        );
+        self.slots.truncate((entry.index - valid_range.start()) as usize);
+        while let Some(removed) = self.cache.pop_back_if(|last| last.index >= entry.index) {
+            self.cached_bytes -= get_memory_size(&removed);
+        }
+        self.slots.push_back(Slot { term: entry.term, position: None });
+        self.cached_bytes += get_memory_size(&entry);
+        self.cache.push_back(entry);
+    }
+
+    /// Records where an entry is durable, unless it was replaced meanwhile.
+    pub fn set_position(&mut self, id: EntryId, position: Position) {
+        let slot =
+            self.get_slot_index(id.index).and_then(|slot_index| self.slots.get_mut(slot_index));
+        if let Some(slot) = slot.filter(|slot| slot.term == id.term) {
+            slot.position = Some(position);
+        }
+    }
+
+    pub fn evict_applied_entries(&mut self) {
+        while self.cached_bytes > MAX_APPLIED_CACHE_BYTES && self.evict_oldest(self.applied.index) {
+        }
+    }
+
+    fn evict_oldest(&mut self, max_index: u64) -> bool {
+        let removed = self.cache.pop_front_if(|first| first.index <= max_index);
+        removed.inspect(|entry| self.cached_bytes -= get_memory_size(entry)).is_some()
+    }
+
+    /// Discards every entry, so that the log continues after `base`.
+    pub fn reset(&mut self, base: EntryId) {
+        self.slots.clear();
+        self.cache.clear();
+        self.cached_bytes = 0;
+        self.base = base;
+    }
+
+    /// Discards the entries up to and including `base`.
+    pub fn truncate_prefix(&mut self, base: EntryId) {
+        let removed_count = (base.index - self.base.index) as usize;
+        self.slots.drain(..removed_count.min(self.slots.len()));
+        while self.evict_oldest(base.index) {}
+        self.base = base;
+    }
+
+    /// Discards the applied entries that are stored in files below `file_id`.
+    pub fn truncate_files_below(&mut self, file_id: u64) {
+        let is_obsolete = |(slot, _): &(&Slot, u64)| {
+            slot.position.is_some_and(|position| position.file_id < file_id)
+        };
+        let applied_slots = self.slots.iter().zip(self.base.index + 1..=self.applied.index);
+        if let Some((slot, index)) = applied_slots.take_while(is_obsolete).last() {
+            self.truncate_prefix(EntryId { index, term: slot.term });
+        }
+    }
+
+    /// The oldest file that holds an unapplied entry.
+    pub fn get_first_unapplied_file_id(&self) -> Option<u64> {
+        Some(self.get_slot(self.applied.index + 1)?.position?.file_id)
+    }
+}
+
+fn take_up_to_size<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    high: u64,
+    max_size: u64,
+) -> Vec<Entry> {
+    let mut size = 0;
+    let is_included = |entry: &&Entry| {
+        let is_first = size == 0;
+        size += entry.data.len() as u64 + 16;
+        entry.index < high && (is_first || size <= max_size)
+    };
+    entries.take_while(is_included).cloned().collect()
+}
+
+impl Storage for ReplicaLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.hard_state.clone(), self.membership.clone().into()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        let slot_index = self.get_slot_index(low).ok_or(StorageError::Compacted)?;
+        let max_size = max_size.into().unwrap_or(u64::MAX);
+        let uncached_count = self.slots.len() - self.cache.len();
+        if let Some(cache_index) = slot_index.checked_sub(uncached_count) {
+            return Ok(take_up_to_size(self.cache.range(cache_index..), high, max_size));
+        }
+        if let Some(start) = self.fetched.iter().position(|entry| entry.index == low) {
+            return Ok(take_up_to_size(self.fetched[start..].iter(), high, max_size));
+        }
+        assert!(context.can_async(), "index={low} was evicted, but {context:?} cannot wait");
+        let slots = self.slots.range(slot_index..uncached_count).take(MAX_ENTRIES_PER_FETCH);
+        let positions = slots.map_while(|slot| slot.position).collect();
+        self.fetch_request.replace(Some(FetchRequest { first_index: low, positions, context }));
+        Err(StorageError::LogTemporarilyUnavailable.into())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get_slot(index) {
+            Some(slot) => Ok(slot.term),
+            None if index == self.base.index => Ok(self.base.term),
+            None if index < self.base.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_index())
+    }
+
+    /// Returns only metadata. The driver intercepts the message and streams the rows.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        Ok(create_raft_snapshot(self.applied, self.membership.clone()))
+    }
+}

@@ -1,0 +1,243 @@
+//! The durable log that all groups of a node share, so that one sync covers them all.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use groupstore_commit_log::{
+    Disk, LogWriter, Position, Record, ScanEnd, Scanner, WriterOptions, format_file_name,
+    list_file_ids, read_record,
+};
+use groupstore_types::{codec, compute_crc};
+use raft::Storage;
+use raft::eraftpb::{Entry, HardState};
+use serde::{Deserialize, Serialize};
+
+use crate::RaftGroupId;
+use crate::keyspace::GroupMeta;
+use crate::replica_log::ReplicaLog;
+use crate::wire::{EntryId, WireEntry};
+
+const EXTENSION: &str = "raft";
+const MAX_BATCH_BYTES: usize = 16 << 20;
+const MAX_FETCH_BYTES: usize = 4 << 20;
+const FETCH_LENGTH_HINT: usize = 16 << 10;
+
+/// Every record restates its group's whole log state, so an empty record is a checkpoint.
+/// The payload is the list of new entries.
+#[derive(Serialize, Deserialize)]
+struct RecordHeader {
+    group_id: RaftGroupId,
+    term: u64,
+    vote: u64,
+    commit_index: u64,
+    base: EntryId,
+    last_index: u64,
+}
+
+/// Encodes the state of `log`, which already ends with `new_entries`.
+pub fn encode_record(group_id: RaftGroupId, log: &ReplicaLog, new_entries: Vec<Entry>) -> Record {
+    let HardState { term, vote, commit, .. } = log.hard_state;
+    let header = RecordHeader {
+        group_id,
+        term,
+        vote,
+        commit_index: commit,
+        base: log.base(),
+        last_index: log.get_last_index(),
+    };
+    let payload = codec::encode(&Vec::from_iter(new_entries.into_iter().map(WireEntry::from)));
+    let payload_crc = compute_crc(&payload);
+    Record::new(&header, payload.into(), payload_crc)
+}
+
+fn decode_entries(payload: &[u8]) -> io::Result<Vec<Entry>> {
+    Ok(codec::decode::<Vec<WireEntry>>(payload)?.into_iter().map(Entry::from).collect())
+}
+
+fn create_corruption_error(detail: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the Raft log is corrupt: {detail}"))
+}
+
+#[derive(Clone)]
+pub struct SharedLog {
+    disk: Arc<dyn Disk>,
+    removal_lock: Arc<tokio::sync::Mutex<()>>,
+    pub writer: LogWriter,
+}
+
+pub struct RecoveredLog {
+    pub shared_log: SharedLog,
+    pub file_ids: std::ops::RangeInclusive<u64>,
+    pub groups: BTreeMap<RaftGroupId, ReplicaLog>,
+}
+
+impl SharedLog {
+    /// Replays the log of each group in `metas`, makes what it found durable and opens a new file.
+    pub async fn recover(
+        disk: Arc<dyn Disk>,
+        metas: &BTreeMap<RaftGroupId, GroupMeta>,
+        max_file_bytes: u64,
+    ) -> io::Result<RecoveredLog> {
+        let mut groups = BTreeMap::<_, ReplicaLog>::new();
+        for (group_id, meta) in metas {
+            groups.entry(*group_id).or_default().applied = meta.applied;
+        }
+        let file_ids = list_file_ids(&*disk, EXTENSION).await?;
+        replay_files(&*disk, &file_ids, &mut groups).await?;
+
+        let new_file_id = file_ids.last().map_or(0, |last| last + 1);
+        let options = WriterOptions {
+            extension: EXTENSION,
+            first_file_id: new_file_id,
+            max_file_bytes,
+            // Each replica bounds its own unapplied bytes, and a Raft record cannot be refused.
+            max_queued_bytes: usize::MAX,
+            max_batch_bytes: MAX_BATCH_BYTES,
+            stop_after_failure: true,
+        };
+        let writer = LogWriter::start(disk.clone(), options).await?;
+        let mut checkpoints = Vec::new();
+        for (group_id, log) in &mut groups {
+            reconcile_with_store(*group_id, log, &metas[group_id])?;
+            checkpoints.push(writer.append_and_wait(encode_record(*group_id, log, Vec::new())));
+        }
+        futures::future::try_join_all(checkpoints).await.map_err(io::Error::other)?;
+        let file_ids = file_ids.first().copied().unwrap_or(0)..=new_file_id;
+        Ok(RecoveredLog {
+            shared_log: Self { disk, removal_lock: Arc::default(), writer },
+            file_ids,
+            groups,
+        })
+    }
+
+    /// Reads consecutive entries from `first_index` on. `positions[i]` holds entry `first_index + i`.
+    pub async fn fetch_entries(
+        &self,
+        first_index: u64,
+        positions: &[Position],
+    ) -> io::Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        let Some(first) = positions.first() else { return Ok(entries) };
+        let file = self.disk.open_file(&format_file_name(first.file_id, EXTENSION)).await?;
+        let mut byte_count = 0;
+        for run in positions.chunk_by(|left, right| left == right) {
+            if run[0].file_id != first.file_id || byte_count >= MAX_FETCH_BYTES {
+                break;
+            }
+            let record = read_record(&*file, run[0].offset, FETCH_LENGTH_HINT)
+                .await
+                .map_err(io::Error::other)?;
+            byte_count += record.payload.len();
+            let next_index = first_index + entries.len() as u64;
+            let stored = decode_entries(&record.payload)?.into_iter();
+            entries.extend(stored.skip_while(|entry| entry.index < next_index).take(run.len()));
+        }
+        Ok(entries)
+    }
+
+    /// Removes files oldest first, so that a crash never leaves a gap.
+    pub async fn remove_files_below(&self, end_file_id: u64) -> io::Result<()> {
+        let _removal = self.removal_lock.lock().await;
+        for file_id in list_file_ids(&*self.disk, EXTENSION).await? {
+            if file_id < end_file_id {
+                self.disk.remove_file(&format_file_name(file_id, EXTENSION)).await?;
+                self.disk.sync_directory().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn replay_files(
+    disk: &dyn Disk,
+    file_ids: &[u64],
+    groups: &mut BTreeMap<RaftGroupId, ReplicaLog>,
+) -> io::Result<()> {
+    let mut nonempty_files = Vec::new();
+    for &file_id in file_ids {
+        let file = disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
+        if file.get_length().await? > 0 {
+            nonempty_files.push((file_id, file));
+        }
+    }
+    let last_file_id = nonempty_files.last().map(|(file_id, _)| *file_id);
+    for (file_id, file) in nonempty_files {
+        let mut scanner = Scanner::new(file, file_id);
+        while let Some(record) = scanner.read_next().await? {
+            let header: RecordHeader = codec::decode(&record.header)?;
+            if let Some(log) = groups.get_mut(&header.group_id) {
+                let position = Position { file_id, offset: record.offset };
+                replay_record(log, &header, decode_entries(&record.payload)?, position);
+            }
+        }
+        let is_last = Some(file_id) == last_file_id;
+        match if is_last { scanner.recover_tail().await? } else { scanner.classify_end().await? } {
+            ScanEnd::EndOfFile => {}
+            ScanEnd::TornTail { offset } if is_last => {
+                tracing::info!(file_id, offset, "discarded a torn write")
+            }
+            ScanEnd::TornTail { offset } | ScanEnd::Corrupt { offset } => {
+                let name = format_file_name(file_id, EXTENSION);
+                return Err(create_corruption_error(format!(
+                    "{name} is damaged at offset={offset}"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn replay_record(
+    log: &mut ReplicaLog,
+    header: &RecordHeader,
+    entries: Vec<Entry>,
+    position: Position,
+) {
+    log.hard_state = HardState {
+        term: header.term,
+        vote: header.vote,
+        commit: header.commit_index,
+        ..HardState::default()
+    };
+    let previous_index = header.last_index - entries.len() as u64;
+    if previous_index == header.base.index {
+        log.reset(header.base);
+    } else if !(log.base().index..=log.get_last_index()).contains(&previous_index) {
+        // The preceding entries were in removed files. A later checkpoint supplies the term.
+        log.reset(EntryId { index: previous_index, term: 0 });
+    } else if header.base.index >= log.base().index {
+        log.truncate_prefix(header.base);
+    }
+    for entry in entries {
+        let id = EntryId::from(&entry);
+        log.append_entry(entry);
+        log.set_position(id, position);
+    }
+    log.evict_applied_entries();
+}
+
+/// Makes `log` agree with the store, which may be ahead of it: the commit index is not synced on
+/// its own, and a snapshot is flushed before its log record is written.
+pub fn reconcile_with_store(
+    group_id: RaftGroupId,
+    log: &mut ReplicaLog,
+    meta: &GroupMeta,
+) -> io::Result<()> {
+    let (base, applied) = (log.base(), meta.applied);
+    if base.index > applied.index || (base.index > 0 && base.term == 0) {
+        let detail = format!("{group_id:?} starts after {base:?}, but the store is at {applied:?}");
+        return Err(create_corruption_error(detail));
+    }
+    if log.term(applied.index) != Ok(applied.term) {
+        log.reset(applied);
+    }
+    if log.hard_state.term < applied.term {
+        log.hard_state.term = applied.term;
+        log.hard_state.vote = raft::INVALID_ID;
+    }
+    log.hard_state.commit = log.hard_state.commit.max(applied.index);
+    log.applied = applied;
+    log.membership = meta.membership.clone();
+    Ok(())
+}

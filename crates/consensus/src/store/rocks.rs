@@ -1,0 +1,110 @@
+//! [`Store`] on RocksDB.
+//!
+//! The Raft log is the write-ahead log, so RocksDB's own is off. There is one column family,
+//! which makes every flush a consistent prefix of the writes.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Options,
+    ReadOptions, Snapshot, WriteBatch,
+};
+
+use super::{Mutation, RowVisitor, ScanStep, Store, StoreReader};
+
+pub struct RocksStore(Arc<DB>);
+
+self_cell::self_cell! {
+    struct RocksSnapshot {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+}
+
+impl RocksStore {
+    pub fn open(path: &Path, cache_bytes: usize) -> io::Result<Self> {
+        let mut table = BlockBasedOptions::default();
+        table.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+        table.set_bloom_filter(10.0, false);
+        table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        table.set_partition_filters(true);
+        table.set_cache_index_and_filter_blocks(true);
+        table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+        let mut options = Options::default();
+        options.create_if_missing(true);
+        options.set_block_based_table_factory(&table);
+        options.set_compression_type(DBCompressionType::Lz4);
+        options.set_write_buffer_size(64 << 20);
+        options.set_max_write_buffer_number(4);
+        options.set_memtable_prefix_bloom_ratio(0.02);
+        options.set_memtable_whole_key_filtering(true);
+        options.set_max_background_jobs(4);
+        options.set_bytes_per_sync(1 << 20);
+        options.set_keep_log_file_num(4);
+        Ok(Self(Arc::new(DB::open(&options, path).map_err(io::Error::other)?)))
+    }
+}
+
+fn create_scan_options(end: &[u8]) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_iterate_upper_bound(end);
+    options
+}
+
+fn visit_rows(mut cursor: DBRawIterator, start: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+    cursor.seek(start);
+    while let Some((key, value)) = cursor.item() {
+        match visit(key, value)? {
+            ScanStep::Next => cursor.next(),
+            ScanStep::Seek(key) => cursor.seek(key),
+            ScanStep::Stop => break,
+        }
+    }
+    cursor.status().map_err(io::Error::other)
+}
+
+impl StoreReader for RocksStore {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.0.get(key).map_err(io::Error::other)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        visit_rows(self.0.raw_iterator_opt(create_scan_options(end)), start, visit)
+    }
+}
+
+impl StoreReader for RocksSnapshot {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.borrow_dependent().get(key).map_err(io::Error::other)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        visit_rows(self.borrow_dependent().raw_iterator_opt(create_scan_options(end)), start, visit)
+    }
+}
+
+impl Store for RocksStore {
+    fn write(&self, mutations: Vec<Mutation>) -> io::Result<()> {
+        let mut batch = WriteBatch::default();
+        for mutation in mutations {
+            match mutation {
+                Mutation::Put(key, value) => batch.put(key, value),
+                Mutation::Delete(key) => batch.delete(key),
+                Mutation::DeleteRange(range) => batch.delete_range(range.start, range.end),
+            }
+        }
+        self.0.write_without_wal(batch).map_err(io::Error::other)
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.0.flush().map_err(io::Error::other)
+    }
+
+    fn create_snapshot(&self) -> Arc<dyn StoreReader> {
+        Arc::new(RocksSnapshot::new(self.0.clone(), |database| database.snapshot()))
+    }
+}

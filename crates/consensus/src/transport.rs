@@ -1,0 +1,88 @@
+//! Delivers Raft messages, coalesced across groups into one frame per peer and lane.
+
+use std::collections::BTreeMap;
+
+use groupstore_rpc::{Client, Lane, Method};
+use groupstore_types::{NodeId, Payload};
+use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::RaftGroupId;
+use crate::protocol::Peer;
+use crate::wire::WireMessage;
+
+const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
+
+pub type AddressBook = BTreeMap<NodeId, String>;
+
+/// Log replication travels with `IS_DATA`; heartbeats and votes have their own connection.
+#[derive(Serialize, Deserialize)]
+pub struct Deliver<const IS_DATA: bool>(pub MessageBatch);
+
+impl<const IS_DATA: bool> Method for Deliver<IS_DATA> {
+    const ID: u16 = 0x0210 + IS_DATA as u16;
+    const LANE: Lane = if IS_DATA { Lane::Data } else { Lane::Control };
+    type Response = ();
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MessageBatch {
+    pub sender: Peer,
+    pub recipient_id: NodeId,
+    pub messages: Vec<(RaftGroupId, WireMessage)>,
+}
+
+#[derive(Default)]
+struct PendingFrame {
+    messages: Vec<(RaftGroupId, WireMessage)>,
+    entry_bytes: usize,
+}
+
+pub struct Transport {
+    client: Client,
+    local: Peer,
+    pub addresses: AddressBook,
+    /// Keyed by recipient and `IS_DATA`.
+    frames: BTreeMap<(NodeId, bool), PendingFrame>,
+    /// `MsgSnapshot` messages, which the driver turns into transfers.
+    pub snapshot_requests: Vec<(RaftGroupId, Message)>,
+}
+
+impl Transport {
+    pub fn new(client: Client, local: Peer, addresses: AddressBook) -> Self {
+        Self { client, local, addresses, frames: BTreeMap::new(), snapshot_requests: Vec::new() }
+    }
+
+    pub fn queue_message(&mut self, group_id: RaftGroupId, message: Message) {
+        if message.msg_type == MessageType::MsgSnapshot {
+            return self.snapshot_requests.push((group_id, message));
+        }
+        let is_data =
+            matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgAppendResponse);
+        let frame = self.frames.entry((NodeId(message.to), is_data)).or_default();
+        frame.entry_bytes += message.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        frame
+            .messages
+            .extend(WireMessage::from_message(message).map(|message| (group_id, message)));
+        if frame.entry_bytes >= MAX_FRAME_ENTRY_BYTES {
+            self.send_frames();
+        }
+    }
+
+    /// Raft retransmits what is lost here.
+    pub fn send_frames(&mut self) {
+        while let Some(((recipient_id, is_data), frame)) = self.frames.pop_first() {
+            let Some(address) = self.addresses.get(&recipient_id) else { continue };
+            let batch =
+                MessageBatch { sender: self.local.clone(), recipient_id, messages: frame.messages };
+            let result = if is_data {
+                self.client.send(address, &Deliver::<true>(batch), Payload::default())
+            } else {
+                self.client.send(address, &Deliver::<false>(batch), Payload::default())
+            };
+            if let Err(error) = result {
+                tracing::trace!(%error, "dropped Raft messages");
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Creates a cluster from empty index nodes.
+//!
+//! This is an explicit step, because a node cannot tell a new cluster from its own wiped disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer};
+use groupstore_index::protocol::Command as ShardCommand;
+use groupstore_rpc::{Client, RpcError};
+use tokio::time::{Instant, sleep};
+
+use crate::protocol::{Command, Credential, Rejection};
+use crate::{
+    ClusterMap, ClusterSettings, ControllerClient, NodeDescriptor, Role, retry_until_available,
+};
+
+const NODE_TIMEOUT: Duration = Duration::from_secs(30);
+const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+pub enum BootstrapError {
+    #[error(
+        "index_replica_count={replica_count} needs that many index nodes, but node_count={node_count}"
+    )]
+    TooFewNodes { replica_count: usize, node_count: usize },
+    #[error("an index node is listed more than once")]
+    DuplicateNode,
+    #[error("the index node at address={0} already holds replicas with other members")]
+    MembershipConflict(String),
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+/// Returns once the controller and every shard accept writes. After an interruption, it can be
+/// repeated with the same arguments.
+pub async fn initialize_cluster(
+    client: &Client,
+    index_addresses: &[String],
+    settings: ClusterSettings,
+    root_credential: Credential,
+) -> Result<(), BootstrapError> {
+    let (statuses, peers) = discover_peers(client, index_addresses).await?;
+    let map = create_initial_map(&peers, settings)?;
+    for (status, peer) in statuses.iter().zip(&peers) {
+        if status
+            .replicas
+            .iter()
+            .any(|replica| map.groups.get(usize::from(replica.group_id.0)) != Some(&replica.voters))
+        {
+            return Err(BootstrapError::MembershipConflict(peer.address.clone()));
+        }
+    }
+    try_join_all(peers.iter().map(|peer| {
+        let groups = (0..).map(RaftGroupId).zip(map.groups.iter().cloned());
+        let groups = groups.filter(|(_, voters)| voters.contains(&peer.node_id)).collect();
+        let request = CreateReplicas { groups, peers: peers.clone() };
+        async move { client.call(&peer.address, &request, Instant::now() + NODE_TIMEOUT).await }
+    }))
+    .await?;
+
+    let controller = ControllerClient::new(client.clone(), index_addresses);
+    let index = &controller.create_index_client(&map);
+    let configure = &ShardCommand::Configure(map.settings.shard);
+    try_join_all(index.list_shards().map(|shard_id| {
+        retry_until_available(move |deadline| async move {
+            Ok(index.run_command(shard_id, configure, deadline).await?)
+        })
+    }))
+    .await?;
+    let initialize = Command::Initialize { map, root_credential };
+    Ok(retry_until_available(|deadline| controller.run_command(&initialize, deadline)).await?)
+}
+
+/// Tells running index nodes one another's addresses, which they need if all have changed at once.
+pub async fn announce_index_addresses(
+    client: &Client,
+    index_addresses: &[String],
+) -> Result<(), RpcError> {
+    let (_, peers) = discover_peers(client, index_addresses).await?;
+    let request = CreateReplicas { groups: Vec::new(), peers };
+    let deadline = Instant::now() + NODE_TIMEOUT;
+    try_join_all(index_addresses.iter().map(|address| client.call(address, &request, deadline)))
+        .await
+        .map(drop)
+}
+
+async fn discover_peers(
+    client: &Client,
+    index_addresses: &[String],
+) -> Result<(Vec<NodeStatus>, Vec<Peer>), RpcError> {
+    let statuses =
+        try_join_all(index_addresses.iter().map(|address| wait_for_status(client, address)))
+            .await?;
+    let create_peer = |(status, address): (&NodeStatus, &String)| Peer {
+        node_id: status.node_id,
+        address: address.clone(),
+    };
+    let peers: Vec<_> = statuses.iter().zip(index_addresses).map(create_peer).collect();
+    Ok((statuses, peers))
+}
+
+async fn wait_for_status(client: &Client, address: &str) -> Result<NodeStatus, RpcError> {
+    let deadline = Instant::now() + NODE_TIMEOUT;
+    loop {
+        match client.call(address, &GetStatus, deadline).await {
+            Err(_) if Instant::now() + 2 * CONNECT_RETRY_DELAY < deadline => {
+                sleep(CONNECT_RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
+}
+
+fn create_initial_map(
+    peers: &[Peer],
+    settings: ClusterSettings,
+) -> Result<ClusterMap, BootstrapError> {
+    // Each node replaces its descriptor when it registers.
+    let describe_peer = |Peer { node_id, address }: &Peer| {
+        let descriptor = NodeDescriptor {
+            role: Role::Index,
+            name: address.clone(),
+            address: address.clone(),
+            failure_domain: address.clone(),
+        };
+        (*node_id, descriptor)
+    };
+    let nodes: BTreeMap<_, _> = peers.iter().map(describe_peer).collect();
+    let replica_count = usize::from(settings.index_replica_count);
+    if nodes.len() < peers.len() {
+        return Err(BootstrapError::DuplicateNode);
+    }
+    if peers.len() < replica_count {
+        return Err(BootstrapError::TooFewNodes { replica_count, node_count: peers.len() });
+    }
+    let mut node_ids = peers.iter().map(|peer| peer.node_id).cycle();
+    let groups = (0..=settings.shard_count)
+        .map(|_| node_ids.by_ref().take(replica_count).collect())
+        .collect();
+    Ok(ClusterMap { version: 0, settings, nodes, disks: BTreeMap::new(), groups })
+}

@@ -1,0 +1,26 @@
+//! The cluster's own state: membership, the shard map, buckets and credentials.
+//!
+//! The controller is one more Raft group on the index nodes. It is never on the PUT path: nodes
+//! cache what they read from it, and keep serving while it is unavailable.
+
+mod bootstrap;
+mod client;
+mod map;
+pub mod protocol;
+mod state_machine;
+
+pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster};
+pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};
+use groupstore_consensus::{RaftGroupId, StateMachine};
+use groupstore_index::ShardStateMachine;
+pub use map::{ClusterMap, ClusterSettings, DiskEntry, NodeDescriptor, Role};
+
+pub const CONTROLLER_GROUP_ID: RaftGroupId = RaftGroupId(0);
+
+pub fn select_state_machine(group_id: RaftGroupId) -> &'static dyn StateMachine {
+    if group_id == CONTROLLER_GROUP_ID {
+        &state_machine::ControllerStateMachine
+    } else {
+        &ShardStateMachine
+    }
+}

@@ -1,0 +1,179 @@
+//! The PUT pipeline: receive a chunk, sync its fragments, then commit it to the index.
+//!
+//! Invariant: a location is proposed only after its bytes are synced, and the object row only
+//! after the body has ended without an error.
+
+use std::pin::{Pin, pin};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use groupstore_index::protocol::{Command, Mutation};
+use groupstore_index::rows::{BlobExtent, Content, ObjectValue, RequestIdentity};
+use groupstore_runtime::observe_stage;
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, Payload, RequestId, ShardId};
+use md5::{Digest, Md5};
+use tokio::time::Instant;
+
+use super::{ObjectStore, compute_digest, start_deadline};
+use crate::GatewayError;
+
+const CHUNK_LENGTH: u32 = 4 << 20;
+
+pub struct PutRequest {
+    pub object: ObjectKey,
+    pub request_id: RequestId,
+    pub size: u64,
+    pub headers: Vec<(String, Vec<u8>)>,
+}
+
+impl ObjectStore {
+    /// Stores an object durably and returns its MD5.
+    ///
+    /// `body` must fail unless it yields exactly `request.size` bytes. `verify_md5` can reject the
+    /// complete body before it becomes visible.
+    pub async fn put_object<E: From<GatewayError>>(
+        &self,
+        request: PutRequest,
+        body: impl Stream<Item = Result<Bytes, E>>,
+        verify_md5: impl FnOnce([u8; 16]) -> Result<(), E>,
+    ) -> Result<[u8; 16], E> {
+        let PutRequest { object, request_id, size, headers } = request;
+        let buffered_length = size.min(2 * u64::from(CHUNK_LENGTH)) as u32;
+        let _memory = self
+            .body_budget
+            .try_acquire_many(buffered_length)
+            .map_err(|_| GatewayError::Overloaded)?;
+        let mut reader = ChunkReader { body: pin!(body), remainder: Bytes::new(), md5: Md5::new() };
+        let shard_id = self.index.find_shard(&object);
+        let blob_id = BlobId(self.environment.generate_bytes());
+        let mut owner = ChunkOwner { object, blob_id, chunk_index: 0 };
+        let mut open_blob = None;
+
+        let (content, md5, deadline);
+        if size <= CHUNK_LENGTH.into() {
+            let data = reader.read_chunk(size as usize).await?;
+            md5 = reader.finish(verify_md5).await?;
+            deadline = start_deadline();
+            content = match size {
+                0 => Content::Empty,
+                _ => Content::Inline {
+                    blob_id,
+                    chunk: self.write_chunk(&owner, data, deadline).await?,
+                },
+            };
+        } else {
+            open_blob = Some(OpenBlob { store: self, shard_id, blob_id });
+            let extent = BlobExtent { blob_id, size, chunk_length: CHUNK_LENGTH };
+            self.write_blob(&mut owner, extent, &mut reader).await?;
+            md5 = reader.finish(verify_md5).await?;
+            deadline = start_deadline();
+            content = Content::Blobs(vec![extent]);
+        }
+
+        let request = RequestIdentity {
+            id: request_id,
+            fingerprint: compute_digest(&("put", size, md5, &headers)),
+        };
+        let mutation = Mutation::Put(Box::new(ObjectValue { size, md5, headers, content }));
+        self.commit_command(
+            shard_id,
+            &Command::Mutate { object: owner.object, request, mutation },
+            deadline,
+        )
+        .await?;
+        drop(open_blob);
+        Ok(md5)
+    }
+
+    async fn write_chunk(
+        &self,
+        owner: &ChunkOwner,
+        data: Payload,
+        deadline: Instant,
+    ) -> Result<Chunk, GatewayError> {
+        let start = Instant::now();
+        let result = self.blobs.write_chunk(owner, data, deadline).await;
+        observe_stage!("gateway_append", start);
+        Ok(result?)
+    }
+
+    /// Stores and indexes each chunk while the next one is received.
+    async fn write_blob<E: From<GatewayError>>(
+        &self,
+        owner: &mut ChunkOwner,
+        extent: BlobExtent,
+        reader: &mut ChunkReader<'_, impl Stream<Item = Result<Bytes, E>>>,
+    ) -> Result<(), E> {
+        let shard_id = self.index.find_shard(&owner.object);
+        let mut unread_size = extent.size;
+        let mut data = reader.read_chunk(extent.chunk_length as usize).await?;
+        while !data.is_empty() {
+            unread_size -= data.len() as u64;
+            let store = async {
+                let deadline = start_deadline();
+                let chunk = self.write_chunk(owner, data, deadline).await?;
+                let command = Command::AppendChunk { owner: owner.clone(), chunk };
+                Ok(self.commit_command(shard_id, &command, deadline).await?)
+            };
+            let receive = reader.read_chunk(unread_size.min(extent.chunk_length.into()) as usize);
+            ((), data) = futures::future::try_join(store, receive).await?;
+            owner.chunk_index += 1;
+        }
+        Ok(())
+    }
+}
+
+/// Aborts a blob when its PUT ends in any way, cancellation included. The abort changes nothing
+/// if the blob was committed; a PUT that was a duplicate leaves it open.
+struct OpenBlob<'a> {
+    store: &'a ObjectStore,
+    shard_id: ShardId,
+    blob_id: BlobId,
+}
+
+impl Drop for OpenBlob<'_> {
+    fn drop(&mut self) {
+        let (index, shard_id, command) =
+            (self.store.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
+        tokio::spawn(async move {
+            if let Err(error) = index.run_command(shard_id, &command, start_deadline()).await {
+                tracing::warn!(%error, "cannot abort an upload");
+            }
+        });
+    }
+}
+
+/// Cuts a body into chunks, and hashes it.
+struct ChunkReader<'a, S> {
+    body: Pin<&'a mut S>,
+    remainder: Bytes,
+    md5: Md5,
+}
+
+impl<E, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'_, S> {
+    async fn read_chunk(&mut self, length: usize) -> Result<Payload, E> {
+        let start = Instant::now();
+        let mut data = Vec::with_capacity(length);
+        while data.len() < length {
+            if self.remainder.is_empty() {
+                self.remainder = self.body.try_next().await?.expect("a short body fails");
+            }
+            data.extend_from_slice(
+                &self.remainder.split_to(self.remainder.len().min(length - data.len())),
+            );
+        }
+        self.md5.update(&data);
+        observe_stage!("gateway_receive", start);
+        Ok(data.into())
+    }
+
+    /// Reads to the end of the body, where its signature and checksums are verified.
+    async fn finish(
+        mut self,
+        verify_md5: impl FnOnce([u8; 16]) -> Result<(), E>,
+    ) -> Result<[u8; 16], E> {
+        while self.body.try_next().await?.is_some() {}
+        let md5 = self.md5.finalize().into();
+        verify_md5(md5).map(|()| md5)
+    }
+}

@@ -1,0 +1,42 @@
+//! Maps internal errors to S3 error codes.
+
+use groupstore_consensus::ExecuteError;
+use groupstore_controller::ControllerError;
+use groupstore_controller::protocol::Rejection as ControllerRejection;
+use groupstore_index::protocol::Rejection;
+use http::StatusCode;
+use s3s::{S3Error, S3ErrorCode};
+
+use crate::GatewayError;
+
+/// A 400 response with a code that `s3s` does not list.
+pub fn create_client_error(code: &'static str, message: String) -> S3Error {
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+    error.set_status_code(StatusCode::BAD_REQUEST);
+    error
+}
+
+impl From<GatewayError> for S3Error {
+    fn from(error: GatewayError) -> Self {
+        let code = match &error {
+            GatewayError::Rejected(Rejection::RequestIdReused) => {
+                return create_client_error("IdempotencyParameterMismatch", error.to_string());
+            }
+            GatewayError::Rejected(Rejection::BlobClosed) => S3ErrorCode::RequestTimeout,
+            GatewayError::Controller(ControllerError::Rejected(
+                ControllerRejection::TooManyBuckets { .. },
+            )) => S3ErrorCode::TooManyBuckets,
+            GatewayError::Index(ExecuteError::Decode(_)) => S3ErrorCode::InternalError,
+            GatewayError::Overloaded | GatewayError::ObjectReplaced => S3ErrorCode::SlowDown,
+            // These messages name internal addresses, so they go only to the log.
+            GatewayError::Blob(_) | GatewayError::Index(_) | GatewayError::Controller(_) => {
+                tracing::warn!(%error, "request failed");
+                return Self::with_message(
+                    S3ErrorCode::SlowDown,
+                    "The cluster is overloaded or unavailable. Retry with backoff.",
+                );
+            }
+        };
+        Self::with_message(code, error.to_string())
+    }
+}

@@ -1,0 +1,112 @@
+//! Which request headers are stored with an object, and which are refused.
+
+use http::{HeaderMap, HeaderName, HeaderValue, Uri, header};
+use s3s::{S3Error, S3Result, s3_error};
+
+const METADATA_PREFIX: &str = "x-amz-meta-";
+const MAX_METADATA_BYTES: usize = 2 << 10;
+const MAX_STORED_HEADER_BYTES: usize = 8 << 10;
+const CONTENT_HEADERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+
+/// Prefixes of headers that change a request's meaning, with the values that are harmless.
+const UNSUPPORTED_HEADERS: [(&str, &[&str]); 15] = [
+    ("if-", &[]),
+    ("x-amz-if-match-", &[]),
+    ("x-amz-acl", &["private", "bucket-owner-full-control"]),
+    ("x-amz-bucket-object-lock-enabled", &["false"]),
+    ("x-amz-expected-bucket-owner", &[]),
+    ("x-amz-grant-", &[]),
+    ("x-amz-mfa", &[]),
+    ("x-amz-object-lock-", &[]),
+    ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
+    ("x-amz-rename-source", &[]),
+    ("x-amz-server-side-encryption", &[]),
+    ("x-amz-storage-class", &["STANDARD"]),
+    ("x-amz-tagging", &[]),
+    ("x-amz-website-redirect-location", &[]),
+    ("x-amz-write-offset-bytes", &[]),
+];
+const UNSUPPORTED_PARAMETERS: [&str; 3] = ["partNumber=", "response-", "versionId="];
+
+pub fn reject_unsupported(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
+    for (name, value) in headers {
+        let is_harmless =
+            |harmless: &&str| value.as_bytes().eq_ignore_ascii_case(harmless.as_bytes());
+        if UNSUPPORTED_HEADERS.iter().any(|(prefix, harmless)| {
+            name.as_str().starts_with(prefix) && !harmless.iter().any(is_harmless)
+        }) {
+            return Err(s3_error!(
+                NotImplemented,
+                "The header {name} is not supported with this value."
+            ));
+        }
+    }
+    for parameter in uri.query().unwrap_or_default().split('&') {
+        if let Some(prefix) =
+            UNSUPPORTED_PARAMETERS.iter().find(|prefix| parameter.starts_with(**prefix))
+        {
+            return Err(s3_error!(
+                NotImplemented,
+                "The query parameter {prefix} is not supported."
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the headers to store, sorted by name so that a retry has the same fingerprint.
+pub fn extract_stored_headers(headers: &HeaderMap) -> S3Result<Vec<(String, Vec<u8>)>> {
+    let mut stored = Vec::new();
+    let (mut metadata_bytes, mut total_bytes) = (0, 0);
+    for (name, value) in headers {
+        let mut value = value.as_bytes();
+        let without_framing;
+        if let Some(metadata_name) = name.as_str().strip_prefix(METADATA_PREFIX) {
+            metadata_bytes += metadata_name.len() + value.len();
+        } else if !CONTENT_HEADERS.contains(&name.as_str()) {
+            continue;
+        } else if name == header::CONTENT_ENCODING {
+            let codings = value
+                .split(|byte| *byte == b',')
+                .filter(|coding| coding.trim_ascii() != b"aws-chunked");
+            without_framing = codings.collect::<Vec<_>>().join(&b',');
+            value = without_framing.trim_ascii();
+            if value.is_empty() {
+                continue;
+            }
+        }
+        total_bytes += name.as_str().len() + value.len();
+        stored.push((name.as_str().to_owned(), value.to_vec()));
+    }
+    if metadata_bytes > MAX_METADATA_BYTES {
+        return Err(s3_error!(
+            MetadataTooLarge,
+            "User metadata has {metadata_bytes} bytes; the limit is {MAX_METADATA_BYTES}."
+        ));
+    }
+    if total_bytes > MAX_STORED_HEADER_BYTES {
+        return Err(s3_error!(
+            MetadataTooLarge,
+            "Stored headers have {total_bytes} bytes; the limit is {MAX_STORED_HEADER_BYTES}."
+        ));
+    }
+    stored.sort_by(|left, right| left.0.cmp(&right.0));
+    Ok(stored)
+}
+
+pub fn restore_headers(stored: Vec<(String, Vec<u8>)>) -> S3Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    for (name, value) in stored {
+        let name = HeaderName::try_from(name).map_err(S3Error::internal_error)?;
+        headers.append(name, HeaderValue::try_from(value).map_err(S3Error::internal_error)?);
+    }
+    headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("binary/octet-stream"));
+    Ok(headers)
+}

@@ -1,0 +1,103 @@
+//! `groupstore cluster`.
+
+mod local;
+mod plan;
+mod supervisor;
+
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::PathBuf;
+
+use groupstore_consensus::MAX_GROUP_COUNT;
+use groupstore_controller::protocol::Credential;
+use groupstore_controller::{ClusterSettings, initialize_cluster};
+use groupstore_index::rows::ShardSettings;
+use groupstore_rpc::ClusterSecret;
+use groupstore_runtime::Environment;
+
+use crate::node::SecretOptions;
+use crate::secret_file::{read_or_create_secret_file, write_secret_file};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a whole cluster on this machine, in the foreground
+    Up(local::Options),
+    /// Create the secret that the nodes of a new cluster share
+    CreateSecret(SecretOptions),
+    /// Create a cluster from running, empty index nodes
+    Init {
+        #[command(flatten)]
+        secret: SecretOptions,
+        /// The RPC addresses of all initial index nodes; the first ones host the controller
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+        index_nodes: Vec<String>,
+        /// Where to write the generated root access key and secret key
+        #[arg(long, value_name = "FILE")]
+        credential_file: PathBuf,
+        #[command(flatten)]
+        settings: SettingsOptions,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Settings that are fixed at creation")]
+pub struct SettingsOptions {
+    #[arg(long, default_value = "us-east-1")]
+    region: String,
+    /// The number of index shards
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..MAX_GROUP_COUNT as i64))]
+    shards: u16,
+    /// Replicas of each index shard
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
+    index_replicas: u8,
+    /// How many storage failure domains each object survives losing
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=4))]
+    parity: u8,
+    /// How long a retry with the same request ID is recognized
+    #[arg(long, default_value = "24")]
+    request_retention_hours: NonZeroU32,
+}
+
+impl SettingsOptions {
+    fn to_settings(&self) -> ClusterSettings {
+        let hour_ms = const { NonZeroU64::new(3_600_000).unwrap() };
+        ClusterSettings {
+            region: self.region.clone(),
+            shard_count: self.shards,
+            index_replica_count: self.index_replicas,
+            parity_count: self.parity,
+            shard: ShardSettings {
+                request_retention_ms: hour_ms.saturating_mul(self.request_retention_hours.into()),
+            },
+        }
+    }
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let environment = Environment::new_production();
+        match self {
+            Self::Up(options) => options.run().await,
+            Self::CreateSecret(SecretOptions { secret_file }) => {
+                anyhow::ensure!(
+                    !secret_file.try_exists()?,
+                    "{} already exists",
+                    secret_file.display()
+                );
+                write_secret_file(&secret_file, &ClusterSecret::generate(&environment))
+            }
+            Self::Init { secret, index_nodes, credential_file, settings } => {
+                let client = secret.create_client()?;
+                let credential = read_or_create_secret_file(&credential_file, || {
+                    Credential::generate(&environment)
+                })?;
+                initialize_cluster(&client, &index_nodes, settings.to_settings(), credential)
+                    .await?;
+                println!(
+                    "The cluster is initialized. Its root credential is in {}.",
+                    credential_file.display()
+                );
+                Ok(())
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The `groupstore` command.
+
+mod admin;
+mod cluster;
+mod config_file;
+mod node;
+mod secret_file;
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+
+use clap::{CommandFactory, Parser};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const STORAGE_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
+const INDEX_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
+
+#[derive(Parser)]
+#[command(version, about, args_override_self = true)]
+enum Command {
+    /// Start a local cluster, or create one on separate machines
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run an S3 gateway
+    Gateway(node::gateway::Options),
+    /// Run a storage node
+    Storage(node::storage::Options),
+    /// Run an index node
+    Index(node::index::Options),
+    /// Generate load against any S3 endpoint
+    Bench(groupstore_bench::BenchOptions),
+    /// Operate a running cluster
+    #[command(subcommand)]
+    Admin(admin::Command),
+}
+
+fn main() -> anyhow::Result<()> {
+    let command = Command::parse_from(config_file::expand_arguments(
+        Command::command(),
+        std::env::args_os().collect(),
+    )?);
+    let filter =
+        EnvFilter::try_from_env("GROUPSTORE_LOG").unwrap_or_else(|_| "info,s3s=off".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+    let one_thread = Some(NonZeroUsize::MIN);
+    match command {
+        Command::Cluster(command) => run_async(one_thread, command.run()),
+        Command::Gateway(options) => run_async(options.node.threads, options.run()),
+        Command::Storage(options) => {
+            run_async(options.node.threads.or(STORAGE_THREAD_COUNT), options.run())
+        }
+        Command::Index(options) => {
+            run_async(options.node.threads.or(INDEX_THREAD_COUNT), options.run())
+        }
+        Command::Bench(options) => groupstore_bench::run_benchmark(options),
+        Command::Admin(command) => run_async(one_thread, command.run()),
+    }
+}
+
+/// Uses one thread per core if `thread_count` is `None`.
+fn run_async(
+    thread_count: Option<NonZeroUsize>,
+    future: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count.get())
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,125 @@
+//! Runs one role on the real network and disks.
+
+pub mod faults;
+pub mod gateway;
+mod identity;
+pub mod index;
+pub mod storage;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
+use groupstore_rpc::{Client, Router};
+use groupstore_runtime::metrics::render_metrics;
+use groupstore_runtime::{Environment, Listener};
+use http::{Response, StatusCode, header};
+use http_body_util::Full;
+
+use crate::secret_file::read_secret_file;
+
+#[derive(clap::Args)]
+pub struct SecretOptions {
+    /// The cluster's secret, from `groupstore cluster create-secret`
+    #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
+    pub secret_file: PathBuf,
+}
+
+impl SecretOptions {
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(Environment::new_production(), read_secret_file(&self.secret_file)?))
+    }
+}
+
+/// The options of every role.
+#[derive(clap::Args)]
+pub struct NodeOptions {
+    /// A TOML file whose keys are these flags' names; the command line overrides it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    secret: SecretOptions,
+    /// The RPC addresses of the index nodes that host the controller
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    join: Vec<String>,
+    /// Where to listen for internal RPC
+    #[arg(long, value_name = "HOST:PORT")]
+    rpc_address: String,
+    /// The RPC address that other nodes use [default: --rpc-address]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_address: Option<String>,
+    /// Where to serve Prometheus metrics, at /metrics
+    #[arg(long, value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
+    /// The node's name in reports [default: the advertised address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Nodes that can fail together share this label [default: the advertised host]
+    #[arg(long)]
+    failure_domain: Option<String>,
+    /// Network and protocol threads [default: one per core for a gateway, otherwise 2]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+/// A process whose ports are bound.
+struct Node {
+    descriptor: NodeDescriptor,
+    controller: ControllerClient,
+}
+
+impl NodeOptions {
+    /// Returns the node and its RPC listener, and starts serving metrics.
+    async fn bind_node(self, role: Role) -> anyhow::Result<(Node, Box<dyn Listener>)> {
+        let address = self.advertise_address.unwrap_or_else(|| self.rpc_address.clone());
+        anyhow::ensure!(
+            !address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
+            "other nodes cannot connect to {address}; set --advertise-address"
+        );
+        let client = self.secret.create_client()?;
+        let network = &client.environment().network;
+        let listener = network.listen(&self.rpc_address).await?;
+        if let Some(address) = &self.metrics_address {
+            tokio::spawn(serve_metrics(network.listen(address).await?));
+        }
+        let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
+        let descriptor = NodeDescriptor {
+            role,
+            name: self.name.unwrap_or_else(|| address.clone()),
+            failure_domain: self.failure_domain.unwrap_or_else(|| host.into()),
+            address,
+        };
+        Ok((Node { descriptor, controller: ControllerClient::new(client, &self.join) }, listener))
+    }
+}
+
+impl Node {
+    fn client(&self) -> &Client {
+        self.controller.rpc_client()
+    }
+
+    fn serve_rpc(
+        &self,
+        router: Router,
+        listener: Box<dyn Listener>,
+    ) -> impl Future<Output = ()> + use<> {
+        tracing::info!(name = self.descriptor.name, address = self.descriptor.address, "serving");
+        router.serve(listener, self.client().environment().clone(), self.client().secret().clone())
+    }
+}
+
+async fn serve_metrics(listener: Box<dyn Listener>) {
+    groupstore_gateway::serve_http(listener, |request| {
+        let (status, body) = match request.uri().path() {
+            "/metrics" => (StatusCode::OK, render_metrics()),
+            _ => (StatusCode::NOT_FOUND, "not found\n".into()),
+        };
+        let response = Response::builder()
+            .status(status)
+            .header(header::CONTENT_TYPE, "text/plain; version=0.0.4");
+        std::future::ready(response.body(Full::new(Bytes::from(body))).map_err(Into::into))
+    })
+    .await;
+}

@@ -1,0 +1,37 @@
+//! JSON files that hold secrets.
+
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces `path` atomically and durably, with mode 0600.
+pub fn write_secret_file(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("the path has no parent")?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        anyhow::Ok(std::fs::File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn read_or_create_secret_file<T: Serialize + DeserializeOwned>(
+    path: &Path,
+    generate: impl FnOnce() -> T,
+) -> anyhow::Result<T> {
+    if !path.try_exists()? {
+        write_secret_file(path, &generate())?;
+    }
+    read_secret_file(path)
+}

@@ -1,0 +1,45 @@
+//! The object index: hash shards that map keys to fragment locations.
+//!
+//! Each shard is one Raft group. Apply decides everything, deterministically, and all rows that
+//! belong to one key live in that key's shard.
+
+mod apply;
+mod client;
+mod keys;
+mod listing;
+pub mod protocol;
+mod query;
+mod requests;
+pub mod rows;
+
+use std::io;
+
+pub use client::IndexClient;
+use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
+use groupstore_types::{ShardId, codec};
+
+/// Group 0 is the controller.
+pub fn get_shard_group_id(shard_id: ShardId) -> RaftGroupId {
+    RaftGroupId(shard_id.0 + 1)
+}
+
+pub struct ShardStateMachine;
+
+impl StateMachine for ShardStateMachine {
+    fn apply(
+        &self,
+        transaction: &mut Transaction,
+        time: LogTime,
+        commands: &[&[u8]],
+    ) -> io::Result<Vec<Vec<u8>>> {
+        let mut applier = apply::Applier::new(transaction, time)?;
+        commands
+            .iter()
+            .map(|command| Ok(codec::encode(&applier.apply_command(codec::decode(command)?)?)))
+            .collect()
+    }
+
+    fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>> {
+        query::run_query(reader, codec::decode(query)?)
+    }
+}

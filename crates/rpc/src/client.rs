@@ -1,0 +1,112 @@
+//! Sends requests, with one lazily opened connection per address and lane.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use groupstore_runtime::Environment;
+use groupstore_types::{Payload, codec};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, timeout_at};
+
+use crate::connection::Connection;
+use crate::frame::CODE_OK;
+use crate::{ClusterSecret, Lane, Method, RpcError};
+
+#[derive(Clone)]
+pub struct Client(Arc<Pool>);
+
+struct Pool {
+    environment: Environment,
+    secret: ClusterSecret,
+    lanes: [RwLock<FxHashMap<String, Arc<Connection>>>; Lane::COUNT],
+}
+
+impl Client {
+    pub fn new(environment: Environment, secret: ClusterSecret) -> Self {
+        Self(Arc::new(Pool { environment, secret, lanes: Default::default() }))
+    }
+
+    pub fn environment(&self) -> &Environment {
+        &self.0.environment
+    }
+
+    pub fn secret(&self) -> &ClusterSecret {
+        &self.0.secret
+    }
+
+    pub async fn call<M: Method>(
+        &self,
+        address: &str,
+        message: &M,
+        deadline: Instant,
+    ) -> Result<M::Response, RpcError> {
+        Ok(self.call_with_payload(address, message, Payload::default(), deadline).await?.0)
+    }
+
+    /// Sends one request and waits for its response and response payload. Never retries.
+    pub async fn call_with_payload<M: Method>(
+        &self,
+        address: &str,
+        message: &M,
+        payload: Payload,
+        deadline: Instant,
+    ) -> Result<(M::Response, Bytes), RpcError> {
+        let connection = self.get_connection(address, M::LANE);
+        let mut is_sent = false;
+        let exchange = async {
+            connection.wait_until_settled().await;
+            let mut call = connection.start_call(M::ID, message, payload, deadline)?;
+            is_sent = true;
+            (&mut call.response)
+                .await
+                .map_err(|_| RpcError::Disconnected { address: address.into() })
+        };
+        let frame = match timeout_at(deadline, exchange).await {
+            Ok(result) => result?,
+            Err(_) if is_sent => return Err(RpcError::Timeout { address: address.into() }),
+            Err(error) => {
+                return Err(RpcError::Unreachable {
+                    address: address.into(),
+                    reason: error.to_string(),
+                });
+            }
+        };
+        let reason = if frame.envelope.code == CODE_OK {
+            match codec::decode(&frame.header) {
+                Ok(response) => return Ok((response, frame.payload)),
+                Err(error) => error.to_string(),
+            }
+        } else {
+            codec::decode(&frame.header).unwrap_or_else(|error| error.to_string())
+        };
+        Err(RpcError::Failed { address: address.into(), reason })
+    }
+
+    /// Queues a message that has no response and may be lost.
+    pub fn send<M: Method>(
+        &self,
+        address: &str,
+        message: &M,
+        payload: Payload,
+    ) -> Result<(), RpcError> {
+        self.get_connection(address, M::LANE).send_one_way(M::ID, message, payload)
+    }
+
+    fn get_connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
+        let find_usable = |connections: &FxHashMap<String, Arc<Connection>>| {
+            connections.get(address).filter(|connection| !connection.is_replaceable()).cloned()
+        };
+        let connections = &self.0.lanes[lane as usize];
+        if let Some(connection) = find_usable(&connections.read()) {
+            return connection;
+        }
+        let mut connections = connections.write();
+        find_usable(&connections).unwrap_or_else(|| {
+            let connection =
+                Connection::open(self.0.environment.clone(), self.0.secret.clone(), address);
+            connections.insert(address.to_owned(), connection.clone());
+            connection
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! The client side of one connection. It is never reopened: the client replaces it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use groupstore_runtime::{Environment, Stream};
+use groupstore_types::Payload;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use tokio::io::AsyncRead;
+use tokio::sync::{SetOnce, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::frame::{CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
+use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
+use crate::outbox::Outbox;
+use crate::{ClusterSecret, RpcError};
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_UNANSWERED_PINGS: u32 = 3;
+const PING_CALL_ID: u64 = u64::MAX;
+/// For this long after a failure, calls fail at once instead of reconnecting.
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Connection {
+    address: String,
+    outbox: Outbox,
+    /// Set when the handshake has succeeded or the connection has failed.
+    settled: SetOnce<()>,
+    state: Mutex<State>,
+}
+
+struct State {
+    last_call_id: u64,
+    waiters: FxHashMap<u64, oneshot::Sender<Frame>>,
+    failure: Option<(Instant, String)>,
+    /// The server's clock read at least `server_time_us` at the local time `received_at`.
+    server_time_us: u64,
+    received_at: Instant,
+    unanswered_ping_count: u32,
+}
+
+/// A sent request. Dropping it discards the response.
+pub struct PendingCall<'a> {
+    connection: &'a Connection,
+    call_id: u64,
+    pub response: oneshot::Receiver<Frame>,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            self.connection.state.lock().waiters.remove(&self.call_id);
+        }
+    }
+}
+
+impl Connection {
+    pub fn open(environment: Environment, secret: ClusterSecret, address: &str) -> Arc<Self> {
+        let connection = Arc::new(Self {
+            address: address.to_owned(),
+            outbox: Outbox::default(),
+            settled: SetOnce::new(),
+            state: Mutex::new(State {
+                last_call_id: ONE_WAY_CALL_ID,
+                waiters: FxHashMap::default(),
+                failure: None,
+                server_time_us: 0,
+                received_at: Instant::now(),
+                unanswered_ping_count: 0,
+            }),
+        });
+        let owner = connection.clone();
+        tokio::spawn(async move {
+            if let Err(error) = owner.run(&environment, &secret).await {
+                owner.close(error.to_string());
+            }
+        });
+        connection
+    }
+
+    pub fn is_replaceable(&self) -> bool {
+        self.state
+            .lock()
+            .failure
+            .as_ref()
+            .is_some_and(|(time, _)| time.elapsed() >= RECONNECT_DELAY)
+    }
+
+    pub async fn wait_until_settled(&self) {
+        self.settled.wait().await;
+    }
+
+    /// Queues a request on a settled connection. Its deadline is translated to the server's
+    /// clock so that it passes there no later than `deadline` passes here.
+    pub fn start_call(
+        &self,
+        code: u16,
+        header: &impl Serialize,
+        payload: Payload,
+        deadline: Instant,
+    ) -> Result<PendingCall<'_>, RpcError> {
+        let (sender, response) = oneshot::channel();
+        let mut state = self.state.lock();
+        self.check_writable(&state)?;
+        state.last_call_id += 1;
+        let call_id = state.last_call_id;
+        state.waiters.insert(call_id, sender);
+        let server_time_us =
+            state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
+        drop(state);
+        self.outbox.push_frame(Envelope { code, call_id, server_time_us }, header, payload);
+        Ok(PendingCall { connection: self, call_id, response })
+    }
+
+    pub fn send_one_way(
+        &self,
+        code: u16,
+        header: &impl Serialize,
+        payload: Payload,
+    ) -> Result<(), RpcError> {
+        self.check_writable(&self.state.lock())?;
+        let envelope = Envelope { code, call_id: ONE_WAY_CALL_ID, server_time_us: 0 };
+        self.outbox.push_frame(envelope, header, payload);
+        Ok(())
+    }
+
+    fn check_writable(&self, state: &State) -> Result<(), RpcError> {
+        if let Some((_, reason)) = &state.failure {
+            Err(RpcError::Unreachable { address: self.address.clone(), reason: reason.clone() })
+        } else if self.outbox.is_full() {
+            Err(RpcError::QueueFull { address: self.address.clone() })
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn run(&self, environment: &Environment, secret: &ClusterSecret) -> io::Result<()> {
+        let connect = async {
+            let mut stream: Box<dyn Stream> = environment.network.connect(&self.address).await?;
+            perform_handshake(&mut stream, Side::Client, secret, environment).await?;
+            io::Result::Ok(stream)
+        };
+        let (reader, writer) = tokio::io::split(timeout(HANDSHAKE_TIMEOUT, connect).await??);
+        self.state.lock().received_at = Instant::now();
+        self.settled.set(()).expect("a connection is established once");
+        tokio::select! {
+            biased;
+            result = self.outbox.write_frames(writer) => result,
+            result = self.read_responses(reader) => result,
+            result = self.send_pings() => result,
+        }
+    }
+
+    async fn read_responses(&self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
+        let mut reader = FrameReader::new(reader);
+        loop {
+            let frame = reader.read_frame().await?;
+            let now = Instant::now();
+            let mut state = self.state.lock();
+            // A delayed response gives a loose bound, so keep the previous bound where it is
+            // tighter. Aging it by 99.9% of the local interval tolerates that much clock drift.
+            let elapsed_us = now.duration_since(state.received_at).as_micros() as u64;
+            if frame.envelope.server_time_us >= state.server_time_us + elapsed_us * 999 / 1000 {
+                state.server_time_us = frame.envelope.server_time_us;
+                state.received_at = now;
+            }
+            state.unanswered_ping_count = 0;
+            let waiter = state.waiters.remove(&frame.envelope.call_id);
+            drop(state);
+            if let Some(waiter) = waiter {
+                drop(waiter.send(frame));
+            }
+        }
+    }
+
+    /// Detects a peer that vanished without closing the connection.
+    async fn send_pings(&self) -> io::Result<()> {
+        loop {
+            sleep(PING_INTERVAL).await;
+            let mut state = self.state.lock();
+            if state.unanswered_ping_count == MAX_UNANSWERED_PINGS {
+                return Err(io::Error::new(io::ErrorKind::TimedOut, "no response to pings"));
+            }
+            state.unanswered_ping_count += 1;
+            let envelope = Envelope { code: CODE_PING, call_id: PING_CALL_ID, server_time_us: 0 };
+            self.outbox.push_frame(envelope, &(), Payload::default());
+        }
+    }
+
+    fn close(&self, reason: String) {
+        tracing::debug!(address = self.address, reason, "connection closed");
+        let mut state = self.state.lock();
+        state.failure = Some((Instant::now(), reason));
+        state.waiters.clear();
+        if !self.settled.initialized() {
+            self.settled.set(()).expect("only the connection's task sets it");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+use std::time::Duration;
+
+use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Request, Router, RpcError};
+use groupstore_runtime::Environment;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+#[derive(Serialize, Deserialize)]
+enum Probe {
+    Echo(usize),
+    Drop,
+}
+
+impl Method for Probe {
+    const ID: u16 = 1;
+    const LANE: Lane = Lane::Data;
+    type Response = usize;
+}
+
+async fn start_server() -> (Client, String) {
+    let environment = Environment::new_production();
+    let secret = ClusterSecret::generate(&environment);
+    let listener = environment.network.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.get_local_address().unwrap();
+    let mut router = Router::default();
+    router.add_handler(|request: Request<Probe>, responder| {
+        if let Probe::Echo(number) = request.message {
+            responder.respond_with_payload(&number, request.payload.into());
+        }
+    });
+    tokio::spawn(router.serve(listener, environment.clone(), secret.clone()));
+    (Client::new(environment, secret), address)
+}
+
+fn get_deadline() -> Instant {
+    Instant::now() + Duration::from_secs(30)
+}
+
+#[tokio::test]
+async fn concurrent_calls_receive_their_own_responses() {
+    let (client, address) = &start_server().await;
+    futures::future::join_all((0..200).map(|number| async move {
+        let payload = vec![number as u8; number * 1531];
+        let (response, echoed) = client
+            .call_with_payload(
+                address,
+                &Probe::Echo(number),
+                payload.clone().into(),
+                get_deadline(),
+            )
+            .await
+            .unwrap();
+        assert_eq!(response, number);
+        assert!(echoed == payload);
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn dropped_request_fails_its_caller() {
+    let (client, address) = start_server().await;
+    let result = client.call(&address, &Probe::Drop, get_deadline()).await;
+    assert!(matches!(result, Err(RpcError::Failed { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn client_of_another_cluster_is_refused() {
+    let (_, address) = start_server().await;
+    let environment = Environment::new_production();
+    let client = Client::new(environment.clone(), ClusterSecret::generate(&environment));
+    let error = client.call(&address, &Probe::Echo(1), get_deadline()).await.unwrap_err();
+    assert!(!error.is_outcome_unknown());
+    assert!(error.to_string().contains("cluster_id="), "{error}");
+}

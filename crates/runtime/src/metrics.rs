@@ -1,0 +1,66 @@
+//! The Prometheus metric families that all roles share.
+//!
+//! Looking up a label takes a lock, so hot paths keep the returned handle.
+
+use std::sync::LazyLock;
+
+pub use prometheus::{Histogram, IntCounter, IntGauge};
+use prometheus::{
+    HistogramVec, IntCounterVec, IntGaugeVec, TextEncoder, exponential_buckets,
+    register_histogram_vec, register_int_counter_vec, register_int_gauge_vec,
+};
+
+fn register_histogram(name: &str, help: &str, label: &str, first_bound: f64) -> HistogramVec {
+    exponential_buckets(first_bound, 2.0, 16)
+        .and_then(|buckets| register_histogram_vec!(name, help, &[label], buckets))
+        .expect("the metric definition is valid")
+}
+
+/// `groupstore_stage_seconds{stage}`: the latency of one pipeline stage or queue.
+pub fn get_stage_histogram(stage: &str) -> Histogram {
+    static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
+        register_histogram("groupstore_stage_seconds", "Latency per stage", "stage", 0.000_125)
+    });
+    FAMILY.with_label_values(&[stage])
+}
+
+/// `groupstore_batch_size{batch}`: items per batch.
+pub fn get_batch_histogram(batch: &str) -> Histogram {
+    static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
+        register_histogram("groupstore_batch_size", "Items per batch", "batch", 1.0)
+    });
+    FAMILY.with_label_values(&[batch])
+}
+
+/// `groupstore_events_total{event}`.
+pub fn get_event_counter(event: &str) -> IntCounter {
+    static FAMILY: LazyLock<IntCounterVec> = LazyLock::new(|| {
+        register_int_counter_vec!("groupstore_events_total", "Event counts", &["event"])
+            .expect("the metric definition is valid")
+    });
+    FAMILY.with_label_values(&[event])
+}
+
+/// `groupstore_state{name}`: a current quantity.
+pub fn get_state_gauge(name: &str) -> IntGauge {
+    static FAMILY: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+        register_int_gauge_vec!("groupstore_state", "Current quantities", &["name"])
+            .expect("the metric definition is valid")
+    });
+    FAMILY.with_label_values(&[name])
+}
+
+/// Records the time since `$start` in the histogram of the constant `$stage`.
+#[macro_export]
+macro_rules! observe_stage {
+    ($stage:literal, $start:expr) => {{
+        static HISTOGRAM: std::sync::LazyLock<$crate::metrics::Histogram> =
+            std::sync::LazyLock::new(|| $crate::metrics::get_stage_histogram($stage));
+        HISTOGRAM.observe($start.elapsed().as_secs_f64());
+    }};
+}
+
+/// Renders every metric of this process in the Prometheus text format.
+pub fn render_metrics() -> String {
+    TextEncoder::new().encode_to_string(&prometheus::gather()).expect("every family has a name")
+}

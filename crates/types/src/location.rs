@@ -1,0 +1,45 @@
+//! Where the bytes of an object are stored.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{BlobId, DiskId, GroupId, ObjectKey};
+
+/// The position of one record in a group file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub disk_id: DiskId,
+    pub group_id: GroupId,
+    pub offset: u64,
+}
+
+/// `data_count` data fragments plus `parity_count` parity fragments.
+/// With `data_count == 1` every fragment is a full copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub data_count: u8,
+    pub parity_count: u8,
+}
+
+impl Layout {
+    pub fn fragment_count(self) -> usize {
+        usize::from(self.data_count) + usize::from(self.parity_count)
+    }
+}
+
+/// One independently placed byte range of a blob.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub length: u32,
+    pub layout: Layout,
+    /// One location per fragment, ordered by fragment index.
+    pub locations: SmallVec<[Location; 6]>,
+}
+
+/// Identifies a chunk, and thereby the only index rows that can reference its fragments.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkOwner {
+    pub object: ObjectKey,
+    pub blob_id: BlobId,
+    pub chunk_index: u32,
+}

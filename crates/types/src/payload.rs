@@ -1,0 +1,55 @@
+//! Bytes that travel from a socket to a disk without being concatenated.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+/// CRC-32C, the checksum of every internal format.
+pub fn compute_crc(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// A byte string stored as a sequence of nonempty shared buffers.
+#[derive(Debug, Clone, Default)]
+pub struct Payload {
+    segments: SmallVec<[Bytes; 2]>,
+    length: usize,
+}
+
+impl Payload {
+    pub fn push(&mut self, segment: Bytes) {
+        if !segment.is_empty() {
+            self.length += segment.len();
+            self.segments.push(segment);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    pub fn segments(&self) -> &[Bytes] {
+        &self.segments
+    }
+
+    pub fn into_segments(self) -> impl Iterator<Item = Bytes> {
+        self.segments.into_iter()
+    }
+
+    pub fn compute_crc(&self) -> u32 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+        self.segments.iter().for_each(|segment| digest.update(segment));
+        digest.finalize() as u32
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for Payload {
+    fn from(bytes: T) -> Self {
+        let mut payload = Self::default();
+        payload.push(bytes.into());
+        payload
+    }
+}

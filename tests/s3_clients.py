@@ -1,0 +1,67 @@
+"""S3 clients that can reach only the test cluster."""
+
+import contextlib
+import os
+import socket
+from http.client import HTTPResponse
+from urllib.parse import urlsplit
+
+import boto3
+import pytest
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.config import Config
+from botocore.credentials import Credentials
+from botocore.exceptions import ClientError
+
+
+def create_client(cluster, gateway_index=0, **config):
+    return boto3.session.Session().client(
+        "s3",
+        endpoint_url=cluster.manifest["endpoints"][gateway_index],
+        region_name=cluster.manifest["region"],
+        aws_access_key_id=cluster.manifest["access_key"],
+        aws_secret_access_key=cluster.manifest["secret_key"],
+        config=Config(**config),
+    )
+
+
+def create_environment(cluster):
+    return os.environ | {
+        "AWS_ACCESS_KEY_ID": cluster.manifest["access_key"],
+        "AWS_SECRET_ACCESS_KEY": cluster.manifest["secret_key"],
+        "AWS_DEFAULT_REGION": cluster.manifest["region"],
+    }
+
+
+def read_object(client, bucket, key, **arguments):
+    return client.get_object(Bucket=bucket, Key=key, **arguments)["Body"].read()
+
+
+@contextlib.contextmanager
+def expect_error(code):
+    with pytest.raises(ClientError) as raised:
+        yield
+    assert raised.value.response["Error"]["Code"] == code
+
+
+def send_raw_request(cluster, method, path, body=b"", headers=None, gateway_index=0):
+    """Signs and sends exactly these bytes, and returns the status and the response body."""
+    url = cluster.manifest["endpoints"][gateway_index] + path
+    target = urlsplit(url)
+    headers = {
+        "Host": target.netloc,
+        "Content-Length": str(len(body)),
+        "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD",
+    } | (headers or {})
+    request = AWSRequest(method, url, headers)
+    credentials = Credentials(cluster.manifest["access_key"], cluster.manifest["secret_key"])
+    SigV4Auth(credentials, "s3", cluster.manifest["region"]).add_auth(request)
+    head = "".join(f"{name}: {value}\r\n" for name, value in request.headers.items())
+    with socket.create_connection((target.hostname, target.port), timeout=60) as connection:
+        connection.sendall(f"{method} {path} HTTP/1.1\r\n{head}\r\n".encode() + body)
+        if len(body) < int(headers["Content-Length"]):
+            connection.shutdown(socket.SHUT_WR)
+        response = HTTPResponse(connection, method=method)
+        response.begin()
+        return response.status, response.read()

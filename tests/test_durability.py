@@ -1,0 +1,75 @@
+import itertools
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+from botocore.exceptions import BotoCoreError, ClientError
+
+from local_cluster import LocalCluster, wait_until
+from s3_clients import create_client, read_object
+
+SLOW_DISKS = "--sync-latency-ms=2..10"
+
+
+def generate_body(key):
+    generator = random.Random(key)
+    return generator.randbytes(generator.choice([4 << 10, 200 << 10]))
+
+
+def test_concurrent_uploaders_share_syncs(tmp_path):
+    with LocalCluster(tmp_path, SLOW_DISKS) as cluster:
+        report = cluster.run_bench(
+            "--connections=1000",
+            "--size=4KiB",
+            "--read-back",
+            "--warmup-seconds=0",
+            "--duration-seconds=3",
+        )
+        storage, index = cluster.sum_metrics("storage"), cluster.sum_metrics("index")
+    for summary in report["put"], report["get"]:
+        assert summary["success_count"] >= 1000
+        assert summary["refused_count"] == summary["error_count"] == 0, summary
+        assert summary["wrong_answer_count"] == 0, summary
+    replica_write_count = 3 * report["put"]["success_count"]
+    assert replica_write_count > 2 * storage['groupstore_events_total{event="group_sync"}'] > 0
+    assert replica_write_count > 2 * index['groupstore_events_total{event="raft_sync"}'] > 0
+
+
+def test_acknowledged_objects_survive_sigkill_of_every_process(tmp_path):
+    acknowledged_keys = []
+
+    def upload_until_failure(client, uploader_index):
+        for number in itertools.count():
+            key = f"{uploader_index}/{number}"
+            try:
+                client.put_object(Bucket="photos", Key=key, Body=generate_body(key))
+            except (BotoCoreError, ClientError):
+                return
+            acknowledged_keys.append(key)
+
+    with ThreadPoolExecutor(16) as pool, LocalCluster(tmp_path, SLOW_DISKS) as cluster:
+        clients = [create_client(cluster, index, retries={"max_attempts": 0}) for index in (0, 1)]
+        clients[0].create_bucket(Bucket="photos")
+        uploads = pool.map(upload_until_failure, clients * 8, range(16))
+        wait_until(lambda: len(acknowledged_keys) >= 500)
+        cluster.launcher.kill()
+        cluster.kill_nodes(cluster.list_nodes())
+        list(uploads)
+
+    with LocalCluster(tmp_path) as reopened:
+        assert reopened.manifest["secret_key"] == cluster.manifest["secret_key"]
+        client = create_client(reopened)
+        for key in acknowledged_keys:
+            assert read_object(client, "photos", key) == generate_body(key)
+
+
+def test_faults_are_injectable_only_when_enabled(cluster, tmp_path):
+    def inject_faults(target):
+        node = f"--node={target.list_nodes('index')[0]['rpc_address']}"
+        return [
+            target.run_admin("set-sync-latency", node, "5"),
+            target.run_admin("throttle", node, "--entries-per-second=100"),
+        ]
+
+    assert all("without --fault-injection" in result.stderr for result in inject_faults(cluster))
+    with LocalCluster(tmp_path, "--fault-injection", "--storage-nodes=3") as enabled:
+        assert [result.returncode for result in inject_faults(enabled)] == [0, 0]
