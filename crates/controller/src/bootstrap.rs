@@ -12,7 +12,8 @@ use groupstore_index::protocol::Command as ShardCommand;
 use groupstore_rpc::{Client, RpcError};
 use tokio::time::{Instant, sleep};
 
-use crate::protocol::{Command, Credential, Rejection};
+use crate::catalog::Credential;
+use crate::protocol::{Command, Rejection};
 use crate::{
     ClusterMap, ClusterSettings, ControllerClient, NodeDescriptor, Role, retry_until_available,
 };

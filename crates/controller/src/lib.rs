@@ -4,6 +4,7 @@
 //! cache what they read from it, and keep serving while it is unavailable.
 
 mod bootstrap;
+pub mod catalog;
 mod client;
 mod map;
 pub mod protocol;

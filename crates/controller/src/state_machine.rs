@@ -2,47 +2,35 @@
 //!
 //! | Key | Row |
 //! |---|---|
-//! | `b`, name | [`Bucket`] |
-//! | `k`, access key | [`Credential`] |
+//! | `a` to `l` | the [`catalog`] |
 //! | `m` | [`ClusterMap`] |
 //! | `n` | [`Counters`] |
 
 use std::io;
 
-use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, StateMachine, Transaction};
-use groupstore_types::{BucketId, DiskId, NodeId, codec};
+use groupstore_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{Bucket, Command, Credential, Query, Rejection};
+use crate::catalog::{self, Credential, encode_credential_key};
+use crate::protocol::{Command, Query, Rejection};
 use crate::{ClusterMap, DiskEntry, NodeDescriptor, Role};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
-const MAX_BUCKET_COUNT: u32 = 10_000;
 
 /// Exists once the cluster is initialized.
 #[derive(Default, Serialize, Deserialize)]
 struct Counters {
     map_version: u64,
     last_disk_id: u32,
-    last_bucket_id: u32,
-    bucket_count: u32,
 }
 
-fn encode_bucket_key(name: &str) -> Vec<u8> {
-    [b"b", name.as_bytes()].concat()
-}
-
-fn encode_credential_key(access_key: &str) -> Vec<u8> {
-    [b"k", access_key.as_bytes()].concat()
-}
-
-fn encode_success(value: impl Serialize) -> Vec<u8> {
+pub fn encode_success(value: impl Serialize) -> Vec<u8> {
     codec::encode(&Ok::<_, Rejection>(value))
 }
 
-fn encode_rejection(rejection: Rejection) -> Vec<u8> {
+pub fn encode_rejection(rejection: Rejection) -> Vec<u8> {
     codec::encode(&Err::<(), _>(rejection))
 }
 
@@ -70,20 +58,7 @@ impl StateMachine for ControllerStateMachine {
                 encode_success(None::<ClusterMap>)
             }
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
-            Query::GetBucket { name } => {
-                encode_success(reader.get::<Bucket>(&encode_bucket_key(&name))?)
-            }
-            Query::GetCredential { access_key } => {
-                encode_success(reader.get::<Credential>(&encode_credential_key(&access_key))?)
-            }
-            Query::ListBuckets => {
-                let mut buckets = Vec::<Bucket>::new();
-                reader.scan(b"b", b"c", &mut |_, value| {
-                    buckets.push(codec::decode(value)?);
-                    Ok(ScanStep::Next)
-                })?;
-                encode_success(buckets)
-            }
+            Query::Catalog(query) => catalog::run_query(reader, query)?,
         })
     }
 }
@@ -108,7 +83,7 @@ fn apply_command(
             store_map(transaction, &mut counters, &mut map);
             encode_success(map)
         }
-        Command::CreateBucket { name } => create_bucket(transaction, &mut counters, name, time)?,
+        Command::Catalog(command) => catalog::apply_command(transaction, time, command)?,
     };
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(response)
@@ -160,27 +135,4 @@ fn register_node(
         };
         map.disks.insert(disk_id, DiskEntry { directory_id, node_id, incarnation });
     }
-}
-
-fn create_bucket(
-    transaction: &mut Transaction,
-    counters: &mut Counters,
-    name: String,
-    time: LogTime,
-) -> io::Result<Vec<u8>> {
-    let key = encode_bucket_key(&name);
-    if let Some(bucket) = transaction.get::<Bucket>(&key)? {
-        return Ok(encode_success(bucket));
-    }
-    if counters.bucket_count == MAX_BUCKET_COUNT {
-        return Ok(encode_rejection(Rejection::TooManyBuckets {
-            max_bucket_count: MAX_BUCKET_COUNT,
-        }));
-    }
-    counters.bucket_count += 1;
-    counters.last_bucket_id += 1;
-    let bucket =
-        Bucket { id: BucketId(counters.last_bucket_id), name, created_unix_ms: time.unix_time_ms };
-    transaction.put(key, &bucket);
-    Ok(encode_success(bucket))
 }

@@ -6,7 +6,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use groupstore_controller::ControllerClient;
-use groupstore_controller::protocol::{Bucket, Command, Credential, Query};
+use groupstore_controller::catalog::{Bucket, Command, Credential, Query};
+use groupstore_controller::protocol;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 
@@ -41,11 +42,20 @@ impl Catalog {
     }
 
     pub async fn create_bucket(&self, name: String) -> Result<Bucket, GatewayError> {
-        Ok(self.controller.run_command(&Command::CreateBucket { name }, start_deadline()).await?)
+        Ok(self
+            .controller
+            .run_command(
+                &protocol::Command::Catalog(Command::CreateBucket { name }),
+                start_deadline(),
+            )
+            .await?)
     }
 
     pub async fn list_buckets(&self) -> Result<Vec<Bucket>, GatewayError> {
-        Ok(self.controller.run_query(&Query::ListBuckets, start_deadline()).await?)
+        Ok(self
+            .controller
+            .run_query(&protocol::Query::Catalog(Query::ListBuckets), start_deadline())
+            .await?)
     }
 
     async fn find_cached<T: DeserializeOwned>(
@@ -57,8 +67,10 @@ impl Catalog {
         if let Some(value) = cache.read().get(key) {
             return Ok(Some(value.clone()));
         }
-        let value: Option<Arc<T>> =
-            self.controller.run_query(&create_query(key.into()), start_deadline()).await?;
+        let value: Option<Arc<T>> = self
+            .controller
+            .run_query(&protocol::Query::Catalog(create_query(key.into())), start_deadline())
+            .await?;
         if let Some(value) = &value {
             cache.write().insert(key.into(), value.clone());
         }

@@ -23,9 +23,9 @@ impl From<GatewayError> for S3Error {
                 return create_client_error("IdempotencyParameterMismatch", error.to_string());
             }
             GatewayError::Rejected(Rejection::BlobClosed) => S3ErrorCode::RequestTimeout,
-            GatewayError::Controller(ControllerError::Rejected(
-                ControllerRejection::TooManyBuckets { .. },
-            )) => S3ErrorCode::TooManyBuckets,
+            GatewayError::Controller(ControllerError::Rejected(ControllerRejection::Catalog(
+                groupstore_controller::catalog::Rejection::TooManyBuckets { .. },
+            ))) => S3ErrorCode::TooManyBuckets,
             GatewayError::Index(ExecuteError::Decode(_)) => S3ErrorCode::InternalError,
             GatewayError::Overloaded | GatewayError::ObjectReplaced => S3ErrorCode::SlowDown,
             // These messages name internal addresses, so they go only to the log.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use groupstore_commit_log::{Disk, LocalDisk};
-use groupstore_controller::protocol::Credential;
+use groupstore_controller::catalog::Credential;
 use groupstore_controller::{ClusterSettings, Role, announce_index_addresses, initialize_cluster};
 use groupstore_rpc::{Client, ClusterSecret, Ping};
 use groupstore_runtime::Environment;

@@ -8,21 +8,20 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 
 use groupstore_consensus::MAX_GROUP_COUNT;
-use groupstore_controller::protocol::Credential;
+use groupstore_controller::catalog::Credential;
 use groupstore_controller::{ClusterSettings, initialize_cluster};
 use groupstore_index::rows::ShardSettings;
-use groupstore_rpc::ClusterSecret;
 use groupstore_runtime::Environment;
 
-use crate::node::SecretOptions;
-use crate::secret_file::{read_or_create_secret_file, write_secret_file};
+use crate::secret_file::read_or_create_secret_file;
+use crate::security::{CreateSecretOptions, SecretOptions};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a whole cluster on this machine, in the foreground
     Up(local::Options),
     /// Create the secret that the nodes of a new cluster share
-    CreateSecret(SecretOptions),
+    CreateSecret(CreateSecretOptions),
     /// Create a cluster from running, empty index nodes
     Init {
         #[command(flatten)]
@@ -77,14 +76,7 @@ impl Command {
         let environment = Environment::new_production();
         match self {
             Self::Up(options) => options.run().await,
-            Self::CreateSecret(SecretOptions { secret_file }) => {
-                anyhow::ensure!(
-                    !secret_file.try_exists()?,
-                    "{} already exists",
-                    secret_file.display()
-                );
-                write_secret_file(&secret_file, &ClusterSecret::generate(&environment))
-            }
+            Self::CreateSecret(options) => options.run(),
             Self::Init { secret, index_nodes, credential_file, settings } => {
                 let client = secret.create_client()?;
                 let credential = read_or_create_secret_file(&credential_file, || {

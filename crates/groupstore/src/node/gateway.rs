@@ -4,6 +4,7 @@ use groupstore_controller::Role;
 use groupstore_gateway::objects::ObjectStore;
 use groupstore_gateway::{Catalog, serve_s3};
 use groupstore_rpc::Router;
+use groupstore_runtime::{Network, TcpNetwork};
 
 use super::NodeOptions;
 use super::identity::generate_node_id;
@@ -27,7 +28,7 @@ impl Options {
             .await?;
         let region = map.settings.region.clone();
         let objects = ObjectStore::start(&node.controller, node.controller.watch_map(map));
-        let s3_listener = environment.network.listen(&self.s3_address).await?;
+        let s3_listener = TcpNetwork.listen(&self.s3_address).await?;
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
         Ok(tokio::spawn(serve_s3(s3_listener, objects, Catalog::new(node.controller), region))
             .await?)

@@ -14,24 +14,11 @@ use bytes::Bytes;
 use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
 use groupstore_rpc::{Client, Router};
 use groupstore_runtime::metrics::render_metrics;
-use groupstore_runtime::{Environment, Listener};
+use groupstore_runtime::{Listener, Network, TcpNetwork};
 use http::{Response, StatusCode, header};
 use http_body_util::Full;
 
-use crate::secret_file::read_secret_file;
-
-#[derive(clap::Args)]
-pub struct SecretOptions {
-    /// The cluster's secret, from `groupstore cluster create-secret`
-    #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
-    pub secret_file: PathBuf,
-}
-
-impl SecretOptions {
-    pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(Environment::new_production(), read_secret_file(&self.secret_file)?))
-    }
-}
+use crate::security::SecretOptions;
 
 /// The options of every role.
 #[derive(clap::Args)]
@@ -82,7 +69,7 @@ impl NodeOptions {
         let network = &client.environment().network;
         let listener = network.listen(&self.rpc_address).await?;
         if let Some(address) = &self.metrics_address {
-            tokio::spawn(serve_metrics(network.listen(address).await?));
+            tokio::spawn(serve_metrics(TcpNetwork.listen(address).await?));
         }
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let descriptor = NodeDescriptor {

@@ -1,4 +1,4 @@
-//! `groupstore admin`.
+//! Changes the injected faults of a running node.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use groupstore_consensus::ReplicaThrottle;
 use groupstore_types::ShardId;
 use tokio::time::Instant;
 
-use crate::node::SecretOptions;
 use crate::node::faults::InjectFault;
+use crate::security::SecretOptions;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -1,0 +1,10 @@
+//! Manages access keys.
+
+#[derive(clap::Subcommand)]
+pub enum Command {}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {}
+    }
+}

@@ -1,0 +1,33 @@
+//! `groupstore admin`.
+
+mod faults;
+mod keys;
+mod maintenance;
+mod membership;
+mod recovery;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Keys(keys::Command),
+    #[command(flatten)]
+    Membership(membership::Command),
+    #[command(flatten)]
+    Maintenance(maintenance::Command),
+    #[command(flatten)]
+    Recovery(recovery::Command),
+    #[command(flatten)]
+    Faults(faults::Command),
+}
+
+impl Command {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Keys(command) => command.run().await,
+            Self::Membership(command) => command.run().await,
+            Self::Maintenance(command) => command.run().await,
+            Self::Recovery(command) => command.run().await,
+            Self::Faults(command) => command.run().await,
+        }
+    }
+}
