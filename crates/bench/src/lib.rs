@@ -1,9 +1,9 @@
 //! An S3 load generator that works against any S3 endpoint and checks every answer.
 
-mod bodies;
+pub mod bodies;
 pub mod client;
 mod command;
-mod keys;
+pub mod keys;
 mod load;
 mod options;
 mod report;
