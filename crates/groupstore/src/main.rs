@@ -5,6 +5,7 @@ mod cluster;
 mod config_file;
 mod node;
 mod secret_file;
+mod security;
 
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
