@@ -6,6 +6,7 @@
 mod catalog;
 mod error;
 pub mod objects;
+pub mod operations;
 mod s3;
 mod server;
 

@@ -9,17 +9,16 @@ use std::time::Duration;
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::IndexClient;
-use groupstore_index::protocol::{Command, ListPage, ListQuery, Mutation};
-use groupstore_index::rows::RequestIdentity;
+use groupstore_index::protocol::{Command, Outcome};
 use groupstore_runtime::{Environment, observe_stage};
-use groupstore_types::{ObjectKey, RequestId, ShardId, codec};
-pub use put::PutRequest;
-use serde::Serialize;
-use sha2::{Digest, Sha256};
+use groupstore_types::ShardId;
+pub use put::{BodyGuard, StoredBody};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::GatewayError;
+#[allow(unused_imports)]
+pub use crate::operations::*;
 
 /// The time that the cluster has for one request, or for one chunk of a large body.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -29,16 +28,14 @@ pub fn start_deadline() -> Instant {
     Instant::now() + REQUEST_TIMEOUT
 }
 
-/// The first `N` bytes of the SHA-256 of the encoding of `value`.
-pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
-    *Sha256::digest(codec::encode(value)).first_chunk().expect("N is at most 32")
-}
+/// The success type of [`Outcome`].
+type CommandResponse = <Outcome as IntoIterator>::Item;
 
 pub struct ObjectStore {
     environment: Environment,
     blobs: BlobClient,
     index: IndexClient,
-    body_budget: Semaphore,
+    body_budget: Arc<Semaphore>,
 }
 
 impl ObjectStore {
@@ -49,7 +46,7 @@ impl ObjectStore {
             environment: client.environment().clone(),
             blobs: BlobClient::start(client.clone(), maps),
             index,
-            body_budget: Semaphore::new(MAX_BUFFERED_BODY_BYTES),
+            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
         })
     }
 
@@ -57,31 +54,17 @@ impl ObjectStore {
         &self.environment
     }
 
-    pub async fn delete_object(
-        &self,
-        object: ObjectKey,
-        request_id: RequestId,
-    ) -> Result<(), GatewayError> {
-        let request = RequestIdentity { id: request_id, fingerprint: compute_digest(&"delete") };
-        let shard_id = self.index.find_shard(&object);
-        self.commit_command(
-            shard_id,
-            &Command::Mutate { object, request, mutation: Mutation::Delete },
-            start_deadline(),
-        )
-        .await
+    pub fn index(&self) -> &IndexClient {
+        &self.index
     }
 
-    pub async fn list_objects(&self, query: ListQuery) -> Result<ListPage, GatewayError> {
-        Ok(self.index.list_objects(query, start_deadline()).await?)
-    }
-
-    async fn commit_command(
+    /// Returns once `command` is committed on a durable quorum and applied.
+    pub async fn commit_command(
         &self,
         shard_id: ShardId,
         command: &Command,
         deadline: Instant,
-    ) -> Result<(), GatewayError> {
+    ) -> Result<CommandResponse, GatewayError> {
         let start = Instant::now();
         let outcome = self.index.run_command(shard_id, command, deadline).await;
         observe_stage!("gateway_index_commit", start);

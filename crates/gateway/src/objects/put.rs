@@ -7,52 +7,61 @@ use std::pin::{Pin, pin};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use groupstore_index::protocol::{Command, Mutation};
-use groupstore_index::rows::{BlobExtent, Content, ObjectValue, RequestIdentity};
+use groupstore_index::IndexClient;
+use groupstore_index::protocol::Command;
+use groupstore_index::rows::{BlobExtent, Content};
 use groupstore_runtime::observe_stage;
-use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, Payload, RequestId, ShardId};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, Payload, ShardId};
 use md5::{Digest, Md5};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::{ObjectStore, compute_digest, start_deadline};
+use super::{ObjectStore, start_deadline};
 use crate::GatewayError;
 
 const CHUNK_LENGTH: u32 = 4 << 20;
 
-pub struct PutRequest {
-    pub object: ObjectKey,
-    pub request_id: RequestId,
-    pub size: u64,
-    pub headers: Vec<(String, Vec<u8>)>,
+/// A body whose bytes are synced, ready to be referenced by a command to its object's shard.
+#[non_exhaustive]
+pub struct StoredBody {
+    pub content: Content,
+    pub md5: [u8; 16],
+    /// The deadline of the command that references `content`.
+    pub deadline: Instant,
+    /// Must live until that command has returned.
+    pub guard: BodyGuard,
+}
+
+pub struct BodyGuard {
+    _memory: OwnedSemaphorePermit,
+    _open_blob: Option<OpenBlob>,
 }
 
 impl ObjectStore {
-    /// Stores an object durably and returns its MD5.
-    ///
-    /// `body` must fail unless it yields exactly `request.size` bytes. `verify_md5` can reject the
-    /// complete body before it becomes visible.
-    pub async fn put_object<E: From<GatewayError>>(
+    /// Admits, receives, hashes and syncs a body. The content is `Empty`, `Inline`, or `Blobs` with
+    /// one open blob. `body` must fail unless it yields exactly `size` bytes.
+    pub async fn store_body<E: From<GatewayError>>(
         &self,
-        request: PutRequest,
+        object: &ObjectKey,
+        size: u64,
         body: impl Stream<Item = Result<Bytes, E>>,
-        verify_md5: impl FnOnce([u8; 16]) -> Result<(), E>,
-    ) -> Result<[u8; 16], E> {
-        let PutRequest { object, request_id, size, headers } = request;
+    ) -> Result<StoredBody, E> {
         let buffered_length = size.min(2 * u64::from(CHUNK_LENGTH)) as u32;
-        let _memory = self
+        let memory = self
             .body_budget
-            .try_acquire_many(buffered_length)
+            .clone()
+            .try_acquire_many_owned(buffered_length)
             .map_err(|_| GatewayError::Overloaded)?;
         let mut reader = ChunkReader { body: pin!(body), remainder: Bytes::new(), md5: Md5::new() };
-        let shard_id = self.index.find_shard(&object);
+        let shard_id = self.index.find_shard(object);
         let blob_id = BlobId(self.environment.generate_bytes());
-        let mut owner = ChunkOwner { object, blob_id, chunk_index: 0 };
+        let mut owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
         let mut open_blob = None;
 
         let (content, md5, deadline);
         if size <= CHUNK_LENGTH.into() {
             let data = reader.read_chunk(size as usize).await?;
-            md5 = reader.finish(verify_md5).await?;
+            md5 = reader.finish().await?;
             deadline = start_deadline();
             content = match size {
                 0 => Content::Empty,
@@ -62,27 +71,20 @@ impl ObjectStore {
                 },
             };
         } else {
-            open_blob = Some(OpenBlob { store: self, shard_id, blob_id });
+            open_blob = Some(OpenBlob { index: self.index.clone(), shard_id, blob_id });
             let extent = BlobExtent { blob_id, size, chunk_length: CHUNK_LENGTH };
             self.write_blob(&mut owner, extent, &mut reader).await?;
-            md5 = reader.finish(verify_md5).await?;
+            md5 = reader.finish().await?;
             deadline = start_deadline();
             content = Content::Blobs(vec![extent]);
         }
 
-        let request = RequestIdentity {
-            id: request_id,
-            fingerprint: compute_digest(&("put", size, md5, &headers)),
-        };
-        let mutation = Mutation::Put(Box::new(ObjectValue { size, md5, headers, content }));
-        self.commit_command(
-            shard_id,
-            &Command::Mutate { object: owner.object, request, mutation },
+        Ok(StoredBody {
+            content,
+            md5,
             deadline,
-        )
-        .await?;
-        drop(open_blob);
-        Ok(md5)
+            guard: BodyGuard { _memory: memory, _open_blob: open_blob },
+        })
     }
 
     async fn write_chunk(
@@ -125,16 +127,16 @@ impl ObjectStore {
 
 /// Aborts a blob when its PUT ends in any way, cancellation included. The abort changes nothing
 /// if the blob was committed; a PUT that was a duplicate leaves it open.
-struct OpenBlob<'a> {
-    store: &'a ObjectStore,
+struct OpenBlob {
+    index: IndexClient,
     shard_id: ShardId,
     blob_id: BlobId,
 }
 
-impl Drop for OpenBlob<'_> {
+impl Drop for OpenBlob {
     fn drop(&mut self) {
         let (index, shard_id, command) =
-            (self.store.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
+            (self.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
         tokio::spawn(async move {
             if let Err(error) = index.run_command(shard_id, &command, start_deadline()).await {
                 tracing::warn!(%error, "cannot abort an upload");
@@ -168,12 +170,8 @@ impl<E, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'_, S> {
     }
 
     /// Reads to the end of the body, where its signature and checksums are verified.
-    async fn finish(
-        mut self,
-        verify_md5: impl FnOnce([u8; 16]) -> Result<(), E>,
-    ) -> Result<[u8; 16], E> {
+    async fn finish(mut self) -> Result<[u8; 16], E> {
         while self.body.try_next().await?.is_some() {}
-        let md5 = self.md5.finalize().into();
-        verify_md5(md5).map(|()| md5)
+        Ok(self.md5.finalize().into())
     }
 }
