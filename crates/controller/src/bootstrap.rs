@@ -123,13 +123,7 @@ fn create_initial_map(
 ) -> Result<ClusterMap, BootstrapError> {
     // Each node replaces its descriptor when it registers.
     let describe_peer = |Peer { node_id, address }: &Peer| {
-        let descriptor = NodeDescriptor {
-            role: Role::Index,
-            name: address.clone(),
-            address: address.clone(),
-            failure_domain: address.clone(),
-        };
-        (*node_id, descriptor)
+        (*node_id, NodeDescriptor::new(Role::Index, address, address).into())
     };
     let nodes: BTreeMap<_, _> = peers.iter().map(describe_peer).collect();
     let replica_count = usize::from(settings.index_replica_count);
@@ -143,5 +137,5 @@ fn create_initial_map(
     let groups = (0..=settings.shard_count)
         .map(|_| node_ids.by_ref().take(replica_count).collect())
         .collect();
-    Ok(ClusterMap { version: 0, settings, nodes, disks: BTreeMap::new(), groups })
+    Ok(ClusterMap { nodes, groups, ..ClusterMap::new(settings) })
 }

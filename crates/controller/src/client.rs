@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::protocol::{Command, Query, Rejection};
-use crate::{CONTROLLER_GROUP_ID, ClusterMap, NodeDescriptor};
+use crate::{CONTROLLER_GROUP_ID, ClusterMap, DiskReport, NodeDescriptor};
 
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -108,6 +108,22 @@ impl ControllerClient {
     ) -> Result<ClusterMap, Rejection> {
         let command = Command::RegisterNode { node_id, descriptor, directory_ids };
         retry_until_available(|deadline| self.run_command(&command, deadline)).await
+    }
+
+    /// Reads the current map linearizably.
+    pub async fn fetch_map(&self, deadline: Instant) -> Result<ClusterMap, ControllerError> {
+        let map: Option<_> = self.run_query(&Query::GetMap { known_version: 0 }, deadline).await?;
+        Ok(map.ok_or(Rejection::NotInitialized)?)
+    }
+
+    /// Like [`Self::watch_map`], for the registered node `node_id`.
+    pub fn start_heartbeats(
+        &self,
+        _node_id: NodeId,
+        map: ClusterMap,
+        _report_disks: impl Fn() -> Vec<DiskReport> + Send + Sync + 'static,
+    ) -> MapWatch {
+        self.watch_map(map)
     }
 
     /// Polls for newer maps until every clone of the returned watch is dropped.

@@ -14,7 +14,10 @@ pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster
 pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};
 use groupstore_consensus::{RaftGroupId, StateMachine};
 use groupstore_index::ShardStateMachine;
-pub use map::{ClusterMap, ClusterSettings, DiskEntry, NodeDescriptor, Role};
+pub use map::{
+    ClusterMap, ClusterSettings, DiskEntry, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
+};
+pub use protocol::DiskReport;
 
 pub const CONTROLLER_GROUP_ID: RaftGroupId = RaftGroupId(0);
 

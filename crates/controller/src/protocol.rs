@@ -1,10 +1,10 @@
 //! The commands and queries of the controller. Each returns `Result<T, Rejection>`.
 
-use groupstore_types::NodeId;
+use groupstore_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential};
-use crate::{ClusterMap, NodeDescriptor};
+use crate::{ClusterMap, DiskSpace, NodeDescriptor};
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -19,7 +19,22 @@ pub enum Command {
         descriptor: NodeDescriptor,
         directory_ids: Vec<u64>,
     },
+    /// States that every shard has fenced `incarnation` of a draining or lost disk and holds no
+    /// reference to it. Ignored if the disk has a newer incarnation. Returns `()`.
+    ReportEvacuated {
+        disk_id: DiskId,
+        incarnation: u32,
+    },
     Catalog(catalog::Command),
+}
+
+/// What a storage node says about one of its disks in each heartbeat.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub disk_id: DiskId,
+    pub space: DiskSpace,
+    /// Whether it currently fails I/O. A full disk has not failed.
+    pub has_failed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

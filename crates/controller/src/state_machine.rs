@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential, encode_credential_key};
 use crate::protocol::{Command, Query, Rejection};
-use crate::{ClusterMap, DiskEntry, NodeDescriptor, Role};
+use crate::{ClusterMap, DiskEntry, DiskState, NodeDescriptor, Role};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
@@ -83,6 +83,17 @@ fn apply_command(
             store_map(transaction, &mut counters, &mut map);
             encode_success(map)
         }
+        Command::ReportEvacuated { disk_id, incarnation } => {
+            let mut map = load_map(transaction)?;
+            if let Some(disk) = map.disks.get_mut(&disk_id)
+                && disk.incarnation == incarnation
+                && matches!(disk.state, DiskState::Draining | DiskState::Lost)
+            {
+                disk.state = DiskState::Evacuated;
+                store_map(transaction, &mut counters, &mut map);
+            }
+            encode_success(())
+        }
         Command::Catalog(command) => catalog::apply_command(transaction, time, command)?,
     };
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
@@ -124,7 +135,7 @@ fn register_node(
 ) {
     // A gateway has no directory, so it has a new ID at every start.
     map.nodes.retain(|_, node| node.role != Role::Gateway || node.address != descriptor.address);
-    map.nodes.insert(node_id, descriptor);
+    map.nodes.insert(node_id, descriptor.into());
     for &directory_id in directory_ids {
         let (disk_id, incarnation) = match map.find_disk(directory_id) {
             Some((disk_id, disk)) => (disk_id, disk.incarnation + 1),
@@ -133,6 +144,7 @@ fn register_node(
                 (DiskId(counters.last_disk_id), 1)
             }
         };
-        map.disks.insert(disk_id, DiskEntry { directory_id, node_id, incarnation });
+        map.disks
+            .insert(disk_id, DiskEntry { incarnation, ..DiskEntry::new(directory_id, node_id) });
     }
 }

@@ -5,6 +5,9 @@ mod keys;
 mod maintenance;
 mod membership;
 mod recovery;
+mod target;
+
+pub use target::ClusterOptions;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

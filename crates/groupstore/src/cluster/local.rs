@@ -59,14 +59,24 @@ struct LauncherState {
 }
 
 /// The contents of `cluster.json`.
-#[derive(Serialize)]
-struct Manifest {
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
     endpoints: Vec<String>,
     region: String,
     #[serde(flatten)]
     credential: Credential,
-    secret_file: PathBuf,
+    pub secret_file: PathBuf,
     nodes: Vec<NodePlan>,
+}
+
+impl Manifest {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        read_secret_file(&if path.is_dir() { path.join(MANIFEST_FILE_NAME) } else { path.into() })
+    }
+
+    pub fn list_index_addresses(&self) -> Vec<String> {
+        list_index_addresses(&self.nodes)
+    }
 }
 
 impl Options {

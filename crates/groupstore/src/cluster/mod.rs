@@ -13,6 +13,7 @@ use groupstore_controller::{ClusterSettings, initialize_cluster};
 use groupstore_index::rows::ShardSettings;
 use groupstore_runtime::Environment;
 
+pub use self::local::Manifest;
 use crate::secret_file::read_or_create_secret_file;
 use crate::security::{CreateSecretOptions, SecretOptions};
 

@@ -19,7 +19,7 @@ pub struct Topology {
 }
 
 /// One entry of `nodes` in `cluster.json`.
-#[derive(Clone, Serialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NodePlan {
     pub name: String,
     pub role: Role,
@@ -86,7 +86,7 @@ impl Topology {
                 program.display().to_string(),
                 node.role.as_str().into(),
                 format!("--name={}", node.name),
-                format!("--failure-domain={}", node.name),
+                format!("--host={}", node.name),
                 format!("--secret-file={}", directory.join(SECRET_FILE_NAME).display()),
                 format!("--join={index_addresses}"),
                 format!("--rpc-address={}", node.rpc_address),

@@ -59,6 +59,9 @@ impl Options {
         };
         let wait_for_failure =
             async { Err::<(), _>(failure.await?).context("the index node cannot continue") };
-        tokio::try_join!(register, wait_for_failure).map(drop)
+        tokio::select! {
+            result = futures::future::try_join(register, wait_for_failure) => result.map(drop),
+            () = node.wait_for_shutdown() => Ok(()),
+        }
     }
 }

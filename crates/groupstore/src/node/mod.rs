@@ -17,6 +17,7 @@ use groupstore_runtime::metrics::render_metrics;
 use groupstore_runtime::{Listener, Network, TcpNetwork};
 use http::{Response, StatusCode, header};
 use http_body_util::Full;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::security::SecretOptions;
 
@@ -43,9 +44,12 @@ pub struct NodeOptions {
     /// The node's name in reports [default: the advertised address]
     #[arg(long)]
     name: Option<String>,
-    /// Nodes that can fail together share this label [default: the advertised host]
+    /// The machine that the node runs on [default: the advertised host]
     #[arg(long)]
-    failure_domain: Option<String>,
+    host: Option<String>,
+    /// The machine's rack; if set, the rack is the node's failure domain instead of the host
+    #[arg(long)]
+    rack: Option<String>,
     /// Network and protocol threads [default: one per core for a gateway, otherwise 2]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -75,7 +79,9 @@ impl NodeOptions {
         let descriptor = NodeDescriptor {
             role,
             name: self.name.unwrap_or_else(|| address.clone()),
-            failure_domain: self.failure_domain.unwrap_or_else(|| host.into()),
+            failure_domain: self.host.clone().unwrap_or_else(|| host.into()),
+            host: self.host.unwrap_or_else(|| host.into()),
+            rack: self.rack,
             address,
         };
         Ok((Node { descriptor, controller: ControllerClient::new(client, &self.join) }, listener))
@@ -83,6 +89,19 @@ impl NodeOptions {
 }
 
 impl Node {
+    /// Resolves on SIGTERM or SIGINT. The role then finishes its requests and returns.
+    fn wait_for_shutdown(&self) -> impl Future<Output = ()> + Send + use<> {
+        let listen = |kind| signal(kind).expect("SIGTERM and SIGINT can be handled");
+        let (mut terminate, mut interrupt) =
+            (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
+        async move {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        }
+    }
+
     fn client(&self) -> &Client {
         self.controller.rpc_client()
     }
