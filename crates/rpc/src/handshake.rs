@@ -13,7 +13,7 @@ const MAGIC: [u8; 4] = *b"GSRP";
 const PROTOCOL_VERSION: u32 = 1;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What every process of one cluster shares.
+/// What every process of one cluster shares. Not `Debug`, which keeps it out of logs.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSecret {
@@ -34,9 +34,18 @@ impl ClusterSecret {
         Self { cluster_id: environment.generate_bytes(), key: environment.generate_bytes() }
     }
 
+    /// The private key of the cluster's certificate authority.
+    pub fn derive_authority_seed(&self) -> [u8; 32] {
+        self.start_hmac(b"certificate authority").finalize().into_bytes().into()
+    }
+
+    /// No `purpose` may be a prefix of another, so that no proof reveals a derived key.
+    fn start_hmac(&self, purpose: &[u8]) -> Hmac<Sha256> {
+        Hmac::new_from_slice(&self.key).expect("HMAC accepts any key length").chain_update(purpose)
+    }
+
     fn compute_proof(&self, prover: Side, prover_nonce: &[u8], challenge: &[u8]) -> Hmac<Sha256> {
-        Hmac::new_from_slice(&self.key)
-            .expect("HMAC accepts any key length")
+        self.start_hmac(b"proof")
             .chain_update([prover as u8])
             .chain_update(prover_nonce)
             .chain_update(challenge)

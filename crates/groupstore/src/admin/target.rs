@@ -37,7 +37,7 @@ impl ClusterOptions {
             }
             None => (self.join.clone(), self.secret_file.clone().context("set --secret-file")?),
         };
-        Ok(ControllerClient::new(SecretOptions { secret_file }.create_client()?, &seeds))
+        Ok(ControllerClient::new(SecretOptions::from(secret_file).create_client()?, &seeds))
     }
 
     /// Returns a client and the current map.

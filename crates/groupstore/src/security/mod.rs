@@ -1,9 +1,11 @@
-//! The cluster's secrets.
+//! The cluster secret, from which internal authentication and mutual TLS derive.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
+use groupstore_tls::{InternalNetwork, InternalTlsMode};
 
 use crate::secret_file::{read_secret_file, write_secret_file};
 
@@ -12,24 +14,43 @@ pub struct SecretOptions {
     /// The cluster's secret, from `groupstore cluster create-secret`
     #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
     pub secret_file: PathBuf,
+    /// When internal traffic is encrypted; a connection uses TLS if either end requires it
+    #[arg(long, value_name = "MODE", value_enum, default_value_t, env = "GROUPSTORE_INTERNAL_TLS")]
+    internal_tls: InternalTlsMode,
+}
+
+impl From<PathBuf> for SecretOptions {
+    fn from(secret_file: PathBuf) -> Self {
+        Self { secret_file, internal_tls: InternalTlsMode::default() }
+    }
 }
 
 impl SecretOptions {
     pub fn create_client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(Environment::new_production(), read_secret_file(&self.secret_file)?))
+        let secret: ClusterSecret = read_secret_file(&self.secret_file)?;
+        let mut environment = Environment::new_production();
+        environment.network = Arc::new(InternalNetwork::new(
+            environment.network,
+            self.internal_tls,
+            &secret.derive_authority_seed(),
+        )?);
+        Ok(Client::new(environment, secret))
     }
 }
 
 #[derive(clap::Args)]
 pub struct CreateSecretOptions {
-    #[command(flatten)]
-    secret: SecretOptions,
+    /// Where to write the secret; copy this one file to every machine of the cluster
+    #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
+    secret_file: PathBuf,
 }
 
 impl CreateSecretOptions {
     pub fn run(self) -> anyhow::Result<()> {
-        let path = self.secret.secret_file;
+        let path = self.secret_file;
         anyhow::ensure!(!path.try_exists()?, "{} already exists", path.display());
-        write_secret_file(&path, &ClusterSecret::generate(&Environment::new_production()))
+        write_secret_file(&path, &ClusterSecret::generate(&Environment::new_production()))?;
+        println!("Created {}. Copy it to every machine, and keep an offline copy.", path.display());
+        Ok(())
     }
 }

@@ -1,0 +1,142 @@
+//! Mutual TLS between the processes of one cluster.
+//!
+//! Invariant: a connection is plaintext only if both ends permit that. Each end decides from its
+//! own configuration, so no message can downgrade it, and nodes with different modes interoperate.
+//!
+//! A client that requires TLS starts with its ClientHello. Any other client sends [`PLAINTEXT`],
+//! and the server answers with the same byte or with [`TLS_HANDSHAKE`].
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use groupstore_runtime::{Listener, Network, Stream};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::identity::{NODE_NAME, create_configurations};
+use crate::stream::{StreamResult, defer_handshake};
+
+const PLAINTEXT: u8 = 0;
+/// The content type that starts a TLS handshake record.
+const TLS_HANDSHAKE: u8 = 22;
+/// Without a buffer below it, `rustls` makes one system call for every 4 KiB that it reads.
+const READ_BUFFER_LENGTH: usize = 64 << 10;
+/// How many bytes of a vectored write are encrypted before one system call sends them.
+const WRITE_BUFFER_LENGTH: usize = 256 << 10;
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum InternalTlsMode {
+    /// Require mutual TLS, except on loopback addresses
+    #[default]
+    Auto,
+    /// Require mutual TLS on loopback addresses too
+    Always,
+    // Saves the CPU time of encryption (`journal/tls.md`). Not the default, because anyone on the
+    // network path can then read and alter objects and credentials.
+    /// Permit plaintext; only for a network that is trusted or already encrypted
+    Off,
+}
+
+impl InternalTlsMode {
+    fn requires_tls(self, address: &str) -> bool {
+        let is_loopback =
+            address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+        self == Self::Always || (self == Self::Auto && !is_loopback)
+    }
+}
+
+pub struct InternalNetwork {
+    inner: Arc<dyn Network>,
+    mode: InternalTlsMode,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl InternalNetwork {
+    /// Trusts exactly the processes that have the same `authority_seed`.
+    pub fn new(
+        inner: Arc<dyn Network>,
+        mode: InternalTlsMode,
+        authority_seed: &[u8; 32],
+    ) -> io::Result<Self> {
+        let (client, server) = create_configurations(authority_seed).map_err(io::Error::other)?;
+        Ok(Self {
+            inner,
+            mode,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
+    }
+}
+
+#[async_trait]
+impl Network for InternalNetwork {
+    async fn connect(&self, address: &str) -> StreamResult {
+        let mut stream = self.inner.connect(address).await?;
+        if !self.mode.requires_tls(address) {
+            stream.write_u8(PLAINTEXT).await?;
+            if stream.read_u8().await? == PLAINTEXT {
+                return Ok(stream);
+            }
+        }
+        let name = NODE_NAME.try_into().expect("NODE_NAME is a DNS name");
+        let stream = BufReader::with_capacity(READ_BUFFER_LENGTH, stream);
+        finish_handshake(self.connector.connect(name, stream).await.map(TlsStream::from))
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let inner = self.inner.listen(address).await?;
+        let requires_tls = self.mode.requires_tls(&inner.get_local_address()?);
+        tracing::info!(address, requires_tls, "listening for internal RPC");
+        Ok(Box::new(InternalListener { inner, requires_tls, acceptor: self.acceptor.clone() }))
+    }
+}
+
+struct InternalListener {
+    inner: Box<dyn Listener>,
+    requires_tls: bool,
+    acceptor: TlsAcceptor,
+}
+
+#[async_trait]
+impl Listener for InternalListener {
+    async fn accept(&self) -> StreamResult {
+        // The one-byte buffer holds the first byte for inspection; later reads bypass it.
+        let mut stream = BufReader::with_capacity(1, self.inner.accept().await?);
+        let (requires_tls, acceptor) = (self.requires_tls, self.acceptor.clone());
+        Ok(defer_handshake(async move {
+            let first_byte =
+                *stream.fill_buf().await?.first().ok_or(io::ErrorKind::UnexpectedEof)?;
+            if first_byte == PLAINTEXT {
+                stream.consume(1);
+                stream.write_u8(if requires_tls { TLS_HANDSHAKE } else { PLAINTEXT }).await?;
+            }
+            if !requires_tls && first_byte != TLS_HANDSHAKE {
+                return Ok(Box::new(stream) as _);
+            }
+            let stream = BufReader::with_capacity(READ_BUFFER_LENGTH, stream);
+            finish_handshake(acceptor.accept(stream).await.map(TlsStream::from))
+        }))
+    }
+
+    fn get_local_address(&self) -> io::Result<String> {
+        self.inner.get_local_address()
+    }
+}
+
+fn finish_handshake(result: io::Result<TlsStream<impl Stream + 'static>>) -> StreamResult {
+    let mut stream = result.map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => io::Error::new(
+            io::ErrorKind::PermissionDenied,
+            format!("mutual TLS failed ({error}); both processes need the same --secret-file"),
+        ),
+        _ => error,
+    })?;
+    match &mut stream {
+        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH)),
+        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH)),
+    }
+    Ok(Box::new(stream))
+}
