@@ -78,6 +78,11 @@ impl BlobClient {
     ) -> Result<Location, FragmentError> {
         let _in_flight = disk.load.track_request(payload.len());
         let deadline = deadline.min(Instant::now() + APPEND_TIMEOUT);
-        Ok(self.client.call_with_payload(&disk.address, &request, payload, deadline).await?.0?)
+        Ok(self
+            .client
+            .call_with_payload(&disk.address, &request, payload, deadline)
+            .await?
+            .0?
+            .location)
     }
 }

@@ -1,6 +1,7 @@
 //! The injectable interface to one flat directory on one disk.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -24,6 +25,11 @@ pub trait Disk: Send + Sync {
     /// Fails if `name` exists.
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
 
+    /// Like [`Self::create_file`], for a handle that only appends and may bypass the page cache.
+    async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.create_file(name).await
+    }
+
     async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
@@ -37,7 +43,8 @@ pub trait Disk: Send + Sync {
     async fn get_space(&self) -> io::Result<DiskSpace>;
 }
 
-/// Writes and truncations are durable only after [`DiskFile::sync_data`].
+/// A write, truncation or hole is durable only after a [`DiskFile::sync_data`] that started after it
+/// finished. Writes may run during a sync.
 #[async_trait]
 pub trait DiskFile: Send + Sync {
     /// Writes the concatenation of `segments`.
@@ -51,6 +58,16 @@ pub trait DiskFile: Send + Sync {
     async fn get_length(&self) -> io::Result<u64>;
 
     async fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Makes the nonempty `range` read as zeros and frees its whole blocks. Keeps the length.
+    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64>;
+
+    /// The offset and total length of each write must be multiples of this.
+    fn get_write_alignment(&self) -> usize {
+        1
+    }
 }
 
 /// Atomically and durably replaces the small file `name`: format version, `value`, CRC.

@@ -1,7 +1,12 @@
 //! The layout of a log file. Performs no I/O.
 //!
-//! A file is a sequence of batches. A batch is a [`Marker`] followed by records. A record is a
-//! fixed prefix, a caller-defined header and a payload. Integers are little-endian.
+//! A record is a head (a fixed prefix and a caller-defined header) and a payload. The prefix is:
+//! tag (2 bytes), head CRC (4), header length (2), payload length (4), payload CRC (4). The head
+//! CRC covers the rest of the head, and is XORed with the CRC of the record's offset. Integers are
+//! little-endian.
+//!
+//! In a gapless log, each write starts with a [`Marker`]. In any other log, any number of zeros
+//! may lie between two records.
 
 use bytes::{Buf, BufMut, Bytes};
 use groupstore_types::{Payload, codec, compute_crc};
@@ -12,7 +17,8 @@ use crate::disk::FORMAT_VERSION;
 
 pub const RECORD_PREFIX_LENGTH: usize = 16;
 pub const MARKER_LENGTH: usize = 32;
-const RECORD_TAG: [u8; 2] = [b'R', FORMAT_VERSION];
+const HEAD_CRC_RANGE: std::ops::Range<usize> = 2..6;
+pub const RECORD_TAG: [u8; 2] = [b'R', FORMAT_VERSION];
 const MARKER_TAG: [u8; 4] = [b'G', b'S', b'B', FORMAT_VERSION];
 
 pub fn format_file_name(file_id: u64, extension: &str) -> String {
@@ -21,8 +27,8 @@ pub fn format_file_name(file_id: u64, extension: &str) -> String {
 
 /// An encoded record that is ready to append.
 pub struct Record {
-    pub(crate) head: Bytes,
-    pub(crate) payload: Payload,
+    head: Vec<u8>,
+    payload: Payload,
 }
 
 impl Record {
@@ -32,19 +38,29 @@ impl Record {
         head.resize(RECORD_PREFIX_LENGTH, 0);
         let mut head = codec::encode_after(head, header);
         let header_length = head.len() - RECORD_PREFIX_LENGTH;
-        let mut prefix = &mut head[4..RECORD_PREFIX_LENGTH];
+        let mut prefix = &mut head[..RECORD_PREFIX_LENGTH];
         prefix.put_slice(&RECORD_TAG);
+        prefix.put_u32_le(0);
         prefix.put_u16_le(header_length.try_into().expect("header_length is under 64 KiB"));
         prefix.put_u32_le(payload.len().try_into().expect("payload_length is under 4 GiB"));
         prefix.put_u32_le(payload_crc);
-        let head_crc = compute_crc(&head[4..]);
-        head[..4].copy_from_slice(&head_crc.to_le_bytes());
-        Self { head: head.into(), payload }
+        Self { head, payload }
+    }
+
+    /// Returns the bytes to write at `offset`.
+    pub(crate) fn into_segments(mut self, offset: u64) -> impl Iterator<Item = Bytes> {
+        let head_crc = compute_head_crc(&self.head, offset);
+        self.head[HEAD_CRC_RANGE].copy_from_slice(&head_crc.to_le_bytes());
+        std::iter::once(self.head.into()).chain(self.payload.into_segments())
     }
 
     pub fn encoded_length(&self) -> usize {
         self.head.len() + self.payload.len()
     }
+}
+
+fn compute_head_crc(head: &[u8], offset: u64) -> u32 {
+    compute_crc(&head[HEAD_CRC_RANGE.end..]) ^ compute_crc(&offset.to_le_bytes())
 }
 
 pub struct RecordPrefix {
@@ -57,21 +73,27 @@ pub struct RecordPrefix {
 
 impl RecordPrefix {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let mut prefix = bytes.get(..RECORD_PREFIX_LENGTH)?;
+        let mut prefix = bytes.get(..RECORD_PREFIX_LENGTH)?.strip_prefix(&RECORD_TAG)?;
         let head_crc = prefix.get_u32_le();
-        prefix = prefix.strip_prefix(&RECORD_TAG)?;
         let head_length = RECORD_PREFIX_LENGTH + usize::from(prefix.get_u16_le());
         let record_length = head_length + prefix.get_u32_le() as usize;
         Some(Self { head_crc, head_length, record_length, payload_crc: prefix.get_u32_le() })
     }
 
     /// Whether `bytes` begins with this record's intact prefix and header.
-    pub fn verify_head(&self, bytes: &[u8]) -> bool {
-        bytes.get(4..self.head_length).is_some_and(|head| compute_crc(head) == self.head_crc)
+    pub fn verify_head(&self, bytes: &[u8], offset: u64) -> bool {
+        let head = bytes.get(..self.head_length);
+        head.is_some_and(|head| compute_head_crc(head, offset) == self.head_crc)
+    }
+
+    /// Returns the payload of the record that `bytes` begins with, if it is complete and intact.
+    pub fn extract_payload(&self, bytes: &Bytes) -> Option<Bytes> {
+        let range = self.head_length..self.record_length;
+        (compute_crc(bytes.get(range.clone())?) == self.payload_crc).then(|| bytes.slice(range))
     }
 }
 
-/// Opens a batch, and states how much of the file was durable when the batch was written.
+/// Starts a write, and states how much of the file was durable at that time.
 /// Damage below a later marker's `synced_offset` is corruption; other damage may be a torn write.
 pub struct Marker {
     pub synced_offset: u64,

@@ -2,14 +2,17 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice};
-use std::os::unix::fs::DirBuilderExt;
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
+use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::direct_io::DirectWriter;
 use crate::{Disk, DiskFile, DiskSpace};
 
 pub struct LocalDisk {
@@ -18,7 +21,10 @@ pub struct LocalDisk {
     directory: Arc<File>,
 }
 
-struct LocalFile(Arc<File>);
+struct LocalFile {
+    file: Arc<File>,
+    direct_writer: Option<Arc<DirectWriter>>,
+}
 
 async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -43,21 +49,26 @@ impl LocalDisk {
         Ok(Self { path, directory: Arc::new(directory) })
     }
 
-    async fn open_with(&self, name: &str, create: bool) -> io::Result<Arc<dyn DiskFile>> {
+    async fn open_with(&self, name: &str, create: bool) -> io::Result<LocalFile> {
         let path = self.path.join(name);
         let open = move || File::options().read(true).write(true).create_new(create).open(path);
-        Ok(Arc::new(LocalFile(Arc::new(run_blocking(open).await?))))
+        Ok(LocalFile { file: Arc::new(run_blocking(open).await?), direct_writer: None })
     }
 }
 
 #[async_trait]
 impl Disk for LocalDisk {
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_with(name, true).await
+        Ok(Arc::new(self.open_with(name, true).await?))
+    }
+
+    async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.open_with(name, true).await?.file;
+        Ok(Arc::new(LocalFile { direct_writer: DirectWriter::enable(&file)?.map(Arc::new), file }))
     }
 
     async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.open_with(name, false).await
+        Ok(Arc::new(self.open_with(name, false).await?))
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -98,7 +109,10 @@ impl Disk for LocalDisk {
 #[async_trait]
 impl DiskFile for LocalFile {
     async fn write_at(&self, mut offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
+        if let Some(writer) = self.direct_writer.clone() {
+            return run_blocking(move || writer.write_at(&file, offset, &segments)).await;
+        }
         run_blocking(move || {
             let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
             let mut remaining = &mut slices[..];
@@ -113,7 +127,7 @@ impl DiskFile for LocalFile {
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         run_blocking(move || {
             let mut buffer = Vec::with_capacity(length);
             while buffer.len() < length {
@@ -128,17 +142,32 @@ impl DiskFile for LocalFile {
     }
 
     async fn sync_data(&self) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         run_blocking(move || file.sync_data()).await
     }
 
     async fn get_length(&self) -> io::Result<u64> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         run_blocking(move || Ok(file.metadata()?.len())).await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         run_blocking(move || file.set_len(length)).await
+    }
+
+    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let file = self.file.clone();
+        let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        run_blocking(move || Ok(fallocate(file, mode, range.start, range.end - range.start)?)).await
+    }
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64> {
+        let file = self.file.clone();
+        run_blocking(move || Ok(file.metadata()?.blocks() * 512)).await
+    }
+
+    fn get_write_alignment(&self) -> usize {
+        self.direct_writer.as_ref().map_or(1, |writer| writer.alignment)
     }
 }

@@ -4,12 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use groupstore_types::compute_crc;
 
 use crate::format::{MARKER_LENGTH, Marker, RECORD_PREFIX_LENGTH, RecordPrefix};
 use crate::{Disk, DiskFile, Position};
 
-const SCAN_WINDOW_LENGTH: usize = 4 << 20;
+pub const SCAN_WINDOW_LENGTH: usize = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -46,44 +45,54 @@ pub async fn read_record(
     offset: u64,
     length_hint: usize,
 ) -> Result<StoredRecord, ReadError> {
-    Window { offset, bytes: Bytes::new(), read_length: length_hint }.take_record(file).await
+    Window::new(offset, length_hint).take_record(file).await
 }
 
 /// Buffered file contents that start at `offset`.
-struct Window {
-    offset: u64,
-    bytes: Bytes,
-    read_length: usize,
+pub struct Window {
+    pub offset: u64,
+    pub bytes: Bytes,
+    pub read_length: usize,
 }
 
 impl Window {
-    async fn fill(&mut self, file: &dyn DiskFile, length: usize) -> io::Result<()> {
+    pub fn new(offset: u64, read_length: usize) -> Self {
+        Self { offset, bytes: Bytes::new(), read_length }
+    }
+
+    pub async fn fill(&mut self, file: &dyn DiskFile, length: usize) -> io::Result<()> {
         if self.bytes.len() < length {
             self.bytes = file.read_at(self.offset, length.max(self.read_length)).await?;
         }
         Ok(())
     }
 
-    fn advance(&mut self, length: usize) {
-        self.bytes.advance(length);
-        self.offset += length as u64;
+    pub fn advance(&mut self, length: usize) {
+        self.seek(self.offset + length as u64);
     }
 
-    async fn take_record(&mut self, file: &dyn DiskFile) -> Result<StoredRecord, ReadError> {
+    pub fn seek(&mut self, offset: u64) {
+        let distance = offset.checked_sub(self.offset).unwrap_or(u64::MAX);
+        self.bytes.advance(distance.min(self.bytes.len() as u64) as usize);
+        self.offset = offset;
+    }
+
+    /// Buffers and verifies the head of the record at the window's offset.
+    pub async fn peek_head(&mut self, file: &dyn DiskFile) -> Result<RecordPrefix, ReadError> {
         let offset = self.offset;
         self.fill(file, RECORD_PREFIX_LENGTH).await?;
         let prefix = RecordPrefix::parse(&self.bytes).ok_or(ReadError::Missing { offset })?;
         self.fill(file, prefix.head_length).await?;
-        if !prefix.verify_head(&self.bytes) {
-            return Err(ReadError::Corrupt { offset });
-        }
-        self.fill(file, prefix.record_length).await?;
-        let payload_range = prefix.head_length..prefix.record_length;
-        if self.bytes.get(payload_range.clone()).map(compute_crc) != Some(prefix.payload_crc) {
-            return Err(ReadError::Corrupt { offset });
-        }
+        let is_intact = prefix.verify_head(&self.bytes, offset);
+        is_intact.then_some(prefix).ok_or(ReadError::Corrupt { offset })
+    }
+
+    async fn take_record(&mut self, file: &dyn DiskFile) -> Result<StoredRecord, ReadError> {
+        let offset = self.offset;
+        let prefix = self.peek_head(file).await?;
         let header = self.bytes.slice(RECORD_PREFIX_LENGTH..prefix.head_length);
-        let payload = self.bytes.slice(payload_range);
+        self.fill(file, prefix.record_length).await?;
+        let payload = prefix.extract_payload(&self.bytes).ok_or(ReadError::Corrupt { offset })?;
         self.advance(prefix.record_length);
         Ok(StoredRecord { offset, header, payload, payload_crc: prefix.payload_crc })
     }
@@ -103,7 +112,7 @@ pub enum ScanEnd {
     },
 }
 
-/// Reads a file's records in order, up to the first damage.
+/// Reads the records of a gapless log's file in order, up to the first damage.
 pub struct Scanner {
     file: Arc<dyn DiskFile>,
     file_id: u64,
@@ -113,7 +122,7 @@ pub struct Scanner {
 
 impl Scanner {
     pub fn new(file: Arc<dyn DiskFile>, file_id: u64) -> Self {
-        let window = Window { offset: 0, bytes: Bytes::new(), read_length: SCAN_WINDOW_LENGTH };
+        let window = Window::new(0, SCAN_WINDOW_LENGTH);
         Self { file, file_id, window, synced_offset: 0 }
     }
 

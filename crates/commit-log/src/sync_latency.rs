@@ -1,5 +1,7 @@
-//! A stand-in for a slow disk, which performs one delayed sync at a time.
+//! A stand-in for a slow disk, which performs one delayed sync at a time and has a bandwidth cap.
 
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +12,12 @@ use bytes::Bytes;
 use groupstore_runtime::Environment;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::{Disk, DiskFile, DiskSpace};
+
+/// This much idle time is credited to the next transfer, so that timer rounding loses no bandwidth.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// A uniform distribution, written in milliseconds as `5` or `2..10`.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +48,28 @@ struct Delay {
     environment: Environment,
     latency: Mutex<SyncLatency>,
     device: tokio::sync::Mutex<()>,
+    bandwidth_cap: Mutex<Option<BandwidthCap>>,
+}
+
+struct BandwidthCap {
+    bytes_per_second: NonZeroU64,
+    /// When the transfers that have started will have ended.
+    busy_until: Instant,
 }
 
 impl Delay {
+    async fn wait_for_transfer(&self, byte_count: usize) {
+        let end = self.bandwidth_cap.lock().as_mut().map(|cap| {
+            let seconds = byte_count as f64 / cap.bytes_per_second.get() as f64;
+            let idle_time = cap.busy_until.elapsed().saturating_sub(TIMER_SLACK);
+            cap.busy_until += idle_time + Duration::from_secs_f64(seconds);
+            cap.busy_until
+        });
+        if let Some(end) = end.filter(|end| *end > Instant::now()) {
+            tokio::time::sleep_until(end).await;
+        }
+    }
+
     async fn run_sync(&self, sync: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         let SyncLatency { min_ms, max_ms } = *self.latency.lock();
         if max_ms == 0 {
@@ -72,12 +97,23 @@ struct DelayedFile {
 
 impl DelayedDisk {
     pub fn new(environment: Environment, inner: Arc<dyn Disk>, latency: SyncLatency) -> Self {
-        let delay = Delay { environment, latency: Mutex::new(latency), device: Default::default() };
+        let delay = Delay {
+            environment,
+            latency: Mutex::new(latency),
+            device: Default::default(),
+            bandwidth_cap: Mutex::default(),
+        };
         Self { inner, delay: Arc::new(delay) }
     }
 
     pub fn set_latency(&self, latency: SyncLatency) {
         *self.delay.latency.lock() = latency;
+    }
+
+    /// Caps the sum of bytes read and written.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<NonZeroU64>) {
+        *self.delay.bandwidth_cap.lock() = bytes_per_second
+            .map(|bytes_per_second| BandwidthCap { bytes_per_second, busy_until: Instant::now() });
     }
 
     fn wrap_file(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
@@ -89,6 +125,10 @@ impl DelayedDisk {
 impl Disk for DelayedDisk {
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         Ok(self.wrap_file(self.inner.create_file(name).await?))
+    }
+
+    async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.inner.create_direct_file(name).await?))
     }
 
     async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -119,11 +159,14 @@ impl Disk for DelayedDisk {
 #[async_trait]
 impl DiskFile for DelayedFile {
     async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
+        self.delay.wait_for_transfer(segments.iter().map(Bytes::len).sum()).await;
         self.inner.write_at(offset, segments).await
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        self.inner.read_at(offset, length).await
+        let bytes = self.inner.read_at(offset, length).await?;
+        self.delay.wait_for_transfer(bytes.len()).await;
+        Ok(bytes)
     }
 
     async fn sync_data(&self) -> io::Result<()> {
@@ -136,5 +179,17 @@ impl DiskFile for DelayedFile {
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
         self.inner.set_length(length).await
+    }
+
+    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(range).await
+    }
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.inner.get_allocated_bytes().await
+    }
+
+    fn get_write_alignment(&self) -> usize {
+        self.inner.get_write_alignment()
     }
 }

@@ -1,23 +1,16 @@
-//! The group-commit writer: one task per disk turns a queue into one write and one sync.
-//!
-//! Invariant: an append succeeds only after a successful sync that started after its write
-//! finished, in a file whose directory entry is synced. A failed write or sync fails its whole
-//! batch and retires the file; neither is retried. The next batch forms while a sync runs, so
-//! there is no batch timer, and no lock is held across I/O.
+//! The handle through which records are appended to a log with group commit.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use groupstore_runtime::metrics::{self, Histogram, IntCounter};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, oneshot};
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::format::{MARKER_LENGTH, Marker};
-use crate::{Disk, DiskFile, Record, format_file_name};
+use crate::commit_loop::CommitLoop;
+use crate::queue::{AppendQueue, QueuedAppend};
+use crate::{Disk, Priority, Record};
 
 #[derive(Debug, Clone)]
 pub struct WriterOptions {
@@ -25,12 +18,15 @@ pub struct WriterOptions {
     pub extension: &'static str,
     /// Files are numbered upward from this ID, which must be above every existing file's.
     pub first_file_id: u64,
-    /// A file is sealed by the first batch that ends at or beyond this length.
+    /// A file is sealed by the first write that ends at or beyond this length.
     pub max_file_bytes: u64,
+    /// The limit of the foreground queue. The background queue gets a quarter as much.
     pub max_queued_bytes: usize,
     /// A batch takes no further record once it has this length.
     pub max_batch_bytes: usize,
-    /// Whether a failed batch also fails every later one, for a log that must have no gap.
+    /// Makes the log gapless, for a [`Scanner`](crate::Scanner) to replay: a failed batch also
+    /// fails every later one, and writes carry markers. Otherwise writes may be direct and padded,
+    /// and a [`SparseScanner`](crate::SparseScanner) reads the files.
     pub stop_after_failure: bool,
 }
 
@@ -50,25 +46,16 @@ pub enum AppendError {
     Io(String),
 }
 
-type Completion = Box<dyn FnOnce(Result<Position, AppendError>) + Send>;
-
-struct QueuedAppend {
-    record: Record,
-    queued_at: Instant,
-    deadline: Option<Instant>,
-    completion: Completion,
+impl From<&io::Error> for AppendError {
+    fn from(error: &io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
 }
 
-#[derive(Default)]
-struct Queue {
-    appends: VecDeque<QueuedAppend>,
-    byte_count: usize,
-}
-
-struct Shared {
-    options: WriterOptions,
-    queue: Mutex<Queue>,
-    filled: Notify,
+pub struct Shared {
+    pub options: WriterOptions,
+    pub queue: AppendQueue,
+    pub min_open_file_id: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -77,17 +64,9 @@ pub struct LogWriter(Arc<Shared>);
 impl LogWriter {
     /// Creates the first file and starts the writer's task.
     pub async fn start(disk: Arc<dyn Disk>, options: WriterOptions) -> io::Result<Self> {
-        let file = create_log_file(disk.clone(), options.first_file_id, options.extension).await?;
-        let shared = Arc::new(Shared { options, queue: Mutex::default(), filled: Notify::new() });
-        let task = WriterTask {
-            disk,
-            metrics: WriterMetrics::new(shared.options.extension),
-            shared: shared.clone(),
-            last_file_id: file.file_id,
-            file: Some(file),
-            next_file: None,
-        };
-        tokio::spawn(task.run());
+        let min_open_file_id = options.first_file_id.into();
+        let shared = Arc::new(Shared { options, queue: AppendQueue::default(), min_open_file_id });
+        CommitLoop::start(disk, shared.clone()).await?;
         Ok(Self(shared))
     }
 
@@ -99,22 +78,28 @@ impl LogWriter {
         deadline: Option<Instant>,
         completion: impl FnOnce(Result<Position, AppendError>) + Send + 'static,
     ) {
+        self.append_with_priority(record, Priority::Foreground, deadline, completion);
+    }
+
+    /// Like [`Self::append`]. Order is kept among the appends of one `priority`.
+    pub fn append_with_priority(
+        &self,
+        record: Record,
+        priority: Priority,
+        deadline: Option<Instant>,
+        completion: impl FnOnce(Result<Position, AppendError>) + Send + 'static,
+    ) {
         let append = QueuedAppend {
             record,
             queued_at: Instant::now(),
             deadline,
             completion: Box::new(completion),
         };
-        let max_queued_bytes = self.0.options.max_queued_bytes;
-        let mut queue = self.0.queue.lock();
-        if queue.byte_count >= max_queued_bytes {
-            drop(queue);
-            return (append.completion)(Err(AppendError::QueueFull { max_queued_bytes }));
-        }
-        queue.byte_count += append.record.encoded_length();
-        queue.appends.push_back(append);
-        drop(queue);
-        self.0.filled.notify_one();
+        let max_queued_bytes = match priority {
+            Priority::Foreground => self.0.options.max_queued_bytes,
+            Priority::Background => self.0.options.max_queued_bytes / 4,
+        };
+        self.0.queue.push_append(append, priority, max_queued_bytes);
     }
 
     /// Queues `record` at once, and returns a future for its completion.
@@ -130,164 +115,18 @@ impl LogWriter {
     }
 
     pub fn get_queued_bytes(&self) -> usize {
-        self.0.queue.lock().byte_count
-    }
-}
-
-struct OpenFile {
-    file: Arc<dyn DiskFile>,
-    file_id: u64,
-    synced_length: u64,
-}
-
-async fn create_log_file(
-    disk: Arc<dyn Disk>,
-    file_id: u64,
-    extension: &str,
-) -> io::Result<OpenFile> {
-    let file = disk.create_file(&format_file_name(file_id, extension)).await?;
-    disk.sync_directory().await?;
-    Ok(OpenFile { file, file_id, synced_length: 0 })
-}
-
-struct WriterMetrics {
-    queue_delay: Histogram,
-    write_latency: Histogram,
-    sync_latency: Histogram,
-    records_per_sync: Histogram,
-    sync_count: IntCounter,
-    written_bytes: IntCounter,
-}
-
-impl WriterMetrics {
-    fn new(prefix: &str) -> Self {
-        Self {
-            queue_delay: metrics::get_stage_histogram(&format!("{prefix}_queue")),
-            write_latency: metrics::get_stage_histogram(&format!("{prefix}_write")),
-            sync_latency: metrics::get_stage_histogram(&format!("{prefix}_sync")),
-            records_per_sync: metrics::get_batch_histogram(&format!("{prefix}_records_per_sync")),
-            sync_count: metrics::get_event_counter(&format!("{prefix}_sync")),
-            written_bytes: metrics::get_event_counter(&format!("{prefix}_written_bytes")),
-        }
-    }
-}
-
-struct WriterTask {
-    disk: Arc<dyn Disk>,
-    shared: Arc<Shared>,
-    metrics: WriterMetrics,
-    /// `None` after the file was sealed or retired.
-    file: Option<OpenFile>,
-    /// Created ahead of time, so that rotation does not wait for a directory sync.
-    next_file: Option<JoinHandle<io::Result<OpenFile>>>,
-    last_file_id: u64,
-}
-
-impl WriterTask {
-    async fn run(mut self) {
-        let mut permanent_error = None;
-        loop {
-            let (records, completions) = self.wait_for_batch().await;
-            let result = match permanent_error.take() {
-                Some(error) => Err(error),
-                None => self
-                    .commit_batch(records)
-                    .await
-                    .map_err(|error| AppendError::Io(error.to_string())),
-            };
-            match result {
-                Ok(positions) => {
-                    for (completion, position) in completions.into_iter().zip(positions) {
-                        completion(Ok(position));
-                    }
-                }
-                Err(error) => {
-                    tracing::error!(%error, "batch failed; its file is retired");
-                    completions.into_iter().for_each(|completion| completion(Err(error.clone())));
-                    permanent_error = self.shared.options.stop_after_failure.then_some(error);
-                }
-            }
-        }
+        self.0.queue.get_foreground_bytes()
     }
 
-    /// Returns at least one unexpired record.
-    async fn wait_for_batch(&self) -> (Vec<Record>, Vec<Completion>) {
-        let (mut records, mut completions) = (Vec::new(), Vec::new());
-        while records.is_empty() {
-            let appends = self.dequeue_appends();
-            if appends.is_empty() {
-                self.shared.filled.notified().await;
-            }
-            let now = Instant::now();
-            for append in appends {
-                if append.deadline.is_some_and(|deadline| deadline <= now) {
-                    (append.completion)(Err(AppendError::Expired));
-                    continue;
-                }
-                self.metrics.queue_delay.observe((now - append.queued_at).as_secs_f64());
-                records.push(append.record);
-                completions.push(append.completion);
-            }
-        }
-        (records, completions)
+    /// No file with a lower ID is written again, and all their appends have completed.
+    pub fn get_min_open_file_id(&self) -> u64 {
+        self.0.min_open_file_id.load(Ordering::Acquire)
     }
 
-    fn dequeue_appends(&self) -> Vec<QueuedAppend> {
-        let mut queue = self.shared.queue.lock();
-        let mut appends = Vec::new();
-        let mut byte_count = 0;
-        while byte_count < self.shared.options.max_batch_bytes
-            && let Some(append) = queue.appends.pop_front()
-        {
-            byte_count += append.record.encoded_length();
-            appends.push(append);
-        }
-        queue.byte_count -= byte_count;
-        appends
-    }
-
-    /// Writes and syncs `records`. The file is put back only on success.
-    async fn commit_batch(&mut self, records: Vec<Record>) -> io::Result<Vec<Position>> {
-        let mut open = match self.file.take() {
-            Some(open) => open,
-            None => self.take_next_file().await??,
-        };
-        let start = Position { file_id: open.file_id, offset: open.synced_length };
-        let mut segments = Vec::with_capacity(1 + 2 * records.len());
-        segments.push(Marker { synced_offset: open.synced_length }.encode(start));
-        let mut positions = Vec::with_capacity(records.len());
-        let mut end_offset = start.offset + MARKER_LENGTH as u64;
-        for record in records {
-            positions.push(Position { offset: end_offset, ..start });
-            end_offset += record.encoded_length() as u64;
-            segments.push(record.head);
-            segments.extend(record.payload.into_segments());
-        }
-
-        let write_start = Instant::now();
-        open.file.write_at(start.offset, segments).await?;
-        let sync_start = Instant::now();
-        open.file.sync_data().await?;
-        open.synced_length = end_offset;
-
-        self.metrics.write_latency.observe((sync_start - write_start).as_secs_f64());
-        self.metrics.sync_latency.observe(sync_start.elapsed().as_secs_f64());
-        self.metrics.records_per_sync.observe(positions.len() as f64);
-        self.metrics.sync_count.inc();
-        self.metrics.written_bytes.inc_by(end_offset - start.offset);
-
-        if end_offset >= self.shared.options.max_file_bytes / 2 {
-            self.next_file = Some(self.take_next_file());
-        }
-        self.file = (end_offset < self.shared.options.max_file_bytes).then_some(open);
-        Ok(positions)
-    }
-
-    fn take_next_file(&mut self) -> JoinHandle<io::Result<OpenFile>> {
-        self.next_file.take().unwrap_or_else(|| {
-            self.last_file_id += 1;
-            let extension = self.shared.options.extension;
-            tokio::spawn(create_log_file(self.disk.clone(), self.last_file_id, extension))
-        })
+    /// Returns once the open file is closed. An empty file stays open.
+    pub async fn seal_file(&self) {
+        let (request, answered) = oneshot::channel();
+        self.0.queue.push_seal_request(request);
+        answered.await.expect_err("the writer answers by dropping the request");
     }
 }

@@ -17,7 +17,7 @@ async fn recover_damaged_log(damaged_index: usize) -> (usize, ScanEnd, u64) {
         max_file_bytes: 1 << 20,
         max_queued_bytes: 1 << 20,
         max_batch_bytes: 1 << 20,
-        stop_after_failure: false,
+        stop_after_failure: true,
     };
     let writer = LogWriter::start(disk.clone(), options).await.unwrap();
     let mut offsets = Vec::new();

@@ -3,9 +3,13 @@
 //! It keeps no index of its own. A record describes itself, and a read names what it expects,
 //! so start-up scans nothing and memory does not grow with the object count.
 
+mod groups;
 pub mod protocol;
 mod service;
+mod space;
 mod volume;
 
+pub use groups::{GroupEntry, GroupScanner, GroupStatus, ScannedFragment};
+pub use groupstore_commit_log::{Priority, ScanMode};
 pub use service::add_storage_handlers;
 pub use volume::{GROUP_FILE_EXTENSION, Volume, VolumeOptions};

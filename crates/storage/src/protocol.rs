@@ -1,8 +1,8 @@
 //! The requests that a storage node serves.
 
-use groupstore_commit_log::AppendError;
+use groupstore_commit_log::{AppendError, ScanMode};
 use groupstore_rpc::{Lane, Method};
-use groupstore_types::{BlobId, ChunkOwner, DiskId, Location};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, DiskId, Location};
 use serde::{Deserialize, Serialize};
 
 /// The header of a group file record.
@@ -23,11 +23,18 @@ pub struct AppendFragment {
 impl Method for AppendFragment {
     const ID: u16 = 0x0101;
     const LANE: Lane = Lane::Data;
-    type Response = Result<Location, StorageError>;
+    type Response = Result<AppendReceipt, StorageError>;
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AppendReceipt {
+    pub location: Location,
+    /// How many more bytes of foreground appends the disk can take. Placement is weighted by it.
+    pub writable_bytes: u64,
 }
 
 /// Reads one fragment into the response payload. The response is the CRC from its append.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ReadFragment {
     pub location: Location,
     pub blob_id: BlobId,
@@ -36,10 +43,48 @@ pub struct ReadFragment {
     pub length: u32,
 }
 
+impl ReadFragment {
+    pub fn new(owner: &ChunkOwner, chunk: &Chunk, fragment_index: u8) -> Self {
+        Self {
+            location: chunk.locations[usize::from(fragment_index)],
+            blob_id: owner.blob_id,
+            chunk_index: owner.chunk_index,
+            fragment_index,
+            length: chunk.get_fragment_length(),
+        }
+    }
+}
+
 impl Method for ReadFragment {
     const ID: u16 = 0x0102;
     const LANE: Lane = Lane::Read;
     type Response = Result<u32, StorageError>;
+}
+
+/// An [`AppendFragment`] or [`ReadFragment`] that yields to foreground requests. Such an append
+/// may use the disk's space reserve.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Background<M>(pub M);
+
+impl<M: Method> Method for Background<M> {
+    const ID: u16 = M::ID | 0x80;
+    const LANE: Lane = Lane::Background;
+    type Response = M::Response;
+}
+
+pub const MAX_VERIFY_COUNT: usize = 256;
+
+/// Checks that each of at most [`MAX_VERIFY_COUNT`] fragments exists intact, without sending it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VerifyFragments {
+    pub fragments: Vec<ReadFragment>,
+    pub mode: ScanMode,
+}
+
+impl Method for VerifyFragments {
+    const ID: u16 = 0x0103;
+    const LANE: Lane = Lane::Background;
+    type Response = Result<Vec<Result<(), StorageError>>, StorageError>;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -58,4 +103,8 @@ pub enum StorageError {
     Io(String),
     #[error("too many bytes of reads are in progress")]
     Overloaded,
+    #[error("disk_id={0} is full; record not written")]
+    DiskFull(DiskId),
+    #[error("fragment_count={0} exceeds {MAX_VERIFY_COUNT}")]
+    TooManyFragments(usize),
 }

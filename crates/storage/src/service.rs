@@ -1,74 +1,171 @@
-//! Routes storage requests to the node's volumes.
+//! Routes storage requests to the node's volumes, and bounds the reads in progress on each.
 
 use std::sync::Arc;
 
-use groupstore_rpc::{Request, Responder, Router};
+use groupstore_commit_log::Priority;
+use groupstore_rpc::{Method, Request, Responder, Router};
 use groupstore_runtime::observe_stage;
 use groupstore_types::DiskId;
-use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Volume;
-use crate::protocol::{AppendFragment, ReadFragment, StorageError};
+use crate::protocol::{
+    AppendFragment, AppendReceipt, Background, MAX_VERIFY_COUNT, ReadFragment, StorageError,
+    VerifyFragments,
+};
 
-const MAX_READ_BYTES_IN_PROGRESS: usize = 256 << 20;
 /// What a read is charged besides its payload, which also bounds the number of small reads.
 const READ_OVERHEAD_BYTES: u32 = 16 << 10;
+/// Per disk, so that a foreground read queues behind few of them in the device.
+const MAX_CONCURRENT_BACKGROUND_READS: usize = 4;
+
+struct ServedVolume {
+    volume: Arc<Volume>,
+    read_budget: Arc<Semaphore>,
+    background_reads: Semaphore,
+}
 
 struct Service {
-    volumes: Vec<Arc<Volume>>,
-    read_budget: Arc<Semaphore>,
+    volumes: Vec<ServedVolume>,
 }
 
 pub fn add_storage_handlers(router: &mut Router, volumes: Vec<Arc<Volume>>) {
-    let read_budget = Arc::new(Semaphore::new(MAX_READ_BYTES_IN_PROGRESS));
-    let service = Arc::new(Service { volumes, read_budget });
-    let append_service = service.clone();
-    router.add_handler(move |request, responder| append_service.handle_append(request, responder));
-    router.add_handler(move |request, responder| service.handle_read(request, responder));
+    let volumes = volumes.into_iter().map(|volume| ServedVolume {
+        read_budget: Arc::new(Semaphore::new(volume.max_read_bytes)),
+        background_reads: Semaphore::new(MAX_CONCURRENT_BACKGROUND_READS),
+        volume,
+    });
+    let service = Arc::new(Service { volumes: volumes.collect() });
+    service.add_handler(router, |service, request: Request<AppendFragment>, responder| {
+        service.handle_append(&request.message, &request, Priority::Foreground, responder);
+    });
+    service.add_handler(router, |service, request: Request<Background<_>>, responder| {
+        service.handle_append(&request.message.0, &request, Priority::Background, responder);
+    });
+    service.add_handler(router, Service::handle_read);
+    service.add_handler(router, Service::handle_background_read);
+    router.add_async_handler(&service, Service::handle_verify);
+}
+
+async fn read_and_respond(
+    volume: &Volume,
+    message: &ReadFragment,
+    responder: Responder<impl Method<Response = Result<u32, StorageError>>>,
+) {
+    let start = Instant::now();
+    match volume.read_fragment(message).await {
+        Ok(record) => {
+            responder.respond_with_payload(&Ok(record.payload_crc), record.payload.into())
+        }
+        Err(error) => responder.respond(&Err(error)),
+    }
+    observe_stage!("group_read", start);
 }
 
 impl Service {
-    fn find_volume(&self, disk_id: DiskId) -> Result<&Arc<Volume>, StorageError> {
+    fn add_handler<M: Method>(
+        self: &Arc<Self>,
+        router: &mut Router,
+        handler: fn(&Arc<Self>, Request<M>, Responder<M>),
+    ) {
+        let service = self.clone();
+        router.add_handler(move |request, responder| handler(&service, request, responder));
+    }
+
+    fn find_volume(&self, disk_id: DiskId) -> Result<&ServedVolume, StorageError> {
         self.volumes
             .iter()
-            .find(|volume| volume.disk_id() == disk_id)
+            .find(|served| served.volume.disk_id() == disk_id)
             .ok_or(StorageError::UnknownDisk(disk_id))
     }
 
-    fn handle_append(
+    fn handle_append<M: Method<Response = Result<AppendReceipt, StorageError>>>(
         &self,
-        request: Request<AppendFragment>,
-        responder: Responder<AppendFragment>,
+        message: &AppendFragment,
+        request: &Request<M>,
+        priority: Priority,
+        responder: Responder<M>,
     ) {
-        let Request { message, payload, deadline } = request;
         match self.find_volume(message.disk_id) {
-            Ok(volume) => volume
-                .append_fragment(&message, payload, deadline, |result| responder.respond(&result)),
+            Ok(served) => served.volume.append_fragment(
+                &message.header,
+                request.payload.clone(),
+                message.payload_crc,
+                priority,
+                request.deadline,
+                |result| responder.respond(&result),
+            ),
             Err(error) => responder.respond(&Err(error)),
         }
     }
 
-    fn handle_read(&self, request: Request<ReadFragment>, responder: Responder<ReadFragment>) {
+    fn handle_read(
+        self: &Arc<Self>,
+        request: Request<ReadFragment>,
+        responder: Responder<ReadFragment>,
+    ) {
         let message = request.message;
-        let volume = match self.find_volume(message.location.disk_id) {
-            Ok(volume) => volume.clone(),
+        let served = match self.find_volume(message.location.disk_id) {
+            Ok(served) => served,
             Err(error) => return responder.respond(&Err(error)),
         };
         let cost = message.length.saturating_add(READ_OVERHEAD_BYTES);
-        let Ok(permit) = self.read_budget.clone().try_acquire_many_owned(cost) else {
+        let Ok(permit) = served.read_budget.clone().try_acquire_many_owned(cost) else {
             return responder.respond(&Err(StorageError::Overloaded));
         };
+        let volume = served.volume.clone();
         tokio::spawn(async move {
-            let start = Instant::now();
-            match volume.read_fragment(&message).await {
-                Ok(record) => {
-                    responder.respond_with_payload(&Ok(record.payload_crc), record.payload.into())
-                }
-                Err(error) => responder.respond(&Err(error)),
-            }
-            observe_stage!("group_read", start);
+            read_and_respond(&volume, &message, responder).await;
             drop(permit);
         });
+    }
+
+    async fn admit_background_read(
+        &self,
+        message: &ReadFragment,
+        deadline: Instant,
+    ) -> Result<(&Volume, SemaphorePermit<'_>), StorageError> {
+        let served = self.find_volume(message.location.disk_id)?;
+        // Background reads wait only while half of the budget is left for foreground reads.
+        let has_budget = served.read_budget.available_permits() > served.volume.max_read_bytes / 2;
+        let queue_permit = served.read_budget.try_acquire_many(READ_OVERHEAD_BYTES);
+        if !has_budget || queue_permit.is_err() || Instant::now() >= deadline {
+            return Err(StorageError::Overloaded);
+        }
+        match timeout_at(deadline, served.background_reads.acquire()).await {
+            Ok(Ok(permit)) => Ok((&served.volume, permit)),
+            _ => Err(StorageError::Overloaded),
+        }
+    }
+
+    fn handle_background_read(
+        self: &Arc<Self>,
+        request: Request<Background<ReadFragment>>,
+        responder: Responder<Background<ReadFragment>>,
+    ) {
+        let (service, message, deadline) = (self.clone(), request.message.0, request.deadline);
+        tokio::spawn(async move {
+            match service.admit_background_read(&message, deadline).await {
+                Ok((volume, _permit)) => read_and_respond(volume, &message, responder).await,
+                Err(error) => responder.respond(&Err(error)),
+            }
+        });
+    }
+
+    async fn handle_verify(
+        self: Arc<Self>,
+        request: Request<VerifyFragments>,
+    ) -> <VerifyFragments as Method>::Response {
+        let VerifyFragments { fragments, mode } = request.message;
+        if fragments.len() > MAX_VERIFY_COUNT {
+            return Err(StorageError::TooManyFragments(fragments.len()));
+        }
+        let mut results = Vec::with_capacity(fragments.len());
+        for fragment in &fragments {
+            let (volume, _permit) = self.admit_background_read(fragment, request.deadline).await?;
+            results.push(volume.verify_fragment(fragment, mode).await);
+        }
+        Ok(results)
     }
 }

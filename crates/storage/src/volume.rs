@@ -6,15 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use groupstore_commit_log::{
-    Disk, DiskFile, LogWriter, ReadError, Record, StoredRecord, WriterOptions, format_file_name,
-    read_record,
+    AppendError, Disk, DiskFile, DiskSpace, LogWriter, Priority, ReadError, Record, ScanMode,
+    SparseScanner, StoredRecord, WriterOptions, format_file_name, read_record,
 };
 use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::protocol::{AppendFragment, FragmentHeader, ReadFragment, StorageError};
+use crate::protocol::{AppendReceipt, FragmentHeader, ReadFragment, StorageError};
+use crate::space::SpaceBudget;
 
 pub const GROUP_FILE_EXTENSION: &str = "group";
 const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
@@ -26,19 +28,56 @@ pub struct VolumeOptions {
     pub max_group_bytes: u64,
     pub max_queued_bytes: usize,
     pub max_batch_bytes: usize,
+    /// The limit of the reads in progress.
+    pub max_read_bytes: usize,
+}
+
+impl VolumeOptions {
+    pub const MIN_MEMORY_BYTES: usize = 64 << 20;
+
+    /// Divides one disk's `memory_bytes`, at least [`Self::MIN_MEMORY_BYTES`], among its queues.
+    /// The rest is left for connection buffers.
+    pub fn with_memory_budget(memory_bytes: usize) -> Self {
+        Self {
+            max_group_bytes: 1 << 30,
+            max_queued_bytes: memory_bytes / 8,
+            max_batch_bytes: (memory_bytes / 16).min(32 << 20),
+            max_read_bytes: memory_bytes / 8,
+        }
+    }
 }
 
 impl Default for VolumeOptions {
     fn default() -> Self {
-        Self { max_group_bytes: 1 << 30, max_queued_bytes: 128 << 20, max_batch_bytes: 32 << 20 }
+        Self::with_memory_budget(1 << 30)
     }
 }
 
 pub struct Volume {
     disk_id: DiskId,
-    disk: Arc<dyn Disk>,
-    writer: LogWriter,
-    open_files: Mutex<LruCache<GroupId, Arc<dyn DiskFile>>>,
+    space: SpaceBudget,
+    pub(crate) max_read_bytes: usize,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) writer: LogWriter,
+    pub(crate) open_files: Mutex<OpenFiles>,
+}
+
+/// Descriptors for reads. A deleted group has none, so that its space is freed.
+pub(crate) struct OpenFiles {
+    files: LruCache<GroupId, Arc<dyn DiskFile>>,
+    /// A descriptor is cached only if this did not change while its file was being opened.
+    deletion_count: u64,
+}
+
+impl OpenFiles {
+    pub fn evict_group(&mut self, group_id: GroupId) {
+        self.deletion_count += 1;
+        self.files.pop(&group_id);
+    }
+}
+
+pub(crate) fn format_group_name(group_id: GroupId) -> String {
+    format_file_name(group_id.into(), GROUP_FILE_EXTENSION)
 }
 
 impl Volume {
@@ -50,6 +89,8 @@ impl Volume {
         incarnation: u32,
         options: VolumeOptions,
     ) -> io::Result<Self> {
+        let space = SpaceBudget::start(disk.clone(), 2 * options.max_group_bytes).await?;
+        let max_read_bytes = options.max_read_bytes;
         let options = WriterOptions {
             extension: GROUP_FILE_EXTENSION,
             first_file_id: GroupId { incarnation, sequence: 0 }.into(),
@@ -59,33 +100,73 @@ impl Volume {
             stop_after_failure: false,
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
-        Ok(Self { disk_id, disk, writer, open_files: Mutex::new(LruCache::new(MAX_OPEN_FILES)) })
+        let open_files = OpenFiles { files: LruCache::new(MAX_OPEN_FILES), deletion_count: 0 };
+        Ok(Self {
+            disk_id,
+            space,
+            max_read_bytes,
+            disk,
+            writer,
+            open_files: Mutex::new(open_files),
+        })
     }
 
     pub fn disk_id(&self) -> DiskId {
         self.disk_id
     }
 
+    pub async fn get_space(&self) -> io::Result<DiskSpace> {
+        self.disk.get_space().await
+    }
+
     /// Calls `completion` once `payload` is synced or has failed.
     pub fn append_fragment(
         &self,
-        request: &AppendFragment,
+        header: &FragmentHeader,
         payload: Bytes,
+        payload_crc: u32,
+        priority: Priority,
         deadline: Instant,
-        completion: impl FnOnce(Result<Location, StorageError>) + Send + 'static,
+        completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
     ) {
-        if compute_crc(&payload) != request.payload_crc {
+        if compute_crc(&payload) != payload_crc {
             return completion(Err(StorageError::PayloadCrcMismatch));
         }
-        let record = Record::new(&request.header, payload.into(), request.payload_crc);
+        let record = Record::new(header, payload.into(), payload_crc);
         let disk_id = self.disk_id;
-        self.writer.append(record, Some(deadline), move |result| {
-            completion(result.map_err(StorageError::Append).map(|position| Location {
-                disk_id,
-                group_id: position.file_id.into(),
-                offset: position.offset,
+        let writable_bytes = match self.space.consume_bytes(record.encoded_length() as u64) {
+            Some(byte_count) => byte_count,
+            None if priority == Priority::Background => 0,
+            None => return completion(Err(StorageError::DiskFull(disk_id))),
+        };
+        self.writer.append_with_priority(record, priority, Some(deadline), move |result| {
+            completion(result.map_err(StorageError::Append).map(|position| {
+                let group_id = position.file_id.into();
+                let location = Location { disk_id, group_id, offset: position.offset };
+                AppendReceipt { location, writable_bytes }
             }));
         });
+    }
+
+    pub async fn append_background_fragment(
+        &self,
+        header: &FragmentHeader,
+        payload: Bytes,
+        payload_crc: u32,
+        deadline: Instant,
+    ) -> Result<Location, StorageError> {
+        let (sender, receiver) = oneshot::channel();
+        let completion = move |result| drop(sender.send(result));
+        self.append_fragment(
+            header,
+            payload,
+            payload_crc,
+            Priority::Background,
+            deadline,
+            completion,
+        );
+        let receipt = receiver.await.map_err(|_| AppendError::Io("the writer stopped".into()))?;
+        Ok(receipt?.location)
     }
 
     /// Returns the record only if it is intact and is the fragment that `request` names.
@@ -98,29 +179,63 @@ impl Volume {
             let file = self.open_group(location.group_id).await?;
             read_record(&*file, location.offset, request.length as usize + MAX_HEAD_LENGTH).await
         };
-        let record = read.await.map_err(|error| match error {
-            ReadError::Io(error) if error.kind() != io::ErrorKind::NotFound => {
-                StorageError::Io(error.to_string())
-            }
-            ReadError::Io(_) | ReadError::Missing { .. } => StorageError::Missing(location),
-            ReadError::Corrupt { .. } => StorageError::Corrupt(location),
-        })?;
-        let header: FragmentHeader =
-            codec::decode(&record.header).map_err(|_| StorageError::Corrupt(location))?;
-        let is_expected = header.owner.blob_id == request.blob_id
-            && header.owner.chunk_index == request.chunk_index
-            && header.fragment_index == request.fragment_index
-            && record.payload.len() == request.length as usize;
-        if is_expected { Ok(record) } else { Err(StorageError::Missing(location)) }
+        let record = read.await.map_err(|error| convert_read_error(error, location))?;
+        check_identity(request, &record.header, record.payload.len()).map(|()| record)
+    }
+
+    /// Checks that the fragment that `request` names exists and is intact.
+    pub async fn verify_fragment(
+        &self,
+        request: &ReadFragment,
+        mode: ScanMode,
+    ) -> Result<(), StorageError> {
+        let location = request.location;
+        let read = async {
+            let file = self.open_group(location.group_id).await?;
+            SparseScanner::open(file, mode).await?.read_at(location.offset).await
+        };
+        let record = read.await.map_err(|error| convert_read_error(error, location))?;
+        check_identity(request, &record.header, record.payload_length)?;
+        if record.is_corrupt { Err(StorageError::Corrupt(location)) } else { Ok(()) }
     }
 
     async fn open_group(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
-        if let Some(file) = self.open_files.lock().get(&group_id) {
-            return Ok(file.clone());
+        let deletion_count = {
+            let mut open_files = self.open_files.lock();
+            if let Some(file) = open_files.files.get(&group_id) {
+                return Ok(file.clone());
+            }
+            open_files.deletion_count
+        };
+        let file = self.disk.open_file(&format_group_name(group_id)).await?;
+        let mut open_files = self.open_files.lock();
+        if open_files.deletion_count == deletion_count {
+            open_files.files.put(group_id, file.clone());
         }
-        let file =
-            self.disk.open_file(&format_file_name(group_id.into(), GROUP_FILE_EXTENSION)).await?;
-        self.open_files.lock().put(group_id, file.clone());
         Ok(file)
     }
+}
+
+fn convert_read_error(error: ReadError, location: Location) -> StorageError {
+    match error {
+        ReadError::Io(error) if error.kind() != io::ErrorKind::NotFound => {
+            StorageError::Io(error.to_string())
+        }
+        ReadError::Io(_) | ReadError::Missing { .. } => StorageError::Missing(location),
+        ReadError::Corrupt { .. } => StorageError::Corrupt(location),
+    }
+}
+
+fn check_identity(
+    request: &ReadFragment,
+    header: &[u8],
+    payload_length: usize,
+) -> Result<(), StorageError> {
+    let header: FragmentHeader =
+        codec::decode(header).map_err(|_| StorageError::Corrupt(request.location))?;
+    let is_expected = header.owner.blob_id == request.blob_id
+        && header.owner.chunk_index == request.chunk_index
+        && header.fragment_index == request.fragment_index
+        && payload_length == request.length as usize;
+    if is_expected { Ok(()) } else { Err(StorageError::Missing(request.location)) }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_commit_log::LocalDisk;
-use groupstore_storage::protocol::{AppendFragment, FragmentHeader, ReadFragment, StorageError};
+use groupstore_storage::protocol::{FragmentHeader, ReadFragment, StorageError};
 use groupstore_storage::{Volume, VolumeOptions};
 use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, ObjectKey, compute_crc};
 use tokio::time::Instant;
@@ -20,15 +20,10 @@ async fn append_fragment(volume: &Volume, number: u8) -> ReadFragment {
     let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
     let header =
         FragmentHeader { owner: ChunkOwner { object, blob_id, chunk_index: 0 }, fragment_index: 0 };
-    let request =
-        AppendFragment { disk_id: DiskId(1), header, payload_crc: compute_crc(&[number; 1000]) };
-    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let (payload, crc) = (vec![number; 1000].into(), compute_crc(&[number; 1000]));
     let deadline = Instant::now() + Duration::from_secs(60);
-    volume.append_fragment(&request, vec![number; 1000].into(), deadline, |result| {
-        sender.send(result).unwrap()
-    });
     ReadFragment {
-        location: receiver.await.unwrap().unwrap(),
+        location: volume.append_background_fragment(&header, payload, crc, deadline).await.unwrap(),
         blob_id,
         chunk_index: 0,
         fragment_index: 0,

@@ -25,6 +25,11 @@ impl Layout {
     pub fn fragment_count(self) -> usize {
         usize::from(self.data_count) + usize::from(self.parity_count)
     }
+
+    /// All fragments of a chunk have this length. Zeros pad the chunk to `data_count` fragments.
+    pub fn compute_fragment_length(self, chunk_length: u32) -> u32 {
+        chunk_length.div_ceil(self.data_count.into())
+    }
 }
 
 /// One independently placed byte range of a blob.
@@ -34,6 +39,12 @@ pub struct Chunk {
     pub layout: Layout,
     /// One location per fragment, ordered by fragment index.
     pub locations: SmallVec<[Location; 6]>,
+}
+
+impl Chunk {
+    pub fn get_fragment_length(&self) -> u32 {
+        self.layout.compute_fragment_length(self.length)
+    }
 }
 
 /// Identifies a chunk, and thereby the only index rows that can reference its fragments.

@@ -1,0 +1,267 @@
+//! The task that turns one disk's append queue into writes and syncs.
+//!
+//! Invariant: an append succeeds only after a successful sync that started after its write
+//! finished, in a file whose directory entry is synced. A failed write or sync fails every append
+//! beyond the last successful sync and retires the file; neither is retried. The next batch is
+//! written while a sync runs, so there is no batch timer, and no lock is held across I/O.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use groupstore_runtime::metrics::{self, Histogram, IntCounter};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use crate::format::{MARKER_LENGTH, Marker};
+use crate::queue::{Completion, QueuedAppend};
+use crate::writer::Shared;
+use crate::{AppendError, Disk, DiskFile, Position, Priority, format_file_name};
+
+/// During a sync, queued bytes are written once there are this many. A lower value costs more
+/// thread wakeups, and a higher one leaves a longer write between two syncs.
+const OVERLAPPED_WRITE_BYTES: usize = 256 << 10;
+/// Bounds the latency that background appends add to one batch.
+const MAX_BACKGROUND_BYTES_PER_BATCH: usize = 2 << 20;
+
+struct OpenFile {
+    file: Arc<dyn DiskFile>,
+    file_id: u64,
+    written_length: u64,
+    synced_length: u64,
+}
+
+struct Metrics {
+    queue_delay: Histogram,
+    write_latency: Histogram,
+    sync_latency: Histogram,
+    records_per_sync: Histogram,
+    sync_count: IntCounter,
+    written_bytes: IntCounter,
+}
+
+impl Metrics {
+    fn new(prefix: &str) -> Self {
+        Self {
+            queue_delay: metrics::get_stage_histogram(&format!("{prefix}_queue")),
+            write_latency: metrics::get_stage_histogram(&format!("{prefix}_write")),
+            sync_latency: metrics::get_stage_histogram(&format!("{prefix}_sync")),
+            records_per_sync: metrics::get_batch_histogram(&format!("{prefix}_records_per_sync")),
+            sync_count: metrics::get_event_counter(&format!("{prefix}_sync")),
+            written_bytes: metrics::get_event_counter(&format!("{prefix}_written_bytes")),
+        }
+    }
+}
+
+pub struct CommitLoop {
+    disk: Arc<dyn Disk>,
+    shared: Arc<Shared>,
+    metrics: Metrics,
+    /// Created ahead of time, so that rotation does not wait for a directory sync.
+    next_file: Option<JoinHandle<io::Result<OpenFile>>>,
+    /// The written appends that the next sync will cover.
+    batch: Vec<(Completion, Position)>,
+    /// How many more bytes `batch` may take.
+    batch_budget_bytes: usize,
+    /// Answered when the open file has been closed.
+    seal_requests: Vec<oneshot::Sender<()>>,
+}
+
+fn complete_batch(batch: Vec<(Completion, Position)>, result: &io::Result<()>) {
+    let result = result.as_ref().map_err(AppendError::from);
+    for (completion, position) in batch {
+        completion(result.clone().map(|()| position));
+    }
+}
+
+impl CommitLoop {
+    /// Creates the first file and spawns the task.
+    pub async fn start(disk: Arc<dyn Disk>, shared: Arc<Shared>) -> io::Result<()> {
+        let mut task = Self {
+            disk,
+            metrics: Metrics::new(shared.options.extension),
+            next_file: None,
+            batch: Vec::new(),
+            batch_budget_bytes: shared.options.max_batch_bytes,
+            seal_requests: Vec::new(),
+            shared,
+        };
+        let file = task.start_file_creation(task.shared.options.first_file_id).await??;
+        tokio::spawn(task.run(file));
+        Ok(())
+    }
+
+    async fn run(mut self, first_file: OpenFile) {
+        let mut file_id = first_file.file_id;
+        let mut file = Ok(first_file);
+        loop {
+            let result = match file {
+                Ok(file) => self.fill_file(file).await,
+                Err(error) => {
+                    self.fail_next_appends(&error).await;
+                    Err(error)
+                }
+            };
+            if let Err(error) = &result {
+                tracing::error!(file_id, %error, "a write or sync failed; the file is retired");
+                complete_batch(self.take_batch(), &result);
+                if self.shared.options.stop_after_failure {
+                    loop {
+                        self.fail_next_appends(error).await;
+                    }
+                }
+            }
+            file_id += 1;
+            self.shared.min_open_file_id.store(file_id, Ordering::Release);
+            self.seal_requests.clear();
+            file = async { self.start_file_creation(file_id).await? }.await;
+        }
+    }
+
+    /// Commits batches until the file is full or sealed. On success, all its bytes are synced.
+    async fn fill_file(&mut self, mut open: OpenFile) -> io::Result<()> {
+        loop {
+            if self.batch.is_empty() {
+                if !self.accepts_writes(&open) {
+                    return Ok(());
+                }
+                self.shared.queue.wait_for_work(0).await;
+            }
+            let seal_requests = self.shared.queue.take_seal_requests();
+            self.seal_requests
+                .extend(seal_requests.into_iter().filter(|_| open.written_length > 0));
+            if self.accepts_writes(&open) {
+                let appends = self.take_appends(MAX_BACKGROUND_BYTES_PER_BATCH);
+                self.write_appends(&mut open, appends).await?;
+            }
+            self.sync_batch(&mut open).await?;
+            if open.written_length >= self.shared.options.max_file_bytes / 2 {
+                self.next_file = Some(self.start_file_creation(open.file_id + 1));
+            }
+        }
+    }
+
+    fn accepts_writes(&self, open: &OpenFile) -> bool {
+        open.written_length < self.shared.options.max_file_bytes && self.seal_requests.is_empty()
+    }
+
+    /// Syncs and completes the current batch, and meanwhile writes the next one.
+    async fn sync_batch(&mut self, open: &mut OpenFile) -> io::Result<()> {
+        let batch = self.take_batch();
+        if batch.is_empty() {
+            return Ok(());
+        }
+        self.metrics.records_per_sync.observe(batch.len() as f64);
+        self.metrics.sync_count.inc();
+        let (file, end_offset) = (open.file.clone(), open.written_length);
+        let sync_latency = self.metrics.sync_latency.clone();
+        let (sync_guard, mut sync_ended) = oneshot::channel::<()>();
+        let sync = async move {
+            let start = Instant::now();
+            let result = file.sync_data().await;
+            sync_latency.observe(start.elapsed().as_secs_f64());
+            complete_batch(batch, &result);
+            drop(sync_guard);
+            result
+        };
+        let write_next_batch = async {
+            while self.accepts_writes(open) && self.batch_budget_bytes > 0 {
+                tokio::select! {
+                    biased;
+                    _ = &mut sync_ended => break,
+                    () = self.shared.queue.wait_for_work(OVERLAPPED_WRITE_BYTES) => {}
+                }
+                let appends = self.take_appends(0);
+                self.write_appends(open, appends).await?;
+            }
+            Ok(())
+        };
+        let (sync_result, write_result) = tokio::join!(biased; sync, write_next_batch);
+        sync_result?;
+        open.synced_length = end_offset;
+        write_result
+    }
+
+    fn take_batch(&mut self) -> Vec<(Completion, Position)> {
+        self.batch_budget_bytes = self.shared.options.max_batch_bytes;
+        let next_batch = Vec::with_capacity(self.batch.len());
+        std::mem::replace(&mut self.batch, next_batch)
+    }
+
+    fn take_appends(&mut self, max_background_bytes: usize) -> Vec<QueuedAppend> {
+        let mut appends = Vec::new();
+        let queue = &self.shared.queue;
+        queue.take_appends(Priority::Foreground, &mut self.batch_budget_bytes, &mut appends);
+        // One background record always fits, so that repair cannot starve.
+        let mut background_bytes = max_background_bytes.min(self.batch_budget_bytes.max(1));
+        queue.take_appends(Priority::Background, &mut background_bytes, &mut appends);
+        appends
+    }
+
+    async fn fail_next_appends(&mut self, error: &io::Error) {
+        self.shared.queue.wait_for_work(0).await;
+        self.seal_requests = self.shared.queue.take_seal_requests();
+        for append in self.take_appends(usize::MAX) {
+            (append.completion)(Err(error.into()));
+        }
+        self.batch_budget_bytes = self.shared.options.max_batch_bytes;
+    }
+
+    /// Writes the unexpired `appends` with one call, and adds them to the batch.
+    async fn write_appends(
+        &mut self,
+        open: &mut OpenFile,
+        appends: Vec<QueuedAppend>,
+    ) -> io::Result<()> {
+        let start = Instant::now();
+        let previous_count = self.batch.len();
+        let mut position = Position { file_id: open.file_id, offset: open.written_length };
+        let mut segments = Vec::with_capacity(2 + 2 * appends.len());
+        if self.shared.options.stop_after_failure {
+            segments.push(Marker { synced_offset: open.synced_length }.encode(position));
+            position.offset += MARKER_LENGTH as u64;
+        }
+        if let Some(oldest) = appends.first() {
+            self.metrics.queue_delay.observe((start - oldest.queued_at).as_secs_f64());
+        }
+        for QueuedAppend { record, deadline, completion, .. } in appends {
+            if deadline.is_some_and(|deadline| deadline <= start) {
+                completion(Err(AppendError::Expired));
+                continue;
+            }
+            self.batch.push((completion, position));
+            let offset = position.offset;
+            position.offset += record.encoded_length() as u64;
+            segments.extend(record.into_segments(offset));
+        }
+        if self.batch.len() == previous_count {
+            return Ok(());
+        }
+        let end_offset = position.offset.next_multiple_of(open.file.get_write_alignment() as u64);
+        if end_offset > position.offset {
+            segments.push(Bytes::from(vec![0; (end_offset - position.offset) as usize]));
+        }
+        open.file.write_at(open.written_length, segments).await?;
+        self.metrics.write_latency.observe(start.elapsed().as_secs_f64());
+        self.metrics.written_bytes.inc_by(end_offset - open.written_length);
+        open.written_length = end_offset;
+        Ok(())
+    }
+
+    fn start_file_creation(&mut self, file_id: u64) -> JoinHandle<io::Result<OpenFile>> {
+        self.next_file.take().unwrap_or_else(|| {
+            let (disk, options) = (self.disk.clone(), self.shared.options.clone());
+            tokio::spawn(async move {
+                let name = format_file_name(file_id, options.extension);
+                let file = match options.stop_after_failure {
+                    true => disk.create_file(&name).await?,
+                    false => disk.create_direct_file(&name).await?,
+                };
+                disk.sync_directory().await?;
+                Ok(OpenFile { file, file_id, written_length: 0, synced_length: 0 })
+            })
+        })
+    }
+}

@@ -1,0 +1,138 @@
+//! What maintenance does to the group files of a volume: list, seal, scan, erase and delete.
+//!
+//! Invariant: only a sealed group is scanned, erased or deleted.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use groupstore_commit_log::{
+    DiskFile, ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records, list_file_ids,
+};
+use groupstore_types::{DiskId, GroupId, Location, codec};
+
+use crate::protocol::FragmentHeader;
+use crate::volume::format_group_name;
+use crate::{GROUP_FILE_EXTENSION, Volume};
+
+#[derive(Debug, Clone, Copy)]
+pub struct GroupStatus {
+    pub group_id: GroupId,
+    pub length: u64,
+    pub allocated_bytes: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct ScannedFragment {
+    pub location: Location,
+    /// The bytes of the file that the record occupies.
+    pub extent: Range<u64>,
+    pub header: FragmentHeader,
+    pub payload_crc: u32,
+    /// Present with [`ScanMode::Payloads`] unless it is corrupt. Shares a large buffer.
+    pub payload: Option<Bytes>,
+    pub is_corrupt: bool,
+}
+
+#[derive(Debug, Clone)]
+pub enum GroupEntry {
+    Fragment(ScannedFragment),
+    /// Corruption or a torn write. No readable record starts in this range.
+    Damage(Range<u64>),
+}
+
+pub struct GroupScanner {
+    disk_id: DiskId,
+    group_id: GroupId,
+    records: SparseScanner,
+}
+
+impl GroupScanner {
+    pub async fn read_next(&mut self) -> io::Result<Option<GroupEntry>> {
+        Ok(self.records.read_next().await?.map(|entry| match entry {
+            SparseEntry::Record(record) => self.decode_record(record),
+            SparseEntry::Damage(range) => GroupEntry::Damage(range),
+        }))
+    }
+
+    fn decode_record(&self, record: ScannedRecord) -> GroupEntry {
+        let ScannedRecord { extent, header, payload_crc, payload, is_corrupt, .. } = record;
+        let Ok(header) = codec::decode(&header) else { return GroupEntry::Damage(extent) };
+        let location =
+            Location { disk_id: self.disk_id, group_id: self.group_id, offset: extent.start };
+        let fragment =
+            ScannedFragment { location, extent, header, payload_crc, payload, is_corrupt };
+        GroupEntry::Fragment(fragment)
+    }
+}
+
+impl Volume {
+    /// Every group with a lower ID is sealed. Never decreases.
+    pub fn get_min_open_group_id(&self) -> GroupId {
+        self.writer.get_min_open_file_id().into()
+    }
+
+    /// Returns once the group that was open is sealed. An empty group stays open.
+    pub async fn seal_open_group(&self) {
+        self.writer.seal_file().await;
+    }
+
+    /// Returns open and sealed groups, in ascending order.
+    pub async fn list_group_ids(&self) -> io::Result<Vec<GroupId>> {
+        let file_ids = list_file_ids(&*self.disk, GROUP_FILE_EXTENSION).await?;
+        Ok(file_ids.into_iter().map(GroupId::from).collect())
+    }
+
+    pub async fn get_group_status(&self, group_id: GroupId) -> io::Result<GroupStatus> {
+        let file = self.disk.open_file(&format_group_name(group_id)).await?;
+        let (length, allocated_bytes) =
+            (file.get_length().await?, file.get_allocated_bytes().await?);
+        Ok(GroupStatus { group_id, length, allocated_bytes })
+    }
+
+    pub async fn list_groups(&self) -> io::Result<Vec<GroupStatus>> {
+        let mut groups = Vec::new();
+        for group_id in self.list_group_ids().await? {
+            match self.get_group_status(group_id).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => groups.push(result?),
+            }
+        }
+        Ok(groups)
+    }
+
+    pub async fn scan_group(&self, group_id: GroupId, mode: ScanMode) -> io::Result<GroupScanner> {
+        let records = SparseScanner::open(self.open_sealed_group(group_id).await?, mode).await?;
+        Ok(GroupScanner { disk_id: self.disk_id(), group_id, records })
+    }
+
+    /// Durably erases the records at `extents`, which come from a scan, in ascending order.
+    pub async fn erase_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
+        erase_records(self.open_sealed_group(group_id).await?, extents).await
+    }
+
+    /// Durably removes the group's file.
+    pub async fn delete_group(&self, group_id: GroupId) -> io::Result<()> {
+        self.check_sealed(group_id)?;
+        // Closing the last descriptor of a removed file frees its blocks, which would block this
+        // thread, so evict first. Evict again in case a concurrent read reopened the file.
+        self.open_files.lock().evict_group(group_id);
+        self.disk.remove_file(&format_group_name(group_id)).await?;
+        self.open_files.lock().evict_group(group_id);
+        self.disk.sync_directory().await
+    }
+
+    /// Bypasses the descriptor cache, which belongs to foreground reads.
+    async fn open_sealed_group(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
+        self.check_sealed(group_id)?;
+        self.disk.open_file(&format_group_name(group_id)).await
+    }
+
+    fn check_sealed(&self, group_id: GroupId) -> io::Result<()> {
+        if group_id < self.get_min_open_group_id() {
+            return Ok(());
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{group_id:?} is not sealed")))
+    }
+}
