@@ -34,6 +34,8 @@ enum Command {
     Index(node::index::Options),
     /// Generate load against any S3 endpoint
     Bench(groupstore_bench::BenchOptions),
+    /// Record clients against any S3 endpoint and check their history for wrong answers
+    Check(groupstore_checker::CheckOptions),
     /// Operate a running cluster
     #[command(subcommand)]
     Admin(admin::Command),
@@ -64,6 +66,7 @@ fn main() -> anyhow::Result<()> {
         Command::Index(options) => {
             run_async(options.node.threads.or(INDEX_THREAD_COUNT), options.run())
         }
+        Command::Check(options) => run_async(one_thread, groupstore_checker::run_check(options)),
         Command::Bench(options) => groupstore_bench::run_benchmark(options),
         Command::Admin(command) => run_async(one_thread, command.run()),
     }
