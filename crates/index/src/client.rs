@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::get_shard_group_id;
-use crate::listing::{compute_shard_page_size, merge_pages};
-use crate::protocol::{Command, ListPage, ListQuery, Outcome, Query};
+use crate::listing::{Listable, compute_shard_page_size, merge_pages};
+use crate::protocol::{Command, ListPage, ListQuery, Outcome, Query, Rejection};
 use crate::rows::ObjectRow;
 
 /// All reads are linearizable.
@@ -46,7 +46,8 @@ impl IndexClient {
             .await
     }
 
-    async fn run_query<R: DeserializeOwned>(
+    /// `R` is the response type that `query` documents.
+    pub async fn run_query<R: DeserializeOwned>(
         &self,
         shard_id: ShardId,
         query: &Query,
@@ -55,12 +56,16 @@ impl IndexClient {
         self.groups.execute(get_shard_group_id(shard_id), Operation::Query, query, deadline).await
     }
 
+    /// Does not distinguish a deleted bucket from an absent key.
     pub async fn get_object(
         &self,
         object: &ObjectKey,
         deadline: Instant,
     ) -> Result<Option<ObjectRow>, ExecuteError> {
-        self.run_query(self.find_shard(object), &Query::GetObject(object.clone()), deadline).await
+        let query = Query::GetObject(object.clone());
+        let row: Result<_, Rejection> =
+            self.run_query(self.find_shard(object), &query, deadline).await?;
+        Ok(row.ok())
     }
 
     pub async fn get_chunks(
@@ -78,29 +83,34 @@ impl IndexClient {
         .await
     }
 
-    /// Lists across all shards, and fails if any of them does not answer.
-    pub async fn list_objects(
+    /// Lists objects or uploads across all shards, and fails if any of them does not answer.
+    pub async fn list_items<T: Listable>(
         &self,
         mut query: ListQuery,
         deadline: Instant,
-    ) -> Result<ListPage, ExecuteError> {
-        let mut result = ListPage::default();
-        while result.items.len() < query.max_items {
+    ) -> Result<Result<ListPage<T>, Rejection>, ExecuteError> {
+        let mut result = ListPage { items: Vec::new(), is_truncated: false };
+        loop {
             let missing_count = query.max_items - result.items.len();
             let max_items = compute_shard_page_size(missing_count, self.shard_count.into());
             // A common prefix may appear in every shard, so small pages can make slow progress.
             let max_items = missing_count.min(max_items.max(result.items.len() * 4));
-            let shard_query = Query::List(ListQuery { max_items, ..query.clone() });
-            let pages =
-                self.list_shards().map(|shard_id| self.run_query(shard_id, &shard_query, deadline));
-            let page = merge_pages(try_join_all(pages).await?, missing_count);
+            let shard_query = T::create_query(ListQuery { max_items, ..query.clone() });
+            let pages = self.list_shards().map(|shard_id| {
+                self.run_query::<Result<_, Rejection>>(shard_id, &shard_query, deadline)
+            });
+            let page = match try_join_all(pages).await?.into_iter().collect() {
+                Ok(pages) => merge_pages(pages, missing_count),
+                Err(rejection) => return Ok(Err(rejection)),
+            };
             result.items.extend(page.items);
-            result.is_truncated = page.is_truncated;
-            match result.items.last().filter(|_| page.is_truncated) {
-                Some(last) => query.start = last.get_successor(),
-                None => break,
+            result.is_truncated = page.is_truncated && query.max_items > 0;
+            match result.items.last() {
+                Some(last) if page.is_truncated && result.items.len() < query.max_items => {
+                    query.start = last.get_successor();
+                }
+                _ => return Ok(Ok(result)),
             }
         }
-        Ok(result)
     }
 }

@@ -17,6 +17,7 @@ use std::io;
 pub use client::IndexClient;
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
 use groupstore_types::{ShardId, codec};
+pub use listing::Listable;
 
 /// Group 0 is the controller.
 pub fn get_shard_group_id(shard_id: ShardId) -> RaftGroupId {

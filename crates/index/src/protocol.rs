@@ -1,12 +1,16 @@
 //! The commands and queries of a shard.
 
+use std::ops::Range;
+
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, ObjectKey};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::get_prefix_end;
-use crate::rows::{ObjectValue, RequestIdentity, ShardSettings};
+use crate::rows::{
+    Attributes, BodyDigest, BucketState, ChecksumScheme, CleanupKey, CleanupKind, Content,
+    ObjectSummary, ObjectValue, PartRow, RequestIdentity, ShardSettings, Tags, UploadId, UploadRow,
+};
 
-/// Applying a command twice has the effect of applying it once.
+/// Applying a command twice is harmless.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
     /// Takes effect only on a shard that has no settings yet.
@@ -14,43 +18,147 @@ pub enum Command {
     Mutate {
         object: ObjectKey,
         request: RequestIdentity,
+        conditions: Vec<Condition>,
         mutation: Mutation,
     },
-    /// Adds the next chunk row of an open blob. Chunk 0 opens the blob.
-    AppendChunk {
-        owner: ChunkOwner,
-        chunk: Chunk,
-    },
-    /// Removes a blob unless it was committed.
+    /// Adds a chunk row to an open blob, in any order. The first one opens the blob.
+    AppendChunk { owner: ChunkOwner, chunk: Chunk },
+    /// Releases a blob if it is still open.
     AbortBlob(BlobId),
+    /// Takes effect only if `state` is above the shard's.
+    AdvanceBucket { bucket_id: BucketId, state: BucketState },
+    /// Deletes those of `keys` that were last modified before `cutoff_unix_ms`.
+    ExpireObjects { bucket_id: BucketId, keys: Vec<String>, cutoff_unix_ms: u64 },
+    /// Does a bounded amount of the tasks in `keys` that are at least `min_age_ms` old.
+    Clean { keys: Vec<CleanupKey>, min_age_ms: u64 },
 }
 
-/// A change to an object that is applied at most once per request ID.
+/// A change that is applied at most once per request ID.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Mutation {
     Put(Box<ObjectValue>),
     Delete,
+    SetTags(Tags),
+    CreateUpload {
+        attributes: Attributes,
+        checksum_scheme: Option<ChecksumScheme>,
+    },
+    PutPart(Box<NewPart>),
+    CompleteUpload(Box<Completion>),
+    AbortUpload(UploadId),
+    /// Records a failure that the gateway decided, so that a stalled attempt cannot succeed later.
+    Reject(Rejection),
+}
+
+impl Mutation {
+    /// The newly written bytes that this mutation references.
+    pub fn get_new_content(&self) -> Option<&Content> {
+        match self {
+            Self::Put(value) => Some(&value.content),
+            Self::PutPart(part) => Some(&part.content),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NewPart {
+    pub upload_id: UploadId,
+    pub part_number: u16,
+    pub digest: BodyDigest,
+    /// At most one blob.
+    pub content: Content,
+}
+
+/// An object that the gateway assembled from the parts that it read, so apply reads none of them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Completion {
+    pub upload_id: UploadId,
+    /// [`UploadRow::overwrite_count`] when the parts were read.
+    pub overwrite_count: u64,
+    /// Ascending.
+    pub part_numbers: Vec<u16>,
+    pub value: ObjectValue,
+}
+
+/// A requirement on the current object. All but `Absent` require that it exists.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Absent,
+    Exists,
+    /// Without quotes.
+    ETag(String),
+    Size(u64),
+    ModifiedUnixSeconds(u64),
 }
 
 /// The response to every command.
-pub type Outcome = Result<(), Rejection>;
+pub type Outcome = Result<Receipt, Rejection>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    Done,
+    /// What a request with [`RequestIdentity::needs_summary`] wrote.
+    Stored(ObjectSummary),
+    UploadCreated(UploadId),
+    /// [`Command::Clean`] met no task that was too young, so more may be due.
+    CleanupPending,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Rejection {
     #[error("the request ID was already used for a different request")]
     RequestIdReused,
-    #[error("the upload was aborted or has expired")]
+    #[error("the body's upload was aborted or has expired")]
     BlobClosed,
+    #[error("the key does not exist")]
+    NoSuchKey,
+    #[error("at least one of the preconditions does not hold")]
+    PreconditionFailed,
+    #[error("the upload does not exist; it may have been completed, aborted or expired")]
+    NoSuchUpload,
+    #[error("a part was overwritten during the completion; retry")]
+    PartOverwritten,
+    #[error("part_number={part_number} is missing, or has another ETag or checksum")]
+    InvalidPart { part_number: u16 },
+    #[error("part_number={part_number} is not the last part and is below min_size={min_size}")]
+    PartTooSmall { part_number: u16, min_size: u64 },
+    #[error("the parts do not have the expected checksum or total size")]
+    DigestMismatch,
+    #[error("the range is outside the source object of size={size}")]
+    InvalidRange { size: u64 },
+    #[error("the copy source exceeds max_size={max_size}; use a multipart copy")]
+    SourceTooLarge { max_size: u64 },
+    #[error("a deletion of the bucket is in progress; retry")]
+    BucketFenced,
+    #[error("the bucket was deleted")]
+    BucketDeleted,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Query {
-    /// Returns `Option<ObjectRow>`.
+    /// Returns `Result<ObjectRow, Rejection>`.
     GetObject(ObjectKey),
-    /// Returns `Vec<Chunk>`, which is empty if the blob was removed.
-    GetChunks { blob_id: BlobId, chunk_indexes: std::ops::Range<u32> },
-    /// Returns [`ListPage`].
-    List(ListQuery),
+    /// Returns `Vec<Chunk>`, which is short or empty if the blob was removed.
+    GetChunks { blob_id: BlobId, chunk_indexes: Range<u32> },
+    /// Returns `Result<ListPage<ObjectSummary>, Rejection>`.
+    ListObjects(ListQuery),
+    /// Returns `Result<ListPage<UploadSummary>, Rejection>`.
+    ListUploads(ListQuery),
+    /// Returns `Result<UploadParts, Rejection>`.
+    GetUpload { object: ObjectKey, upload_id: UploadId, first_part_number: u16, max_parts: usize },
+    /// Returns `Option<Outcome>`: what a duplicate of `request` gets.
+    FindOutcome { object: ObjectKey, request: RequestIdentity },
+    /// Returns `Vec<CleanupKey>`: the oldest tasks.
+    ListCleanupTasks(CleanupKind),
+    /// Returns [`ExpiredPage`].
+    ListExpired(ExpiredQuery),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct UploadParts {
+    pub upload: UploadRow,
+    pub parts: Vec<PartRow>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -59,37 +167,35 @@ pub struct ListQuery {
     pub prefix: String,
     /// Empty for no delimiter.
     pub delimiter: String,
-    /// An inclusive lower bound on item names.
+    /// An inclusive lower bound on item positions.
     pub start: Vec<u8>,
     pub max_items: usize,
 }
 
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListPage {
-    pub items: Vec<ListItem>,
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListPage<T = ObjectSummary> {
+    pub items: Vec<ListItem<T>>,
     pub is_truncated: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ListItem {
+pub struct ListItem<T = ObjectSummary> {
     pub name: String,
     /// `None` if `name` is a common prefix.
-    pub summary: Option<ObjectSummary>,
+    pub summary: Option<T>,
 }
 
-impl ListItem {
-    /// The `start` of the listing that continues after this item.
-    pub fn get_successor(&self) -> Vec<u8> {
-        match self.summary {
-            Some(_) => [self.name.as_bytes(), &[0]].concat(),
-            None => get_prefix_end(&self.name),
-        }
-    }
+/// Scans a bounded number of objects for those last modified before `cutoff_unix_ms`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExpiredQuery {
+    pub bucket_id: BucketId,
+    pub prefix: String,
+    pub start_key: String,
+    pub cutoff_unix_ms: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ObjectSummary {
-    pub modified_unix_ms: u64,
-    pub size: u64,
-    pub md5: [u8; 16],
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct ExpiredPage {
+    pub keys: Vec<String>,
+    pub next_start_key: Option<String>,
 }

@@ -1,34 +1,99 @@
 //! Answers queries from a snapshot of one shard.
+//!
+//! Invariant: absence is never reported for a deleted bucket, whose name may have a new ID.
 
 use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{Chunk, codec};
+use groupstore_types::{BucketId, Chunk, codec};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use crate::keys::{encode_chunk_key, encode_object_key};
-use crate::listing::list_shard;
-use crate::protocol::Query;
-use crate::rows::ObjectRow;
+use crate::keys::{
+    encode_bucket_key, encode_chunk_key, encode_cleanup_key, encode_object_key, encode_part_key,
+    encode_upload_key,
+};
+use crate::listing::{list_expired, list_shard};
+use crate::protocol::{Query, Rejection, UploadParts};
+use crate::requests::{find_original_outcome, query_request};
+use crate::rows::{BucketState, CleanupKey, CleanupKind, ObjectRow, ObjectSummary, UploadSummary};
+
+const MAX_CLEANUP_KEYS: usize = 256;
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
-        Query::GetObject(object) => {
-            codec::encode(&reader.get::<ObjectRow>(&encode_object_key(&object))?)
-        }
+        Query::GetObject(object) => match reader.get::<ObjectRow>(&encode_object_key(&object))? {
+            Some(row) => codec::encode(&Ok::<_, Rejection>(row)),
+            None => encode_response::<()>(reader, object.bucket_id, Err(Rejection::NoSuchKey))?,
+        },
         Query::GetChunks { blob_id, chunk_indexes } => {
-            let mut chunks = Vec::<Chunk>::new();
-            let start = encode_chunk_key(blob_id, chunk_indexes.start);
-            reader.scan(
-                &start,
-                &encode_chunk_key(blob_id, chunk_indexes.end),
-                &mut |_, value| {
-                    chunks.push(codec::decode(value)?);
-                    Ok(ScanStep::Next)
-                },
-            )?;
-            codec::encode(&chunks)
+            let bounds = [chunk_indexes.start, chunk_indexes.end];
+            let bounds = bounds.map(|chunk_index| encode_chunk_key(blob_id, chunk_index));
+            codec::encode(&collect_rows::<Chunk>(reader, bounds, chunk_indexes.len())?)
         }
-        Query::List(query) => codec::encode(&list_shard(reader, &query)?),
+        Query::ListObjects(query) => {
+            let page = list_shard::<ObjectSummary>(reader, &query)?;
+            encode_response(reader, query.bucket_id, Ok(page))?
+        }
+        Query::ListUploads(query) => {
+            let page = list_shard::<UploadSummary>(reader, &query)?;
+            encode_response(reader, query.bucket_id, Ok(page))?
+        }
+        Query::GetUpload { object, upload_id, first_part_number, max_parts } => {
+            let bounds = [first_part_number, u16::MAX].map(|part| encode_part_key(upload_id, part));
+            let response = match reader.get(&encode_upload_key(&object, upload_id))? {
+                Some(upload) => {
+                    Ok(UploadParts { upload, parts: collect_rows(reader, bounds, max_parts)? })
+                }
+                None => Err(Rejection::NoSuchUpload),
+            };
+            encode_response(reader, object.bucket_id, response)?
+        }
+        Query::FindOutcome { object, request } => {
+            let current = reader.get(&encode_object_key(&object))?;
+            let find_request = || query_request(reader, request.id);
+            codec::encode(&find_original_outcome(current.as_ref(), request, find_request)?)
+        }
+        Query::ListCleanupTasks(kind) => codec::encode(&list_cleanup_keys(reader, kind)?),
+        Query::ListExpired(query) => codec::encode(&list_expired(reader, &query)?),
     })
+}
+
+/// Encodes `response`, or [`Rejection::BucketDeleted`] in its place.
+fn encode_response<T: Serialize>(
+    reader: &Reader,
+    bucket_id: BucketId,
+    response: Result<T, Rejection>,
+) -> io::Result<Vec<u8>> {
+    let is_deleted = reader.get(&encode_bucket_key(bucket_id))? == Some(BucketState::Deleted);
+    Ok(codec::encode(&if is_deleted { Err(Rejection::BucketDeleted) } else { response }))
+}
+
+fn collect_rows<T: DeserializeOwned>(
+    reader: &Reader,
+    [start, end]: [Vec<u8>; 2],
+    max_rows: usize,
+) -> io::Result<Vec<T>> {
+    let mut rows = Vec::new();
+    if max_rows > 0 {
+        reader.scan(&start, &end, &mut |_, value| {
+            rows.push(codec::decode(value)?);
+            Ok(if rows.len() < max_rows { ScanStep::Next } else { ScanStep::Stop })
+        })?;
+    }
+    Ok(rows)
+}
+
+fn list_cleanup_keys(reader: &Reader, kind: CleanupKind) -> io::Result<Vec<CleanupKey>> {
+    let encode_bound =
+        |elapsed_ms| encode_cleanup_key(CleanupKey { kind, elapsed_ms, id: [0; 16] });
+    let mut keys = Vec::new();
+    reader.scan(&encode_bound(0), &encode_bound(u64::MAX), &mut |key, _| {
+        let elapsed_ms = u64::from_be_bytes(key[2..10].try_into().map_err(io::Error::other)?);
+        let id = key[10..].try_into().map_err(io::Error::other)?;
+        keys.push(CleanupKey { kind, elapsed_ms, id });
+        Ok(if keys.len() < MAX_CLEANUP_KEYS { ScanStep::Next } else { ScanStep::Stop })
+    })?;
+    Ok(keys)
 }

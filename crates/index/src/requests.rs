@@ -6,18 +6,60 @@
 
 use std::io;
 
-use groupstore_consensus::{LogTime, Transaction};
+use groupstore_consensus::store::ScanStep;
+use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::RequestId;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::encode_request_key;
-use crate::protocol::Outcome;
-use crate::rows::{RequestIdentity, ShardSettings};
+use crate::protocol::{Outcome, Receipt, Rejection};
+use crate::rows::{BodyDigest, ObjectRow, ObjectSummary, RequestIdentity, ShardSettings};
 
 #[derive(Serialize, Deserialize)]
 pub struct RequestRow {
     pub fingerprint: [u8; 8],
     pub outcome: Outcome,
+}
+
+pub fn create_receipt(
+    request: RequestIdentity,
+    modified_unix_ms: u64,
+    digest: &BodyDigest,
+) -> Receipt {
+    match request.needs_summary {
+        true => Receipt::Stored(ObjectSummary { modified_unix_ms, digest: digest.clone() }),
+        false => Receipt::Done,
+    }
+}
+
+/// The response to `request` if its ID was seen before, in `current` or in the request table.
+pub fn find_original_outcome(
+    current: Option<&ObjectRow>,
+    request: RequestIdentity,
+    find_request: impl FnOnce() -> io::Result<Option<RequestRow>>,
+) -> io::Result<Option<Outcome>> {
+    let original = match current.filter(|row| row.request.id == request.id) {
+        Some(row) => Some(RequestRow {
+            fingerprint: row.request.fingerprint,
+            outcome: Ok(create_receipt(row.request, row.modified_unix_ms, &row.value.digest)),
+        }),
+        None => find_request()?,
+    };
+    Ok(original.map(|RequestRow { fingerprint, outcome }| {
+        if fingerprint == request.fingerprint { outcome } else { Err(Rejection::RequestIdReused) }
+    }))
+}
+
+/// Looks `id` up without the log's time: the table holds at most two consecutive epochs.
+pub fn query_request(reader: &Reader, id: RequestId) -> io::Result<Option<RequestRow>> {
+    let mut first_epoch = 0;
+    reader.scan(b"q", b"r", &mut |key, _| {
+        first_epoch = u64::from_be_bytes(key[1..9].try_into().map_err(io::Error::other)?);
+        Ok(ScanStep::Stop)
+    })?;
+    (first_epoch..=first_epoch + 1)
+        .find_map(|epoch| reader.get(&encode_request_key(epoch, id)).transpose())
+        .transpose()
 }
 
 pub struct RequestTable {

@@ -1,0 +1,105 @@
+//! Blobs: bodies whose chunks have rows of their own.
+//!
+//! Invariant: a blob is closed once, by exactly one of an object, a part and an abort.
+
+use std::io;
+
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
+
+use super::cleanup::CleanupTask;
+use super::{Applier, ApplyResult};
+use crate::keys::{encode_blob_key, encode_chunk_key};
+use crate::protocol::Rejection;
+use crate::rows::{BlobExtent, BlobRow, BlobState, CleanupKind, Content};
+
+impl Applier<'_, '_> {
+    pub(super) fn get_blob(&self, blob_id: BlobId) -> io::Result<Option<BlobRow>> {
+        self.transaction.get(&encode_blob_key(blob_id))
+    }
+
+    pub(super) fn append_chunk(&mut self, owner: ChunkOwner, chunk: &Chunk) -> ApplyResult {
+        let ChunkOwner { object, blob_id, chunk_index } = owner;
+        let chunk_key = encode_chunk_key(blob_id, chunk_index);
+        // A duplicate must not undo a relocation.
+        if self.transaction.get::<Chunk>(&chunk_key)?.is_some() {
+            return Ok(());
+        }
+        let (chunk_count, appended_count) = match self.get_blob(blob_id)? {
+            None => (chunk_index + 1, 1),
+            Some(blob) => {
+                let BlobState::Open { updated_elapsed_ms, appended_count } = blob.state else {
+                    return Err(Rejection::BlobClosed.into());
+                };
+                self.cancel_task(CleanupKind::OpenBlob, updated_elapsed_ms, blob_id.0);
+                (blob.chunk_count.max(chunk_index + 1), appended_count + 1)
+            }
+        };
+        let state = BlobState::Open { updated_elapsed_ms: self.time.elapsed_ms, appended_count };
+        self.transaction.put(encode_blob_key(blob_id), &BlobRow { object, chunk_count, state });
+        self.transaction.put(chunk_key, chunk);
+        self.schedule_task(blob_id.0, &CleanupTask::AbortBlob);
+        Ok(())
+    }
+
+    /// Checks that every byte of `content` can be referenced.
+    pub(super) fn check_new_content(&mut self, content: &Content) -> ApplyResult {
+        let Content::Blobs(extents) = content else { return Ok(()) };
+        for extent in extents {
+            match self.get_blob(extent.blob_id)?.map(|blob| blob.state) {
+                Some(BlobState::Open { appended_count, .. })
+                    if appended_count == extent.chunk_count() => {}
+                _ => return Err(Rejection::BlobClosed.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the blob was open.
+    pub(super) fn close_blob(&mut self, blob_id: BlobId) -> io::Result<bool> {
+        let Some(blob) = self.get_blob(blob_id)? else { return Ok(false) };
+        let BlobState::Open { updated_elapsed_ms, .. } = blob.state else { return Ok(false) };
+        self.cancel_task(CleanupKind::OpenBlob, updated_elapsed_ms, blob_id.0);
+        let blob = BlobRow { state: BlobState::Closed, ..blob };
+        self.transaction.put(encode_blob_key(blob_id), &blob);
+        Ok(true)
+    }
+
+    /// Turns the checked `content` of a part into one closed blob.
+    pub(super) fn close_as_blob(
+        &mut self,
+        object: &ObjectKey,
+        content: Content,
+    ) -> io::Result<BlobExtent> {
+        Ok(match content {
+            Content::Empty => BlobExtent::EMPTY,
+            Content::Inline { blob_id, chunk } => {
+                let (object, state) = (object.clone(), BlobState::Closed);
+                let blob = BlobRow { object, chunk_count: 1, state };
+                self.transaction.put(encode_blob_key(blob_id), &blob);
+                self.transaction.put(encode_chunk_key(blob_id, 0), &chunk);
+                BlobExtent { blob_id, size: chunk.length.into(), chunk_length: chunk.length }
+            }
+            Content::Blobs(extents) => {
+                let extent = extents.first().copied().unwrap_or(BlobExtent::EMPTY);
+                self.close_blob(extent.blob_id)?;
+                extent
+            }
+        })
+    }
+
+    pub(super) fn abort_blob(&mut self, blob_id: BlobId) -> io::Result<()> {
+        if self.close_blob(blob_id)? {
+            self.schedule_task(blob_id.0, &CleanupTask::RemoveBlobs(vec![blob_id]));
+        }
+        Ok(())
+    }
+
+    /// Writes one row, however many chunks `extents` have.
+    pub(super) fn release_extents(&mut self, extents: &[BlobExtent]) {
+        let blob_ids: Vec<_> =
+            extents.iter().filter(|extent| extent.size > 0).map(|extent| extent.blob_id).collect();
+        if let Some(first) = blob_ids.first() {
+            self.schedule_task(first.0, &CleanupTask::RemoveBlobs(blob_ids));
+        }
+    }
+}

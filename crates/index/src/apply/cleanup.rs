@@ -1,0 +1,117 @@
+//! Deferred work: expiry of what was abandoned, and removal of what is unreferenced.
+//!
+//! Invariant: one command visits at most [`MAX_STEPS_PER_COMMAND`] chunk or part rows, so the
+//! size of an object never stalls its shard. Ages are decided from logged time.
+
+use std::io;
+
+use groupstore_types::{BlobId, ObjectKey};
+use serde::{Deserialize, Serialize};
+
+use super::Applier;
+use crate::keys::{
+    encode_blob_key, encode_chunk_key, encode_cleanup_key, encode_part_key, encode_upload_key,
+};
+use crate::protocol::Receipt;
+use crate::rows::{CleanupKey, CleanupKind, PartRow, UploadId};
+
+const MAX_STEPS_PER_COMMAND: u32 = 512;
+
+#[derive(Serialize, Deserialize)]
+pub enum CleanupTask {
+    AbortBlob,
+    AbortUpload(ObjectKey),
+    RemoveBlobs(Vec<BlobId>),
+    /// The blobs of `used_part_numbers` belong to the completed object.
+    RemoveParts {
+        max_part_number: u16,
+        used_part_numbers: Vec<u16>,
+    },
+}
+
+impl Applier<'_, '_> {
+    pub(super) fn schedule_task(&mut self, id: [u8; 16], task: &CleanupTask) {
+        let kind = match task {
+            CleanupTask::AbortBlob => CleanupKind::OpenBlob,
+            CleanupTask::AbortUpload(_) => CleanupKind::OpenUpload,
+            _ => CleanupKind::Unreferenced,
+        };
+        let key = CleanupKey { kind, elapsed_ms: self.time.elapsed_ms, id };
+        self.transaction.put(encode_cleanup_key(key), task);
+    }
+
+    pub(super) fn cancel_task(&mut self, kind: CleanupKind, elapsed_ms: u64, id: [u8; 16]) {
+        self.transaction.delete(encode_cleanup_key(CleanupKey { kind, elapsed_ms, id }));
+    }
+
+    pub(super) fn run_tasks(
+        &mut self,
+        keys: &[CleanupKey],
+        min_age_ms: u64,
+    ) -> io::Result<Receipt> {
+        let mut steps = 0..MAX_STEPS_PER_COMMAND;
+        for &key in keys {
+            if self.time.elapsed_ms.saturating_sub(key.elapsed_ms) < min_age_ms {
+                return Ok(Receipt::Done);
+            }
+            let row_key = encode_cleanup_key(key);
+            let Some(mut task) = self.transaction.get(&row_key)? else { continue };
+            loop {
+                if steps.next().is_none() {
+                    self.transaction.put(row_key, &task);
+                    return Ok(Receipt::CleanupPending);
+                }
+                if self.run_step(key.id, &mut task)? {
+                    break self.transaction.delete(row_key);
+                }
+            }
+        }
+        Ok(Receipt::CleanupPending)
+    }
+
+    /// Returns whether `task` is finished.
+    fn run_step(&mut self, id: [u8; 16], task: &mut CleanupTask) -> io::Result<bool> {
+        match task {
+            CleanupTask::AbortBlob => self.abort_blob(BlobId(id))?,
+            CleanupTask::AbortUpload(object) => {
+                let row_key = encode_upload_key(object, UploadId(id));
+                if let Some(upload) = self.transaction.get(&row_key)? {
+                    self.close_upload(object, &upload, Vec::new());
+                }
+            }
+            CleanupTask::RemoveBlobs(blob_ids) => {
+                if let Some(&blob_id) = blob_ids.last()
+                    && self.remove_last_chunk(blob_id)? == 0
+                {
+                    blob_ids.pop();
+                }
+                return Ok(blob_ids.is_empty());
+            }
+            CleanupTask::RemoveParts { max_part_number, used_part_numbers } => {
+                let row_key = encode_part_key(UploadId(id), *max_part_number);
+                if let Some(part) = self.transaction.get::<PartRow>(&row_key)? {
+                    self.transaction.delete(row_key);
+                    if used_part_numbers.binary_search(max_part_number).is_err() {
+                        self.release_extents(&[part.extent]);
+                    }
+                }
+                *max_part_number = max_part_number.saturating_sub(1);
+                return Ok(*max_part_number == 0);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the remaining chunk count.
+    fn remove_last_chunk(&mut self, blob_id: BlobId) -> io::Result<u32> {
+        let Some(mut blob) = self.get_blob(blob_id)? else { return Ok(0) };
+        blob.chunk_count -= 1;
+        let chunk_key = encode_chunk_key(blob_id, blob.chunk_count);
+        self.transaction.delete(chunk_key);
+        match blob.chunk_count {
+            0 => self.transaction.delete(encode_blob_key(blob_id)),
+            _ => self.transaction.put(encode_blob_key(blob_id), &blob),
+        }
+        Ok(blob.chunk_count)
+    }
+}

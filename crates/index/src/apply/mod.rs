@@ -1,0 +1,91 @@
+//! Applies commands to a shard's rows.
+
+mod blobs;
+mod cleanup;
+mod objects;
+mod uploads;
+
+use std::io;
+
+use groupstore_consensus::{LogTime, Transaction};
+use groupstore_types::BucketId;
+
+use crate::keys::{SETTINGS_KEY, encode_bucket_key};
+use crate::protocol::{Command, Outcome, Receipt, Rejection};
+use crate::requests::RequestTable;
+use crate::rows::{BucketState, ShardSettings};
+
+/// A rejection answers the command. An I/O error stops the node.
+#[derive(Debug, thiserror::Error)]
+enum ApplyError {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+type ApplyResult<T = ()> = Result<T, ApplyError>;
+
+pub struct Applier<'a, 'store> {
+    transaction: &'a mut Transaction<'store>,
+    time: LogTime,
+    requests: RequestTable,
+    /// Spares consecutive mutations of one bucket the lookup of its state.
+    writable_bucket_id: Option<BucketId>,
+}
+
+impl<'a, 'store> Applier<'a, 'store> {
+    pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
+        let settings = transaction.get(SETTINGS_KEY)?.unwrap_or_default();
+        let requests = RequestTable::open(transaction, settings, time);
+        Ok(Self { transaction, time, requests, writable_bucket_id: None })
+    }
+
+    pub fn apply_command(&mut self, command: Command) -> io::Result<Outcome> {
+        match self.dispatch_command(command) {
+            Ok(receipt) => Ok(Ok(receipt)),
+            Err(ApplyError::Rejected(rejection)) => Ok(Err(rejection)),
+            Err(ApplyError::Io(error)) => Err(error),
+        }
+    }
+
+    fn dispatch_command(&mut self, command: Command) -> ApplyResult<Receipt> {
+        match command {
+            Command::Mutate { object, request, conditions, mutation } => {
+                return self.mutate_object(&object, request, &conditions, mutation);
+            }
+            Command::Clean { keys, min_age_ms } => return Ok(self.run_tasks(&keys, min_age_ms)?),
+            Command::AppendChunk { owner, chunk } => self.append_chunk(owner, &chunk)?,
+            Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
+            Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms } => {
+                self.expire_objects(bucket_id, keys, cutoff_unix_ms)?;
+            }
+            Command::Configure(settings) => {
+                if self.transaction.get::<ShardSettings>(SETTINGS_KEY)?.is_none() {
+                    self.transaction.put(SETTINGS_KEY.to_vec(), &settings);
+                }
+            }
+            Command::AdvanceBucket { bucket_id, state } => {
+                let key = encode_bucket_key(bucket_id);
+                if self.transaction.get(&key)? < Some(state) {
+                    self.transaction.put(key, &state);
+                    self.writable_bucket_id = None;
+                }
+            }
+        }
+        Ok(Receipt::Done)
+    }
+
+    fn check_bucket(&mut self, bucket_id: BucketId) -> ApplyResult {
+        if self.writable_bucket_id != Some(bucket_id) {
+            match self.transaction.get(&encode_bucket_key(bucket_id))? {
+                Some(BucketState::Deleted) => return Err(Rejection::BucketDeleted.into()),
+                Some(BucketState::Deleting { is_cancelled: false, .. }) => {
+                    return Err(Rejection::BucketFenced.into());
+                }
+                _ => self.writable_bucket_id = Some(bucket_id),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Mutations: deduplication, then fences, then conditions.
+//!
+//! Invariant: every outcome is recorded, except a rejection that the same request can overcome
+//! by being sent again.
+
+use std::io;
+
+use groupstore_types::{BucketId, ObjectKey};
+
+use super::{Applier, ApplyError, ApplyResult};
+use crate::keys::encode_object_key;
+use crate::protocol::{Condition, Mutation, Receipt, Rejection};
+use crate::requests::{create_receipt, find_original_outcome};
+use crate::rows::{Content, ObjectRow, RequestIdentity};
+
+impl Applier<'_, '_> {
+    pub(super) fn mutate_object(
+        &mut self,
+        object: &ObjectKey,
+        request: RequestIdentity,
+        conditions: &[Condition],
+        mutation: Mutation,
+    ) -> ApplyResult<Receipt> {
+        let row_key = encode_object_key(object);
+        let current: Option<ObjectRow> = self.transaction.get(&row_key)?;
+        let find_request = || self.requests.find_request(self.transaction, request.id);
+        if let Some(outcome) = find_original_outcome(current.as_ref(), request, find_request)? {
+            return Ok(outcome?);
+        }
+        self.check_bucket(object.bucket_id)?;
+        if let Some(content) = mutation.get_new_content() {
+            self.check_new_content(content)?;
+        }
+        let result = check_conditions(conditions, current.as_ref())
+            .and_then(|()| self.apply_mutation(object, row_key, current, request, mutation));
+        if let Err(ApplyError::Rejected(rejection)) = result
+            && rejection != Rejection::PartOverwritten
+        {
+            self.requests.record_outcome(self.transaction, request, Err(rejection));
+        }
+        result
+    }
+
+    /// Changes nothing if it rejects `mutation`.
+    fn apply_mutation(
+        &mut self,
+        object: &ObjectKey,
+        row_key: Vec<u8>,
+        current: Option<ObjectRow>,
+        request: RequestIdentity,
+        mutation: Mutation,
+    ) -> ApplyResult<Receipt> {
+        let modified_unix_ms = self.time.unix_time_ms;
+        let (mut receipt, mut new_value) = (Receipt::Done, None);
+        match mutation {
+            Mutation::Put(value) => {
+                if let Content::Blobs(extents) = &value.content {
+                    for extent in extents {
+                        self.close_blob(extent.blob_id)?;
+                    }
+                }
+                new_value = Some(*value);
+            }
+            Mutation::CompleteUpload(completion) => {
+                new_value = Some(self.complete_upload(object, *completion)?);
+            }
+            Mutation::Delete => {
+                if let Some(row) = &current {
+                    self.transaction.delete(row_key.clone());
+                    self.retire_row(row);
+                }
+            }
+            Mutation::SetTags(tags) => {
+                let mut row = current.clone().ok_or(Rejection::NoSuchKey)?;
+                row.value.attributes.tags = tags;
+                self.transaction.put(row_key.clone(), &row);
+            }
+            Mutation::CreateUpload { attributes, checksum_scheme } => {
+                let upload_id = self.create_upload(object, request.id, attributes, checksum_scheme);
+                receipt = Receipt::UploadCreated(upload_id);
+            }
+            Mutation::PutPart(part) => {
+                receipt = create_receipt(request, modified_unix_ms, &part.digest);
+                self.put_part(object, *part)?;
+            }
+            Mutation::AbortUpload(upload_id) => {
+                let upload = self.get_upload(object, upload_id)?;
+                self.close_upload(object, &upload, Vec::new());
+            }
+            Mutation::Reject(rejection) => return Err(rejection.into()),
+        }
+        match new_value {
+            Some(value) => {
+                receipt = create_receipt(request, modified_unix_ms, &value.digest);
+                self.transaction.put(row_key, &ObjectRow { modified_unix_ms, value, request });
+                current.iter().for_each(|replaced| self.retire_row(replaced));
+            }
+            None => self.requests.record_outcome(self.transaction, request, Ok(receipt.clone())),
+        }
+        Ok(receipt)
+    }
+
+    pub(super) fn expire_objects(
+        &mut self,
+        bucket_id: BucketId,
+        keys: Vec<String>,
+        cutoff_unix_ms: u64,
+    ) -> io::Result<()> {
+        for key in keys {
+            let row_key = encode_object_key(&ObjectKey { bucket_id, key });
+            let row: Option<ObjectRow> = self.transaction.get(&row_key)?;
+            if let Some(row) = row.filter(|row| row.modified_unix_ms < cutoff_unix_ms) {
+                self.transaction.delete(row_key);
+                self.retire_row(&row);
+            }
+        }
+        Ok(())
+    }
+
+    /// Releases what an overwritten or deleted row referenced, and keeps its request's outcome.
+    fn retire_row(&mut self, row: &ObjectRow) {
+        let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
+        self.requests.record_outcome(self.transaction, row.request, Ok(receipt));
+        if let Content::Blobs(extents) = &row.value.content {
+            self.release_extents(extents);
+        }
+    }
+}
+
+fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -> ApplyResult {
+    for condition in conditions {
+        let is_met = match (condition, current) {
+            (Condition::Absent, _) => current.is_none(),
+            (_, None) => return Err(Rejection::NoSuchKey.into()),
+            (Condition::Exists, _) => true,
+            (Condition::ETag(etag), Some(row)) => row.value.digest.etag.to_string() == *etag,
+            (Condition::Size(size), Some(row)) => row.value.digest.size == *size,
+            (Condition::ModifiedUnixSeconds(seconds), Some(row)) => {
+                row.modified_unix_ms / 1000 == *seconds
+            }
+        };
+        if !is_met {
+            return Err(Rejection::PreconditionFailed.into());
+        }
+    }
+    Ok(())
+}
