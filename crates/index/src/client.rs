@@ -26,6 +26,10 @@ impl IndexClient {
         Self { groups, shard_count }
     }
 
+    pub fn groups(&self) -> &GroupClient {
+        &self.groups
+    }
+
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.shard_count).map(ShardId)
     }

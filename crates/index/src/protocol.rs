@@ -6,8 +6,9 @@ use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{
-    Attributes, BodyDigest, BucketState, ChecksumScheme, CleanupKey, CleanupKind, Content,
-    ObjectSummary, ObjectValue, PartRow, RequestIdentity, ShardSettings, Tags, UploadId, UploadRow,
+    Attributes, BodyDigest, BucketState, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
+    CleanupKind, Content, ObjectSummary, ObjectValue, PartRow, RequestIdentity, ShardSettings,
+    Tags, UploadId, UploadRow,
 };
 
 /// Applying a command twice is harmless.
@@ -125,6 +126,8 @@ pub enum Rejection {
     PartTooSmall { part_number: u16, min_size: u64 },
     #[error("the parts do not have the expected checksum or total size")]
     DigestMismatch,
+    #[error("the upload's checksum algorithm is {expected:?}")]
+    WrongChecksumAlgorithm { expected: ChecksumAlgorithm },
     #[error("the range is outside the source object of size={size}")]
     InvalidRange { size: u64 },
     #[error("the copy source exceeds max_size={max_size}; use a multipart copy")]
@@ -151,6 +154,8 @@ pub enum Query {
     FindOutcome { object: ObjectKey, request: RequestIdentity },
     /// Returns `Vec<CleanupKey>`: the oldest tasks.
     ListCleanupTasks(CleanupKind),
+    /// Returns `Vec<(BucketId, u32)>`: the deletion attempts that block mutations.
+    ListBucketFences,
     /// Returns [`ExpiredPage`].
     ListExpired(ExpiredQuery),
 }

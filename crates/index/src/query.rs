@@ -56,6 +56,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             codec::encode(&find_original_outcome(current.as_ref(), request, find_request)?)
         }
         Query::ListCleanupTasks(kind) => codec::encode(&list_cleanup_keys(reader, kind)?),
+        Query::ListBucketFences => codec::encode(&list_bucket_fences(reader)?),
         Query::ListExpired(query) => codec::encode(&list_expired(reader, &query)?),
     })
 }
@@ -83,6 +84,18 @@ fn collect_rows<T: DeserializeOwned>(
         })?;
     }
     Ok(rows)
+}
+
+fn list_bucket_fences(reader: &Reader) -> io::Result<Vec<(BucketId, u32)>> {
+    let mut fences = Vec::new();
+    reader.scan(b"d", b"e", &mut |key, value| {
+        if let BucketState::Deleting { attempt, is_cancelled: false } = codec::decode(value)? {
+            let id = u32::from_be_bytes(key[1..].try_into().map_err(io::Error::other)?);
+            fences.push((BucketId(id), attempt));
+        }
+        Ok(ScanStep::Next)
+    })?;
+    Ok(fences)
 }
 
 fn list_cleanup_keys(reader: &Reader, kind: CleanupKind) -> io::Result<Vec<CleanupKey>> {

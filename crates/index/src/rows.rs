@@ -202,7 +202,7 @@ pub struct PartRow {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum BucketState {
     /// Mutations get a retryable error until the attempt is cancelled.
-    Deleting { attempt: u64, is_cancelled: bool },
+    Deleting { attempt: u32, is_cancelled: bool },
     /// Permanent, because bucket IDs are never reused.
     Deleted,
 }

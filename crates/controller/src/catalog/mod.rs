@@ -78,6 +78,23 @@ pub(crate) fn encode_credential_key(access_key: &str) -> Vec<u8> {
     [b"k", access_key.as_bytes()].concat()
 }
 
+pub fn store_root_key(transaction: &mut Transaction, credential: Credential) {
+    transaction.put(encode_credential_key(&credential.access_key), &credential);
+}
+
+pub fn has_credential(transaction: &Transaction, credential: &Credential) -> io::Result<bool> {
+    Ok(transaction.get(&encode_credential_key(&credential.access_key))?.as_ref()
+        == Some(credential))
+}
+
+/// Raises the counters whose values must never be reused.
+pub fn raise_counters(transaction: &mut Transaction, raise: impl Fn(u32) -> u32) -> io::Result<()> {
+    let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
+    counters.last_bucket_id = raise(counters.last_bucket_id);
+    transaction.put(COUNTERS_KEY.to_vec(), &counters);
+    Ok(())
+}
+
 pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::GetBucket { name } => {

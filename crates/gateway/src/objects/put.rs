@@ -118,7 +118,7 @@ impl ObjectStore {
                 Ok(self.commit_command(shard_id, &command, deadline).await?)
             };
             let receive = reader.read_chunk(unread_size.min(extent.chunk_length.into()) as usize);
-            ((), data) = futures::future::try_join(store, receive).await?;
+            (_, data) = futures::future::try_join(store, receive).await?;
             owner.chunk_index += 1;
         }
         Ok(())

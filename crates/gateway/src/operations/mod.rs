@@ -1,64 +1,123 @@
 //! S3 operations as index commands and queries, free of HTTP.
+//!
+//! Invariant: the response to a mutation is the outcome that its shard recorded for the request
+//! ID, also when the gateway itself found the reason to refuse it.
 
-use bytes::Bytes;
-use futures::Stream;
-use groupstore_index::protocol::{Command, ListPage, ListQuery, Mutation};
-use groupstore_index::rows::{ObjectValue, RequestIdentity};
+mod checksum;
+mod copy;
+mod multipart;
+mod read;
+mod write;
+
+pub use copy::{CopyOptions, CopySource};
+use groupstore_index::protocol::{
+    Command, Condition, Mutation, Outcome, Query, Receipt, Rejection,
+};
+use groupstore_index::rows::{ObjectSummary, RequestIdentity};
 use groupstore_types::{ObjectKey, RequestId, codec};
+pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
+pub use read::{ConditionFailure, ReadConditions};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
+use tokio::time::Instant;
+pub use write::BodySource;
 
 use crate::GatewayError;
-use crate::objects::{ObjectStore, StoredBody, start_deadline};
+use crate::objects::{ObjectStore, start_deadline};
 
 /// The first `N` bytes of the SHA-256 of the encoding of `value`.
 pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
     *Sha256::digest(codec::encode(value)).first_chunk().expect("N is at most 32")
 }
 
-pub struct PutRequest {
+/// What every mutation names.
+#[derive(Clone)]
+pub struct WriteRequest {
     pub object: ObjectKey,
     pub request_id: RequestId,
-    pub size: u64,
-    pub headers: Vec<(String, Vec<u8>)>,
+    pub conditions: Vec<Condition>,
+}
+
+impl WriteRequest {
+    pub fn new(object: ObjectKey, request_id: RequestId) -> Self {
+        Self { object, request_id, conditions: Vec::new() }
+    }
+
+    fn create_identity(&self, parameters: impl Serialize) -> RequestIdentity {
+        let fingerprint = compute_digest(&(parameters, &self.conditions));
+        RequestIdentity { id: self.request_id, fingerprint, needs_summary: false }
+    }
+
+    fn create_summary_identity(&self, parameters: impl Serialize) -> RequestIdentity {
+        RequestIdentity { needs_summary: true, ..self.create_identity(parameters) }
+    }
+}
+
+/// Any other receipt belongs to a different operation with the same fingerprint.
+fn extract_summary(receipt: Receipt) -> Result<ObjectSummary, GatewayError> {
+    match receipt {
+        Receipt::Stored(summary) => Ok(summary),
+        _ => Err(Rejection::RequestIdReused.into()),
+    }
 }
 
 impl ObjectStore {
-    /// Stores an object durably and returns its MD5. `verify_md5` can reject the complete body
-    /// before it becomes visible.
-    pub async fn put_object<E: From<GatewayError>>(
+    async fn commit_mutation(
         &self,
-        request: PutRequest,
-        body: impl Stream<Item = Result<Bytes, E>>,
-        verify_md5: impl FnOnce([u8; 16]) -> Result<(), E>,
-    ) -> Result<[u8; 16], E> {
-        let PutRequest { object, request_id, size, headers } = request;
-        let StoredBody { content, md5, deadline, guard: _guard, .. } =
-            self.store_body(&object, size, body).await?;
-        verify_md5(md5)?;
-        let request = RequestIdentity {
-            id: request_id,
-            fingerprint: compute_digest(&("put", size, md5, &headers)),
-        };
-        let mutation = Mutation::Put(Box::new(ObjectValue { size, md5, headers, content }));
+        request: WriteRequest,
+        identity: RequestIdentity,
+        mutation: Mutation,
+        deadline: Instant,
+    ) -> Result<Receipt, GatewayError> {
+        let WriteRequest { object, conditions, .. } = request;
         let shard_id = self.index().find_shard(&object);
-        self.commit_command(shard_id, &Command::Mutate { object, request, mutation }, deadline)
-            .await?;
-        Ok(md5)
+        let command = Command::Mutate { object, request: identity, conditions, mutation };
+        self.commit_command(shard_id, &command, deadline).await
     }
 
-    pub async fn delete_object(
+    /// Commits a mutation that is the same in every attempt, and so is its own fingerprint.
+    async fn commit_bodiless(
         &self,
-        object: ObjectKey,
-        request_id: RequestId,
-    ) -> Result<(), GatewayError> {
-        let request = RequestIdentity { id: request_id, fingerprint: compute_digest(&"delete") };
-        let shard_id = self.index().find_shard(&object);
-        let command = Command::Mutate { object, request, mutation: Mutation::Delete };
-        self.commit_command(shard_id, &command, start_deadline()).await
+        request: WriteRequest,
+        mutation: Mutation,
+    ) -> Result<Receipt, GatewayError> {
+        let identity = request.create_identity(("bodiless", &mutation));
+        self.commit_mutation(request, identity, mutation, start_deadline()).await
     }
 
-    pub async fn list_objects(&self, query: ListQuery) -> Result<ListPage, GatewayError> {
-        Ok(self.index().list_objects(query, start_deadline()).await?)
+    /// Records `error` if it is a final rejection. An attempt that committed first prevails.
+    async fn record_failure(
+        &self,
+        request: WriteRequest,
+        identity: RequestIdentity,
+        error: GatewayError,
+        deadline: Instant,
+    ) -> Result<ObjectSummary, GatewayError> {
+        match error {
+            GatewayError::Rejected(rejection) if rejection != Rejection::BucketDeleted => {
+                let mutation = Mutation::Reject(rejection);
+                extract_summary(self.commit_mutation(request, identity, mutation, deadline).await?)
+            }
+            error => Err(error),
+        }
+    }
+
+    async fn query_shard<R: DeserializeOwned>(
+        &self,
+        object: &ObjectKey,
+        query: Query,
+        deadline: Instant,
+    ) -> Result<R, GatewayError> {
+        Ok(self.index().run_query(self.index().find_shard(object), &query, deadline).await?)
+    }
+
+    async fn find_outcome(
+        &self,
+        object: &ObjectKey,
+        request: RequestIdentity,
+    ) -> Result<Option<Outcome>, GatewayError> {
+        let query = Query::FindOutcome { object: object.clone(), request };
+        self.query_shard(object, query, start_deadline()).await
     }
 }

@@ -29,7 +29,7 @@ impl From<GatewayError> for S3Error {
             GatewayError::Index(ExecuteError::Decode(_)) => S3ErrorCode::InternalError,
             GatewayError::Overloaded | GatewayError::ObjectReplaced => S3ErrorCode::SlowDown,
             // These messages name internal addresses, so they go only to the log.
-            GatewayError::Blob(_) | GatewayError::Index(_) | GatewayError::Controller(_) => {
+            _ => {
                 tracing::warn!(%error, "request failed");
                 return Self::with_message(
                     S3ErrorCode::SlowDown,

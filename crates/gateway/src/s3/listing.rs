@@ -43,7 +43,7 @@ pub async fn list_objects_v2(api: &Api, input: ListObjectsV2Input) -> Reply<List
         start,
         max_items,
     };
-    let page = api.objects.list_objects(query).await?;
+    let page: groupstore_index::protocol::ListPage = api.objects.list_items(query).await?;
 
     let key_count = page.items.len() as i32;
     let next_start =
@@ -54,8 +54,8 @@ pub async fn list_objects_v2(api: &Api, input: ListObjectsV2Input) -> Reply<List
         match item.summary {
             Some(summary) => contents.push(Object {
                 key: name,
-                size: Some(summary.size as i64),
-                e_tag: Some(format_etag(summary.md5)),
+                size: Some(summary.digest.size as i64),
+                e_tag: Some(format_etag(summary.digest.etag.md5)),
                 last_modified: Some(convert_timestamp(summary.modified_unix_ms)),
                 storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
                 ..Default::default()

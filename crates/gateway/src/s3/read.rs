@@ -31,7 +31,7 @@ async fn select_range(
         .find_object(object, deadline)
         .await?
         .ok_or_else(|| s3_error!(NoSuchKey, "The key does not exist."))?;
-    let size = row.value.size;
+    let size = row.value.digest.size;
     let Some(requested) = requested else {
         return Ok(Selection { row, range: 0..size, content_range: None });
     };
@@ -54,11 +54,11 @@ pub async fn get_object(api: &Api, input: GetObjectInput) -> Reply<GetObjectOutp
         accept_ranges: Some("bytes".into()),
         content_length: Some((range.end - range.start) as i64),
         content_range,
-        e_tag: Some(format_etag(row.value.md5)),
+        e_tag: Some(format_etag(row.value.digest.etag.md5)),
         last_modified: Some(convert_timestamp(row.modified_unix_ms)),
         ..Default::default()
     };
-    Ok(S3Response::with_headers(output, restore_headers(row.value.headers)?))
+    Ok(S3Response::with_headers(output, restore_headers(row.value.attributes.headers)?))
 }
 
 pub async fn head_object(api: &Api, input: HeadObjectInput) -> Reply<HeadObjectOutput> {
@@ -70,9 +70,9 @@ pub async fn head_object(api: &Api, input: HeadObjectInput) -> Reply<HeadObjectO
         accept_ranges: Some("bytes".into()),
         content_length: Some((range.end - range.start) as i64),
         content_range,
-        e_tag: Some(format_etag(row.value.md5)),
+        e_tag: Some(format_etag(row.value.digest.etag.md5)),
         last_modified: Some(convert_timestamp(row.modified_unix_ms)),
         ..Default::default()
     };
-    Ok(S3Response::with_headers(output, restore_headers(row.value.headers)?))
+    Ok(S3Response::with_headers(output, restore_headers(row.value.attributes.headers)?))
 }

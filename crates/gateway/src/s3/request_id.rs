@@ -7,7 +7,7 @@ use groupstore_types::{ObjectKey, RequestId};
 use percent_encoding::percent_decode_str;
 use s3s::S3Request;
 
-use crate::objects::compute_digest;
+use crate::operations::compute_digest;
 
 /// Uses `Idempotency-Key` (a header or a query parameter), else the SDK's invocation ID, else a
 /// random ID that covers only the gateway's own retries.

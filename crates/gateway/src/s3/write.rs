@@ -1,5 +1,6 @@
 //! PutObject and DeleteObject.
 
+use groupstore_index::rows::{Attributes, BodyDigest};
 use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -7,7 +8,7 @@ use super::body::VerifiedBody;
 use super::headers::extract_stored_headers;
 use super::request_id::derive_request_id;
 use super::{Api, Reply, format_etag};
-use crate::objects::PutRequest;
+use crate::operations::{BodySource, WriteRequest};
 
 const MAX_PUT_SIZE: u64 = 5 << 30;
 
@@ -31,17 +32,25 @@ pub async fn put_object(
         api.resolve_object(&request.input.bucket, std::mem::take(&mut request.input.key)).await?;
     let request_id = derive_request_id(&request, &object, api.objects.environment());
 
-    let verify_md5 = |md5| match expected_md5 {
-        Some(expected) if expected != md5 => {
+    let verify_md5 = |digest: &BodyDigest| match expected_md5 {
+        Some(expected) if expected != digest.etag.md5 => {
             Err(s3_error!(BadDigest, "The body does not match Content-MD5."))
         }
         _ => Ok(()),
     };
     let md5 = api
         .objects
-        .put_object(PutRequest { object, request_id, size, headers }, body, verify_md5)
+        .put_object(
+            WriteRequest::new(object, request_id),
+            Attributes { headers, tags: Vec::new() },
+            BodySource { stream: body, size, checksum_algorithm: None },
+            verify_md5,
+        )
         .await?;
-    Ok(S3Response::new(PutObjectOutput { e_tag: Some(format_etag(md5)), ..Default::default() }))
+    Ok(S3Response::new(PutObjectOutput {
+        e_tag: Some(format_etag(md5.etag.md5)),
+        ..Default::default()
+    }))
 }
 
 fn parse_content_md5(text: &str) -> S3Result<[u8; 16]> {
@@ -57,6 +66,6 @@ pub async fn delete_object(
     let object =
         api.resolve_object(&request.input.bucket, std::mem::take(&mut request.input.key)).await?;
     let request_id = derive_request_id(&request, &object, api.objects.environment());
-    api.objects.delete_object(object, request_id).await?;
+    api.objects.delete_object(WriteRequest::new(object, request_id)).await?;
     Ok(S3Response::new(DeleteObjectOutput::default()))
 }

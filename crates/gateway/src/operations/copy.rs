@@ -1,0 +1,105 @@
+//! CopyObject and UploadPartCopy. Both copy bytes, so every record keeps one owner.
+//!
+//! The fingerprint covers the request and not the source's content, so a retry gets the original
+//! response after the source has changed or is gone.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use groupstore_index::protocol::{Mutation, Rejection};
+use groupstore_index::rows::{Attributes, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
+use groupstore_types::ObjectKey;
+use serde::Serialize;
+
+use super::{BodySource, PartTarget, ReadConditions, WriteRequest, extract_summary};
+use crate::GatewayError;
+use crate::objects::{ObjectStore, start_deadline};
+
+const MAX_COPY_SIZE: u64 = 5 << 30;
+
+#[derive(Serialize)]
+pub struct CopySource {
+    pub object: ObjectKey,
+    pub range: Option<Range<u64>>,
+    pub conditions: ReadConditions,
+}
+
+/// What to use in place of the source's own values.
+#[derive(Default, Clone, Serialize)]
+pub struct CopyOptions {
+    /// Writes this part instead of the object.
+    pub part: Option<PartTarget>,
+    pub headers: Option<Vec<(String, Vec<u8>)>>,
+    pub tags: Option<Tags>,
+    pub checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+struct CopyPlan {
+    value: ObjectValue,
+    range: Range<u64>,
+    checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+impl ObjectStore {
+    pub async fn copy_object(
+        self: &Arc<Self>,
+        request: WriteRequest,
+        source: CopySource,
+        options: CopyOptions,
+    ) -> Result<ObjectSummary, GatewayError> {
+        let identity = request.create_summary_identity(("copy", &source, &options));
+        if let Some(outcome) = self.find_outcome(&request.object, identity).await? {
+            return extract_summary(outcome?);
+        }
+        let deadline = start_deadline();
+        let CopyPlan { value, range, checksum_algorithm } =
+            match self.plan_copy(&request.object, &source, &options).await {
+                Ok(plan) => plan,
+                Err(error) => return self.record_failure(request, identity, error, deadline).await,
+            };
+        let size = range.end - range.start;
+        let stream = self.read_content(source.object, value.content, range, deadline).await?;
+        let source = BodySource { stream, size, checksum_algorithm };
+        let (body, digest) = self.store_source(&request.object, source).await?;
+        let attributes = Attributes {
+            headers: options.headers.unwrap_or(value.attributes.headers),
+            tags: options.tags.unwrap_or(value.attributes.tags),
+        };
+        let content = body.content;
+        let mutation = match options.part {
+            Some(part) => part.create_mutation(digest, content),
+            None => Mutation::Put(Box::new(ObjectValue {
+                digest,
+                attributes,
+                multipart: None,
+                content,
+            })),
+        };
+        extract_summary(self.commit_mutation(request, identity, mutation, body.deadline).await?)
+    }
+
+    async fn plan_copy(
+        &self,
+        destination: &ObjectKey,
+        source: &CopySource,
+        options: &CopyOptions,
+    ) -> Result<CopyPlan, GatewayError> {
+        let row = self.get_row(&source.object, start_deadline()).await?;
+        source.conditions.check_row(&row).map_err(|_| Rejection::PreconditionFailed)?;
+        let size = row.value.digest.size;
+        let range = source.range.clone().unwrap_or(0..size);
+        if range.start > range.end || range.end > size {
+            return Err(Rejection::InvalidRange { size }.into());
+        }
+        if range.end - range.start > MAX_COPY_SIZE {
+            return Err(Rejection::SourceTooLarge { max_size: MAX_COPY_SIZE }.into());
+        }
+        let scheme = match options.part {
+            Some(part) => self.get_checksum_scheme(destination, part.upload_id).await?,
+            None => row.value.digest.checksum.as_ref().map(|checksum| checksum.scheme),
+        };
+        let checksum_algorithm =
+            options.checksum_algorithm.or(scheme.map(|scheme| scheme.algorithm));
+        Ok(CopyPlan { value: row.value, range, checksum_algorithm })
+    }
+}

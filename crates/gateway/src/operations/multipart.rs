@@ -1,0 +1,237 @@
+//! Multipart uploads.
+
+use bytes::Bytes;
+use futures::Stream;
+use groupstore_index::protocol::{
+    Completion, Mutation, NewPart, Query, Receipt, Rejection, UploadParts,
+};
+use groupstore_index::rows::{
+    Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
+    ObjectSummary, ObjectValue, PartRow, UploadId,
+};
+use groupstore_types::ObjectKey;
+use md5::{Digest, Md5};
+use serde::Serialize;
+
+use super::checksum::combine_checksums;
+use super::{BodySource, WriteRequest, extract_summary};
+use crate::GatewayError;
+use crate::objects::{ObjectStore, start_deadline};
+
+pub const MAX_PART_NUMBER: u16 = 10_000;
+const MIN_PART_SIZE: u64 = 5 << 20;
+
+#[derive(Clone, Copy, Serialize)]
+pub struct PartTarget {
+    pub upload_id: UploadId,
+    /// In `1..=MAX_PART_NUMBER`.
+    pub part_number: u16,
+}
+
+impl PartTarget {
+    pub(super) fn create_mutation(self, digest: BodyDigest, content: Content) -> Mutation {
+        let Self { upload_id, part_number } = self;
+        Mutation::PutPart(Box::new(NewPart { upload_id, part_number, digest, content }))
+    }
+}
+
+#[derive(Clone, Serialize)]
+pub struct CompletedPart {
+    pub part_number: u16,
+    pub md5: [u8; 16],
+    pub checksum: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct CompletionRequest {
+    pub upload_id: UploadId,
+    /// Nonempty, with strictly ascending part numbers.
+    pub parts: Vec<CompletedPart>,
+    pub expected_size: Option<u64>,
+    pub expected_checksum: Option<Vec<u8>>,
+}
+
+impl ObjectStore {
+    pub async fn create_upload(
+        &self,
+        request: WriteRequest,
+        attributes: Attributes,
+        checksum_scheme: Option<ChecksumScheme>,
+    ) -> Result<UploadId, GatewayError> {
+        let mutation = Mutation::CreateUpload { attributes, checksum_scheme };
+        match self.commit_bodiless(request, mutation).await? {
+            Receipt::UploadCreated(upload_id) => Ok(upload_id),
+            _ => Err(Rejection::RequestIdReused.into()),
+        }
+    }
+
+    pub async fn abort_upload(
+        &self,
+        request: WriteRequest,
+        upload_id: UploadId,
+    ) -> Result<(), GatewayError> {
+        self.commit_bodiless(request, Mutation::AbortUpload(upload_id)).await.map(drop)
+    }
+
+    pub async fn list_parts(
+        &self,
+        object: &ObjectKey,
+        upload_id: UploadId,
+        first_part_number: u16,
+        max_parts: usize,
+    ) -> Result<UploadParts, GatewayError> {
+        let query =
+            Query::GetUpload { object: object.clone(), upload_id, first_part_number, max_parts };
+        Ok(self.query_shard::<Result<_, Rejection>>(object, query, start_deadline()).await??)
+    }
+
+    pub(super) async fn get_checksum_scheme(
+        &self,
+        object: &ObjectKey,
+        upload_id: UploadId,
+    ) -> Result<Option<ChecksumScheme>, GatewayError> {
+        Ok(self.list_parts(object, upload_id, 0, 0).await?.upload.summary.checksum_scheme)
+    }
+
+    /// `verify_digest` can reject the body before it becomes a part.
+    pub async fn upload_part<E: From<GatewayError>>(
+        &self,
+        request: WriteRequest,
+        part: PartTarget,
+        mut source: BodySource<impl Stream<Item = Result<Bytes, E>>>,
+        verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
+    ) -> Result<ObjectSummary, E> {
+        let object = &request.object;
+        match self.get_checksum_scheme(object, part.upload_id).await {
+            Ok(Some(ChecksumScheme { algorithm, .. })) => {
+                if *source.checksum_algorithm.get_or_insert(algorithm) != algorithm {
+                    let rejection = Rejection::WrongChecksumAlgorithm { expected: algorithm };
+                    return Err(GatewayError::from(rejection).into());
+                }
+            }
+            Ok(None) => {}
+            // A duplicate outlives its upload, and only its body shows whether it is one.
+            Err(GatewayError::Rejected(Rejection::NoSuchUpload))
+                if self.find_outcome(object, request.create_identity(())).await?.is_some() => {}
+            Err(error) => return Err(error.into()),
+        }
+        let (body, digest) = self.store_source(object, source).await?;
+        verify_digest(&digest)?;
+        let identity = request.create_summary_identity(("part", part, digest.size, digest.etag));
+        let mutation = part.create_mutation(digest, body.content);
+        Ok(extract_summary(
+            self.commit_mutation(request, identity, mutation, body.deadline).await?,
+        )?)
+    }
+
+    pub async fn complete_upload(
+        &self,
+        request: WriteRequest,
+        completion: CompletionRequest,
+    ) -> Result<ObjectSummary, GatewayError> {
+        let identity = request.create_summary_identity(("complete", &completion));
+        let parts =
+            self.list_parts(&request.object, completion.upload_id, 1, MAX_PART_NUMBER.into());
+        let assembled = match parts.await {
+            // Combining the CRCs of thousands of parts would stall the other requests of a thread.
+            Ok(parts) => (self.environment())
+                .run_blocking(move || completion.assemble_object(parts))
+                .await
+                .map_err(GatewayError::from),
+            Err(error @ GatewayError::Rejected(Rejection::NoSuchUpload)) => {
+                if self.find_outcome(&request.object, identity).await?.is_none()
+                    && let Some(summary) = self.find_completed(&request.object, &completion).await?
+                {
+                    return Ok(summary);
+                }
+                Err(error)
+            }
+            Err(error) => Err(error),
+        };
+        let deadline = start_deadline();
+        match assembled {
+            Ok(completion) => {
+                let mutation = Mutation::CompleteUpload(Box::new(completion));
+                extract_summary(self.commit_mutation(request, identity, mutation, deadline).await?)
+            }
+            Err(error) => self.record_failure(request, identity, error, deadline).await,
+        }
+    }
+
+    /// Recognizes the retry of a client that sends no request ID.
+    async fn find_completed(
+        &self,
+        object: &ObjectKey,
+        completion: &CompletionRequest,
+    ) -> Result<Option<ObjectSummary>, GatewayError> {
+        let row = self.index().get_object(object, start_deadline()).await?.filter(|row| {
+            row.value.multipart.as_ref().map(|origin| origin.upload_id)
+                == Some(completion.upload_id)
+                && row.value.digest.etag == completion.compute_etag()
+        });
+        Ok(row.map(|row| ObjectSummary {
+            modified_unix_ms: row.modified_unix_ms,
+            digest: row.value.digest,
+        }))
+    }
+}
+
+fn is_expected_checksum(expected: &Option<Vec<u8>>, actual: &Option<Checksum>) -> bool {
+    expected.is_none() || expected.as_ref() == actual.as_ref().map(|checksum| &checksum.value)
+}
+
+impl CompletionRequest {
+    fn compute_etag(&self) -> ETag {
+        let md5 = self.parts.iter().fold(Md5::new(), |md5, part| md5.chain_update(part.md5));
+        ETag { md5: md5.finalize().into(), part_count: self.parts.len() as u16 }
+    }
+
+    fn select_parts(&self, stored: Vec<PartRow>) -> Result<Vec<PartRow>, Rejection> {
+        let mut stored = stored.into_iter();
+        let select_part = |expected: &CompletedPart| {
+            let part_number = expected.part_number;
+            let part = stored.find(|part| part.part_number == part_number).filter(|part| {
+                part.summary.digest.etag.md5 == expected.md5
+                    && is_expected_checksum(&expected.checksum, &part.summary.digest.checksum)
+            });
+            part.ok_or(Rejection::InvalidPart { part_number })
+        };
+        let parts: Vec<_> = self.parts.iter().map(select_part).collect::<Result<_, _>>()?;
+        match parts.iter().rev().skip(1).find(|part| part.extent.size < MIN_PART_SIZE) {
+            Some(&PartRow { part_number, .. }) => {
+                Err(Rejection::PartTooSmall { part_number, min_size: MIN_PART_SIZE })
+            }
+            None => Ok(parts),
+        }
+    }
+
+    fn assemble_object(self, stored: UploadParts) -> Result<Completion, Rejection> {
+        let (upload, upload_id) = (stored.upload, self.upload_id);
+        let parts = self.select_parts(stored.parts)?;
+        let sizes = parts.iter().map(|part| part.extent.size);
+        let scheme = upload.summary.checksum_scheme;
+        let part_checksums: Vec<_> = parts
+            .iter()
+            .filter_map(|part| scheme.and(part.summary.digest.checksum.clone()))
+            .collect();
+        let digest = BodyDigest {
+            size: sizes.clone().sum(),
+            etag: self.compute_etag(),
+            checksum: scheme
+                .map(|scheme| combine_checksums(scheme, part_checksums.iter().zip(sizes))),
+        };
+        if self.expected_size.is_some_and(|size| size != digest.size)
+            || !is_expected_checksum(&self.expected_checksum, &digest.checksum)
+        {
+            return Err(Rejection::DigestMismatch);
+        }
+        let value = ObjectValue {
+            digest,
+            attributes: upload.attributes,
+            multipart: Some(Box::new(MultipartOrigin { upload_id, part_checksums })),
+            content: Content::Blobs(parts.iter().map(|part| part.extent).collect()),
+        };
+        let part_numbers = parts.iter().map(|part| part.part_number).collect();
+        Ok(Completion { upload_id, overwrite_count: upload.overwrite_count, part_numbers, value })
+    }
+}

@@ -1,0 +1,65 @@
+//! PUT, DELETE and tagging.
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use groupstore_index::protocol::Mutation;
+use groupstore_index::rows::{Attributes, BodyDigest, ChecksumAlgorithm, ETag, ObjectValue, Tags};
+use groupstore_types::ObjectKey;
+
+use super::WriteRequest;
+use super::checksum::Hasher;
+use crate::GatewayError;
+use crate::objects::{ObjectStore, StoredBody};
+
+pub struct BodySource<S> {
+    /// Must fail unless it yields exactly `size` bytes.
+    pub stream: S,
+    pub size: u64,
+    pub checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+impl ObjectStore {
+    pub(super) async fn store_source<E: From<GatewayError>>(
+        &self,
+        object: &ObjectKey,
+        source: BodySource<impl Stream<Item = Result<Bytes, E>>>,
+    ) -> Result<(StoredBody, BodyDigest), E> {
+        let BodySource { stream, size, checksum_algorithm } = source;
+        let mut hasher = checksum_algorithm.map(Hasher::new);
+        let update_hasher =
+            |bytes: &Bytes| hasher.iter_mut().for_each(|hasher| hasher.update(bytes));
+        let body = self.store_body(object, size, stream.inspect_ok(update_hasher)).await?;
+        let etag = ETag { md5: body.md5, part_count: 0 };
+        Ok((body, BodyDigest { size, etag, checksum: hasher.map(Hasher::finalize) }))
+    }
+
+    /// Stores an object durably. `verify_digest` can reject the body before it becomes visible.
+    pub async fn put_object<E: From<GatewayError>>(
+        &self,
+        request: WriteRequest,
+        attributes: Attributes,
+        source: BodySource<impl Stream<Item = Result<Bytes, E>>>,
+        verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
+    ) -> Result<BodyDigest, E> {
+        let (body, digest) = self.store_source(&request.object, source).await?;
+        verify_digest(&digest)?;
+        let identity = request.create_identity(("put", digest.size, digest.etag, &attributes));
+        let value = ObjectValue {
+            digest: digest.clone(),
+            attributes,
+            multipart: None,
+            content: body.content,
+        };
+        self.commit_mutation(request, identity, Mutation::Put(Box::new(value)), body.deadline)
+            .await?;
+        Ok(digest)
+    }
+
+    pub async fn delete_object(&self, request: WriteRequest) -> Result<(), GatewayError> {
+        self.commit_bodiless(request, Mutation::Delete).await.map(drop)
+    }
+
+    pub async fn set_tags(&self, request: WriteRequest, tags: Tags) -> Result<(), GatewayError> {
+        self.commit_bodiless(request, Mutation::SetTags(tags)).await.map(drop)
+    }
+}
