@@ -1,6 +1,8 @@
 //! `groupstore cluster`.
 
+mod launcher;
 mod local;
+mod manifest;
 mod plan;
 mod supervisor;
 
@@ -13,14 +15,16 @@ use groupstore_controller::{ClusterSettings, initialize_cluster};
 use groupstore_index::rows::ShardSettings;
 use groupstore_runtime::Environment;
 
-pub use self::local::Manifest;
+pub use self::manifest::Manifest;
 use crate::secret_file::read_or_create_secret_file;
 use crate::security::{CreateSecretOptions, SecretOptions};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a whole cluster on this machine, in the foreground
-    Up(local::Options),
+    Up(Box<local::UpOptions>),
+    /// Add one node to a running local cluster
+    Add(local::AddOptions),
     /// Create the secret that the nodes of a new cluster share
     CreateSecret(CreateSecretOptions),
     /// Create a cluster from running, empty index nodes
@@ -77,6 +81,7 @@ impl Command {
         let environment = Environment::new_production();
         match self {
             Self::Up(options) => options.run().await,
+            Self::Add(options) => options.run().await,
             Self::CreateSecret(options) => options.run(),
             Self::Init { secret, index_nodes, credential_file, settings } => {
                 let client = secret.create_client()?;

@@ -7,25 +7,30 @@ use std::time::Duration;
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 
-use super::plan::NodePlan;
+use super::manifest::NodePlan;
+use crate::node::REMOVED_EXIT_CODE;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
+pub struct NodeExit {
+    pub name: String,
+    pub description: String,
+    /// Whether the node exited because it is no longer a member of the cluster.
+    pub is_removed: bool,
+}
+
+#[derive(Default)]
 pub struct Supervisor {
     stop: watch::Sender<bool>,
-    exits: mpsc::UnboundedSender<String>,
+    /// Each task yields `None` if it stopped its node.
+    tasks: JoinSet<Option<NodeExit>>,
 }
 
 impl Supervisor {
-    /// The receiver yields a description of each node that exits by itself.
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<String>) {
-        let (exits, receiver) = mpsc::unbounded_channel();
-        (Self { stop: watch::Sender::new(false), exits }, receiver)
-    }
-
-    pub fn start_node(&self, node: &mut NodePlan) -> anyhow::Result<()> {
+    pub fn start_node(&mut self, node: &mut NodePlan) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(&node.log_file)?;
         let mut child = Command::new(&node.command[0])
             .args(&node.command[1..])
@@ -36,27 +41,42 @@ impl Supervisor {
             .spawn()
             .with_context(|| format!("cannot start {}", node.name))?;
         node.pid = child.id();
-        let (mut stop, exits, node) = (self.stop.subscribe(), self.exits.clone(), node.clone());
-        tokio::spawn(async move {
-            tokio::select! {
+        let (mut stop, NodePlan { name, log_file, .. }) = (self.stop.subscribe(), node.clone());
+        self.tasks.spawn(async move {
+            let status = tokio::select! {
                 biased;
                 _ = stop.changed() => {
                     if let Err(error) = stop_process(&mut child).await {
-                        tracing::warn!(name = node.name, %error, "cannot stop a node");
+                        tracing::warn!(name, %error, "cannot stop a node");
                     }
+                    return None;
                 }
-                status = child.wait() => {
-                    let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
-                    drop(exits.send(format!("{} ended with {status}; see {}", node.name, node.log_file.display())));
-                }
-            }
+                status = child.wait() => status,
+            };
+            let is_removed =
+                matches!(status, Ok(status) if status.code() == Some(REMOVED_EXIT_CODE));
+            let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+            let description = if is_removed {
+                format!("{name} was removed from the cluster")
+            } else {
+                format!("{name} ended with {status}; see {}", log_file.display())
+            };
+            Some(NodeExit { name, description, is_removed })
         });
         Ok(())
     }
 
+    /// Waits for the next node that exits by itself.
+    pub async fn wait_for_exit(&mut self) -> NodeExit {
+        match self.tasks.join_next().await {
+            Some(Ok(Some(exit))) => exit,
+            _ => std::future::pending().await,
+        }
+    }
+
     pub async fn stop_nodes(self) {
         self.stop.send_replace(true);
-        self.stop.closed().await;
+        self.tasks.join_all().await;
     }
 }
 

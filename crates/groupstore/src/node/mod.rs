@@ -21,6 +21,22 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::security::SecretOptions;
 
+/// The exit code of a node that is no longer a member, and so should not be restarted.
+pub const REMOVED_EXIT_CODE: i32 = 78;
+
+/// The returned future resolves on the first SIGTERM or SIGINT after this call.
+pub fn listen_for_shutdown() -> impl Future<Output = ()> + Send {
+    let listen = |kind| signal(kind).expect("SIGTERM and SIGINT can be handled");
+    let (mut terminate, mut interrupt) =
+        (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
+    async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}
+
 /// The options of every role.
 #[derive(clap::Args)]
 pub struct NodeOptions {
@@ -91,15 +107,7 @@ impl NodeOptions {
 impl Node {
     /// Resolves on SIGTERM or SIGINT. The role then finishes its requests and returns.
     fn wait_for_shutdown(&self) -> impl Future<Output = ()> + Send + use<> {
-        let listen = |kind| signal(kind).expect("SIGTERM and SIGINT can be handled");
-        let (mut terminate, mut interrupt) =
-            (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
-        async move {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        }
+        listen_for_shutdown()
     }
 
     fn client(&self) -> &Client {
