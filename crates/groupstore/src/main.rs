@@ -39,6 +39,10 @@ enum Command {
     /// Operate a running cluster
     #[command(subcommand)]
     Admin(admin::Command),
+    /// Validate a role's configuration file and print the resulting values
+    CheckConfig(config_file::CheckOptions),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> anyhow::Result<()> {
@@ -68,6 +72,16 @@ fn main() -> anyhow::Result<()> {
         }
         Command::Check(options) => run_async(one_thread, groupstore_checker::run_check(options)),
         Command::Bench(options) => groupstore_bench::run_benchmark(options),
+        Command::CheckConfig(options) => options.run(Command::command()),
+        Command::Completions { shell } => {
+            clap_complete::generate(
+                shell,
+                &mut Command::command(),
+                "groupstore",
+                &mut std::io::stdout(),
+            );
+            Ok(())
+        }
         Command::Admin(command) => run_async(one_thread, command.run()),
     }
 }

@@ -1,23 +1,36 @@
 //! JSON files that hold secrets.
 
 use std::io::Write;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    read().with_context(|| format!("cannot read {}", path.display()))
+    let contents =
+        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // The parser's own message can quote a value, so only its position is reported.
+    serde_json::from_slice(&contents).map_err(|error| {
+        anyhow!(
+            "{} is damaged or is another kind of file: unexpected content at line {}, column {}",
+            path.display(),
+            error.line(),
+            error.column()
+        )
+    })
 }
 
-/// Replaces `path` atomically and durably, with mode 0600.
+/// Replaces `path` atomically and durably, with mode 0600. An existing file keeps its owner.
 pub fn write_secret_file(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let write = || {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no parent")?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        if let Ok(previous) = path.metadata() {
+            fchown(&file, Some(previous.uid()), None)?;
+        }
         writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

@@ -21,6 +21,12 @@ pub struct ClusterSecret {
     pub cluster_id: [u8; 16],
     #[serde(with = "hex")]
     key: [u8; 32],
+    /// How many restores were prepared. Unlike the index, this count survives a restore.
+    #[serde(default)]
+    pub restore_count: u32,
+    /// Whether the restore that `restore_count` includes last has yet to run.
+    #[serde(default)]
+    pub is_restore_pending: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -31,7 +37,13 @@ pub enum Side {
 
 impl ClusterSecret {
     pub fn generate(environment: &Environment) -> Self {
-        Self { cluster_id: environment.generate_bytes(), key: environment.generate_bytes() }
+        let (cluster_id, key) = (environment.generate_bytes(), environment.generate_bytes());
+        Self { cluster_id, key, restore_count: 0, is_restore_pending: false }
+    }
+
+    /// Keeps the cluster ID, so that the existing data directories remain valid.
+    pub fn rotate_key(&mut self, environment: &Environment) {
+        self.key = environment.generate_bytes();
     }
 
     /// The private key of the cluster's certificate authority.
@@ -100,5 +112,59 @@ pub async fn perform_handshake(
     match secret.compute_proof(peer_side, &peer_nonce, &nonce).verify_slice(&peer_proof) {
         Ok(()) => Ok(()),
         Err(_) => refuse("the peer has a different cluster secret".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{copy, duplex, split};
+
+    use super::*;
+
+    async fn get_refusal(mut stream: impl Stream, secret: &ClusterSecret) -> String {
+        let environment = Environment::new_production();
+        let result = perform_handshake(&mut stream, Side::Server, secret, &environment).await;
+        let error = result.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::PermissionDenied);
+        error.to_string()
+    }
+
+    fn generate_secret() -> ClusterSecret {
+        ClusterSecret::generate(&Environment::new_production())
+    }
+
+    #[tokio::test]
+    async fn unknown_protocol_or_version_is_refused() {
+        for (hello, expected) in [
+            (b"GSRP\x63\0\0\0", "protocol_version=99; this build supports"),
+            (b"GET / HT", "does not speak the groupstore RPC protocol"),
+        ] {
+            let (mut client, server) = duplex(1024);
+            client.write_all(hello).await.unwrap();
+            assert!(get_refusal(server, &generate_secret()).await.contains(expected));
+        }
+    }
+
+    #[tokio::test]
+    async fn another_cluster_or_key_is_refused() {
+        let (secret, environment) = (generate_secret(), Environment::new_production());
+        let mut rotated = secret.clone();
+        rotated.rotate_key(&environment);
+        for (other, expected) in
+            [(generate_secret(), "cluster_id="), (rotated, "different cluster secret")]
+        {
+            let (mut client, server) = duplex(1024);
+            let connect = perform_handshake(&mut client, Side::Client, &other, &environment);
+            let (result, refusal) = tokio::join!(connect, get_refusal(server, &secret));
+            assert!(result.is_err() && refusal.contains(expected), "{refusal}");
+        }
+    }
+
+    #[tokio::test]
+    async fn peer_that_echoes_the_proof_is_refused() {
+        let (client, server) = duplex(1024);
+        let (mut reader, mut writer) = split(client);
+        tokio::spawn(async move { copy(&mut reader, &mut writer).await });
+        assert!(get_refusal(server, &generate_secret()).await.contains("different cluster secret"));
     }
 }

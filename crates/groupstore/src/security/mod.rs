@@ -43,14 +43,24 @@ pub struct CreateSecretOptions {
     /// Where to write the secret; copy this one file to every machine of the cluster
     #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
     secret_file: PathBuf,
+    /// Replace the key in an existing file; all nodes must then restart with it
+    #[arg(long)]
+    rotate: bool,
 }
 
 impl CreateSecretOptions {
     pub fn run(self) -> anyhow::Result<()> {
-        let path = self.secret_file;
-        anyhow::ensure!(!path.try_exists()?, "{} already exists", path.display());
-        write_secret_file(&path, &ClusterSecret::generate(&Environment::new_production()))?;
-        println!("Created {}. Copy it to every machine, and keep an offline copy.", path.display());
+        let (path, environment) = (self.secret_file, Environment::new_production());
+        let secret = if self.rotate {
+            let mut secret: ClusterSecret = read_secret_file(&path)?;
+            secret.rotate_key(&environment);
+            secret
+        } else {
+            anyhow::ensure!(!path.try_exists()?, "{} already exists", path.display());
+            ClusterSecret::generate(&environment)
+        };
+        write_secret_file(&path, &secret)?;
+        println!("Wrote {}. Copy it to every machine, and keep an offline copy.", path.display());
         Ok(())
     }
 }
