@@ -3,17 +3,33 @@
 //! Group files are not replicas of one another. The writer chooses the disks for each chunk, so
 //! any healthy disk can stand in for a failed one, and adding a node moves no data.
 
+mod erasure;
+mod health;
+mod hedging;
 mod placement;
 mod read;
+mod relocate;
+mod requests;
+mod topology;
 mod write;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use groupstore_controller::MapWatch;
 use groupstore_rpc::{Client, RpcError};
+use groupstore_storage::AppendError;
 use groupstore_storage::protocol::StorageError;
-use placement::Topology;
+use groupstore_types::{Chunk, ChunkOwner};
+use hedging::HedgePolicy;
+use topology::Topology;
+
+/// Above the 20 ms that two consecutive syncs of 10 ms take.
+const MIN_APPEND_HEDGE_DELAY: Duration = Duration::from_millis(30);
+const MIN_READ_HEDGE_DELAY: Duration = Duration::from_millis(15);
+
+type PerFragment<T> = smallvec::SmallVec<[T; 6]>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BlobError {
@@ -23,6 +39,14 @@ pub enum BlobError {
     WriteFailed(FragmentError),
     #[error("too few fragments are readable: {0}")]
     ReadFailed(FragmentError),
+    #[error("fragments are missing or corrupt; repeat the index lookup, as they may have moved")]
+    FragmentsMissing,
+}
+
+impl BlobError {
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::WriteFailed(error) | Self::ReadFailed(error) if error.is_overload())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -31,12 +55,50 @@ pub enum FragmentError {
     Rpc(#[from] RpcError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error("the fragment's disk is not in the cluster map")]
+    DiskNotInMap,
+}
+
+impl FragmentError {
+    /// Whether a queue was full or too slow, which says nothing about the disk's health.
+    fn is_overload(&self) -> bool {
+        matches!(
+            self,
+            Self::Rpc(RpcError::QueueFull { .. } | RpcError::Timeout { .. })
+                | Self::Storage(
+                    StorageError::Overloaded
+                        | StorageError::Append(
+                            AppendError::QueueFull { .. } | AppendError::Expired
+                        )
+                )
+        )
+    }
+
+    /// Whether the disk's next request is likely to fail too.
+    fn is_disk_failure(&self) -> bool {
+        !self.is_overload() && !self.is_damage()
+    }
+
+    fn is_damage(&self) -> bool {
+        matches!(self, Self::Storage(StorageError::Missing(_) | StorageError::Corrupt(_)))
+    }
+}
+
+/// A read found this fragment missing or corrupt. The chunk may merely have been moved or deleted.
+#[derive(Debug, Clone)]
+pub struct DamageReport {
+    pub owner: ChunkOwner,
+    pub chunk: Chunk,
+    pub fragment_index: u8,
 }
 
 #[derive(Clone)]
 pub struct BlobClient {
     client: Client,
     topology: Arc<ArcSwap<Topology>>,
+    append_hedging: Arc<HedgePolicy>,
+    read_hedging: Arc<HedgePolicy>,
+    damage_handler: Option<Arc<dyn Fn(DamageReport) + Send + Sync>>,
 }
 
 impl BlobClient {
@@ -53,6 +115,20 @@ impl BlobClient {
                 )));
             }
         });
-        Self { client, topology }
+        Self {
+            client,
+            topology,
+            append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),
+            read_hedging: Arc::new(HedgePolicy::new("read_hedge", MIN_READ_HEDGE_DELAY)),
+            damage_handler: None,
+        }
+    }
+
+    /// Makes reads call `handler`, which must not block.
+    pub fn with_damage_handler(
+        self,
+        handler: impl Fn(DamageReport) + Send + Sync + 'static,
+    ) -> Self {
+        Self { damage_handler: Some(Arc::new(handler)), ..self }
     }
 }

@@ -1,116 +1,108 @@
-//! Chooses disks by the power of two choices on in-flight bytes.
+//! Chooses a chunk's layout, and its disks by the power of two choices (`journal/placement.md`).
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use groupstore_controller::ClusterMap;
 use groupstore_runtime::Environment;
-use groupstore_types::DiskId;
+use groupstore_types::Layout;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
-/// For this long after a failure, a disk is used only if no other one qualifies.
-const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
+use crate::topology::{DiskTarget, PlacementSet, Topology, count_domains};
 
-/// What this process has observed of one disk.
-pub struct DiskLoad {
-    created_at: Instant,
-    in_flight_bytes: AtomicU64,
-    /// Relative to `created_at`.
-    avoided_until_ms: AtomicU64,
-}
-
-pub struct InFlightGuard<'a>(&'a DiskLoad, u64);
-
-impl Drop for InFlightGuard<'_> {
-    fn drop(&mut self) {
-        self.0.in_flight_bytes.fetch_sub(self.1, Relaxed);
-    }
-}
-
-impl DiskLoad {
-    pub fn track_request(&self, byte_count: usize) -> InFlightGuard<'_> {
-        self.in_flight_bytes.fetch_add(byte_count as u64, Relaxed);
-        InFlightGuard(self, byte_count as u64)
-    }
-
-    pub fn record_failure(&self) {
-        self.avoided_until_ms
-            .store((self.created_at.elapsed() + AVOIDANCE_PERIOD).as_millis() as u64, Relaxed);
-    }
-
-    pub fn is_avoided(&self, now: Instant) -> bool {
-        now < self.created_at + Duration::from_millis(self.avoided_until_ms.load(Relaxed))
-    }
-
-    pub fn get_in_flight_bytes(&self) -> u64 {
-        self.in_flight_bytes.load(Relaxed)
-    }
-}
-
-pub struct DiskTarget {
-    pub disk_id: DiskId,
-    pub address: String,
-    /// Equal for disks in the same failure domain.
-    pub domain_index: usize,
-    pub load: Arc<DiskLoad>,
-}
-
-/// The disks of one version of the cluster map.
-pub struct Topology {
-    pub parity_count: u8,
-    /// Ordered by ID.
-    disks: Vec<DiskTarget>,
-}
+/// Added to a disk's in-flight bytes, so that latency and free space also rank idle disks.
+const BASE_LOAD_BYTES: u64 = 64 << 10;
+/// Free space favors one disk over another by at most this factor, so an empty one is not flooded.
+const MAX_FREE_SPACE_RATIO: f64 = 2.0;
 
 impl Topology {
-    pub fn new(map: &ClusterMap, previous: Option<&Self>) -> Self {
-        let mut domains = Vec::new();
-        let mut disks = Vec::new();
-        for (&disk_id, disk) in &map.disks {
-            let node = &map.nodes[&disk.node_id];
-            let domain_index = domains
-                .iter()
-                .position(|domain| *domain == &node.failure_domain)
-                .unwrap_or_else(|| {
-                    domains.push(&node.failure_domain);
-                    domains.len() - 1
-                });
-            let load = match previous.and_then(|previous| previous.find_disk(disk_id)) {
-                Some(known) => known.load.clone(),
-                None => Arc::new(DiskLoad {
-                    created_at: Instant::now(),
-                    in_flight_bytes: 0.into(),
-                    avoided_until_ms: 0.into(),
-                }),
-            };
-            disks.push(DiskTarget { disk_id, address: node.address.clone(), domain_index, load });
+    /// Never lowers `parity_count`. One active domain is left out of the layout, so that a hedge,
+    /// a repair or a drain has a target.
+    pub fn choose_layout(&self, chunk_length: usize) -> Layout {
+        let parity_count = self.settings.parity_count;
+        if parity_count == 0 || chunk_length < self.settings.min_erasure_coded_bytes as usize {
+            return Layout { data_count: 1, parity_count };
         }
-        Self { parity_count: map.settings.parity_count, disks }
+        let max_width = (usize::from(self.settings.max_data_count) + usize::from(parity_count))
+            .min(self.active_domain_count.saturating_sub(1));
+        let now = Instant::now();
+        let usable_disks = self.iter_active_disks().filter(|disk| disk.accepts_appends(now));
+        let data_count = count_domains(usable_disks, max_width).saturating_sub(parity_count.into());
+        Layout { data_count: data_count.max(1) as u8, parity_count }
+    }
+}
+
+/// Chooses the disks of one chunk.
+pub struct DiskChooser<'a> {
+    topology: &'a Topology,
+    environment: &'a Environment,
+    set: PlacementSet,
+    /// Assumed for a disk without a recent request.
+    default_latency_us: u64,
+}
+
+impl<'a> DiskChooser<'a> {
+    /// Draws a placement set. For a relocation, it is one that has the most of `kept_disks`.
+    pub fn new(
+        topology: &'a Topology,
+        environment: &'a Environment,
+        default_latency_us: u64,
+        kept_disks: &[&DiskTarget],
+    ) -> Self {
+        let sets = &topology.placement_sets;
+        let start = environment.generate_in_range(0..sets.len().max(1) as u64) as usize;
+        let mut rotated_sets = sets[start..].iter().chain(&sets[..start]).cloned();
+        let is_kept =
+            |disk: &&DiskTarget| kept_disks.iter().any(|kept| kept.disk_id == disk.disk_id);
+        let set = match kept_disks {
+            [] => rotated_sets.next(),
+            _ => rotated_sets
+                .max_by_key(|set| topology.iter_disks(set.clone()).filter(is_kept).count()),
+        };
+        Self { topology, environment, set: set.unwrap_or_default(), default_latency_us }
     }
 
-    pub fn find_disk(&self, disk_id: DiskId) -> Option<&DiskTarget> {
-        self.disks
-            .binary_search_by_key(&disk_id, |disk| disk.disk_id)
-            .ok()
-            .map(|index| &self.disks[index])
-    }
-
-    /// Returns the less loaded of two random eligible disks, preferring those without a recent failure.
+    /// Returns an eligible active disk. A disk that seems unhealthy is the last resort.
     pub fn choose_disk(
         &self,
-        environment: &Environment,
+        now: Instant,
         is_eligible: impl Fn(&DiskTarget) -> bool,
-    ) -> Option<&DiskTarget> {
-        let now = Instant::now();
-        let fallback = self.disks.iter().find(|disk| is_eligible(disk))?;
-        let draw_candidate = || {
-            let start = environment.generate_in_range(0..self.disks.len() as u64) as usize;
-            let (before, after) = self.disks.split_at(start);
-            after.iter().chain(before).find(|disk| is_eligible(disk) && !disk.load.is_avoided(now))
+    ) -> Option<&'a DiskTarget> {
+        let is_usable = |disk: &DiskTarget| is_eligible(disk) && disk.accepts_appends(now);
+        let has_window =
+            |disk: &DiskTarget| is_usable(disk) && disk.observed.appends.has_open_window();
+        self.choose_from_set(self.set.clone(), now, has_window)
+            .or_else(|| self.choose_from_set(self.set.clone(), now, is_usable))
+            .or_else(|| self.choose_from_set(self.topology.get_full_set(), now, is_usable))
+            .or_else(|| self.choose_from_set(self.topology.get_full_set(), now, &is_eligible))
+    }
+
+    /// Returns the cheaper of two distinct random candidates.
+    fn choose_from_set(
+        &self,
+        set: PlacementSet,
+        now: Instant,
+        is_candidate: impl Fn(&DiskTarget) -> bool,
+    ) -> Option<&'a DiskTarget> {
+        let mut candidates: SmallVec<[_; 32]> =
+            self.topology.iter_disks(set).filter(|disk| is_candidate(disk)).collect();
+        if candidates.len() < 2 {
+            return candidates.pop();
+        }
+        let random = u64::from_le_bytes(self.environment.generate_bytes());
+        let pair = [random >> 40, random >> 16 & 0xff_ffff]
+            .map(|draw| candidates.swap_remove(draw as usize % candidates.len()));
+        let costs = pair.map(|disk| {
+            let appends = &disk.observed.appends;
+            let latency_us = appends.get_latency_us(now).unwrap_or(self.default_latency_us);
+            (appends.get_in_flight_bytes() + BASE_LOAD_BYTES) as f64 * (1 + latency_us) as f64
+        });
+        let free_space_ratio = match pair.map(|disk| disk.observed.free_bytes.load(Relaxed)) {
+            [0, _] | [_, 0] => 1.0,
+            [first, second] => (first as f64 / second as f64)
+                .clamp(1.0 / MAX_FREE_SPACE_RATIO, MAX_FREE_SPACE_RATIO),
         };
-        let candidates = [draw_candidate(), draw_candidate()].into_iter().flatten();
-        Some(candidates.min_by_key(|disk| disk.load.get_in_flight_bytes()).unwrap_or(fallback))
+        // Without jitter, an idle cluster would never use its slightly slowest or fullest disk.
+        let jitter = 0.75 + f64::from(random as u16) / 131_072.0;
+        Some(pair[usize::from(costs[0] > costs[1] * free_space_ratio * jitter)])
     }
 }

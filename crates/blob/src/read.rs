@@ -1,85 +1,200 @@
-//! Reads a chunk from any intact copy.
+//! Reads the fragments that a range covers, or else any `data_count` fragments and decodes them.
+//!
+//! Invariant: every fragment that is used matches the CRC that its writer computed.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use groupstore_storage::Priority;
 use groupstore_storage::protocol::{ReadFragment, StorageError};
-use groupstore_types::{BlobId, Chunk, Payload, compute_crc};
-use smallvec::SmallVec;
-use tokio::time::{Instant, sleep};
+use groupstore_types::{Chunk, ChunkOwner, Payload, compute_crc};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{BlobClient, BlobError, FragmentError};
+use crate::erasure::reconstruct_fragments;
+use crate::requests::RequestSet;
+use crate::topology::{DiskTarget, Topology};
+use crate::{BlobClient, BlobError, DamageReport, FragmentError, PerFragment};
 
-const READ_TIMEOUT: Duration = Duration::from_millis(500);
-/// Separates passes over all copies. A new disk may be absent from this process's map at first.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Separates passes over the fragments. A new disk may be absent from this process's map at first.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A read of some fragments of one chunk.
+pub struct ChunkRead<'a> {
+    pub client: &'a BlobClient,
+    pub owner: &'a ChunkOwner,
+    pub chunk: &'a Chunk,
+    pub required_indexes: &'a [u8],
+    pub priority: Priority,
+    pub deadline: Instant,
+}
 
 impl BlobClient {
-    /// Returns the chunk's bytes, verified against the CRC that their writer computed.
+    /// Returns `range` of the chunk, as slices of its fragments.
+    pub async fn read_range(
+        &self,
+        owner: &ChunkOwner,
+        chunk: &Chunk,
+        range: Range<usize>,
+        deadline: Instant,
+    ) -> Result<Payload, BlobError> {
+        assert!(range.end <= chunk.length as usize, "range={range:?} exceeds {chunk:?}");
+        let mut data = Payload::default();
+        if range.is_empty() {
+            return Ok(data);
+        }
+        let length = chunk.get_fragment_length() as usize;
+        let indexes: PerFragment<_> =
+            ((range.start / length) as u8..range.end.div_ceil(length) as u8).collect();
+        let (required_indexes, priority) = (&indexes, Priority::Foreground);
+        let read = ChunkRead { client: self, owner, chunk, required_indexes, priority, deadline };
+        for (index, bytes) in indexes.iter().zip(read.read_fragments().await?) {
+            let offset = usize::from(*index) * length;
+            data.push(
+                bytes.slice(range.start.saturating_sub(offset)..length.min(range.end - offset)),
+            );
+        }
+        Ok(data)
+    }
+
     pub async fn read_chunk(
         &self,
-        blob_id: BlobId,
+        blob_id: groupstore_types::BlobId,
         chunk_index: u32,
         chunk: &Chunk,
         deadline: Instant,
     ) -> Result<Bytes, BlobError> {
+        let object = groupstore_types::ObjectKey {
+            bucket_id: groupstore_types::BucketId(0),
+            key: String::new(),
+        };
+        let owner = ChunkOwner { object, blob_id, chunk_index };
+        Ok(self
+            .read_range(&owner, chunk, 0..chunk.length as usize, deadline)
+            .await?
+            .segments()
+            .concat()
+            .into())
+    }
+}
+
+impl ChunkRead<'_> {
+    /// Returns the required fragments, in order.
+    pub async fn read_fragments(&self) -> Result<PerFragment<Bytes>, BlobError> {
+        let mut fragments: PerFragment<_> = smallvec::smallvec![None; self.chunk.locations.len()];
         loop {
-            let order = self.rank_fragments(chunk);
-            for &fragment_index in &order {
-                let location = chunk.locations[usize::from(fragment_index)];
-                let request = ReadFragment {
-                    location,
-                    blob_id,
-                    chunk_index,
-                    fragment_index,
-                    length: chunk.length,
-                };
-                match self.read_fragment(&request, deadline).await {
-                    Ok(bytes) => return Ok(bytes),
-                    Err(error)
-                        if order.last() == Some(&fragment_index)
-                            && Instant::now() + RETRY_DELAY >= deadline =>
-                    {
-                        return Err(BlobError::ReadFailed(error));
+            match self.run_pass(&mut fragments).await {
+                Err(BlobError::ReadFailed(error))
+                    if !error.is_overload() && Instant::now() + RETRY_DELAY < self.deadline =>
+                {
+                    sleep(RETRY_DELAY).await
+                }
+                result => break result?,
+            }
+        }
+        reconstruct_fragments(&mut fragments, self.required_indexes, self.chunk.layout);
+        let get_fragment = |index: &u8| fragments[usize::from(*index)].clone();
+        Ok(self.required_indexes.iter().filter_map(get_fragment).collect())
+    }
+
+    fn is_required(&self, index: usize) -> bool {
+        self.chunk.layout.data_count == 1 || self.required_indexes.contains(&(index as u8))
+    }
+
+    /// Whether the fragments for which `is_present` holds include or determine the required ones.
+    fn is_sufficient(&self, is_present: impl Fn(usize) -> bool) -> bool {
+        let present_count =
+            (0..self.chunk.locations.len()).filter(|index| is_present(*index)).count();
+        present_count >= self.chunk.layout.data_count.into()
+            || self.required_indexes.iter().all(|index| is_present(usize::from(*index)))
+    }
+
+    /// Returns the absent fragments on known disks, the most promising last.
+    fn rank_candidates<'a>(
+        &self,
+        topology: &'a Topology,
+        fragments: &[Option<Bytes>],
+        now: Instant,
+    ) -> PerFragment<(usize, &'a DiskTarget)> {
+        let rank_fragment = |index: usize| {
+            let disk = topology.find_disk(self.chunk.locations[index].disk_id)?;
+            let load = std::cmp::Reverse(disk.observed.reads.get_in_flight_bytes());
+            Some(((disk.accepts_reads(now), self.is_required(index), load), index, disk))
+        };
+        let absent_indexes = (0..fragments.len()).filter(|index| fragments[*index].is_none());
+        let mut ranked: PerFragment<_> = absent_indexes.rev().filter_map(rank_fragment).collect();
+        ranked.sort_by_key(|(rank, ..)| *rank);
+        ranked.into_iter().map(|(_, index, disk)| (index, disk)).collect()
+    }
+
+    /// Adds to `fragments` until they are sufficient, asking each disk at most once.
+    async fn run_pass(&self, fragments: &mut [Option<Bytes>]) -> Result<(), BlobError> {
+        let (topology, policy) = (self.client.topology.load_full(), &self.client.read_hedging);
+        let (length, start) = (self.chunk.get_fragment_length() as usize, Instant::now());
+        let mut candidates = self.rank_candidates(&topology, fragments, start);
+        let mut in_flight =
+            RequestSet::new(&self.client.client, self.priority, self.deadline, |disk| &disk.reads);
+        // A fragment is expected if it is present, or requested and neither failed nor late.
+        let mut is_expected: PerFragment<_> = fragments.iter().map(Option::is_some).collect();
+        let mut hedge_timer = pin!(sleep_until(start + policy.compute_delay(length)));
+        let (mut now, mut last_error, mut damaged_count) = (start, None, 0);
+        while !self.is_sufficient(|index| fragments[index].is_some()) {
+            while !self.is_sufficient(|index| is_expected[index])
+                && let Some((index, disk)) = candidates.pop()
+            {
+                let message = ReadFragment::new(self.owner, self.chunk, index as u8);
+                in_flight.start_request(index, disk, message, length, Payload::default(), now);
+                is_expected[index] = true;
+            }
+            if in_flight.iter().next().is_none() || damaged_count > self.chunk.layout.parity_count {
+                return Err(match last_error {
+                    _ if damaged_count > 0 => BlobError::FragmentsMissing,
+                    error => BlobError::ReadFailed(error.unwrap_or(FragmentError::DiskNotInMap)),
+                });
+            }
+            tokio::select! {
+                biased;
+                (index, _, result) = in_flight.wait_for_response() => {
+                    match result.and_then(|(crc, bytes)| verify_payload(bytes, crc, length)) {
+                        Ok(bytes) => fragments[index] = Some(bytes),
+                        Err(error) => {
+                            if error.is_damage() {
+                                damaged_count += 1;
+                                self.report_damage(index);
+                            }
+                            last_error = Some(error);
+                        }
                     }
-                    Err(error) => tracing::debug!(?location, %error, "fragment read failed"),
+                    is_expected[index] = fragments[index].is_some();
+                }
+                () = &mut hedge_timer => {
+                    now = Instant::now();
+                    if policy.try_charge(in_flight.iter().filter(|(index, _)| is_expected[*index]).count()) {
+                        in_flight.iter().for_each(|(index, _)| is_expected[index] = false);
+                    }
+                    hedge_timer.as_mut().reset(now + policy.compute_delay(length));
                 }
             }
-            sleep(RETRY_DELAY).await;
         }
+        in_flight.cancel_requests(&topology, |_| true);
+        policy.record_chunk(self.required_indexes.len(), start.elapsed());
+        Ok(())
     }
 
-    /// Orders fragment indexes from the most to the least promising disk.
-    fn rank_fragments(&self, chunk: &Chunk) -> SmallVec<[u8; 6]> {
-        let (topology, now) = (self.topology.load(), Instant::now());
-        let mut order: SmallVec<_> = (0..chunk.locations.len() as u8).collect();
-        order.sort_by_cached_key(|index: &u8| {
-            let disk = topology.find_disk(chunk.locations[usize::from(*index)].disk_id);
-            disk.map_or((true, u64::MAX), |disk| {
-                (disk.load.is_avoided(now), disk.load.get_in_flight_bytes())
-            })
-        });
-        order
-    }
-
-    async fn read_fragment(
-        &self,
-        request: &ReadFragment,
-        deadline: Instant,
-    ) -> Result<Bytes, FragmentError> {
-        let topology = self.topology.load_full();
-        let disk_id = request.location.disk_id;
-        let disk = topology.find_disk(disk_id).ok_or(StorageError::UnknownDisk(disk_id))?;
-        let _in_flight = disk.load.track_request(request.length as usize);
-        let deadline = deadline.min(Instant::now() + READ_TIMEOUT);
-        let (expected_crc, bytes) = self
-            .client
-            .call_with_payload(&disk.address, request, Payload::default(), deadline)
-            .await
-            .inspect_err(|_| disk.load.record_failure())?;
-        if expected_crc? != compute_crc(&bytes) {
-            return Err(StorageError::PayloadCrcMismatch.into());
+    fn report_damage(&self, index: usize) {
+        if let Some(handler) = &self.client.damage_handler {
+            let (owner, chunk) = (self.owner.clone(), self.chunk.clone());
+            handler(DamageReport { owner, chunk, fragment_index: index as u8 });
         }
-        Ok(bytes)
     }
+}
+
+fn verify_payload(
+    bytes: Bytes,
+    expected_crc: u32,
+    expected_length: usize,
+) -> Result<Bytes, FragmentError> {
+    let is_intact = bytes.len() == expected_length && compute_crc(&bytes) == expected_crc;
+    is_intact.then_some(bytes).ok_or(StorageError::PayloadCrcMismatch.into())
 }

@@ -1,18 +1,40 @@
-//! Writes all fragments of a chunk. A failed append moves to another disk.
+//! Appends the fragments of a chunk. A failed append moves to another disk; a late one is hedged.
+//!
+//! Invariant: at every moment, the kept, synced and in-flight fragments of a chunk are all in
+//! distinct failure domains, so whichever appends win, the result has full fault tolerance.
 
-use std::time::Duration;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use groupstore_storage::Priority;
 use groupstore_storage::protocol::{AppendFragment, FragmentHeader};
-use groupstore_types::{Chunk, ChunkOwner, Layout, Location, Payload};
-use smallvec::{SmallVec, smallvec};
-use tokio::time::Instant;
+use groupstore_types::{Chunk, ChunkOwner, DiskId, Location, Payload};
+use tokio::time::{Instant, sleep_until};
 
-use crate::placement::DiskTarget;
-use crate::{BlobClient, BlobError, FragmentError};
+use crate::erasure::{Fragment, encode_chunk};
+use crate::placement::DiskChooser;
+use crate::requests::RequestSet;
+use crate::topology::{DiskTarget, Topology};
+use crate::{BlobClient, BlobError, FragmentError, PerFragment};
 
-const APPEND_TIMEOUT: Duration = Duration::from_millis(700);
+/// After this many hedge delays without a spare domain, a narrower layout is tried.
+const MAX_UNHEDGED_DELAYS: u32 = 3;
+
+/// The appends of some fragments of one chunk.
+pub struct ChunkWrite<'a> {
+    pub client: &'a BlobClient,
+    pub topology: &'a Topology,
+    pub owner: &'a ChunkOwner,
+    pub fragments: &'a [Fragment],
+    pub priority: Priority,
+    pub deadline: Instant,
+    /// The disks of the chunk's other fragments.
+    pub kept_disks: &'a [&'a DiskTarget],
+    /// Disks that fail are added.
+    pub excluded_disks: &'a mut Vec<DiskId>,
+    /// Whether the caller answers [`BlobError::TooFewDomains`] with a narrower layout.
+    pub can_narrow: bool,
+}
 
 impl BlobClient {
     /// Returns once every fragment is synced, each in its own failure domain.
@@ -23,66 +45,171 @@ impl BlobClient {
         deadline: Instant,
     ) -> Result<Chunk, BlobError> {
         let topology = self.topology.load_full();
-        let layout = Layout { data_count: 1, parity_count: topology.parity_count };
-        let fragment_count = layout.fragment_count();
-        let payload_crc = data.compute_crc();
-
-        let mut unplaced_fragments: SmallVec<[u8; 6]> = (0..fragment_count as u8).collect();
-        let mut locations: SmallVec<[Option<Location>; 6]> = smallvec![None; fragment_count];
-        let mut occupied_domains = SmallVec::<[usize; 6]>::new();
-        let mut failed_disks = Vec::new();
-        let mut appends = FuturesUnordered::new();
+        let mut layout = topology.choose_layout(data.len());
+        let mut excluded_disks = Vec::new();
         loop {
-            for fragment_index in unplaced_fragments.drain(..) {
-                let is_eligible = |disk: &DiskTarget| {
-                    !occupied_domains.contains(&disk.domain_index)
-                        && !failed_disks.contains(&disk.disk_id)
-                };
-                let disk = topology
-                    .choose_disk(self.client.environment(), is_eligible)
-                    .ok_or(BlobError::TooFewDomains { fragment_count })?;
-                occupied_domains.push(disk.domain_index);
-                let header = FragmentHeader { owner: owner.clone(), fragment_index };
-                let request = AppendFragment { disk_id: disk.disk_id, header, payload_crc };
-                let append = self.append_fragment(disk, request, data.clone(), deadline);
-                appends.push(async move { (fragment_index, disk, append.await) });
-            }
-            match appends.next().await {
-                Some((fragment_index, _, Ok(location))) => {
-                    locations[usize::from(fragment_index)] = Some(location)
+            let write = ChunkWrite {
+                client: self,
+                topology: &topology,
+                owner,
+                fragments: &encode_chunk(data.clone(), layout),
+                priority: Priority::Foreground,
+                deadline,
+                kept_disks: &[],
+                excluded_disks: &mut excluded_disks,
+                can_narrow: layout.data_count > 1,
+            };
+            match write.append_fragments().await {
+                Err(BlobError::TooFewDomains { .. }) if layout.data_count > 1 => {
+                    layout.data_count -= 1
                 }
-                Some((fragment_index, disk, Err(error))) => {
-                    tracing::debug!(disk_id = disk.disk_id.0, %error, "append failed");
-                    disk.load.record_failure();
-                    if Instant::now() >= deadline {
-                        return Err(BlobError::WriteFailed(error));
-                    }
-                    occupied_domains.retain(|domain_index| *domain_index != disk.domain_index);
-                    failed_disks.push(disk.disk_id);
-                    unplaced_fragments.push(fragment_index);
+                result => {
+                    return Ok(Chunk { length: data.len() as u32, layout, locations: result? });
                 }
-                None => break,
             }
         }
-        let locations =
-            locations.into_iter().collect::<Option<_>>().expect("every fragment was appended");
-        Ok(Chunk { length: data.len() as u32, layout, locations })
+    }
+}
+
+/// The progress of a [`ChunkWrite`]. A slot is an index into its `fragments`.
+struct Appends<'a> {
+    write: ChunkWrite<'a>,
+    chooser: DiskChooser<'a>,
+    in_flight: RequestSet<'a, AppendFragment>,
+    synced: PerFragment<Option<(Location, &'a DiskTarget)>>,
+}
+
+impl ChunkWrite<'_> {
+    /// Returns the locations in the order of `fragments`.
+    pub async fn append_fragments(self) -> Result<PerFragment<Location>, BlobError> {
+        let (client, fragment_count) = (self.client, self.fragments.len());
+        let (policy, is_foreground) =
+            (&client.append_hedging, self.priority == Priority::Foreground);
+        let hedge_delay = policy.compute_delay(self.fragments[0].payload.len());
+        let environment = client.client.environment();
+        let mut appends = Appends {
+            chooser: DiskChooser::new(
+                self.topology,
+                environment,
+                policy.get_median_us(),
+                self.kept_disks,
+            ),
+            in_flight: RequestSet::new(&client.client, self.priority, self.deadline, |disk| {
+                &disk.appends
+            }),
+            synced: smallvec::smallvec![None; fragment_count],
+            write: self,
+        };
+        let start = Instant::now();
+        for slot in 0..fragment_count {
+            appends.start_append(slot, appends.choose_disk(start)?, start);
+        }
+        let mut hedge_timer = pin!(sleep_until(start + hedge_delay));
+        let mut synced_count = 0;
+        while synced_count < fragment_count {
+            tokio::select! {
+                biased;
+                (slot, disk, result) = appends.in_flight.wait_for_response() => match result {
+                    Ok((receipt, _)) => {
+                        disk.observed.free_bytes.store(receipt.writable_bytes.max(1), Relaxed);
+                        appends.complete_slot(slot, receipt.location, disk);
+                        synced_count += 1;
+                        if is_foreground && synced_count == fragment_count / 2 + 1 {
+                            policy.record_chunk(fragment_count, start.elapsed());
+                        }
+                    }
+                    Err(error) => appends.handle_failure(slot, disk, error)?,
+                },
+                () = &mut hedge_timer, if is_foreground => {
+                    let is_overdue = start.elapsed() >= hedge_delay * MAX_UNHEDGED_DELAYS;
+                    appends.hedge_late_appends(is_overdue && synced_count > fragment_count / 2)?;
+                    hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
+                }
+            }
+        }
+        Ok(appends.synced.iter().flatten().map(|(location, _)| *location).collect())
+    }
+}
+
+impl<'a> Appends<'a> {
+    fn choose_disk(&self, now: Instant) -> Result<&'a DiskTarget, BlobError> {
+        let synced_disks = self.synced.iter().flatten().map(|(_, disk)| *disk);
+        let disks = self.in_flight.iter().map(|(_, disk)| disk).chain(synced_disks);
+        let occupied_domains: PerFragment<_> = disks
+            .chain(self.write.kept_disks.iter().copied())
+            .map(|disk| disk.domain_index)
+            .collect();
+        let is_eligible = |disk: &DiskTarget| {
+            !occupied_domains.contains(&disk.domain_index)
+                && !self.write.excluded_disks.contains(&disk.disk_id)
+        };
+        let fragment_count = self.synced.len() + self.write.kept_disks.len();
+        self.chooser
+            .choose_disk(now, is_eligible)
+            .ok_or(BlobError::TooFewDomains { fragment_count })
     }
 
-    async fn append_fragment(
-        &self,
+    fn start_append(&mut self, slot: usize, disk: &'a DiskTarget, now: Instant) {
+        let Fragment { index, payload, crc } = self.write.fragments[slot].clone();
+        let header = FragmentHeader { owner: self.write.owner.clone(), fragment_index: index };
+        let message = AppendFragment { disk_id: disk.disk_id, header, payload_crc: crc };
+        self.in_flight.start_request(slot, disk, message, payload.len(), payload, now);
+    }
+
+    fn complete_slot(&mut self, slot: usize, location: Location, disk: &'a DiskTarget) {
+        self.synced[slot] = Some((location, disk));
+        self.in_flight.cancel_requests(self.write.topology, |other_slot| other_slot == slot);
+    }
+
+    fn handle_failure(
+        &mut self,
+        slot: usize,
         disk: &DiskTarget,
-        request: AppendFragment,
-        payload: Payload,
-        deadline: Instant,
-    ) -> Result<Location, FragmentError> {
-        let _in_flight = disk.load.track_request(payload.len());
-        let deadline = deadline.min(Instant::now() + APPEND_TIMEOUT);
-        Ok(self
-            .client
-            .call_with_payload(&disk.address, &request, payload, deadline)
-            .await?
-            .0?
-            .location)
+        error: FragmentError,
+    ) -> Result<(), BlobError> {
+        self.write.excluded_disks.push(disk.disk_id);
+        if self.in_flight.iter().any(|(other_slot, _)| other_slot == slot) {
+            return Ok(());
+        }
+        let now = Instant::now();
+        let replacement = self.choose_disk(now).or_else(|error| {
+            if self.in_flight.cancel_newest_duplicate() {
+                self.choose_disk(now)
+            } else {
+                Err(error)
+            }
+        });
+        // A narrower layout or an unbounded retry would add load to an overloaded cluster.
+        let may_retry = !error.is_overload()
+            || replacement.is_ok() && self.write.client.append_hedging.try_charge(1);
+        if now >= self.write.deadline || !may_retry {
+            return Err(BlobError::WriteFailed(error));
+        }
+        self.start_append(slot, replacement?, now);
+        Ok(())
+    }
+
+    fn hedge_late_appends(&mut self, is_overdue: bool) -> Result<(), BlobError> {
+        let (policy, now) = (&self.write.client.append_hedging, Instant::now());
+        for slot in 0..self.synced.len() {
+            if self.synced[slot].is_some() {
+                continue;
+            }
+            match self.choose_disk(now) {
+                Ok(disk) if policy.try_charge(1) => self.start_append(slot, disk, now),
+                Err(error)
+                    if is_overdue
+                        && self.write.can_narrow
+                        && policy.try_charge(self.synced.len()) =>
+                {
+                    for (_, disk) in self.in_flight.iter() {
+                        self.write.topology.record_slow_disk(disk, |disk| &disk.appends);
+                    }
+                    return Err(error);
+                }
+                _ => break,
+            }
+        }
+        Ok(())
     }
 }

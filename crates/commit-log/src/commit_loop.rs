@@ -106,6 +106,9 @@ impl CommitLoop {
             };
             if let Err(error) = &result {
                 tracing::error!(file_id, %error, "a write or sync failed; the file is retired");
+                if error.kind() != io::ErrorKind::StorageFull {
+                    self.shared.consecutive_failure_count.fetch_add(1, Ordering::Relaxed);
+                }
                 complete_batch(self.take_batch(), &result);
                 if self.shared.options.stop_after_failure {
                     loop {
@@ -180,6 +183,7 @@ impl CommitLoop {
         };
         let (sync_result, write_result) = tokio::join!(biased; sync, write_next_batch);
         sync_result?;
+        self.shared.consecutive_failure_count.store(0, Ordering::Relaxed);
         open.synced_length = end_offset;
         write_result
     }

@@ -12,6 +12,8 @@ use crate::commit_loop::CommitLoop;
 use crate::queue::{AppendQueue, QueuedAppend};
 use crate::{Disk, Priority, Record};
 
+const MAX_CONSECUTIVE_FAILURES: u64 = 8;
+
 #[derive(Debug, Clone)]
 pub struct WriterOptions {
     /// The file name extension, and the prefix of this writer's metric labels.
@@ -56,6 +58,8 @@ pub struct Shared {
     pub options: WriterOptions,
     pub queue: AppendQueue,
     pub min_open_file_id: AtomicU64,
+    /// The files retired since the last successful sync, for a cause other than a full disk.
+    pub consecutive_failure_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -65,7 +69,12 @@ impl LogWriter {
     /// Creates the first file and starts the writer's task.
     pub async fn start(disk: Arc<dyn Disk>, options: WriterOptions) -> io::Result<Self> {
         let min_open_file_id = options.first_file_id.into();
-        let shared = Arc::new(Shared { options, queue: AppendQueue::default(), min_open_file_id });
+        let shared = Arc::new(Shared {
+            options,
+            queue: AppendQueue::default(),
+            min_open_file_id,
+            consecutive_failure_count: 0.into(),
+        });
         CommitLoop::start(disk, shared.clone()).await?;
         Ok(Self(shared))
     }
@@ -121,6 +130,11 @@ impl LogWriter {
     /// No file with a lower ID is written again, and all their appends have completed.
     pub fn get_min_open_file_id(&self) -> u64 {
         self.0.min_open_file_id.load(Ordering::Acquire)
+    }
+
+    /// Whether writes or syncs keep failing on new files, although the disk is not full.
+    pub fn has_failed(&self) -> bool {
+        self.0.consecutive_failure_count.load(Ordering::Relaxed) >= MAX_CONSECUTIVE_FAILURES
     }
 
     /// Returns once the open file is closed. An empty file stays open.

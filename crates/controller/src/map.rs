@@ -15,6 +15,10 @@ pub struct ClusterSettings {
     pub index_replica_count: u8,
     /// How many failure domains an object's bytes survive losing.
     pub parity_count: u8,
+    /// The data fragments of an erasure-coded chunk, if there are enough failure domains.
+    pub max_data_count: u8,
+    /// A shorter chunk is stored as `parity_count + 1` copies.
+    pub min_erasure_coded_bytes: u32,
     pub shard: ShardSettings,
 }
 

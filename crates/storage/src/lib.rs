@@ -10,6 +10,6 @@ mod space;
 mod volume;
 
 pub use groups::{GroupEntry, GroupScanner, GroupStatus, ScannedFragment};
-pub use groupstore_commit_log::{Priority, ScanMode};
+pub use groupstore_commit_log::{AppendError, Priority, ScanMode};
 pub use service::add_storage_handlers;
 pub use volume::{GROUP_FILE_EXTENSION, Volume, VolumeOptions};

@@ -115,6 +115,11 @@ impl Volume {
         self.disk_id
     }
 
+    /// Whether the disk persistently fails writes or syncs.
+    pub fn has_failed(&self) -> bool {
+        self.writer.has_failed()
+    }
+
     pub async fn get_space(&self) -> io::Result<DiskSpace> {
         self.disk.get_space().await
     }

@@ -1,5 +1,7 @@
 //! Bytes that travel from a socket to a disk without being concatenated.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 
@@ -37,6 +39,18 @@ impl Payload {
 
     pub fn into_segments(self) -> impl Iterator<Item = Bytes> {
         self.segments.into_iter()
+    }
+
+    /// Returns `range`, which must be in bounds, without copying.
+    pub fn slice(&self, range: Range<usize>) -> Self {
+        assert!(range.end <= self.length, "range={range:?} exceeds length={}", self.length);
+        let (mut slice, mut offset) = (Self::default(), 0);
+        for segment in &self.segments {
+            let clamp = |position: usize| position.saturating_sub(offset).min(segment.len());
+            slice.push(segment.slice(clamp(range.start)..clamp(range.end)));
+            offset += segment.len();
+        }
+        slice
     }
 
     pub fn compute_crc(&self) -> u32 {

@@ -1,8 +1,9 @@
 //! Changes the injected faults of a running node.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use groupstore_commit_log::SyncLatency;
 use groupstore_consensus::ReplicaThrottle;
 use groupstore_types::ShardId;
@@ -21,6 +22,13 @@ pub enum Command {
         target: NodeTarget,
         /// Milliseconds, as N or MIN..MAX; 0 removes the latency
         latency_ms: SyncLatency,
+    },
+    /// Cap each disk's reads plus writes on a node that was started with fault injection
+    SetDiskBandwidth {
+        #[command(flatten)]
+        target: NodeTarget,
+        /// Such as 50MB; 0 removes the cap
+        size_per_second: ByteSize,
     },
     /// Slow the replicas of an index node that was started with fault injection
     ///
@@ -52,6 +60,9 @@ impl Command {
         let (target, fault) = match self {
             Self::SetSyncLatency { target, latency_ms } => {
                 (target, InjectFault::SyncLatency(latency_ms))
+            }
+            Self::SetDiskBandwidth { target, size_per_second } => {
+                (target, InjectFault::DiskBandwidth(NonZeroU64::new(size_per_second.0)))
             }
             Self::Throttle { target, shard, added_latency_ms, entries_per_second } => (
                 target,

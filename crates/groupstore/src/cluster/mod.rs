@@ -56,6 +56,12 @@ pub struct SettingsOptions {
     /// How many storage failure domains each object survives losing
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=4))]
     parity: u8,
+    /// Data fragments per erasure-coded chunk, lowered while failure domains are few; 1 stores copies
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=16))]
+    data_fragments: u8,
+    /// Smaller objects are stored as copies
+    #[arg(long, default_value_t = 64 << 10)]
+    min_erasure_coded_bytes: u32,
     /// How long a retry with the same request ID is recognized
     #[arg(long, default_value = "24")]
     request_retention_hours: NonZeroU32,
@@ -69,6 +75,8 @@ impl SettingsOptions {
             shard_count: self.shards,
             index_replica_count: self.index_replicas,
             parity_count: self.parity,
+            max_data_count: self.data_fragments,
+            min_erasure_coded_bytes: self.min_erasure_coded_bytes,
             shard: ShardSettings {
                 request_retention_ms: hour_ms.saturating_mul(self.request_retention_hours.into()),
             },

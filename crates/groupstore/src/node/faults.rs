@@ -1,8 +1,10 @@
 //! Stand-ins for slow hardware. They only cost speed, so they are off by default; turn them on
 //! for benchmarks and fault tests (`journal/group-commit.md`).
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
+use bytesize::ByteSize;
 use groupstore_commit_log::{DelayedDisk, Disk, SyncLatency};
 use groupstore_consensus::{ConsensusNode, ReplicaThrottle};
 use groupstore_index::get_shard_group_id;
@@ -14,22 +16,30 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Fault injection")]
 pub struct FaultOptions {
-    /// Accept `groupstore admin set-sync-latency` and `groupstore admin throttle`
+    /// Accept the admin commands set-sync-latency, set-disk-bandwidth and throttle
     #[arg(long)]
     fault_injection: bool,
     /// Delay each sync by N or MIN..MAX milliseconds, one at a time per disk; implies --fault-injection
     #[arg(long, value_name = "RANGE")]
     sync_latency_ms: Option<SyncLatency>,
+    /// Cap each disk's reads plus writes per second, such as 50MB; implies --fault-injection
+    #[arg(long, value_name = "SIZE")]
+    disk_bandwidth: Option<ByteSize>,
 }
 
 impl FaultOptions {
     pub fn to_arguments(self) -> impl Iterator<Item = String> {
         let latency = self.sync_latency_ms.map(|latency| format!("--sync-latency-ms={latency}"));
-        self.fault_injection.then(|| "--fault-injection".into()).into_iter().chain(latency)
+        let bandwidth = self.disk_bandwidth.map(|size| format!("--disk-bandwidth={}", size.0));
+        self.fault_injection
+            .then(|| "--fault-injection".into())
+            .into_iter()
+            .chain(latency)
+            .chain(bandwidth)
     }
 
     fn is_enabled(self) -> bool {
-        self.fault_injection || self.sync_latency_ms.is_some()
+        self.fault_injection || self.sync_latency_ms.is_some() || self.disk_bandwidth.is_some()
     }
 }
 
@@ -38,6 +48,8 @@ pub enum InjectFault {
     SyncLatency(SyncLatency),
     /// Applies to every replica on the node if the shard is `None`.
     Throttle(Option<ShardId>, ReplicaThrottle),
+    /// Bytes per second. `None` removes the cap.
+    DiskBandwidth(Option<NonZeroU64>),
 }
 
 impl Method for InjectFault {
@@ -66,6 +78,7 @@ impl FaultInjector {
             disk,
             self.options.sync_latency_ms.unwrap_or_default(),
         ));
+        disk.set_bandwidth(self.options.disk_bandwidth.and_then(|size| NonZeroU64::new(size.0)));
         self.disks.push(disk.clone());
         disk
     }
@@ -84,6 +97,9 @@ impl FaultInjector {
         match fault {
             InjectFault::SyncLatency(latency) => {
                 self.disks.iter().for_each(|disk| disk.set_latency(latency))
+            }
+            InjectFault::DiskBandwidth(bytes_per_second) => {
+                self.disks.iter().for_each(|disk| disk.set_bandwidth(bytes_per_second))
             }
             InjectFault::Throttle(shard_id, throttle) => {
                 let consensus = self.consensus.as_ref().ok_or("the node is not an index node")?;
