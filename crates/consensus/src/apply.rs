@@ -4,105 +4,184 @@
 //! the local store, never for a peer, and turns everything that is queued into one store write.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as MapEntry;
 use std::io;
 use std::sync::Arc;
 
-use groupstore_rpc::Responder;
 use groupstore_runtime::{Environment, metrics, observe_stage};
 use groupstore_types::codec;
+use parking_lot::Mutex;
 use raft::eraftpb::Entry;
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use crate::driver::{Event, EventSender, GroupEvent};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
-use crate::snapshot::{self, SnapshotChunk};
+use crate::protocol::MembershipError;
 use crate::store::Store;
-use crate::wire::{CommandBatch, EntryId};
+use crate::wire::{CommandBatch, EntryId, Membership};
 use crate::{LogTime, RaftGroupId, Reader, StateMachineSelector, Transaction};
 
-const MAX_JOBS_PER_WRITE: usize = 256;
+type Batch = BTreeMap<RaftGroupId, Vec<(Entry, Vec<Call>)>>;
+type StoreTask = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send>;
 
-type CommittedEntries = Vec<(Entry, Vec<Call>)>;
-
-pub enum ApplyJob {
-    Entries(CommittedEntries),
-    StageSnapshot(Box<SnapshotChunk>, Responder<SnapshotChunk>),
-    InstallSnapshot(GroupMeta),
+enum Job {
+    Apply(RaftGroupId, Entry, Vec<Call>),
+    Run(StoreTask),
 }
 
 /// The queues are bounded by each replica's limit on unapplied bytes.
-pub struct ApplyPool(Vec<UnboundedSender<(RaftGroupId, ApplyJob)>>);
+pub struct ApplyPool(Vec<WorkerHandle>);
+
+struct WorkerHandle {
+    worker: Arc<Worker>,
+    undispatched: Vec<Job>,
+    has_urgent_job: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: Vec<Job>,
+    is_running: bool,
+}
 
 struct Worker {
+    environment: Environment,
     store: Arc<dyn Store>,
     select_state_machine: StateMachineSelector,
     events: EventSender,
     commands_per_entry: metrics::Histogram,
+    queue: Mutex<Queue>,
+    /// A cache that only the running job uses.
+    metas: Mutex<BTreeMap<RaftGroupId, GroupMeta>>,
 }
 
 impl ApplyPool {
-    pub fn start(
+    pub fn new(
         environment: &Environment,
-        store: Arc<dyn Store>,
+        store: &Arc<dyn Store>,
         select_state_machine: StateMachineSelector,
-        events: EventSender,
+        events: &EventSender,
         worker_count: usize,
     ) -> Self {
-        let commands_per_entry = metrics::get_batch_histogram("commands_per_raft_entry");
-        let worker = Arc::new(Worker { store, select_state_machine, events, commands_per_entry });
-        let start_worker = |_| {
-            let (sender, mut receiver) = unbounded_channel();
-            let (environment, worker) = (environment.clone(), worker.clone());
-            worker.events.clone().spawn_critical(async move {
-                let mut jobs = Vec::new();
-                while receiver.recv_many(&mut jobs, MAX_JOBS_PER_WRITE).await > 0 {
-                    let (worker, jobs) = (worker.clone(), std::mem::take(&mut jobs));
-                    environment.run_blocking(move || worker.run_jobs(jobs)).await?;
-                }
-                Ok(None)
-            });
-            sender
+        let create_worker = |_| {
+            let worker = Worker {
+                environment: environment.clone(),
+                store: store.clone(),
+                select_state_machine,
+                events: events.clone(),
+                commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
+                queue: Mutex::default(),
+                metas: Mutex::default(),
+            };
+            WorkerHandle {
+                worker: Arc::new(worker),
+                undispatched: Vec::new(),
+                has_urgent_job: false,
+            }
         };
-        Self((0..worker_count).map(start_worker).collect())
+        Self((0..worker_count).map(create_worker).collect())
     }
 
-    pub fn submit_job(&self, group_id: RaftGroupId, job: ApplyJob) {
-        // A stopped worker has already reported its error, and dropped callers get theirs.
-        drop(self.0[usize::from(group_id.0) % self.0.len()].send((group_id, job)));
+    /// An entry that is not urgent may wait for the next tick, to share a wakeup and a write.
+    pub fn submit_entry(
+        &mut self,
+        group_id: RaftGroupId,
+        entry: Entry,
+        calls: Vec<Call>,
+        is_urgent: bool,
+    ) {
+        self.submit_job(group_id, Job::Apply(group_id, entry, calls), is_urgent);
+    }
+
+    /// Runs `task` after the group's earlier jobs. Its event is sent once its writes are durable.
+    pub fn submit_task(
+        &mut self,
+        group_id: RaftGroupId,
+        task: impl FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send + 'static,
+    ) {
+        self.submit_job(group_id, Job::Run(Box::new(task)), true);
+    }
+
+    fn submit_job(&mut self, group_id: RaftGroupId, job: Job, is_urgent: bool) {
+        let worker_index = usize::from(group_id.0) % self.0.len();
+        self.0[worker_index].undispatched.push(job);
+        self.0[worker_index].has_urgent_job |= is_urgent;
+    }
+
+    pub fn dispatch_jobs(&mut self, is_tick: bool) {
+        for WorkerHandle { worker, undispatched, has_urgent_job } in &mut self.0 {
+            if !(std::mem::take(has_urgent_job) || is_tick) || undispatched.is_empty() {
+                continue;
+            }
+            let mut queue = worker.queue.lock();
+            queue.jobs.append(undispatched);
+            let was_running = std::mem::replace(&mut queue.is_running, true);
+            drop(queue);
+            if !was_running {
+                let owner = worker.clone();
+                worker.events.spawn_blocking(&worker.environment, move || {
+                    owner.drain_queue().map(|()| None)
+                });
+            }
+        }
     }
 }
 
 impl Worker {
-    fn run_jobs(&self, jobs: Vec<(RaftGroupId, ApplyJob)>) -> io::Result<()> {
-        let mut batch = BTreeMap::<RaftGroupId, CommittedEntries>::new();
-        for (group_id, job) in jobs {
+    /// After an error `is_running` stays set, so no later job runs.
+    fn drain_queue(&self) -> io::Result<()> {
+        loop {
+            let mut queue = self.queue.lock();
+            queue.is_running = !queue.jobs.is_empty();
+            if !queue.is_running {
+                return Ok(());
+            }
+            let jobs = std::mem::take(&mut queue.jobs);
+            drop(queue);
+            self.run_jobs(jobs)?;
+        }
+    }
+
+    fn run_jobs(&self, jobs: Vec<Job>) -> io::Result<()> {
+        let mut batch = Batch::new();
+        for job in jobs {
             match job {
-                ApplyJob::Entries(entries) => batch.entry(group_id).or_default().extend(entries),
-                ApplyJob::StageSnapshot(chunk, responder) => {
-                    snapshot::stage_chunk(&*self.store, *chunk)?;
-                    responder.respond(&true);
+                Job::Apply(group_id, entry, calls) => {
+                    batch.entry(group_id).or_default().push((entry, calls))
                 }
-                ApplyJob::InstallSnapshot(meta) => {
+                Job::Run(task) => {
                     self.apply_batch(std::mem::take(&mut batch))?;
-                    snapshot::install_snapshot(&*self.store, group_id, meta.clone())?;
-                    self.events.send(Event::Group(group_id, GroupEvent::SnapshotInstalled(meta)));
+                    self.metas.lock().clear();
+                    if let Some(event) = task(&*self.store)? {
+                        let store = self.store.clone();
+                        self.events.spawn_blocking(&self.environment, move || {
+                            store.flush().map(|()| Some(event))
+                        });
+                    }
                 }
             }
         }
         self.apply_batch(batch)
     }
 
-    fn apply_batch(&self, batch: BTreeMap<RaftGroupId, CommittedEntries>) -> io::Result<()> {
-        let start = Instant::now();
+    fn apply_batch(&self, batch: Batch) -> io::Result<()> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let (start, mut metas) = (Instant::now(), self.metas.lock());
         let (mut mutations, mut responses, mut events) = (Vec::new(), Vec::new(), Vec::new());
         for (group_id, entries) in batch {
-            let mut meta = GroupMeta::load(&*self.store, group_id)?;
+            let meta = match metas.entry(group_id) {
+                MapEntry::Occupied(cached) => cached.into_mut(),
+                MapEntry::Vacant(missing) => {
+                    missing.insert(GroupMeta::load(&*self.store, group_id)?)
+                }
+            };
             let mut transaction =
                 Transaction::new(Reader::new(&*self.store, group_id, meta.generation));
             for (entry, calls) in entries {
-                let outputs = self.apply_entry(group_id, &mut meta, &mut transaction, &entry)?;
+                let outputs = self.apply_entry(group_id, meta, &mut transaction, &entry)?;
                 responses.extend(calls.into_iter().zip(outputs));
             }
             mutations.extend(transaction.into_mutations());
@@ -125,6 +204,10 @@ impl Worker {
     ) -> io::Result<Vec<Vec<u8>>> {
         assert_eq!(entry.index, meta.applied.index + 1, "{group_id:?} applied out of order");
         meta.applied = EntryId::from(entry);
+        if let Some(membership) = Membership::from_entry(entry) {
+            meta.membership = membership;
+            return Ok(vec![codec::encode(&Ok::<(), MembershipError>(()))]);
+        }
         if entry.data.is_empty() {
             return Ok(Vec::new());
         }

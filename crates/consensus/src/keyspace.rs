@@ -5,13 +5,14 @@
 //! | `a`, node ID | a [`Peer`] |
 //! | `m`, group ID | [`GroupMeta`] |
 //! | `r`, group ID, generation, row key | a state machine row |
+//! | `t`, group ID | empty: a replica of the group was destroyed |
 //!
 //! An incoming snapshot is staged under the unused generation, and installed by one write of
 //! [`GroupMeta`], so a crash leaves either the old state or the new one.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use groupstore_types::codec;
 use serde::de::DeserializeOwned;
@@ -40,6 +41,8 @@ pub fn load_address_book(store: &dyn StoreReader) -> io::Result<AddressBook> {
 /// Written atomically with the rows that it describes.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct GroupMeta {
+    /// Distinguishes the log records of successive replicas of one group on one node.
+    pub incarnation: [u8; 8],
     /// 0 or 1.
     pub generation: u8,
     pub applied: EntryId,
@@ -51,7 +54,24 @@ fn encode_meta_key(group_id: RaftGroupId) -> Vec<u8> {
     [&b"m"[..], &group_id.0.to_be_bytes()].concat()
 }
 
+pub fn encode_tombstone_key(group_id: RaftGroupId) -> Vec<u8> {
+    [&b"t"[..], &group_id.0.to_be_bytes()].concat()
+}
+
+pub fn list_destruction_mutations(group_id: RaftGroupId) -> Vec<Mutation> {
+    vec![
+        Mutation::Delete(encode_meta_key(group_id)),
+        Mutation::Put(encode_tombstone_key(group_id), Vec::new()),
+        RowPrefix::new(group_id, 0).to_deletion(),
+        RowPrefix::new(group_id, 1).to_deletion(),
+    ]
+}
+
 impl GroupMeta {
+    pub fn get_staging_prefix(&self, group_id: RaftGroupId) -> RowPrefix {
+        RowPrefix::new(group_id, self.generation ^ 1)
+    }
+
     pub fn load(store: &dyn StoreReader, group_id: RaftGroupId) -> io::Result<Self> {
         let value = store
             .get(&encode_meta_key(group_id))?
@@ -87,9 +107,9 @@ impl RowPrefix {
         [&self.0, key].concat()
     }
 
-    pub fn to_range(self) -> Range<Vec<u8>> {
+    pub fn to_deletion(self) -> Mutation {
         let [tag, high, low, generation] = self.0;
-        self.0.to_vec()..vec![tag, high, low, generation + 1]
+        Mutation::DeleteRange(self.0.to_vec()..vec![tag, high, low, generation + 1])
     }
 }
 
@@ -140,12 +160,60 @@ impl<'a> Transaction<'a> {
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         if let Some(value) = self.writes.get(key) {
             decode_row(value.as_deref())
-        } else if self.deleted_ranges.iter().any(|range| *range.start <= *key && *key < *range.end)
-        {
+        } else if self.is_in_deleted_range(key) {
             Ok(None)
         } else {
             self.reader.get(key)
         }
+    }
+
+    fn is_in_deleted_range(&self, key: &[u8]) -> bool {
+        self.deleted_ranges.iter().any(|range| *range.start <= *key && *key < *range.end)
+    }
+
+    /// Visits the rows in `start..end` in key order.
+    pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        let mut position = start.to_vec();
+        while *position < *end {
+            match self.scan_until_seek(&position, end, visit)? {
+                ScanStep::Seek(key) => position = key,
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Merges stored rows with buffered writes, until `visit` returns another step than `Next`.
+    fn scan_until_seek(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut RowVisitor,
+    ) -> io::Result<ScanStep> {
+        let bounds = (Bound::Included(start), Bound::Excluded(end));
+        let writes = self.writes.range::<[u8], _>(bounds);
+        let mut puts =
+            writes.filter_map(|(key, value)| Some((&key[..], value.as_deref()?))).peekable();
+        let mut last_step = ScanStep::Next;
+        // Visits the buffered rows that precede `stored`, and then `stored` itself.
+        let mut visit_through = |mut stored: Option<(&[u8], &[u8])>| {
+            let limit = stored.map_or(end, |(key, _)| key);
+            while matches!(last_step, ScanStep::Next) {
+                match puts.next_if(|(key, _)| *key < limit).or_else(|| stored.take()) {
+                    Some((key, value)) => last_step = visit(key, value)?,
+                    None => return Ok(ScanStep::Next),
+                }
+            }
+            io::Result::Ok(ScanStep::Stop)
+        };
+        self.reader.scan(start, end, &mut |key, value| {
+            if self.writes.contains_key(key) || self.is_in_deleted_range(key) {
+                return Ok(ScanStep::Next);
+            }
+            visit_through(Some((key, value)))
+        })?;
+        visit_through(None)?;
+        Ok(last_step)
     }
 
     pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {

@@ -7,11 +7,14 @@
 mod apply;
 mod client;
 mod driver;
+mod health;
 mod keyspace;
 mod node;
 mod proposals;
 pub mod protocol;
 mod reads;
+pub mod recovery;
+mod rejoin;
 mod replica;
 mod replica_log;
 mod shared_log;
@@ -24,7 +27,7 @@ mod wire;
 use std::io;
 
 pub use client::{ExecuteError, GroupClient};
-pub use keyspace::{Reader, Transaction};
+pub use keyspace::{Reader, RowPrefix, Transaction};
 pub use node::{ConsensusNode, NodeOptions, NodeResources};
 use serde::{Deserialize, Serialize};
 pub use throttle::ReplicaThrottle;
@@ -32,8 +35,28 @@ pub use throttle::ReplicaThrottle;
 /// Group IDs are below this bound.
 pub const MAX_GROUP_COUNT: usize = 1025;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RaftGroupId(pub u16);
+
+/// The node's log or store is damaged. The node must rejoin with an empty directory and a new
+/// identity. Travels inside an [`io::Error`].
+#[derive(Debug, thiserror::Error)]
+#[error("the index data is corrupt: {0}")]
+pub struct CorruptionError(pub String);
+
+impl CorruptionError {
+    pub fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+impl From<CorruptionError> for io::Error {
+    fn from(error: CorruptionError) -> Self {
+        Self::new(io::ErrorKind::InvalidData, error)
+    }
+}
 
 /// Time as recorded in a group's log, and therefore equal on all replicas.
 #[derive(Debug, Clone, Copy)]

@@ -1,29 +1,34 @@
 //! Starts a consensus node, and admits requests to its driver.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use groupstore_commit_log::Disk;
-use groupstore_rpc::{Client, Request, Responder, Router};
+use groupstore_rpc::{Client, Method, Request, Responder, Router};
 use groupstore_runtime::Environment;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::apply::ApplyPool;
-use crate::driver::{Context, Driver, Event, EventSender, GroupEvent, write_durably};
-use crate::keyspace::{GroupMeta, encode_peer, load_address_book};
+use crate::driver::{Context, Driver, Event, EventSender, GroupEvent, TICK_INTERVAL};
+use crate::keyspace::{GroupMeta, load_address_book};
 use crate::proposals::Call;
-use crate::protocol::{CreateReplicas, Execute, GetStatus, GroupError, NodeStatus, Peer};
+use crate::protocol::{
+    CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
+    GroupError, NodeStatus, Peer,
+};
+use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
 use crate::replica::Replica;
 use crate::shared_log::SharedLog;
-use crate::snapshot::{SnapshotChunk, SnapshotSender};
+use crate::snapshot::{ChunkId, SnapshotChunk, SnapshotSender};
 use crate::store::Store;
 use crate::transport::{Deliver, Transport};
-use crate::wire::{EntryId, Membership};
 use crate::{MAX_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector};
 
+const HAND_OFF_TIMEOUT: Duration = Duration::from_secs(2);
 /// The bound on one group's unanswered commands, and separately on its unanswered queries.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// What a call is charged besides its input.
@@ -54,9 +59,9 @@ pub struct NodeResources {
 
 pub struct ConsensusNode {
     environment: Environment,
-    store: Arc<dyn Store>,
+    exports: Arc<ExportService>,
     events: EventSender,
-    /// Indexed by group ID and operation.
+    /// Indexed by group ID and `Operation::is_write`.
     queue_budgets: Vec<[Arc<Semaphore>; 2]>,
     creation_lock: Mutex<()>,
 }
@@ -83,28 +88,30 @@ impl ConsensusNode {
             select_state_machine,
             shared_log: recovered.shared_log,
             transport: Transport::new(client.clone(), local, load_address_book(&*store)?),
-            apply_pool: ApplyPool::start(
+            apply_pool: ApplyPool::new(
                 &environment,
-                store.clone(),
+                &store,
                 select_state_machine,
-                events.clone(),
+                &events,
                 options.apply_worker_count,
             ),
             snapshot_sender: Arc::new(SnapshotSender::new(client, store.clone())),
+            disk_delay: Duration::ZERO,
+            leader_count: 0,
+            is_stopping: false,
         };
-        let open_replica = |(group_id, log)| Ok((group_id, Replica::new(&context, group_id, log)?));
-        let driver = Driver {
-            replicas: recovered.groups.into_iter().map(open_replica).collect::<io::Result<_>>()?,
+        let driver = Driver::new(
             context,
-            active_groups: BTreeSet::new(),
-            log_file_ids: recovered.file_ids,
-            retained_log_file_count: options.retained_log_file_count,
-        };
+            recovered.groups,
+            recovered.file_ids,
+            options.retained_log_file_count,
+        )?;
+        let exports = ExportService::start(environment.clone(), store);
         let create_budget = |_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
         let queue_budgets =
             (0..MAX_GROUP_COUNT).map(|_| std::array::from_fn(create_budget)).collect();
         let node =
-            Self { environment, store, events, queue_budgets, creation_lock: Mutex::default() };
+            Self { environment, exports, events, queue_budgets, creation_lock: Mutex::default() };
         Ok((Arc::new(node), tokio::spawn(driver.run(receiver))))
     }
 
@@ -123,8 +130,45 @@ impl ConsensusNode {
         router.add_async_handler(self, |node, request: Request<CreateReplicas>| async move {
             node.create_replicas(request.message).await;
         });
-        router.add_async_handler(self, |node, _: Request<GetStatus>| async move {
-            node.get_status().await
+        router.add_async_handler(self, |node, request: Request<ImportRows>| async move {
+            node.import_rows(request.message).await
+        });
+        router.add_async_handler(self, |node, request: Request<DestroyReplica>| async move {
+            node.ask_driver(|driver, sender| driver.destroy_replica(request.message, sender))
+                .await
+                .is_some()
+        });
+        router.add_async_handler(
+            &self.exports,
+            |exports, request: Request<ReadExport>| async move {
+                exports.read_page(request.message).await.map_err(|error| error.to_string())
+            },
+        );
+        self.add_driver_handler(router, |driver, GetStatus| driver.get_status());
+        self.add_driver_handler(router, |driver, FindLeader { group_id }| {
+            driver.find_leader(group_id)
+        });
+        self.add_driver_handler(router, |driver, DeclareIntact { group_id }| {
+            driver.select_replicas(group_id).for_each(Replica::declare_intact)
+        });
+        self.add_driver_handler(router, |driver, ForceMembership { group_id, voters }| {
+            driver
+                .replicas
+                .get_mut(&group_id)
+                .is_some_and(|replica| replica.force_membership(voters))
+        });
+    }
+
+    fn add_driver_handler<M: Method>(
+        &self,
+        router: &mut Router,
+        handler: fn(&mut Driver, M) -> M::Response,
+    ) {
+        let events = self.events.clone();
+        router.add_handler(move |request: Request<M>, responder| {
+            events.send(Event::from_task(move |driver| {
+                responder.respond(&handler(driver, request.message))
+            }));
         });
     }
 
@@ -139,60 +183,99 @@ impl ConsensusNode {
         let Request { message: Execute { group_id, operation }, payload: input, deadline } =
             request;
         let Some(budgets) = self.queue_budgets.get(usize::from(group_id.0)) else {
-            return responder.respond(&Err(GroupError::NotLeader { leader_id: None }));
+            return responder.respond(&Err(GroupError::NotLeader));
         };
         let cost = input.len() as u32 + CALL_OVERHEAD_BYTES;
-        let Ok(permit) = budgets[operation as usize].clone().try_acquire_many_owned(cost) else {
+        let Ok(permit) =
+            budgets[usize::from(operation.is_write())].clone().try_acquire_many_owned(cost)
+        else {
             return responder.respond(&Err(GroupError::QueueFull));
         };
-        let call =
-            Call { input, received_at: Instant::now(), deadline, responder, _queue_permit: permit };
-        self.events.send(Event::Call(group_id, operation, call));
+        let call = Call {
+            operation,
+            input,
+            received_at: Instant::now(),
+            deadline,
+            responder,
+            _queue_permit: permit,
+        };
+        self.events.send(Event::Call(group_id, call));
+    }
+
+    /// Returns `None` if `task` drops the sender, or the node has failed.
+    async fn ask_driver<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Driver, oneshot::Sender<T>) + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.events.send(Event::from_task(|driver| task(driver, sender)));
+        receiver.await.ok()
+    }
+
+    /// Never returns if the node has failed.
+    async fn run_on_driver<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> T {
+        match self.ask_driver(|driver, sender| drop(sender.send(task(driver)))).await {
+            Some(output) => output,
+            None => std::future::pending().await,
+        }
     }
 
     /// Never returns if the node has failed.
     pub async fn get_status(&self) -> NodeStatus {
-        let (sender, receiver) = oneshot::channel();
-        self.events.send(Event::GetStatus(sender));
-        match receiver.await {
-            Ok(status) => status,
-            Err(_) => std::future::pending().await,
-        }
+        self.run_on_driver(|driver| driver.get_status()).await
     }
 
     /// Never returns if the node has failed.
     pub async fn create_replicas(&self, request: CreateReplicas) {
+        // A concurrent request would skip the groups of this one before they are durable.
         let _creation = self.creation_lock.lock().await;
-        let existing = self.get_status().await.replicas;
-        let mut mutations: Vec<_> = request.peers.iter().map(encode_peer).collect();
-        let mut events: Vec<_> = request.peers.into_iter().map(Event::UpdatePeer).collect();
-        for (group_id, voters) in request.groups {
-            if existing.iter().all(|replica| replica.group_id != group_id) {
-                let voters = voters.iter().map(|node_id| node_id.0).collect();
-                // The initial membership is in no log entry. Starting after index 1 makes a
-                // replica that is added later receive it in a snapshot.
-                let meta = GroupMeta {
-                    applied: EntryId { index: 1, term: 1 },
-                    membership: Membership { voters, learners: Vec::new() },
-                    ..GroupMeta::default()
-                };
-                mutations.push(meta.to_mutation(group_id));
-                events.push(Event::ReplicaCreated(group_id, meta));
+        request.peers.into_iter().for_each(|peer| self.update_peer(peer));
+        let create_replica = |(group_id, voters)| {
+            self.import_rows(ImportRows {
+                group_id,
+                chunk_id: ChunkId::generate(&self.environment),
+                rows: Vec::new(),
+                initial_state: Some(InitialState { voters, elapsed_ms: 0 }),
+            })
+        };
+        join_all(request.groups.into_iter().map(create_replica)).await;
+        self.run_on_driver(|_| ()).await;
+    }
+
+    async fn import_rows(&self, request: ImportRows) -> bool {
+        self.ask_driver(|driver, sender| driver.import_rows(request, sender)).await.is_some()
+    }
+
+    /// Prepares for a shutdown: transfers every leadership that another node can take, and never
+    /// campaigns again. Returns within two seconds.
+    pub async fn hand_off_leadership(&self) {
+        let request_hand_off = |driver: &mut Driver| {
+            driver.context.is_stopping = true;
+            driver.replicas.values().any(Replica::has_transferable_leadership)
+        };
+        let hand_off = async {
+            while self.run_on_driver(request_hand_off).await {
+                sleep(TICK_INTERVAL).await;
             }
+            // Lets the redirections of the last requests reach their clients.
+            sleep(2 * TICK_INTERVAL).await;
+        };
+        if timeout(HAND_OFF_TIMEOUT, hand_off).await.is_err() {
+            tracing::warn!(timeout = ?HAND_OFF_TIMEOUT, "some leaderships were not transferred");
         }
-        match write_durably(&self.environment, self.store.clone(), mutations).await {
-            Ok(()) => events.into_iter().for_each(|event| self.events.send(event)),
-            Err(error) => self.events.send(Event::Failed(error)),
-        }
-        self.get_status().await;
     }
 
     pub fn update_peer(&self, peer: Peer) {
-        self.events.send(Event::UpdatePeer(peer));
+        self.events.send(Event::from_task(|driver| driver.context.update_peer(peer)));
     }
 
     /// Throttles one replica, or all of them if `group_id` is `None`.
     pub fn set_throttle(&self, group_id: Option<RaftGroupId>, settings: ReplicaThrottle) {
-        self.events.send(Event::SetThrottle(group_id, settings));
+        self.events.send(Event::from_task(move |driver| {
+            driver.select_replicas(group_id).for_each(|replica| replica.set_throttle(settings))
+        }));
     }
 }

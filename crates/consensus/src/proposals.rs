@@ -10,7 +10,7 @@ use groupstore_types::codec;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use crate::protocol::{Execute, GroupError};
+use crate::protocol::{Execute, GroupError, Operation};
 use crate::wire::{CommandBatch, EntryId};
 
 /// While this many entries await commit, new commands accumulate into the next entry.
@@ -20,6 +20,7 @@ const MAX_ENTRY_BYTES: usize = 1 << 20;
 
 /// A command or query whose caller waits. It occupies its group's queue until it is answered.
 pub struct Call {
+    pub operation: Operation,
     pub input: Bytes,
     pub received_at: Instant,
     pub deadline: Instant,
@@ -109,8 +110,8 @@ impl ProposalQueue {
     }
 
     /// Answers every caller after a change of role or term.
-    pub fn reset(&mut self, not_leader: &GroupError) {
-        fail_calls(self.queued.drain(..), not_leader);
+    pub fn reset(&mut self) {
+        fail_calls(self.queued.drain(..), &GroupError::NotLeader);
         fail_calls(
             self.uncommitted.drain(..).flat_map(|(_, calls)| calls),
             &GroupError::LeadershipLost,

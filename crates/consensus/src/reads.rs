@@ -1,84 +1,134 @@
 //! One group's linearizable queries, batched into ReadIndex rounds.
 //!
-//! Invariant: a query is answered only through a round that started after it arrived, and a
-//! round's context is never reused, even across restarts.
+//! Invariant: a query is answered only through a round that started after it arrived, in which a
+//! majority confirmed the leader's term. A round number is never reused, even across restarts.
+//! Rounds do not use the heartbeats of `raft`, each of which also costs an append and its response.
 
 use std::collections::VecDeque;
+use std::io;
 
 use groupstore_runtime::observe_stage;
-use raft::ReadState;
+use groupstore_types::{NodeId, codec};
 use tokio::time::Instant;
 
 use crate::keyspace::GroupMeta;
 use crate::proposals::{Call, fail_calls};
-use crate::protocol::GroupError;
+use crate::protocol::{GroupError, Operation};
 use crate::store::Store;
-use crate::{RaftGroupId, Reader, StateMachine};
+use crate::{CorruptionError, RaftGroupId, Reader, StateMachine};
 
+#[derive(Default)]
 pub struct ReadQueue {
     queued: Vec<Call>,
-    /// The context of the latest round. Starts at a random value.
-    context: u128,
-    in_round: Vec<Call>,
-    /// Confirmed queries, with the index that must be applied first.
+    /// The number of the latest round. Starts at a random value.
+    round: u64,
+    /// The running round's queries, with the index that must be applied first.
+    running: Option<(u64, Vec<Call>)>,
+    responders: Vec<NodeId>,
+    previous_responders: Vec<NodeId>,
     confirmed: VecDeque<(u64, Vec<Call>)>,
 }
 
+/// Whether `followers` and the leader are a majority of `voters`.
+fn is_quorum(followers: &[NodeId], voters: &[NodeId]) -> bool {
+    voters.iter().filter(|voter| followers.contains(voter)).count() >= voters.len() / 2
+}
+
 impl ReadQueue {
-    pub fn new(random_context: [u8; 16]) -> Self {
-        let context = u128::from_le_bytes(random_context);
-        Self { queued: Vec::new(), context, in_round: Vec::new(), confirmed: VecDeque::new() }
+    pub fn new(random_bytes: [u8; 8]) -> Self {
+        Self { round: u64::from_le_bytes(random_bytes), ..Self::default() }
     }
 
     pub fn push(&mut self, call: Call) {
         self.queued.push(call);
     }
 
-    /// Returns the context of a new round, unless one is running or no query waits.
-    /// Every periodic heartbeat repeats the context, so a lost message needs no retry here.
-    pub fn start_round(&mut self) -> Option<Vec<u8>> {
-        (self.in_round.is_empty() && !self.queued.is_empty()).then(|| {
-            self.in_round = std::mem::take(&mut self.queued);
-            self.context = self.context.wrapping_add(1);
-            self.context.to_le_bytes().to_vec()
+    /// Returns the number of a new round, unless one is running or no query waits.
+    pub fn start_round(&mut self, commit_index: u64) -> Option<u64> {
+        (self.running.is_none() && !self.queued.is_empty()).then(|| {
+            self.running = Some((commit_index, std::mem::take(&mut self.queued)));
+            std::mem::swap(&mut self.responders, &mut self.previous_responders);
+            self.responders.clear();
+            self.round = self.round.wrapping_add(1);
+            self.round
         })
     }
 
-    pub fn confirm_round(&mut self, state: &ReadState) {
-        if state.request_ctx == self.context.to_le_bytes() {
-            self.confirmed.push_back((state.index, std::mem::take(&mut self.in_round)));
+    /// A round first asks only the followers that confirmed the previous one. If it is still
+    /// running at the next tick, it asks all voters.
+    pub fn select_peers<'a>(&'a self, voters: &'a [NodeId]) -> &'a [NodeId] {
+        if is_quorum(&self.previous_responders, voters) {
+            &self.previous_responders
+        } else {
+            voters
         }
+    }
+
+    pub fn get_running_round(&self) -> Option<u64> {
+        self.running.is_some().then_some(self.round)
+    }
+
+    pub fn record_response(&mut self, sender_id: NodeId, round: u64) {
+        if self.get_running_round() == Some(round) && !self.responders.contains(&sender_id) {
+            self.responders.push(sender_id);
+        }
+    }
+
+    /// Ends the running round if a majority has responded. The leader must be one of `voters`.
+    pub fn confirm_round(&mut self, voters: &[NodeId]) {
+        self.confirmed.extend(self.running.take_if(|_| is_quorum(&self.responders, voters)));
     }
 
     pub fn take_runnable(&mut self, applied_index: u64) -> Option<Vec<Call>> {
         self.confirmed.pop_front_if(|(index, _)| *index <= applied_index).map(|(_, calls)| calls)
     }
 
-    pub fn reset(&mut self, not_leader: &GroupError) {
-        fail_calls(self.queued.drain(..).chain(self.in_round.drain(..)), not_leader);
+    pub fn expire_calls(&mut self, now: Instant) {
+        let rounds = self.running.iter_mut().chain(&mut self.confirmed).map(|(_, calls)| calls);
+        for calls in rounds.chain([&mut self.queued]) {
+            fail_calls(calls.extract_if(.., |call| call.deadline <= now), &GroupError::Expired);
+        }
+        self.confirmed.retain(|(_, calls)| !calls.is_empty());
+    }
+
+    /// Redirects every query after a change of role. Even a confirmed one may wait for a stuck disk.
+    pub fn reset(&mut self) {
+        let rounds = self.running.take().into_iter().chain(self.confirmed.drain(..));
+        let calls = rounds.flat_map(|(_, calls)| calls).chain(self.queued.drain(..));
+        fail_calls(calls, &GroupError::NotLeader);
     }
 }
 
-/// Answers confirmed queries from one snapshot. Blocks.
+/// Answers confirmed queries from one snapshot. Blocks. Fails only if the store is corrupt.
 pub fn run_queries(
     store: &dyn Store,
     group_id: RaftGroupId,
     state_machine: &dyn StateMachine,
+    min_applied_index: u64,
     calls: Vec<Call>,
-) {
+) -> io::Result<()> {
     let snapshot = store.create_snapshot();
-    let convert_error = |error: std::io::Error| GroupError::QueryFailed(error.to_string());
-    let reader = match GroupMeta::load(&*snapshot, group_id) {
-        Ok(meta) => Reader::new(&*snapshot, group_id, meta.generation),
-        Err(error) => return fail_calls(calls, &convert_error(error)),
+    let meta = match GroupMeta::load(&*snapshot, group_id) {
+        Ok(meta) if meta.applied.index >= min_applied_index => meta,
+        Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
+        // The replica was destroyed meanwhile.
+        _ => {
+            fail_calls(calls, &GroupError::NotLeader);
+            return Ok(());
+        }
     };
+    let reader = Reader::new(&*snapshot, group_id, meta.generation);
     for call in calls {
-        let result = if call.deadline <= Instant::now() {
-            Err(GroupError::Expired)
-        } else {
-            state_machine.query(&reader, &call.input).map_err(convert_error)
+        let result = match call.operation {
+            _ if call.deadline <= Instant::now() => Err(GroupError::Expired),
+            Operation::ReadIndex => Ok(codec::encode(&meta.applied.index)),
+            _ => match state_machine.query(&reader, &call.input) {
+                Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
+                result => result.map_err(|error| GroupError::QueryFailed(error.to_string())),
+            },
         };
         observe_stage!("index_query", call.received_at);
         call.complete(result);
     }
+    Ok(())
 }

@@ -10,6 +10,8 @@ use groupstore_commit_log::Position;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
+use crate::keyspace::GroupMeta;
+use crate::rejoin::KnownMemberships;
 use crate::snapshot::create_raft_snapshot;
 use crate::wire::{EntryId, Membership};
 
@@ -32,6 +34,8 @@ pub struct FetchRequest {
 #[derive(Default)]
 pub struct ReplicaLog {
     pub hard_state: HardState,
+    pub incarnation: [u8; 8],
+    /// The latest committed membership, which may not be applied yet.
     pub membership: Membership,
     pub applied: EntryId,
     /// The entry before `slots[0]`.
@@ -50,6 +54,29 @@ fn get_memory_size(entry: &Entry) -> usize {
 }
 
 impl ReplicaLog {
+    /// A log without entries, to be replayed and then reconciled with the store.
+    pub fn new(meta: &GroupMeta) -> Self {
+        let GroupMeta { incarnation, applied, membership, .. } = meta.clone();
+        Self { incarnation, applied, membership, ..Self::default() }
+    }
+
+    /// Whether the replica still waits for its first snapshot.
+    pub fn is_empty(&self) -> bool {
+        self.applied.index == 0
+    }
+
+    pub fn list_unapplied_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.cache.range(self.cache.partition_point(|entry| entry.index <= self.applied.index)..)
+    }
+
+    pub fn list_memberships(&self) -> KnownMemberships {
+        let uncommitted = self.list_unapplied_entries().filter_map(Membership::from_entry);
+        KnownMemberships {
+            committed: self.membership.clone(),
+            uncommitted: uncommitted.filter(|later| later.index > self.membership.index).collect(),
+        }
+    }
+
     pub fn base(&self) -> EntryId {
         self.base
     }
@@ -135,7 +162,11 @@ impl ReplicaLog {
 
     /// The oldest file that holds an unapplied entry.
     pub fn get_first_unapplied_file_id(&self) -> Option<u64> {
-        Some(self.get_slot(self.applied.index + 1)?.position?.file_id)
+        self.get_file_id(self.applied.index + 1)
+    }
+
+    pub fn get_file_id(&self, index: u64) -> Option<u64> {
+        Some(self.get_slot(index)?.position?.file_id)
     }
 }
 
@@ -200,6 +231,10 @@ impl Storage for ReplicaLog {
 
     /// Returns only metadata. The driver intercepts the message and streams the rows.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        // A new member would refuse a snapshot from before its addition.
+        if self.applied.index < self.membership.index {
+            return Err(StorageError::SnapshotTemporarilyUnavailable.into());
+        }
         Ok(create_raft_snapshot(self.applied, self.membership.clone()))
     }
 }

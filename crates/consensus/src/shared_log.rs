@@ -5,22 +5,22 @@ use std::io;
 use std::sync::Arc;
 
 use groupstore_commit_log::{
-    Disk, LogWriter, Position, Record, ScanEnd, Scanner, WriterOptions, format_file_name,
-    list_file_ids, read_record,
+    Disk, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, WriterOptions,
+    format_file_name, list_file_ids, read_record,
 };
 use groupstore_types::{codec, compute_crc};
 use raft::Storage;
 use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
 
-use crate::RaftGroupId;
 use crate::keyspace::GroupMeta;
 use crate::replica_log::ReplicaLog;
 use crate::wire::{EntryId, WireEntry};
+use crate::{CorruptionError, RaftGroupId};
 
 const EXTENSION: &str = "raft";
 const MAX_BATCH_BYTES: usize = 16 << 20;
-const MAX_FETCH_BYTES: usize = 4 << 20;
+const MAX_FETCH_BYTES: usize = 1 << 20;
 const FETCH_LENGTH_HINT: usize = 16 << 10;
 
 /// Every record restates its group's whole log state, so an empty record is a checkpoint.
@@ -28,6 +28,7 @@ const FETCH_LENGTH_HINT: usize = 16 << 10;
 #[derive(Serialize, Deserialize)]
 struct RecordHeader {
     group_id: RaftGroupId,
+    incarnation: [u8; 8],
     term: u64,
     vote: u64,
     commit_index: u64,
@@ -40,6 +41,7 @@ pub fn encode_record(group_id: RaftGroupId, log: &ReplicaLog, new_entries: Vec<E
     let HardState { term, vote, commit, .. } = log.hard_state;
     let header = RecordHeader {
         group_id,
+        incarnation: log.incarnation,
         term,
         vote,
         commit_index: commit,
@@ -56,7 +58,7 @@ fn decode_entries(payload: &[u8]) -> io::Result<Vec<Entry>> {
 }
 
 fn create_corruption_error(detail: String) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("the Raft log is corrupt: {detail}"))
+    CorruptionError(format!("Raft log: {detail}")).into()
 }
 
 #[derive(Clone)]
@@ -79,10 +81,8 @@ impl SharedLog {
         metas: &BTreeMap<RaftGroupId, GroupMeta>,
         max_file_bytes: u64,
     ) -> io::Result<RecoveredLog> {
-        let mut groups = BTreeMap::<_, ReplicaLog>::new();
-        for (group_id, meta) in metas {
-            groups.entry(*group_id).or_default().applied = meta.applied;
-        }
+        let mut groups: BTreeMap<_, _> =
+            metas.iter().map(|(group_id, meta)| (*group_id, ReplicaLog::new(meta))).collect();
         let file_ids = list_file_ids(&*disk, EXTENSION).await?;
         replay_files(&*disk, &file_ids, &mut groups).await?;
 
@@ -99,7 +99,7 @@ impl SharedLog {
         let writer = LogWriter::start(disk.clone(), options).await?;
         let mut checkpoints = Vec::new();
         for (group_id, log) in &mut groups {
-            reconcile_with_store(*group_id, log, &metas[group_id])?;
+            reconcile_with_store(*group_id, log)?;
             checkpoints.push(writer.append_and_wait(encode_record(*group_id, log, Vec::new())));
         }
         futures::future::try_join_all(checkpoints).await.map_err(io::Error::other)?;
@@ -125,9 +125,15 @@ impl SharedLog {
             if run[0].file_id != first.file_id || byte_count >= MAX_FETCH_BYTES {
                 break;
             }
-            let record = read_record(&*file, run[0].offset, FETCH_LENGTH_HINT)
-                .await
-                .map_err(io::Error::other)?;
+            let record =
+                read_record(&*file, run[0].offset, FETCH_LENGTH_HINT).await.map_err(|error| {
+                    match error {
+                        ReadError::Io(error) => error,
+                        error => {
+                            create_corruption_error(format!("file_id={}: {error}", first.file_id))
+                        }
+                    }
+                })?;
             byte_count += record.payload.len();
             let next_index = first_index + entries.len() as u64;
             let stored = decode_entries(&record.payload)?.into_iter();
@@ -166,7 +172,9 @@ async fn replay_files(
         let mut scanner = Scanner::new(file, file_id);
         while let Some(record) = scanner.read_next().await? {
             let header: RecordHeader = codec::decode(&record.header)?;
-            if let Some(log) = groups.get_mut(&header.group_id) {
+            if let Some(log) = groups.get_mut(&header.group_id)
+                && log.incarnation == header.incarnation
+            {
                 let position = Position { file_id, offset: record.offset };
                 replay_record(log, &header, decode_entries(&record.payload)?, position);
             }
@@ -219,12 +227,8 @@ fn replay_record(
 
 /// Makes `log` agree with the store, which may be ahead of it: the commit index is not synced on
 /// its own, and a snapshot is flushed before its log record is written.
-pub fn reconcile_with_store(
-    group_id: RaftGroupId,
-    log: &mut ReplicaLog,
-    meta: &GroupMeta,
-) -> io::Result<()> {
-    let (base, applied) = (log.base(), meta.applied);
+pub fn reconcile_with_store(group_id: RaftGroupId, log: &mut ReplicaLog) -> io::Result<()> {
+    let (base, applied) = (log.base(), log.applied);
     if base.index > applied.index || (base.index > 0 && base.term == 0) {
         let detail = format!("{group_id:?} starts after {base:?}, but the store is at {applied:?}");
         return Err(create_corruption_error(detail));
@@ -237,7 +241,5 @@ pub fn reconcile_with_store(
         log.hard_state.vote = raft::INVALID_ID;
     }
     log.hard_state.commit = log.hard_state.commit.max(applied.index);
-    log.applied = applied;
-    log.membership = meta.membership.clone();
     Ok(())
 }

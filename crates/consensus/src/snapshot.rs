@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_rpc::{Client, Lane, Method};
+use groupstore_runtime::Environment;
 use raft::eraftpb::{Message, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::keyspace::{GroupMeta, RowPrefix};
-use crate::store::{Mutation, ScanStep, Store};
+use crate::store::{Mutation, ScanStep, Store, StoreReader};
 use crate::wire::{EntryId, Membership};
 use crate::{RaftGroupId, Reader};
 
@@ -21,7 +22,30 @@ const CHUNK_BYTES: usize = 512 << 10;
 const CHUNK_INTERVAL: Duration = Duration::from_millis(8);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Rows = Vec<(Bytes, Bytes)>;
+/// Keys and values of one group, in key order.
+pub type Rows = Vec<(Bytes, Bytes)>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkId {
+    transfer_id: [u8; 16],
+    sequence: u64,
+}
+
+impl ChunkId {
+    /// The first chunk of a new transfer.
+    pub fn generate(environment: &Environment) -> Self {
+        Self { transfer_id: environment.generate_bytes(), sequence: 0 }
+    }
+
+    pub fn get_next(self) -> Self {
+        Self { sequence: self.sequence + 1, ..self }
+    }
+
+    /// A new transfer replaces the running one.
+    pub fn is_expected(self, next_chunk: Option<Self>) -> bool {
+        self.sequence == 0 || next_chunk == Some(self)
+    }
+}
 
 /// The response says whether the follower staged the chunk.
 #[derive(Serialize, Deserialize)]
@@ -30,8 +54,7 @@ pub struct SnapshotChunk {
     pub sender_id: u64,
     pub recipient_id: u64,
     pub term: u64,
-    pub transfer_id: [u8; 16],
-    pub sequence: u64,
+    pub id: ChunkId,
     pub rows: Rows,
     /// Present in the last chunk.
     pub meta: Option<GroupMeta>,
@@ -89,73 +112,89 @@ impl SnapshotSender {
         let _transfer = self.transfer_lock.lock().await;
         let environment = self.client.environment();
         let snapshot = self.store.create_snapshot();
-        let transfer_id = environment.generate_bytes();
+        let mut id = ChunkId::generate(environment);
         let mut next_key = Some(Vec::new());
-        let mut sequence = 0;
         while let Some(start_key) = next_key.take() {
             let start = Instant::now();
             let snapshot = snapshot.clone();
-            let read = move || {
-                let meta = GroupMeta::load(&*snapshot, group_id)?;
-                let rows =
-                    read_rows(&Reader::new(&*snapshot, group_id, meta.generation), &start_key)?;
-                io::Result::Ok((meta, rows))
-            };
+            let read = move || read_page(&*snapshot, group_id, &start_key);
             let (meta, rows) = environment.run_blocking(read).await?;
-            next_key = rows.last().map(|(key, _)| [key, &[0][..]].concat());
+            next_key = compute_next_key(&rows);
             let chunk = SnapshotChunk {
                 group_id,
                 sender_id: request.from,
                 recipient_id: request.to,
                 term: request.term,
-                transfer_id,
-                sequence,
+                id,
                 meta: rows.is_empty().then_some(meta),
                 rows,
             };
             let deadline = Instant::now() + CHUNK_TIMEOUT;
             if !self.client.call(address, &chunk, deadline).await.map_err(io::Error::other)? {
-                return Err(io::Error::other(format!("the follower refused sequence={sequence}")));
+                return Err(io::Error::other(format!(
+                    "the follower refused sequence={}",
+                    id.sequence
+                )));
             }
-            sequence += 1;
+            id = id.get_next();
             sleep_until(start + CHUNK_INTERVAL).await;
         }
         Ok(())
     }
 }
 
-fn read_rows(reader: &Reader, start_key: &[u8]) -> io::Result<Rows> {
+/// Reads the rows from `start_key` on that fit in one chunk. Blocks.
+pub fn read_page(
+    snapshot: &dyn StoreReader,
+    group_id: RaftGroupId,
+    start_key: &[u8],
+) -> io::Result<(GroupMeta, Rows)> {
+    let meta = GroupMeta::load(snapshot, group_id)?;
     let (mut rows, mut byte_count) = (Rows::new(), 0);
-    reader.scan(start_key, &[0xff], &mut |key, value| {
-        rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-        byte_count += key.len() + value.len();
-        Ok(if byte_count < CHUNK_BYTES { ScanStep::Next } else { ScanStep::Stop })
-    })?;
-    Ok(rows)
+    Reader::new(snapshot, group_id, meta.generation).scan(
+        start_key,
+        &[0xff],
+        &mut |key, value| {
+            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            byte_count += key.len() + value.len();
+            Ok(if byte_count < CHUNK_BYTES { ScanStep::Next } else { ScanStep::Stop })
+        },
+    )?;
+    Ok((meta, rows))
 }
 
-/// Writes the rows of `chunk` under the group's unused generation. Blocks.
-pub fn stage_chunk(store: &dyn Store, chunk: SnapshotChunk) -> io::Result<()> {
-    let prefix =
-        RowPrefix::new(chunk.group_id, GroupMeta::load(store, chunk.group_id)?.generation ^ 1);
-    let cleanup = (chunk.sequence == 0).then(|| Mutation::DeleteRange(prefix.to_range()));
-    let rows = chunk
-        .rows
-        .into_iter()
-        .map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
-    store.write(cleanup.into_iter().chain(rows).collect())
+/// The start of the page after `rows`, or `None` if `rows` is the empty last page.
+pub fn compute_next_key(rows: &Rows) -> Option<Vec<u8>> {
+    rows.last().map(|(key, _)| [key, &[0][..]].concat())
 }
 
-/// Durably replaces the group's rows with the staged ones. Blocks.
+/// Writes one chunk's rows under an unused `prefix`. Blocks.
+pub fn stage_rows(store: &dyn Store, prefix: RowPrefix, id: ChunkId, rows: Rows) -> io::Result<()> {
+    let mut mutations = Vec::new();
+    if id.sequence == 0 {
+        // A range tombstone slows reads, so it is written only over an abandoned transfer's rows.
+        store.scan(&prefix.encode_key(&[]), &prefix.encode_key(&[0xff]), &mut |_, _| {
+            mutations.push(prefix.to_deletion());
+            Ok(ScanStep::Stop)
+        })?;
+    }
+    let create_put =
+        |(key, value): (Bytes, Bytes)| Mutation::Put(prefix.encode_key(&key), value.into());
+    mutations.extend(rows.into_iter().map(create_put));
+    store.write(mutations)
+}
+
+/// Atomically replaces the group's rows with the staged ones. Blocks.
 pub fn install_snapshot(
     store: &dyn Store,
     group_id: RaftGroupId,
-    meta: GroupMeta,
+    local: &GroupMeta,
+    received: GroupMeta,
 ) -> io::Result<()> {
-    let old_generation = GroupMeta::load(store, group_id)?.generation;
+    let meta =
+        GroupMeta { incarnation: local.incarnation, generation: local.generation ^ 1, ..received };
     store.write(vec![
-        GroupMeta { generation: old_generation ^ 1, ..meta }.to_mutation(group_id),
-        Mutation::DeleteRange(RowPrefix::new(group_id, old_generation).to_range()),
-    ])?;
-    store.flush()
+        meta.to_mutation(group_id),
+        RowPrefix::new(group_id, local.generation).to_deletion(),
+    ])
 }

@@ -1,17 +1,20 @@
 //! Delivers Raft messages, coalesced across groups into one frame per peer and lane.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use groupstore_rpc::{Client, Lane, Method};
 use groupstore_types::{NodeId, Payload};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::RaftGroupId;
 use crate::protocol::Peer;
-use crate::wire::WireMessage;
+use crate::wire::{GroupMessage, WireMessage};
 
 const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
+const ADDRESS_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub type AddressBook = BTreeMap<NodeId, String>;
 
@@ -29,12 +32,14 @@ impl<const IS_DATA: bool> Method for Deliver<IS_DATA> {
 pub struct MessageBatch {
     pub sender: Peer,
     pub recipient_id: NodeId,
-    pub messages: Vec<(RaftGroupId, WireMessage)>,
+    /// Periodically the sender's address book, through which new members become known.
+    pub known_peers: Vec<Peer>,
+    pub messages: Vec<(RaftGroupId, GroupMessage)>,
 }
 
 #[derive(Default)]
 struct PendingFrame {
-    messages: Vec<(RaftGroupId, WireMessage)>,
+    messages: Vec<(RaftGroupId, GroupMessage)>,
     entry_bytes: usize,
 }
 
@@ -42,6 +47,7 @@ pub struct Transport {
     client: Client,
     local: Peer,
     pub addresses: AddressBook,
+    next_announcements: BTreeMap<NodeId, Instant>,
     /// Keyed by recipient and `IS_DATA`.
     frames: BTreeMap<(NodeId, bool), PendingFrame>,
     /// `MsgSnapshot` messages, which the driver turns into transfers.
@@ -50,10 +56,26 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(client: Client, local: Peer, addresses: AddressBook) -> Self {
-        Self { client, local, addresses, frames: BTreeMap::new(), snapshot_requests: Vec::new() }
+        Self {
+            client,
+            local,
+            addresses,
+            next_announcements: BTreeMap::new(),
+            frames: BTreeMap::new(),
+            snapshot_requests: Vec::new(),
+        }
     }
 
-    pub fn queue_message(&mut self, group_id: RaftGroupId, message: Message) {
+    pub fn queue_message(
+        &mut self,
+        group_id: RaftGroupId,
+        recipient_id: NodeId,
+        message: GroupMessage,
+    ) {
+        self.frames.entry((recipient_id, false)).or_default().messages.push((group_id, message));
+    }
+
+    pub fn queue_raft_message(&mut self, group_id: RaftGroupId, message: Message) {
         if message.msg_type == MessageType::MsgSnapshot {
             return self.snapshot_requests.push((group_id, message));
         }
@@ -61,9 +83,10 @@ impl Transport {
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgAppendResponse);
         let frame = self.frames.entry((NodeId(message.to), is_data)).or_default();
         frame.entry_bytes += message.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
-        frame
-            .messages
-            .extend(WireMessage::from_message(message).map(|message| (group_id, message)));
+        frame.messages.extend(
+            WireMessage::from_message(message)
+                .map(|message| (group_id, GroupMessage::Raft(message))),
+        );
         if frame.entry_bytes >= MAX_FRAME_ENTRY_BYTES {
             self.send_frames();
         }
@@ -73,8 +96,23 @@ impl Transport {
     pub fn send_frames(&mut self) {
         while let Some(((recipient_id, is_data), frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
-            let batch =
-                MessageBatch { sender: self.local.clone(), recipient_id, messages: frame.messages };
+            let mut known_peers = Vec::new();
+            if !is_data {
+                let now = Instant::now();
+                let next_announcement = self.next_announcements.entry(recipient_id).or_insert(now);
+                if *next_announcement <= now {
+                    *next_announcement = now + ADDRESS_ANNOUNCEMENT_INTERVAL;
+                    let addresses = self.addresses.clone().into_iter();
+                    known_peers
+                        .extend(addresses.map(|(node_id, address)| Peer { node_id, address }));
+                }
+            }
+            let batch = MessageBatch {
+                sender: self.local.clone(),
+                recipient_id,
+                known_peers,
+                messages: frame.messages,
+            };
             let result = if is_data {
                 self.client.send(address, &Deliver::<true>(batch), Payload::default())
             } else {

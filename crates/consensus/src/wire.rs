@@ -1,13 +1,20 @@
-//! Serializable mirrors of the `raft` crate's types. No protobuf is ever decoded.
+//! What replicas send and store. Mirrors the `raft` crate's types, so no protobuf is ever received.
 
 use bytes::Bytes;
+use groupstore_types::{NodeId, codec};
 use raft::eraftpb::{ConfState, Entry, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+use crate::health::HealthReport;
+use crate::rejoin::{RejoinAnswer, RejoinRequest};
+
+/// Of two logs, the one with the greater last entry is more advanced.
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct EntryId {
-    pub index: u64,
     pub term: u64,
+    pub index: u64,
 }
 
 impl From<&Entry> for EntryId {
@@ -18,13 +25,31 @@ impl From<&Entry> for EntryId {
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    pub voters: Vec<u64>,
-    pub learners: Vec<u64>,
+    /// The index of the entry that holds this membership.
+    pub index: u64,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+impl Membership {
+    pub fn from_entry(entry: &Entry) -> Option<Self> {
+        (entry.entry_type == EntryType::EntryConfChange)
+            .then(|| codec::decode(&entry.context).expect("this process encoded the context"))
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn contains(&self, node_id: NodeId) -> bool {
+        self.list_members().any(|member| member == node_id)
+    }
 }
 
 impl From<Membership> for ConfState {
     fn from(membership: Membership) -> Self {
-        (membership.voters, membership.learners).into()
+        let convert_ids = |node_ids: Vec<NodeId>| node_ids.into_iter().map(|node_id| node_id.0);
+        (convert_ids(membership.voters), convert_ids(membership.learners)).into()
     }
 }
 
@@ -40,22 +65,47 @@ pub struct CommandBatch<C> {
 #[derive(Serialize, Deserialize)]
 pub struct WireEntry {
     id: EntryId,
-    is_conf_change: bool,
+    membership: Option<Box<Membership>>,
     data: Bytes,
 }
 
 impl From<Entry> for WireEntry {
     fn from(entry: Entry) -> Self {
-        let is_conf_change = entry.entry_type != EntryType::EntryNormal;
-        Self { id: EntryId::from(&entry), is_conf_change, data: entry.data }
+        let membership = Membership::from_entry(&entry).map(Box::new);
+        Self { id: EntryId::from(&entry), membership, data: entry.data }
     }
 }
 
 impl From<WireEntry> for Entry {
-    fn from(WireEntry { id, is_conf_change, data }: WireEntry) -> Self {
-        let entry_type =
-            if is_conf_change { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
-        Self { entry_type, index: id.index, term: id.term, data, ..Self::default() }
+    fn from(WireEntry { id, membership, data }: WireEntry) -> Self {
+        let mut entry = Self { index: id.index, term: id.term, data, ..Self::default() };
+        if let Some(membership) = membership {
+            entry.entry_type = EntryType::EntryConfChange;
+            entry.context = codec::encode(&membership).into();
+        }
+        entry
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft(WireMessage),
+    /// Asks a follower to confirm that it has seen no term after `term`.
+    ReadProbe {
+        term: u64,
+        round: u64,
+    },
+    ReadProbeResponse {
+        round: u64,
+    },
+    Health(HealthReport),
+    RejoinRequest(RejoinRequest),
+    RejoinAnswer(Box<RejoinAnswer>),
+}
+
+impl GroupMessage {
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self, Self::Raft(message) if message.get_type() == Some(MessageType::MsgHeartbeat))
     }
 }
 
@@ -97,9 +147,13 @@ impl WireMessage {
         })
     }
 
+    fn get_type(&self) -> Option<MessageType> {
+        MESSAGE_TYPES.get(usize::from(self.type_code)).copied()
+    }
+
     pub fn into_message(self, from: u64, to: u64) -> Option<Message> {
         Some(Message {
-            msg_type: *MESSAGE_TYPES.get(usize::from(self.type_code))?,
+            msg_type: self.get_type()?,
             from,
             to,
             term: self.term,

@@ -1,0 +1,78 @@
+//! Judges from one client's recent commands whether a group can take more.
+//!
+//! A group with no command in flight counts as overloaded only just after a refusal, so some
+//! commands always get through and notice a recovery.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+const REFUSAL_PERIOD: Duration = Duration::from_millis(50);
+/// Longer than a failover.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A queue is standing if it holds this many commands and the last one took this long.
+const STANDING_QUEUE_LENGTH: usize = 64;
+const STANDING_QUEUE_DELAY: Duration = Duration::from_millis(750);
+
+#[derive(Default)]
+struct State {
+    in_flight_count: usize,
+    refused_at: Option<Instant>,
+    /// The last success, or else the start of the first command after an idle period.
+    progressed_at: Option<Instant>,
+    failed_at: Option<Instant>,
+    last_latency: Duration,
+}
+
+#[derive(Default)]
+pub struct Backpressure(Mutex<State>);
+
+/// Counts as in flight until it is dropped.
+pub struct TrackedCommand<'a> {
+    owner: &'a Backpressure,
+    /// The duration of the attempt that succeeded.
+    pub latency: Option<Duration>,
+}
+
+fn is_within(time: Option<Instant>, period: Duration) -> bool {
+    time.is_some_and(|time| time.elapsed() < period)
+}
+
+impl Backpressure {
+    pub fn is_overloaded(&self) -> bool {
+        let state = self.0.lock();
+        is_within(state.refused_at, REFUSAL_PERIOD)
+            || (state.in_flight_count > 0 && !is_within(state.progressed_at, STALL_TIMEOUT))
+            || (state.in_flight_count >= STANDING_QUEUE_LENGTH
+                && state.last_latency >= STANDING_QUEUE_DELAY)
+    }
+
+    pub fn record_refusal(&self) {
+        self.0.lock().refused_at = Some(Instant::now());
+    }
+
+    pub fn track_command(&self) -> TrackedCommand<'_> {
+        let mut state = self.0.lock();
+        if state.in_flight_count == 0 && !is_within(state.failed_at, STALL_TIMEOUT) {
+            state.progressed_at = Some(Instant::now());
+            state.last_latency = Duration::ZERO;
+        }
+        state.in_flight_count += 1;
+        TrackedCommand { owner: self, latency: None }
+    }
+}
+
+impl Drop for TrackedCommand<'_> {
+    fn drop(&mut self) {
+        let now = Some(Instant::now());
+        let mut state = self.owner.0.lock();
+        state.in_flight_count -= 1;
+        match self.latency {
+            Some(latency) => {
+                (state.progressed_at, state.failed_at, state.last_latency) = (now, None, latency)
+            }
+            None => state.failed_at = now,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Sends commands and queries to a group's leader, and retries them within a budget.
+//!
+//! There are no batching workers: each caller retries on its own, and the transport coalesces
+//! concurrent requests to one node into one write. Commands must tolerate being applied twice.
+//!
+//! Invariant: a command fails only once no attempt can be appended to the log any more, so it is
+//! never ordered after a command that started after that failure.
+
+mod backpressure;
+mod route;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use groupstore_rpc::{Client, RpcError};
+use groupstore_runtime::metrics;
+use groupstore_types::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use self::backpressure::Backpressure;
+use self::route::{Leader, Route};
+use crate::protocol::{Execute, GroupError, MembershipChange, MembershipError, Operation, Peer};
+use crate::{MAX_GROUP_COUNT, RaftGroupId};
+
+/// Bounds how long a failed command stays in doubt.
+const COMMAND_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long without a response, the other replicas are asked whether one of them leads.
+/// A request is not sent again to a leader that is merely slow.
+const SUCCESSOR_SEARCH_DELAY: Duration = Duration::from_millis(200);
+const MAX_ATTEMPT_COUNT: u32 = 12;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum ExecuteError {
+    #[error("{group_id:?} is unavailable ({reason}); not applied; retry with backoff")]
+    Unavailable { group_id: RaftGroupId, reason: String },
+    /// The command may already be in the log, but can no longer be appended to it.
+    #[error("{group_id:?} did not confirm the command ({reason}); retry with the same request ID")]
+    OutcomeUnknown { group_id: RaftGroupId, reason: String },
+    #[error(transparent)]
+    Decode(#[from] codec::DecodeError),
+}
+
+#[derive(Debug, thiserror::Error)]
+enum AttemptError {
+    #[error(transparent)]
+    Group(#[from] GroupError),
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error("the leader was replaced before it responded")]
+    LeaderReplaced,
+    #[error("no leader was found")]
+    NoLeader,
+}
+
+struct Group {
+    route: Route,
+    backpressure: Backpressure,
+}
+
+#[derive(Clone)]
+pub struct GroupClient {
+    client: Client,
+    groups: Arc<[Group]>,
+}
+
+impl GroupClient {
+    pub fn new(client: Client) -> Self {
+        let create_group = |id| Group {
+            route: Route::new(client.clone(), RaftGroupId(id)),
+            backpressure: Backpressure::default(),
+        };
+        Self { groups: (0..MAX_GROUP_COUNT as u16).map(create_group).collect(), client }
+    }
+
+    pub fn rpc_client(&self) -> &Client {
+        &self.client
+    }
+
+    fn get_group(&self, group_id: RaftGroupId) -> &Group {
+        &self.groups[usize::from(group_id.0)]
+    }
+
+    pub fn set_replicas(&self, group_id: RaftGroupId, replicas: Vec<Peer>) {
+        let addresses = replicas.into_iter().map(|peer| peer.address).collect();
+        self.get_group(group_id).route.set_addresses(addresses);
+    }
+
+    /// Whether a new command would probably be refused or time out. Performs no I/O, and is false
+    /// during an ordinary failover.
+    pub fn is_overloaded(&self, group_id: RaftGroupId) -> bool {
+        self.get_group(group_id).backpressure.is_overloaded()
+    }
+
+    pub(crate) async fn find_leader_address(
+        &self,
+        group_id: RaftGroupId,
+        deadline: Instant,
+    ) -> Option<String> {
+        Some(self.get_group(group_id).route.wait_for_leader(deadline).await?.address.clone())
+    }
+
+    /// Applies `change` if the group's `membership_index` is `expected_index`.
+    pub async fn change_membership(
+        &self,
+        group_id: RaftGroupId,
+        expected_index: u64,
+        change: MembershipChange,
+        deadline: Instant,
+    ) -> Result<Result<(), MembershipError>, ExecuteError> {
+        self.execute(group_id, Operation::ChangeMembership, &(expected_index, change), deadline)
+            .await
+    }
+
+    /// Runs `input` on the group's state machine, and decodes its response.
+    pub async fn execute<R: DeserializeOwned>(
+        &self,
+        group_id: RaftGroupId,
+        operation: Operation,
+        input: &impl Serialize,
+        deadline: Instant,
+    ) -> Result<R, ExecuteError> {
+        let input = Bytes::from(codec::encode(input));
+        let output =
+            self.send_with_retries(Execute { group_id, operation }, input, deadline).await?;
+        Ok(codec::decode(&output)?)
+    }
+
+    async fn send_with_retries(
+        &self,
+        message: Execute,
+        input: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, ExecuteError> {
+        let (group_id, is_write) = (message.group_id, message.operation.is_write());
+        let Group { route, backpressure } = self.get_group(group_id);
+        let mut tracked = is_write.then(|| backpressure.track_command());
+        // The time until which an unanswered attempt can still be appended to the log.
+        let mut in_doubt_until = None;
+        let mut attempt_count = 0;
+        let error = loop {
+            let Some(leader) = route.wait_for_leader(deadline).await else {
+                break AttemptError::NoLeader;
+            };
+            let start = Instant::now();
+            let attempt_deadline =
+                if is_write { deadline.min(start + COMMAND_ATTEMPT_TIMEOUT) } else { deadline };
+            let error = match self.send_attempt(&leader, &message, &input, attempt_deadline).await {
+                Ok(output) => {
+                    tracked.iter_mut().for_each(|command| command.latency = Some(start.elapsed()));
+                    return Ok(output);
+                }
+                Err(error) => error,
+            };
+            match &error {
+                AttemptError::Group(GroupError::QueueFull)
+                | AttemptError::Rpc(RpcError::QueueFull { .. }) => {
+                    if is_write {
+                        backpressure.record_refusal();
+                    }
+                    break error;
+                }
+                AttemptError::Group(GroupError::QueryFailed(_)) => break error,
+                AttemptError::Group(GroupError::LeadershipLost) => {
+                    in_doubt_until = in_doubt_until.max(Some(start))
+                }
+                AttemptError::Group(_) => {}
+                AttemptError::Rpc(error) if !error.is_outcome_unknown() => {}
+                _ => in_doubt_until = Some(attempt_deadline),
+            }
+            let retry_delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << attempt_count));
+            attempt_count += 1;
+            route.invalidate_leader(&leader);
+            if attempt_count == MAX_ATTEMPT_COUNT || Instant::now() + retry_delay >= deadline {
+                break error;
+            }
+            metrics::get_event_counter("index_retry").inc();
+            sleep(retry_delay).await;
+        };
+        let reason = error.to_string();
+        match in_doubt_until.filter(|_| is_write) {
+            Some(time) => {
+                sleep_until(time).await;
+                Err(ExecuteError::OutcomeUnknown { group_id, reason })
+            }
+            None => Err(ExecuteError::Unavailable { group_id, reason }),
+        }
+    }
+
+    async fn send_attempt(
+        &self,
+        leader: &Leader,
+        message: &Execute,
+        input: &Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, AttemptError> {
+        let call =
+            self.client.call_with_payload(&leader.address, message, input.clone().into(), deadline);
+        let wait_for_successor = async {
+            sleep(SUCCESSOR_SEARCH_DELAY).await;
+            Box::pin(self.get_group(message.group_id).route.wait_for_successor(leader)).await
+        };
+        let (result, output) = tokio::select! {
+            biased;
+            response = call => response?,
+            () = wait_for_successor => return Err(AttemptError::LeaderReplaced),
+        };
+        Ok(result.map(|()| output)?)
+    }
+}

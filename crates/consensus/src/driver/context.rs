@@ -1,0 +1,94 @@
+//! The node's resources, through which replicas start their effects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use groupstore_runtime::Environment;
+use groupstore_types::NodeId;
+use raft::SnapshotStatus;
+use raft::eraftpb::Message;
+
+use super::{Event, EventSender, GroupEvent};
+use crate::apply::ApplyPool;
+use crate::keyspace::encode_peer;
+use crate::proposals::Call;
+use crate::protocol::Peer;
+use crate::reads::run_queries;
+use crate::replica_log::FetchRequest;
+use crate::shared_log::SharedLog;
+use crate::snapshot::SnapshotSender;
+use crate::store::Store;
+use crate::transport::Transport;
+use crate::{CorruptionError, RaftGroupId, StateMachineSelector};
+
+/// A larger round is split, so that its disk reads overlap.
+const MAX_QUERIES_PER_THREAD: usize = 64;
+
+pub struct Context {
+    pub environment: Environment,
+    pub node_id: NodeId,
+    pub events: EventSender,
+    pub store: Arc<dyn Store>,
+    pub select_state_machine: StateMachineSelector,
+    pub shared_log: SharedLog,
+    pub transport: Transport,
+    pub apply_pool: ApplyPool,
+    pub snapshot_sender: Arc<SnapshotSender>,
+    /// The age of the node's oldest unsynced log write at the last tick.
+    pub disk_delay: Duration,
+    /// The number of groups that the node led at the last tick.
+    pub leader_count: usize,
+    /// The node gives up every leadership and accepts none.
+    pub is_stopping: bool,
+}
+
+impl Context {
+    pub fn start_queries(&self, group_id: RaftGroupId, applied_index: u64, mut calls: Vec<Call>) {
+        while !calls.is_empty() {
+            let calls = calls.split_off(calls.len().saturating_sub(MAX_QUERIES_PER_THREAD));
+            let (store, state_machine) =
+                (self.store.clone(), (self.select_state_machine)(group_id));
+            self.events.spawn_blocking(&self.environment, move || {
+                run_queries(&*store, group_id, state_machine, applied_index, calls).map(|()| None)
+            });
+        }
+    }
+
+    pub fn start_fetch(&self, group_id: RaftGroupId, request: FetchRequest) {
+        let shared_log = self.shared_log.clone();
+        self.events.spawn_critical(async move {
+            let result = shared_log.fetch_entries(request.first_index, &request.positions).await;
+            Ok(Some(Event::Group(group_id, GroupEvent::EntriesFetched(request, result))))
+        });
+    }
+
+    pub fn start_snapshot_transfer(&self, group_id: RaftGroupId, request: Message) {
+        let sender = self.snapshot_sender.clone();
+        let address =
+            self.transport.addresses.get(&NodeId(request.to)).cloned().unwrap_or_default();
+        self.events.spawn_critical(async move {
+            let status = match sender.send_snapshot(group_id, &request, &address).await {
+                Ok(()) => SnapshotStatus::Finish,
+                Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(group_id = group_id.0, address, %error, "snapshot transfer failed");
+                    SnapshotStatus::Failure
+                }
+            };
+            Ok(Some(Event::Group(group_id, GroupEvent::SnapshotSent(request.to, status))))
+        });
+    }
+
+    /// Records the address durably, because a restarted cluster has no other source for it.
+    pub fn update_peer(&mut self, peer: Peer) {
+        if self.transport.addresses.get(&peer.node_id) == Some(&peer.address) {
+            return;
+        }
+        self.transport.addresses.insert(peer.node_id, peer.address.clone());
+        // One worker writes all addresses, which keeps them in order.
+        self.apply_pool.submit_task(RaftGroupId(0), move |store| {
+            store.write(vec![encode_peer(&peer)])?;
+            Ok(Some(Event::from_task(move |_| tracing::debug!(?peer, "stored a peer's address"))))
+        });
+    }
+}

@@ -1,0 +1,187 @@
+//! The event loop that owns all replicas of a node.
+
+mod context;
+mod events;
+mod lifecycle;
+mod truncation;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+pub use context::Context;
+pub use events::{Event, EventSender, GroupEvent};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::MissedTickBehavior;
+
+use self::lifecycle::Transition;
+use crate::RaftGroupId;
+use crate::health::TransferReason;
+use crate::protocol::{GroupError, LeaderAnswer, NodeStatus};
+use crate::replica::Replica;
+use crate::replica_log::ReplicaLog;
+use crate::transport::MessageBatch;
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// A node gives away one leadership in this many ticks, so each decision sees the last one's result.
+const BALANCE_INTERVAL_TICKS: u64 = 8;
+const MAX_EVENTS_PER_ITERATION: usize = 4096;
+
+pub struct Driver {
+    pub context: Context,
+    pub replicas: BTreeMap<RaftGroupId, Replica>,
+    /// The groups whose replica is being created or destroyed.
+    transitions: BTreeMap<RaftGroupId, Transition>,
+    /// The groups that had an event in this iteration.
+    active_groups: BTreeSet<RaftGroupId>,
+    /// The log files whose removal has not started.
+    log_file_ids: RangeInclusive<u64>,
+    retained_log_file_count: u64,
+    tick_count: u64,
+}
+
+impl Driver {
+    pub fn new(
+        context: Context,
+        logs: BTreeMap<RaftGroupId, ReplicaLog>,
+        log_file_ids: RangeInclusive<u64>,
+        retained_log_file_count: u64,
+    ) -> io::Result<Self> {
+        let open_replica = |(group_id, log)| Ok((group_id, Replica::new(&context, group_id, log)?));
+        Ok(Self {
+            replicas: logs.into_iter().map(open_replica).collect::<io::Result<_>>()?,
+            context,
+            transitions: BTreeMap::new(),
+            active_groups: BTreeSet::new(),
+            log_file_ids,
+            retained_log_file_count,
+            tick_count: 0,
+        })
+    }
+
+    /// Runs until the log or the store fails.
+    pub async fn run(mut self, mut receiver: UnboundedReceiver<Event>) -> io::Error {
+        let mut ticker = tokio::time::interval(TICK_INTERVAL);
+        // A node that was paused or starved of CPU must not conclude that its leaders are gone.
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            let is_tick = tokio::select! {
+                biased;
+                _ = ticker.tick() => true,
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => false,
+            };
+            if let Err(error) = self.run_iteration(is_tick, &mut events) {
+                return error;
+            }
+        }
+    }
+
+    fn run_iteration(&mut self, is_tick: bool, events: &mut Vec<Event>) -> io::Result<()> {
+        if is_tick {
+            self.tick();
+        }
+        events.drain(..).try_for_each(|event| self.handle_event(event))?;
+        while let Some(group_id) = self.active_groups.pop_first() {
+            if let Some(replica) = self.replicas.get_mut(&group_id) {
+                replica.advance(&mut self.context)?;
+            }
+        }
+        self.context.transport.send_frames();
+        self.context.apply_pool.dispatch_jobs(is_tick);
+        for (group_id, request) in std::mem::take(&mut self.context.transport.snapshot_requests) {
+            self.context.start_snapshot_transfer(group_id, request);
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) {
+        self.tick_count += 1;
+        let oldest_write =
+            self.replicas.values().filter_map(Replica::find_oldest_unsynced_write).min();
+        self.context.disk_delay = oldest_write.map_or(Duration::ZERO, |time| time.elapsed());
+        self.context.leader_count = self.replicas.values().filter_map(Replica::leader_term).count();
+        self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.context));
+        self.active_groups.extend(self.replicas.keys());
+        if self.tick_count.is_multiple_of(BALANCE_INTERVAL_TICKS) {
+            let reason = TransferReason::Balance { leader_count: self.context.leader_count };
+            self.replicas.values_mut().any(|replica| replica.transfer_leadership(reason));
+        }
+        self.start_log_truncation();
+    }
+
+    fn handle_event(&mut self, event: Event) -> io::Result<()> {
+        match event {
+            Event::Call(group_id, call) => {
+                self.active_groups.insert(group_id);
+                match self.replicas.get_mut(&group_id) {
+                    Some(replica) => replica.accept_call(&mut self.context, call),
+                    None => call.complete(Err(GroupError::NotLeader)),
+                }
+            }
+            Event::Messages(batch) => self.receive_messages(batch),
+            Event::Group(group_id, event) => {
+                if let GroupEvent::Synced(position) = event {
+                    self.log_file_ids = *self.log_file_ids.start()..=position.file_id;
+                }
+                self.active_groups.insert(group_id);
+                if let Some(replica) = self.replicas.get_mut(&group_id) {
+                    replica.handle_event(&mut self.context, event)?;
+                }
+            }
+            Event::Run(task) => task(self)?,
+            Event::Failed(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn receive_messages(&mut self, batch: MessageBatch) {
+        // A wiped node has a new ID at its old address.
+        if batch.recipient_id != self.context.node_id {
+            return;
+        }
+        for (group_id, message) in batch.messages {
+            if let Some(replica) = self.replicas.get_mut(&group_id) {
+                replica.receive_message(&mut self.context, batch.sender.node_id, message);
+                self.active_groups.insert(group_id);
+            } else if message.is_heartbeat() {
+                self.create_empty_replica(group_id);
+            }
+        }
+        self.context.update_peer(batch.sender);
+        for peer in batch.known_peers {
+            if !self.context.transport.addresses.contains_key(&peer.node_id) {
+                self.context.update_peer(peer);
+            }
+        }
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let replicas = self.replicas.values().map(Replica::get_status).collect();
+        NodeStatus { node_id: self.context.node_id, replicas }
+    }
+
+    pub fn find_leader(&self, group_id: RaftGroupId) -> Option<LeaderAnswer> {
+        let replica = self.replicas.get(&group_id)?;
+        Some(match replica.leader_term() {
+            Some(term) => LeaderAnswer::Leading { term },
+            None => {
+                let address = self.context.transport.addresses.get(&replica.get_leader_id()?)?;
+                LeaderAnswer::Following { leader_address: address.clone() }
+            }
+        })
+    }
+
+    /// The replica of `group_id`, or all replicas if it is `None`.
+    pub fn select_replicas(
+        &mut self,
+        group_id: Option<RaftGroupId>,
+    ) -> impl Iterator<Item = &mut Replica> {
+        let selected = self
+            .replicas
+            .iter_mut()
+            .filter(move |(id, _)| group_id.is_none_or(|target| target == **id));
+        selected.map(|(_, replica)| replica)
+    }
+}

@@ -1,0 +1,122 @@
+//! How slow a replica is, and which follower could lead instead. Performs no I/O.
+//!
+//! A leader's recent average delay is compared with a follower's slowly decaying peak. So noise
+//! that affects all replicas moves no leader, and leadership does not return to a slow replica.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use groupstore_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+const AVERAGE_WEIGHT: f32 = 1.0 / 8.0;
+/// Halves the peak in about 90 ticks.
+const PEAK_DECAY: f32 = 127.0 / 128.0;
+/// Delays below this count as equal.
+const NORMAL_DELAY_MS: f32 = 10.0;
+const SLOW_LEADER_FACTOR: f32 = 3.0;
+/// Longer than a heartbeat interval, so that the followers' reports cover the same stall.
+const SLOW_LEADER_TICKS: u32 = 4;
+const MAX_REPORT_AGE_TICKS: u32 = 8;
+/// How long a follower must have been able to lead before it gets leadership for balance.
+const STABLE_FOLLOWER_TICKS: u32 = 120;
+
+/// What a follower reports for each heartbeat.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub struct HealthReport {
+    pub peak_delay_ms: f32,
+    /// The follower discards appends until its disk or store has caught up.
+    pub is_congested: bool,
+    pub can_lead: bool,
+    /// The number of groups that the follower's node leads.
+    pub leader_count: usize,
+}
+
+#[derive(Default)]
+struct FollowerHealth {
+    report: HealthReport,
+    age_ticks: u32,
+    stable_ticks: u32,
+}
+
+/// Why a leader looks for a successor.
+#[derive(Debug, Clone, Copy)]
+pub enum TransferReason {
+    SlowLeader,
+    Balance {
+        leader_count: usize,
+    },
+    /// The replica is about to stop or to be removed.
+    Departure,
+}
+
+#[derive(Default)]
+pub struct HealthTracker {
+    average_delay_ms: f32,
+    peak_delay_ms: f32,
+    slow_ticks: u32,
+    /// Only the responsive followers.
+    followers: BTreeMap<NodeId, FollowerHealth>,
+}
+
+impl HealthTracker {
+    /// `delay` is the age of the replica's oldest unfinished log write or apply.
+    pub fn tick(&mut self, delay: Duration) {
+        let delay_ms = delay.as_secs_f32() * 1000.0;
+        self.average_delay_ms += (delay_ms - self.average_delay_ms) * AVERAGE_WEIGHT;
+        self.peak_delay_ms = delay_ms.max(self.peak_delay_ms * PEAK_DECAY);
+        let is_slow = self.average_delay_ms > 2.0 * NORMAL_DELAY_MS;
+        self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
+        self.followers.retain(|_, follower| {
+            follower.age_ticks += 1;
+            follower.stable_ticks =
+                if follower.report.can_lead { follower.stable_ticks.saturating_add(1) } else { 0 };
+            follower.age_ticks <= MAX_REPORT_AGE_TICKS
+        });
+    }
+
+    pub fn peak_delay_ms(&self) -> f32 {
+        self.peak_delay_ms
+    }
+
+    pub fn record_report(&mut self, follower_id: NodeId, report: HealthReport) {
+        let follower = self.followers.entry(follower_id).or_default();
+        (follower.report, follower.age_ticks) = (report, 0);
+    }
+
+    /// `None` if the follower is not responsive.
+    pub fn get_report(&self, follower_id: NodeId) -> Option<&HealthReport> {
+        Some(&self.followers.get(&follower_id)?.report)
+    }
+
+    pub fn select_successor(
+        &self,
+        reason: TransferReason,
+        is_caught_up_voter: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let is_as_fast = |report: &HealthReport| {
+            report.peak_delay_ms <= 2.0 * self.peak_delay_ms.max(NORMAL_DELAY_MS)
+        };
+        let is_suitable =
+            |FollowerHealth { report, stable_ticks, .. }: &FollowerHealth| match reason {
+                TransferReason::SlowLeader => {
+                    let limit_ms = SLOW_LEADER_FACTOR * report.peak_delay_ms.max(NORMAL_DELAY_MS);
+                    self.slow_ticks >= SLOW_LEADER_TICKS && self.average_delay_ms > limit_ms
+                }
+                TransferReason::Balance { leader_count } => {
+                    report.leader_count + 2 <= leader_count
+                        && *stable_ticks >= STABLE_FOLLOWER_TICKS
+                        && is_as_fast(report)
+                }
+                TransferReason::Departure => true,
+            };
+        let candidates = self.followers.iter().filter(|(node_id, follower)| {
+            follower.report.can_lead && is_suitable(follower) && is_caught_up_voter(**node_id)
+        });
+        candidates
+            .min_by_key(|(_, FollowerHealth { report, .. })| {
+                (!is_as_fast(report), report.leader_count)
+            })
+            .map(|(node_id, _)| *node_id)
+    }
+}

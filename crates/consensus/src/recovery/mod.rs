@@ -1,0 +1,79 @@
+//! Disaster recovery: copying a group's rows out and in, and continuing without a quorum.
+
+mod export;
+mod import;
+
+use std::time::Duration;
+
+pub use export::GroupExport;
+pub(crate) use export::{ExportService, ReadExport};
+use futures::future::try_join_all;
+use groupstore_rpc::{Client, RpcError};
+pub use import::GroupImport;
+pub(crate) use import::{ImportRows, InitialState};
+use tokio::time::{Instant, sleep};
+
+use crate::driver::TICK_INTERVAL;
+use crate::protocol::{
+    CreateReplicas, DeclareIntact, ForceMembership, GetStatus, Peer, ReplicaStatus,
+};
+pub use crate::snapshot::Rows;
+use crate::{ExecuteError, RaftGroupId};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error("address={address} refused the request for {group_id:?}: {reason}")]
+    Refused { group_id: RaftGroupId, address: String, reason: String },
+    #[error("none of the given nodes holds data of {0:?}")]
+    NoSurvivor(RaftGroupId),
+    #[error("{0:?} has no leader")]
+    NoLeader(RaftGroupId),
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error(transparent)]
+    Execute(#[from] ExecuteError),
+}
+
+/// Makes those of `survivors` that hold data of the group its only voters, and returns the
+/// status that the most advanced one had. That one's whole log is committed, and every write that
+/// none of them received is lost. The other voters must be stopped.
+pub async fn force_membership(
+    client: &Client,
+    group_id: RaftGroupId,
+    survivors: &[Peer],
+) -> Result<ReplicaStatus, RecoveryError> {
+    let deadline = Instant::now() + CALL_TIMEOUT;
+    let get_status = async |peer: &Peer| {
+        let replicas = client.call(&peer.address, &GetStatus, deadline).await?.replicas;
+        let has_data =
+            |status: &ReplicaStatus| status.group_id == group_id && status.applied_index > 0;
+        Ok::<_, RpcError>(replicas.into_iter().find(has_data))
+    };
+    let mut holders = Vec::new();
+    for peer in survivors {
+        holders.extend(get_status(peer).await?.map(|status| (peer, status)));
+    }
+    let (source, status) = holders
+        .iter()
+        .max_by_key(|(_, status)| (status.last_term, status.last_index))
+        .ok_or(RecoveryError::NoSurvivor(group_id))?;
+
+    let announce = CreateReplicas { groups: Vec::new(), peers: survivors.to_vec() };
+    client.call(&source.address, &announce, deadline).await?;
+    let voters = holders.iter().map(|(peer, _)| peer.node_id).collect();
+    if !client.call(&source.address, &ForceMembership { group_id, voters }, deadline).await? {
+        let reason = "it is installing a snapshot or has another node ID".into();
+        return Err(RecoveryError::Refused { group_id, address: source.address.clone(), reason });
+    }
+    // A membership takes effect only once it is durable.
+    while get_status(source).await?.is_none_or(|new| new.membership_index <= status.last_index) {
+        sleep(TICK_INTERVAL).await;
+    }
+    let declare = DeclareIntact { group_id: Some(group_id) };
+    let calls: Vec<_> =
+        holders.iter().map(|(peer, _)| client.call(&peer.address, &declare, deadline)).collect();
+    try_join_all(calls).await?;
+    Ok(status.clone())
+}

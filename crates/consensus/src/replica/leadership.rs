@@ -1,0 +1,146 @@
+//! Election timeouts and leadership transfer.
+
+use std::time::Duration;
+
+use groupstore_runtime::metrics;
+use groupstore_types::NodeId;
+use raft::{ProgressState, StateRole};
+
+use super::Replica;
+use crate::driver::Context;
+use crate::health::TransferReason;
+
+pub const HEARTBEAT_TICKS: usize = 2;
+/// For this long after a leader's message, a follower ignores candidates. A leader that hears
+/// from no majority for as long steps down.
+pub const ELECTION_TICKS: usize = 12;
+/// The difference between two voters' timeouts, which is enough for an election.
+const RANK_TICKS: usize = 3;
+const MAX_BACKOFF_EXPONENT: u64 = 3;
+/// A follower within this many entries of the commit index counts as caught up.
+const MAX_LAG_ENTRIES: u64 = 16;
+
+#[derive(Default)]
+pub struct ElectionTimer {
+    jitter_ticks: usize,
+    /// The last term in which this replica knew a leader or could not lead.
+    pub stable_term: u64,
+}
+
+impl Replica {
+    pub fn leader_term(&self) -> Option<u64> {
+        self.leader_term
+    }
+
+    pub fn get_leader_id(&self) -> Option<NodeId> {
+        let leader_id = self.node.raft.leader_id;
+        (leader_id != raft::INVALID_ID).then_some(NodeId(leader_id))
+    }
+
+    pub(super) fn can_lead(&self, context: &Context) -> bool {
+        let has_applied_snapshot = self.node.snap().is_none()
+            && self.node.raft.raft_log.applied >= self.log().base().index;
+        self.rejoin.is_none()
+            && self.node.raft.promotable()
+            && has_applied_snapshot
+            && !context.is_stopping
+            && !self.is_congested()
+    }
+
+    /// The age of the oldest unfinished log write or apply.
+    pub(super) fn measure_delay(&self) -> Duration {
+        let (probe_index, probe_time) = self.apply_probe;
+        let apply_start = (self.log().applied.index < probe_index).then_some(probe_time);
+        let write_start = self.pending_writes.front().map(|write| write.started_at);
+        apply_start
+            .into_iter()
+            .chain(write_start)
+            .min()
+            .map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    pub(super) fn tick_leadership(&mut self, context: &Context) {
+        let is_eligible = self.can_lead(context);
+        if self.get_leader_id().is_some() || !is_eligible {
+            self.election_timer.stable_term = self.node.raft.term;
+        }
+        // A candidate's requests wait for its own log writes, so its timeout does too.
+        if self.leader_term.is_some() || (is_eligible && self.pending_writes.is_empty()) {
+            // Replaces the value that `raft` draws from an unseeded generator.
+            let timeout_ticks = self.compute_election_timeout(context);
+            self.node.raft.set_randomized_election_timeout(timeout_ticks);
+            self.node.tick();
+        } else if self.node.raft.state == StateRole::Follower {
+            self.node.raft.election_elapsed += 1;
+        }
+        self.observe_leadership();
+        let reason = if context.is_stopping {
+            TransferReason::Departure
+        } else {
+            TransferReason::SlowLeader
+        };
+        self.transfer_leadership(reason);
+    }
+
+    /// Voters time out one after another, which avoids split votes. The order differs per group,
+    /// which spreads the leaders. Repeated failures double the timeout, for slow disks and links.
+    fn compute_election_timeout(&mut self, context: &Context) -> usize {
+        if self.node.raft.election_elapsed == ELECTION_TICKS {
+            self.election_timer.jitter_ticks = context.environment.generate_in_range(0..2) as usize;
+        }
+        let voters = &self.log().membership.voters;
+        let voter_index = voters.iter().position(|voter| *voter == context.node_id);
+        let rank =
+            voter_index.map_or(0, |index| (index + usize::from(self.group_id.0)) % voters.len());
+        let failure_count = self.node.raft.term.saturating_sub(self.election_timer.stable_term + 1);
+        (ELECTION_TICKS + 2 + rank * RANK_TICKS + self.election_timer.jitter_ticks)
+            << if voters.len() > 1 { failure_count.min(MAX_BACKOFF_EXPONENT) } else { 0 }
+    }
+
+    pub(super) fn observe_leadership(&mut self) {
+        let raft = &self.node.raft;
+        let leader_term = (raft.state == StateRole::Leader).then_some(raft.term);
+        if std::mem::replace(&mut self.leader_term, leader_term) != leader_term {
+            tracing::info!(group_id = self.group_id.0, term = raft.term, role = ?raft.state, "role changed");
+            metrics::get_event_counter("raft_election_won").inc_by(leader_term.is_some().into());
+            self.proposals.reset();
+            self.reads.reset();
+            self.barriers.clear();
+        }
+    }
+
+    pub(super) fn is_follower_caught_up(&self, node_id: NodeId) -> bool {
+        let raft = &self.node.raft;
+        self.health.get_report(node_id).is_some()
+            && raft.prs().get(node_id.0).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.matched + MAX_LAG_ENTRIES >= raft.raft_log.committed
+            })
+    }
+
+    /// Starts a transfer if a follower suits `reason`, and returns whether it did. A leader's
+    /// messages wait for no local write, so this works with a stuck disk.
+    pub fn transfer_leadership(&mut self, reason: TransferReason) -> bool {
+        let Some(successor_id) = self.select_successor(reason).filter(|_| self.can_propose())
+        else {
+            return false;
+        };
+        tracing::info!(group_id = self.group_id.0, %successor_id, ?reason, "transferring leadership");
+        metrics::get_event_counter("raft_leadership_transfer").inc();
+        self.node.transfer_leader(successor_id.0);
+        true
+    }
+
+    fn select_successor(&self, reason: TransferReason) -> Option<NodeId> {
+        let voters = &self.log().membership.voters;
+        self.health.select_successor(reason, |node_id| {
+            voters.contains(&node_id) && self.is_follower_caught_up(node_id)
+        })
+    }
+
+    /// Whether this replica leads, and some follower is willing to take over.
+    pub fn has_transferable_leadership(&self) -> bool {
+        self.leader_term.is_some()
+            && self.health.select_successor(TransferReason::Departure, |_| true).is_some()
+    }
+}

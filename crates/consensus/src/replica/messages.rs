@@ -1,0 +1,137 @@
+//! Decides which incoming messages reach `raft`, and corrects what it assumes about peers' disks.
+
+use groupstore_types::NodeId;
+use raft::ProgressState;
+use raft::eraftpb::{Message, MessageType};
+
+use super::Replica;
+use crate::driver::Context;
+use crate::health::HealthReport;
+use crate::wire::{EntryId, GroupMessage};
+
+/// A follower beyond either limit discards appends, and asks its leader to send none.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+const MAX_PENDING_WRITES: usize = 128;
+
+impl Replica {
+    pub fn receive_message(
+        &mut self,
+        context: &mut Context,
+        sender_id: NodeId,
+        message: GroupMessage,
+    ) {
+        match message {
+            GroupMessage::RejoinRequest(request) => {
+                self.answer_rejoin_request(context, sender_id, request)
+            }
+            GroupMessage::RejoinAnswer(answer) => {
+                self.record_rejoin_answer(context, sender_id, *answer)
+            }
+            GroupMessage::Raft(message) => {
+                if let Some(message) = message.into_message(sender_id.0, context.node_id.0) {
+                    self.receive_raft_message(context, message);
+                }
+            }
+            GroupMessage::ReadProbe { term, round } => {
+                // This promises only that no later term has been seen, so it waits for no sync.
+                if !self.is_silent() && self.node.raft.term <= term {
+                    let response = GroupMessage::ReadProbeResponse { round };
+                    context.transport.queue_message(self.group_id, sender_id, response);
+                }
+            }
+            GroupMessage::ReadProbeResponse { round } => {
+                self.reads.record_response(sender_id, round)
+            }
+            GroupMessage::Health(report) => self.health.record_report(sender_id, report),
+        }
+    }
+
+    fn receive_raft_message(&mut self, context: &mut Context, mut message: Message) {
+        let sender_id = NodeId(message.from);
+        let is_admitted = match message.msg_type {
+            MessageType::MsgHeartbeat if self.is_silent() => {
+                // An old or empty replica may not know this leader from its membership.
+                return self.send_rejoin_requests(context, [sender_id]);
+            }
+            _ if self.is_silent() => false,
+            MessageType::MsgHeartbeat => {
+                self.send_health_report(context, sender_id);
+                message.commit = self.limit_heartbeat_commit(&message);
+                true
+            }
+            MessageType::MsgAppend => !self.is_congested(),
+            MessageType::MsgAppendResponse => {
+                self.detect_regressed_follower(&message);
+                true
+            }
+            MessageType::MsgHeartbeatResponse => !self.suspend_congested_follower(&message),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                self.is_at_floor(EntryId { term: message.log_term, index: message.index })
+            }
+            MessageType::MsgTimeoutNow => self.can_lead(context),
+            _ => true,
+        };
+        if is_admitted && self.node.snap().is_none() {
+            self.step_message(message);
+        }
+    }
+
+    pub(super) fn step_message(&mut self, message: Message) {
+        if let Err(error) = self.node.step(message) {
+            tracing::debug!(group_id = self.group_id.0, %error, "ignored a Raft message");
+        }
+        self.observe_leadership();
+    }
+
+    /// True only while the local disk or store has work that ends the congestion.
+    pub(super) fn is_congested(&self) -> bool {
+        let has_backlog = self.node.raft.raft_log.committed > self.log().applied.index
+            || !self.pending_writes.is_empty();
+        (has_backlog && self.log().cached_bytes() > MAX_CACHED_BYTES)
+            || self.pending_writes.len() >= MAX_PENDING_WRITES
+    }
+
+    fn send_health_report(&self, context: &mut Context, leader_id: NodeId) {
+        let report = HealthReport {
+            peak_delay_ms: self.health.peak_delay_ms(),
+            is_congested: self.is_congested(),
+            can_lead: self.can_lead(context),
+            leader_count: context.leader_count,
+        };
+        context.transport.queue_message(self.group_id, leader_id, GroupMessage::Health(report));
+    }
+
+    /// `raft` resends entries for every heartbeat response, so a congested follower's response
+    /// only marks it as active. Returns whether it was one.
+    fn suspend_congested_follower(&mut self, response: &Message) -> bool {
+        let report = self.health.get_report(NodeId(response.from));
+        let is_congested = Some(response.term) == self.leader_term
+            && report.is_some_and(|report| report.is_congested);
+        if is_congested && let Some(progress) = self.node.raft.mut_prs().get_mut(response.from) {
+            progress.recent_active = true;
+        }
+        is_congested
+    }
+
+    /// A heartbeat's commit index assumes that this log still holds what it once acknowledged.
+    /// After a rollback, only an entry of the leader's own term proves that the logs match.
+    fn limit_heartbeat_commit(&self, heartbeat: &Message) -> u64 {
+        let log = &self.node.raft.raft_log;
+        let index = heartbeat.commit.min(log.last_index());
+        if log.match_term(index, heartbeat.term) { index } else { 0 }
+    }
+
+    /// `raft` ignores a rejection of what a follower has acknowledged, and would never repair it.
+    fn detect_regressed_follower(&mut self, response: &Message) {
+        if response.reject
+            && Some(response.term) == self.leader_term
+            && let Some(progress) = self.node.raft.mut_prs().get_mut(response.from)
+            && response.index <= progress.matched
+            && progress.state != ProgressState::Snapshot
+        {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = response.index + 1;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! One group's Raft state machine, and the effects that it asks for.
+
+mod leadership;
+mod membership;
+mod messages;
+mod rejoining;
+mod snapshots;
+mod status;
+mod writes;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use groupstore_types::NodeId;
+use raft::{Config, RawNode};
+use tokio::time::Instant;
+
+use self::leadership::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
+use self::writes::PendingWrite;
+use crate::driver::{Context, GroupEvent};
+use crate::health::HealthTracker;
+use crate::proposals::{Call, ProposalQueue, fail_calls};
+use crate::protocol::{GroupError, Operation};
+use crate::reads::ReadQueue;
+use crate::rejoin::Rejoin;
+use crate::replica_log::ReplicaLog;
+use crate::snapshot::ChunkId;
+use crate::throttle::ThrottleState;
+use crate::wire::{EntryId, GroupMessage};
+use crate::{RaftGroupId, ReplicaThrottle};
+
+const MAX_MESSAGE_BYTES: u64 = 256 << 10;
+const MAX_IN_FLIGHT_MESSAGES: usize = 32;
+
+pub struct Replica {
+    group_id: RaftGroupId,
+    node: RawNode<ReplicaLog>,
+    proposals: ProposalQueue,
+    reads: ReadQueue,
+    /// The term in which this replica leads.
+    leader_term: Option<u64>,
+    election_timer: ElectionTimer,
+    health: HealthTracker,
+    /// `None` once the log has reached the floor.
+    rejoin: Option<Rejoin>,
+    /// For each rejoining peer, its nonce and the entry that this leader appended for it.
+    barriers: BTreeMap<NodeId, ([u8; 16], EntryId)>,
+    durable_term: u64,
+    pending_writes: VecDeque<PendingWrite>,
+    /// An index that was ready to be applied at that time.
+    apply_probe: (u64, Instant),
+    next_snapshot_chunk: Option<ChunkId>,
+    /// Raft accepted a snapshot. No `Ready` is processed until the store has made it durable.
+    is_installing_snapshot: bool,
+    is_fetching: bool,
+    throttle: Option<ThrottleState>,
+}
+
+impl Replica {
+    pub fn new(context: &Context, group_id: RaftGroupId, log: ReplicaLog) -> io::Result<Self> {
+        let config = Config {
+            id: context.node_id.0,
+            election_tick: ELECTION_TICKS,
+            // `ElectionTimer` chooses the timeout.
+            max_election_tick: usize::MAX,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            applied: log.applied.index,
+            max_size_per_msg: MAX_MESSAGE_BYTES,
+            max_inflight_msgs: MAX_IN_FLIGHT_MESSAGES,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let nonce = context.environment.generate_bytes();
+        Ok(Self {
+            group_id,
+            durable_term: log.hard_state.term,
+            rejoin: Some(Rejoin::new(context.node_id, nonce, log.list_memberships())),
+            node: RawNode::new(&config, log, &logger).map_err(io::Error::other)?,
+            proposals: ProposalQueue::new(),
+            reads: ReadQueue::new(context.environment.generate_bytes()),
+            leader_term: None,
+            election_timer: ElectionTimer::default(),
+            health: HealthTracker::default(),
+            barriers: BTreeMap::new(),
+            pending_writes: VecDeque::new(),
+            apply_probe: (0, Instant::now()),
+            next_snapshot_chunk: None,
+            is_installing_snapshot: false,
+            is_fetching: false,
+            throttle: None,
+        })
+    }
+
+    pub fn log(&self) -> &ReplicaLog {
+        self.node.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut ReplicaLog {
+        self.node.mut_store()
+    }
+
+    pub fn set_throttle(&mut self, settings: ReplicaThrottle) {
+        self.throttle = ThrottleState::new(settings);
+    }
+
+    /// Whether an effect other than an apply will still report back.
+    pub fn has_running_effects(&self) -> bool {
+        !self.pending_writes.is_empty() || self.is_fetching || self.node.snap().is_some()
+    }
+
+    fn get_last_entry(&self) -> EntryId {
+        let log = &self.node.raft.raft_log;
+        EntryId { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        self.health.tick(self.measure_delay().max(context.disk_delay));
+        if self.log().applied.index >= self.apply_probe.0 {
+            let log = &self.node.raft.raft_log;
+            self.apply_probe = (log.committed.min(log.persisted), Instant::now());
+        }
+        self.tick_rejoin(context);
+        self.tick_leadership(context);
+        self.proposals.expire_calls(Instant::now());
+        self.reads.expire_calls(Instant::now());
+        if let Some(round) = self.reads.get_running_round() {
+            self.send_read_probes(context, round, &self.log().membership.voters);
+        }
+    }
+
+    pub fn accept_call(&mut self, context: &mut Context, call: Call) {
+        match call.operation {
+            _ if self.leader_term.is_none() => call.complete(Err(GroupError::NotLeader)),
+            Operation::Command => self.proposals.push(call),
+            Operation::Query | Operation::ReadIndex => self.reads.push(call),
+            Operation::ChangeMembership => self.accept_membership_change(context, call),
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) -> io::Result<()> {
+        match event {
+            GroupEvent::Synced(position) => self.complete_write(position),
+            GroupEvent::ThrottleElapsed => {}
+            GroupEvent::Applied(applied) => {
+                self.log_mut().applied = applied;
+                // `raft` may read any entry that it considers unapplied, so it is told first.
+                self.report_applied_index();
+                self.log_mut().evict_applied_entries();
+            }
+            GroupEvent::EntriesFetched(request, result) => {
+                self.is_fetching = false;
+                // Otherwise the log was truncated meanwhile, and the file may have been removed.
+                if request.first_index > self.log().base().index {
+                    self.log_mut().fetched = result?;
+                }
+                self.node.on_entries_fetched(request.context);
+                self.log_mut().fetched = Vec::new();
+            }
+            GroupEvent::SnapshotChunk(chunk, responder) => {
+                self.receive_snapshot_chunk(context, *chunk, responder)
+            }
+            GroupEvent::SnapshotInstalled(meta) => self.finish_snapshot_installation(meta),
+            GroupEvent::SnapshotSent(recipient_id, status) => {
+                self.node.report_snapshot(recipient_id, status)
+            }
+        }
+        Ok(())
+    }
+
+    /// An installed snapshot counts as applied only once its log record is synced.
+    fn report_applied_index(&mut self) {
+        let applied_index = self.log().applied.index;
+        if applied_index <= self.node.raft.raft_log.persisted {
+            self.node.advance_apply_to(applied_index);
+        }
+    }
+
+    /// Starts every effect that the preceding events made possible.
+    pub fn advance(&mut self, context: &mut Context) -> io::Result<()> {
+        self.release_synced_writes(context);
+        if self.is_installing_snapshot {
+            return Ok(());
+        }
+        self.report_applied_index();
+        loop {
+            self.propose_commands(context);
+            if !self.node.has_ready() {
+                break;
+            }
+            let ready = self.node.ready();
+            self.process_ready(context, ready)?;
+        }
+        self.advance_reads(context);
+        if let Some(request) = self.log().fetch_request.take()
+            && !std::mem::replace(&mut self.is_fetching, true)
+        {
+            context.start_fetch(self.group_id, request);
+        }
+        Ok(())
+    }
+
+    /// During a leadership transfer, commands stay queued until it succeeds or times out.
+    fn can_propose(&self) -> bool {
+        self.leader_term.is_some() && self.node.raft.lead_transferee.is_none()
+    }
+
+    fn propose_commands(&mut self, context: &Context) {
+        while self.can_propose()
+            && let Some((data, calls)) =
+                self.proposals.take_batch(|| context.environment.system.get_unix_time_ms())
+        {
+            match self.node.propose(Vec::new(), data) {
+                Ok(()) => self.proposals.record_proposal(self.get_last_entry(), calls),
+                Err(_) => fail_calls(calls, &GroupError::NotLeader),
+            }
+        }
+    }
+
+    fn advance_reads(&mut self, context: &mut Context) {
+        // Before its term's first commit, a leader does not know the commit index.
+        if self.leader_term.is_some() && self.node.raft.commit_to_current_term() {
+            let voters = &self.node.store().membership.voters;
+            self.reads.confirm_round(voters);
+            if let Some(round) = self.reads.start_round(self.node.raft.raft_log.committed) {
+                self.send_read_probes(context, round, self.reads.select_peers(voters));
+                // A single voter needs no answer.
+                self.reads.confirm_round(voters);
+            }
+        }
+        let applied_index = self.log().applied.index;
+        while let Some(calls) = self.reads.take_runnable(applied_index) {
+            context.start_queries(self.group_id, applied_index, calls);
+        }
+    }
+
+    fn send_read_probes(&self, context: &mut Context, round: u64, peers: &[NodeId]) {
+        for peer in peers.iter().filter(|peer| **peer != context.node_id) {
+            let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
+            context.transport.queue_message(self.group_id, *peer, probe);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Both sides of the rule in [`crate::rejoin`]: asking for a floor, and answering a peer.
+
+use groupstore_types::NodeId;
+
+use super::Replica;
+use crate::driver::Context;
+use crate::rejoin::{Floor, RejoinAnswer, RejoinRequest};
+use crate::wire::{EntryId, GroupMessage};
+
+impl Replica {
+    /// A silent replica is part of no vote, commit or ReadIndex quorum.
+    pub(super) fn is_silent(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.floor().is_none())
+    }
+
+    /// Whether a log that ends with `last_entry` has everything that this replica may have lost.
+    pub(super) fn is_at_floor(&self, last_entry: EntryId) -> bool {
+        let is_reached = |floor: Floor| last_entry >= floor.last_entry;
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.floor().is_some_and(is_reached))
+    }
+
+    /// Trusts the disk on the operator's word. An empty replica has nothing to trust.
+    pub fn declare_intact(&mut self) {
+        if !self.log().is_empty() && self.rejoin.take().is_some() {
+            tracing::warn!(group_id = self.group_id.0, "the replica was declared intact");
+        }
+    }
+
+    pub(super) fn tick_rejoin(&mut self, context: &mut Context) {
+        let Some(rejoin) = &self.rejoin else { return };
+        if self.is_at_floor(self.get_last_entry()) {
+            tracing::debug!(group_id = self.group_id.0, "rejoined");
+            self.rejoin = None;
+        } else {
+            self.send_rejoin_requests(context, rejoin.list_missing_peers());
+        }
+    }
+
+    pub(super) fn send_rejoin_requests(
+        &self,
+        context: &mut Context,
+        peers: impl IntoIterator<Item = NodeId>,
+    ) {
+        let Some(rejoin) = &self.rejoin else { return };
+        for peer in peers {
+            let request = GroupMessage::RejoinRequest(rejoin.request());
+            context.transport.queue_message(self.group_id, peer, request);
+        }
+    }
+
+    pub(super) fn record_rejoin_answer(
+        &mut self,
+        context: &Context,
+        sender_id: NodeId,
+        answer: RejoinAnswer,
+    ) {
+        let Some(rejoin) = &mut self.rejoin else { return };
+        let Some(floor) = rejoin.record_answer(sender_id, answer) else { return };
+        let raft = &mut self.node.raft;
+        if floor.term > raft.term {
+            raft.become_follower(floor.term, raft::INVALID_ID);
+        }
+        if raft.vote == raft::INVALID_ID {
+            raft.vote = context.node_id.0;
+        }
+    }
+
+    pub(super) fn answer_rejoin_request(
+        &mut self,
+        context: &mut Context,
+        sender_id: NodeId,
+        request: RejoinRequest,
+    ) {
+        // An empty replica may replace a destroyed one that knew a later membership.
+        if self.log().is_empty() || self.is_installing_snapshot {
+            return;
+        }
+        let state = Floor { term: self.node.raft.term, last_entry: self.get_last_entry() };
+        let barrier = self.advance_barrier(sender_id, request.nonce);
+        let answer =
+            RejoinAnswer { request, state, barrier, memberships: self.log().list_memberships() };
+        context.transport.queue_message(
+            self.group_id,
+            sender_id,
+            GroupMessage::RejoinAnswer(Box::new(answer)),
+        );
+    }
+
+    /// Appends an entry for a new nonce, and returns that entry once it is committed.
+    fn advance_barrier(&mut self, peer: NodeId, nonce: [u8; 16]) -> Option<EntryId> {
+        if let Some((_, barrier)) = self.barriers.get(&peer).filter(|(known, _)| *known == nonce) {
+            return (barrier.index <= self.node.raft.raft_log.committed).then_some(*barrier);
+        }
+        if self.can_propose() && self.log().membership.contains(peer) {
+            self.node.propose(Vec::new(), Vec::new()).ok()?;
+            self.barriers.insert(peer, (nonce, self.get_last_entry()));
+        }
+        None
+    }
+}

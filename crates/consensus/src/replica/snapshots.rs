@@ -1,0 +1,56 @@
+//! Receives a snapshot: stages its rows, and installs them if `raft` accepts the last chunk.
+
+use groupstore_rpc::Responder;
+
+use super::Replica;
+use crate::driver::{Context, Event, GroupEvent};
+use crate::keyspace::GroupMeta;
+use crate::snapshot::{self, SnapshotChunk};
+
+impl Replica {
+    pub(super) fn receive_snapshot_chunk(
+        &mut self,
+        context: &mut Context,
+        chunk: SnapshotChunk,
+        responder: Responder<SnapshotChunk>,
+    ) {
+        let is_current =
+            chunk.recipient_id == context.node_id.0 && chunk.term >= self.node.raft.term;
+        let is_ready = !self.is_silent() && self.node.snap().is_none();
+        if !is_current || !is_ready || !chunk.id.is_expected(self.next_snapshot_chunk) {
+            return responder.respond(&false);
+        }
+        self.next_snapshot_chunk = Some(chunk.id.get_next());
+        if let Some(message) = chunk.to_raft_message() {
+            self.step_message(message);
+            self.is_installing_snapshot = self.node.snap().is_some();
+        }
+        let (group_id, is_accepted) = (self.group_id, self.is_installing_snapshot);
+        context.apply_pool.submit_task(group_id, move |store| {
+            let local = GroupMeta::load(store, group_id)?;
+            let staging = local.get_staging_prefix(group_id);
+            snapshot::stage_rows(store, staging, chunk.id, chunk.rows)?;
+            responder.respond(&true);
+            match chunk.meta {
+                Some(meta) if is_accepted => {
+                    snapshot::install_snapshot(store, group_id, &local, meta.clone())?;
+                    Ok(Some(Event::Group(group_id, GroupEvent::SnapshotInstalled(meta))))
+                }
+                Some(_) => store.write(vec![staging.to_deletion()]).map(|()| None),
+                None => Ok(None),
+            }
+        });
+    }
+
+    pub(super) fn finish_snapshot_installation(
+        &mut self,
+        GroupMeta { applied, membership, .. }: GroupMeta,
+    ) {
+        tracing::info!(group_id = self.group_id.0, ?applied, "installed a snapshot");
+        self.is_installing_snapshot = false;
+        let log = self.log_mut();
+        log.reset(applied);
+        log.applied = applied;
+        log.membership = membership;
+    }
+}

@@ -1,0 +1,171 @@
+//! Turns each `Ready` into messages, log writes and applies.
+//!
+//! Invariant: a message that depends on a log write leaves only after that write, and every
+//! earlier one, is synced.
+
+use std::io;
+
+use groupstore_commit_log::Position;
+use groupstore_types::NodeId;
+use raft::eraftpb::{Entry, Message, MessageType};
+use raft::{ProgressState, Ready};
+use tokio::time::Instant;
+
+use super::Replica;
+use crate::driver::{Context, Event, GroupEvent};
+use crate::shared_log::encode_record;
+use crate::wire::{EntryId, Membership};
+
+/// Further messages that wait for one write are dropped, and Raft retransmits them.
+const MAX_HELD_MESSAGES: usize = 256;
+
+/// A log record that is being synced.
+pub struct PendingWrite {
+    pub started_at: Instant,
+    /// The number of the last `Ready` that waits for this write, or 0.
+    ready_number: u64,
+    entry_ids: Vec<EntryId>,
+    messages: Vec<Message>,
+    term: u64,
+    is_synced: bool,
+    throttled_until: Option<Instant>,
+}
+
+impl Replica {
+    pub(super) fn process_ready(
+        &mut self,
+        context: &mut Context,
+        mut ready: Ready,
+    ) -> io::Result<()> {
+        let mut memberships = Vec::new();
+        for entry in ready.take_committed_entries() {
+            memberships.extend(Membership::from_entry(&entry));
+            let calls = self.proposals.take_committed(EntryId::from(&entry));
+            context.apply_pool.submit_entry(
+                self.group_id,
+                entry,
+                calls,
+                self.leader_term.is_some(),
+            );
+        }
+        if let Some(hard_state) = ready.hs() {
+            self.log_mut().hard_state = hard_state.clone();
+        }
+        // A restarted replica that forgot a committed removal would wait for the removed node.
+        if ready.must_sync() || !memberships.is_empty() {
+            ready.entries().iter().for_each(|entry| self.log_mut().append_entry(entry.clone()));
+            self.start_write(context, ready.take_entries());
+        }
+        for message in ready.take_messages() {
+            self.send_message(context, message, false);
+        }
+        for message in ready.take_persisted_messages() {
+            // A heartbeat response promises only the term, so a slow disk does not delay it.
+            let depends_on_log = message.msg_type != MessageType::MsgHeartbeatResponse;
+            self.send_message(context, message, depends_on_log);
+        }
+        let ready_number = ready.number();
+        self.node.advance_append_async(ready);
+        match self.pending_writes.back_mut() {
+            Some(write) => write.ready_number = ready_number,
+            None => self.node.on_persist_ready(ready_number),
+        }
+        memberships.into_iter().try_for_each(|membership| self.activate_membership(membership))
+    }
+
+    fn send_message(&mut self, context: &mut Context, message: Message, depends_on_log: bool) {
+        match self.pending_writes.back_mut() {
+            Some(write) if depends_on_log || message.term > self.durable_term => {
+                if write.messages.len() < MAX_HELD_MESSAGES {
+                    write.messages.push(message);
+                }
+            }
+            _ => context.transport.queue_raft_message(self.group_id, message),
+        }
+    }
+
+    /// Writes the hard state and `entries`, which are a suffix of the log.
+    fn start_write(&mut self, context: &mut Context, entries: Vec<Entry>) {
+        let group_id = self.group_id;
+        let throttled_until =
+            self.throttle.as_mut().map(|throttle| throttle.schedule_write(&entries));
+        if let Some(time) = throttled_until {
+            context.events.spawn_critical(async move {
+                tokio::time::sleep_until(time).await;
+                Ok(Some(Event::Group(group_id, GroupEvent::ThrottleElapsed)))
+            });
+        }
+        self.pending_writes.push_back(PendingWrite {
+            started_at: Instant::now(),
+            ready_number: 0,
+            entry_ids: entries.iter().map(EntryId::from).collect(),
+            messages: Vec::new(),
+            term: self.log().hard_state.term,
+            is_synced: false,
+            throttled_until,
+        });
+        let events = context.events.clone();
+        let record = encode_record(group_id, self.log(), entries);
+        context.shared_log.writer.append(record, None, move |result| {
+            events.send(match result {
+                Ok(position) => Event::Group(group_id, GroupEvent::Synced(position)),
+                Err(error) => Event::Failed(io::Error::other(error)),
+            });
+        });
+    }
+
+    /// Syncs complete in append order, so this one belongs to the oldest unsynced write.
+    pub(super) fn complete_write(&mut self, position: Position) {
+        let write = self
+            .pending_writes
+            .iter_mut()
+            .find(|write| !write.is_synced)
+            .expect("every sync has a pending write");
+        write.is_synced = true;
+        write.entry_ids.iter().for_each(|id| self.node.mut_store().set_position(*id, position));
+    }
+
+    pub(super) fn release_synced_writes(&mut self, context: &mut Context) {
+        let is_complete = |write: &mut PendingWrite| {
+            write.is_synced && write.throttled_until.is_none_or(|time| time <= Instant::now())
+        };
+        while let Some(write) = self.pending_writes.pop_front_if(is_complete) {
+            self.durable_term = write.term;
+            self.node.on_persist_ready(write.ready_number);
+            for message in write.messages {
+                context.transport.queue_raft_message(self.group_id, message);
+            }
+        }
+    }
+
+    pub fn find_oldest_unsynced_write(&self) -> Option<Instant> {
+        self.pending_writes.iter().find(|write| !write.is_synced).map(|write| write.started_at)
+    }
+
+    /// Copies uncommitted entries out of the files below `file_id`, so that a group without a
+    /// quorum does not keep the node from truncating its log.
+    pub fn rewrite_uncommitted_entries(&mut self, context: &mut Context, file_id: u64) {
+        if self.log().get_first_unapplied_file_id().is_some_and(|first| first < file_id)
+            && self.log().applied.index == self.node.raft.raft_log.committed
+            && !self.has_running_effects()
+        {
+            self.start_write(context, self.log().list_unapplied_entries().cloned().collect());
+        }
+    }
+
+    /// The oldest log file from which a responsive follower still needs an entry.
+    pub fn find_first_unreplicated_file_id(&self) -> Option<u64> {
+        self.leader_term?;
+        let find_file_id = |(node_id, progress): (&u64, &raft::Progress)| {
+            self.health.get_report(NodeId(*node_id))?;
+            self.log().get_file_id(match progress.state {
+                ProgressState::Probe => progress.next_idx,
+                ProgressState::Replicate => progress.matched + 1,
+                ProgressState::Snapshot => {
+                    progress.pending_snapshot.max(self.log().base().index) + 1
+                }
+            })
+        };
+        self.node.raft.prs().iter().filter_map(find_file_id).min()
+    }
+}
