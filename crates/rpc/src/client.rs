@@ -7,7 +7,7 @@ use groupstore_runtime::Environment;
 use groupstore_types::{Payload, codec};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::connection::Connection;
 use crate::frame::CODE_OK;
@@ -53,25 +53,12 @@ impl Client {
         deadline: Instant,
     ) -> Result<(M::Response, Bytes), RpcError> {
         let connection = self.get_connection(address, M::LANE);
-        let mut is_sent = false;
-        let exchange = async {
-            connection.wait_until_settled().await;
-            let mut call = connection.start_call(M::ID, message, payload, deadline)?;
-            is_sent = true;
-            (&mut call.response)
-                .await
-                .map_err(|_| RpcError::Disconnected { address: address.into() })
-        };
-        let frame = match timeout_at(deadline, exchange).await {
-            Ok(result) => result?,
-            Err(_) if is_sent => return Err(RpcError::Timeout { address: address.into() }),
-            Err(error) => {
-                return Err(RpcError::Unreachable {
-                    address: address.into(),
-                    reason: error.to_string(),
-                });
-            }
-        };
+        if !connection.is_settled() {
+            // Boxed, to keep the future of the common case small.
+            Box::pin(connection.wait_until_settled(deadline)).await?;
+        }
+        let frame =
+            connection.start_call(M::ID, message, payload, deadline)?.wait_for_response().await?;
         let reason = if frame.envelope.code == CODE_OK {
             match codec::decode(&frame.header) {
                 Ok(response) => return Ok((response, frame.payload)),

@@ -1,17 +1,20 @@
 //! The client side of one connection. It is never reopened: the client replaces it.
+//!
+//! Invariant: every call is resolved by its response, its deadline or the connection's failure.
+//! One timer serves the deadlines of all calls.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_runtime::{Environment, Stream};
+use groupstore_runtime::{Environment, Stream, TraceId};
 use groupstore_types::Payload;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::io::AsyncRead;
-use tokio::sync::{SetOnce, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::frame::{CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
@@ -23,6 +26,8 @@ const MAX_UNANSWERED_PINGS: u32 = 3;
 const PING_CALL_ID: u64 = u64::MAX;
 /// For this long after a failure, calls fail at once instead of reconnecting.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// Small, because a response payload may stay referenced until a slow client has downloaded it.
+const READ_AHEAD_LENGTH: usize = 12 << 10;
 
 pub struct Connection {
     address: String,
@@ -30,11 +35,21 @@ pub struct Connection {
     /// Set when the handshake has succeeded or the connection has failed.
     settled: SetOnce<()>,
     state: Mutex<State>,
+    /// Signals that `State::next_expiry` has decreased.
+    expiry_advanced: Notify,
+}
+
+struct Waiter {
+    /// Receives `None` at the deadline.
+    sender: oneshot::Sender<Option<Frame>>,
+    deadline: Instant,
 }
 
 struct State {
     last_call_id: u64,
-    waiters: FxHashMap<u64, oneshot::Sender<Frame>>,
+    waiters: FxHashMap<u64, Waiter>,
+    /// No later than the deadline of any waiter.
+    next_expiry: Instant,
     failure: Option<(Instant, String)>,
     /// The server's clock read at least `server_time_us` at the local time `received_at`.
     server_time_us: u64,
@@ -46,7 +61,17 @@ struct State {
 pub struct PendingCall<'a> {
     connection: &'a Connection,
     call_id: u64,
-    pub response: oneshot::Receiver<Frame>,
+    response: oneshot::Receiver<Option<Frame>>,
+}
+
+impl PendingCall<'_> {
+    pub async fn wait_for_response(&mut self) -> Result<Frame, RpcError> {
+        match (&mut self.response).await {
+            Ok(Some(frame)) => Ok(frame),
+            Ok(None) => Err(RpcError::Timeout { address: self.connection.address.clone() }),
+            Err(_) => Err(RpcError::Disconnected { address: self.connection.address.clone() }),
+        }
+    }
 }
 
 impl Drop for PendingCall<'_> {
@@ -63,9 +88,11 @@ impl Connection {
             address: address.to_owned(),
             outbox: Outbox::default(),
             settled: SetOnce::new(),
+            expiry_advanced: Notify::new(),
             state: Mutex::new(State {
                 last_call_id: ONE_WAY_CALL_ID,
                 waiters: FxHashMap::default(),
+                next_expiry: Instant::now(),
                 failure: None,
                 server_time_us: 0,
                 received_at: Instant::now(),
@@ -89,8 +116,14 @@ impl Connection {
             .is_some_and(|(time, _)| time.elapsed() >= RECONNECT_DELAY)
     }
 
-    pub async fn wait_until_settled(&self) {
-        self.settled.wait().await;
+    pub fn is_settled(&self) -> bool {
+        self.settled.initialized()
+    }
+
+    pub async fn wait_until_settled(&self, deadline: Instant) -> Result<(), RpcError> {
+        timeout_at(deadline, self.settled.wait()).await.copied().map_err(|error| {
+            RpcError::Unreachable { address: self.address.clone(), reason: error.to_string() }
+        })
     }
 
     /// Queues a request on a settled connection. Its deadline is translated to the server's
@@ -107,11 +140,16 @@ impl Connection {
         self.check_writable(&state)?;
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        state.waiters.insert(call_id, sender);
+        state.waiters.insert(call_id, Waiter { sender, deadline });
+        if deadline < state.next_expiry {
+            state.next_expiry = deadline;
+            self.expiry_advanced.notify_one();
+        }
         let server_time_us =
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
         drop(state);
-        self.outbox.push_frame(Envelope { code, call_id, server_time_us }, header, payload);
+        let envelope = Envelope { code, call_id, server_time_us, trace_id: TraceId::get_current() };
+        self.outbox.push_frame(envelope, header, payload);
         Ok(PendingCall { connection: self, call_id, response })
     }
 
@@ -122,7 +160,7 @@ impl Connection {
         payload: Payload,
     ) -> Result<(), RpcError> {
         self.check_writable(&self.state.lock())?;
-        let envelope = Envelope { code, call_id: ONE_WAY_CALL_ID, server_time_us: 0 };
+        let envelope = Envelope::new(code, ONE_WAY_CALL_ID, 0);
         self.outbox.push_frame(envelope, header, payload);
         Ok(())
     }
@@ -147,15 +185,16 @@ impl Connection {
         self.state.lock().received_at = Instant::now();
         self.settled.set(()).expect("a connection is established once");
         tokio::select! {
-            biased;
-            result = self.outbox.write_frames(writer) => result,
-            result = self.read_responses(reader) => result,
-            result = self.send_pings() => result,
-        }
+                   biased;
+                   result = self.outbox.write_frames(writer) => result,
+                   result = self.read_responses(reader) => result,
+                   result = self.send_pings() => result,
+        result = self.expire_calls() => result,
+               }
     }
 
     async fn read_responses(&self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
-        let mut reader = FrameReader::new(reader);
+        let mut reader = FrameReader::new(reader, READ_AHEAD_LENGTH);
         loop {
             let frame = reader.read_frame().await?;
             let now = Instant::now();
@@ -171,9 +210,29 @@ impl Connection {
             let waiter = state.waiters.remove(&frame.envelope.call_id);
             drop(state);
             if let Some(waiter) = waiter {
-                drop(waiter.send(frame));
+                drop(waiter.sender.send(Some(frame)));
             }
         }
+    }
+
+    async fn expire_calls(&self) -> io::Result<()> {
+        loop {
+            let next_expiry = self.remove_expired_waiters();
+            let _ = timeout_at(next_expiry, self.expiry_advanced.notified()).await;
+        }
+    }
+
+    /// Returns the time at which to call it again.
+    fn remove_expired_waiters(&self) -> Instant {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        if state.next_expiry <= now {
+            for (_, waiter) in state.waiters.extract_if(|_, waiter| waiter.deadline <= now) {
+                drop(waiter.sender.send(None));
+            }
+            let deadlines = state.waiters.values().map(|waiter| waiter.deadline);
+            state.next_expiry = deadlines.fold(now + PING_INTERVAL, Instant::min);
+        }
+        state.next_expiry
     }
 
     /// Detects a peer that vanished without closing the connection.
@@ -185,7 +244,7 @@ impl Connection {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "no response to pings"));
             }
             state.unanswered_ping_count += 1;
-            let envelope = Envelope { code: CODE_PING, call_id: PING_CALL_ID, server_time_us: 0 };
+            let envelope = Envelope::new(CODE_PING, PING_CALL_ID, 0);
             self.outbox.push_frame(envelope, &(), Payload::default());
         }
     }
@@ -195,6 +254,7 @@ impl Connection {
         let mut state = self.state.lock();
         state.failure = Some((Instant::now(), reason));
         state.waiters.clear();
+        self.outbox.discard_frames();
         if !self.settled.initialized() {
             self.settled.set(()).expect("only the connection's task sets it");
         }

@@ -12,6 +12,7 @@ mod outbox;
 mod server;
 
 pub use client::Client;
+pub use frame::find_frame_length;
 pub use handshake::ClusterSecret;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -37,6 +38,11 @@ pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ID: u16;
     const LANE: Lane;
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The error in `response` that the server logs with the ID of the S3 request, if any.
+    fn find_failure(_response: &Self::Response) -> Option<&dyn std::fmt::Display> {
+        None
+    }
 }
 
 /// Every server answers this.

@@ -52,6 +52,11 @@ impl Outbox {
         }
     }
 
+    /// Frees the unsent frames of a connection that has failed.
+    pub fn discard_frames(&self) {
+        *self.queue.lock() = Queue::default();
+    }
+
     /// Writes queued frames to `stream` until it fails.
     pub async fn write_frames(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut segments = Vec::new();

@@ -1,12 +1,13 @@
 //! Accepts connections and dispatches requests to handlers.
 
+use std::fmt::Display;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_runtime::{Environment, Listener, Stream};
+use groupstore_runtime::{Environment, Listener, Stream, TraceId, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -22,6 +23,7 @@ use crate::outbox::Outbox;
 use crate::{ClusterSecret, Method};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const READ_AHEAD_LENGTH: usize = 256 << 10;
 const MAX_TASKS_PER_METHOD: usize = 4096;
 
 pub struct Request<M> {
@@ -42,6 +44,7 @@ struct Session {
 struct Reply {
     session: Arc<Session>,
     call_id: u64,
+    trace_id: Option<TraceId>,
 }
 
 impl Reply {
@@ -50,7 +53,7 @@ impl Reply {
         if call_id != ONE_WAY_CALL_ID {
             let server_time_us = self.session.accepted_at.elapsed().as_micros() as u64;
             self.session.outbox.push_frame(
-                Envelope { code, call_id, server_time_us },
+                Envelope::new(code, call_id, server_time_us),
                 header,
                 payload,
             );
@@ -58,7 +61,16 @@ impl Reply {
     }
 
     fn send_failure(&mut self, reason: &str) {
-        self.send(CODE_FAILED, &reason, Payload::default());
+        if self.call_id != ONE_WAY_CALL_ID {
+            self.log_failure(&reason);
+            self.send(CODE_FAILED, &reason, Payload::default());
+        }
+    }
+
+    fn log_failure(&self, error: &dyn Display) {
+        if let Some(request_id) = self.trace_id {
+            warn_rate_limited!(%request_id, %error, "an RPC of an S3 request failed");
+        }
     }
 }
 
@@ -78,6 +90,9 @@ impl<M: Method> Responder<M> {
     }
 
     pub fn respond_with_payload(mut self, response: &M::Response, payload: Payload) {
+        if let Some(error) = M::find_failure(response) {
+            self.0.log_failure(error);
+        }
         self.0.send(CODE_OK, response, payload);
     }
 }
@@ -123,7 +138,8 @@ impl Router {
             let Ok(permit) = permits.clone().try_acquire_owned() else {
                 return responder.0.send_failure("too many concurrent requests");
             };
-            let response = handler(state.clone(), request);
+            let response =
+                TraceId::enter_scope(responder.0.trace_id, handler(state.clone(), request));
             tokio::spawn(async move {
                 responder.respond(&response.await);
                 drop(permit);
@@ -143,7 +159,7 @@ impl Router {
             let stream = match listener.accept().await {
                 Ok(stream) => stream,
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept an RPC connection");
+                    warn_rate_limited!(%error, "cannot accept an RPC connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
@@ -153,7 +169,7 @@ impl Router {
             tokio::spawn(async move {
                 match router.serve_connection(stream, &environment, &secret).await {
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                        tracing::warn!(%error, "refused an RPC connection");
+                        warn_rate_limited!(%error, "refused an RPC connection");
                     }
                     result => tracing::debug!(?result, "RPC connection ended"),
                 }
@@ -186,12 +202,12 @@ impl Router {
         reader: impl AsyncRead + Unpin,
         session: &Arc<Session>,
     ) -> io::Result<()> {
-        let mut reader = FrameReader::new(reader);
+        let mut reader = FrameReader::new(reader, READ_AHEAD_LENGTH);
         loop {
             session.outbox.wait_for_capacity().await;
             let frame = reader.read_frame().await?;
-            let Envelope { code, call_id, .. } = frame.envelope;
-            let mut reply = Reply { session: session.clone(), call_id };
+            let Envelope { code, call_id, trace_id, .. } = frame.envelope;
+            let mut reply = Reply { session: session.clone(), call_id, trace_id };
             match self.handlers.get(&code) {
                 Some(handler) => handler(frame, reply),
                 None if code == CODE_PING => reply.send(CODE_OK, &(), Payload::default()),

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 enum Probe {
     Echo(usize),
     Drop,
+    Ignore,
 }
 
 impl Method for Probe {
@@ -23,10 +24,10 @@ async fn start_server() -> (Client, String) {
     let listener = environment.network.listen("127.0.0.1:0").await.unwrap();
     let address = listener.get_local_address().unwrap();
     let mut router = Router::default();
-    router.add_handler(|request: Request<Probe>, responder| {
-        if let Probe::Echo(number) = request.message {
-            responder.respond_with_payload(&number, request.payload.into());
-        }
+    router.add_handler(|request: Request<Probe>, responder| match request.message {
+        Probe::Echo(number) => responder.respond_with_payload(&number, request.payload.into()),
+        Probe::Drop => drop(responder),
+        Probe::Ignore => std::mem::forget(responder),
     });
     tokio::spawn(router.serve(listener, environment.clone(), secret.clone()));
     (Client::new(environment, secret), address)
@@ -71,4 +72,21 @@ async fn client_of_another_cluster_is_refused() {
     let error = client.call(&address, &Probe::Echo(1), get_deadline()).await.unwrap_err();
     assert!(!error.is_outcome_unknown());
     assert!(error.to_string().contains("cluster_id="), "{error}");
+}
+
+#[tokio::test]
+async fn unanswered_calls_time_out_at_their_own_deadlines() {
+    let (client, address) = &start_server().await;
+    client.call(address, &Probe::Echo(0), get_deadline()).await.unwrap();
+    let expiring_calls = futures::future::join_all([90, 10, 50].map(|timeout_ms| async move {
+        let deadline = Instant::now() + Duration::from_millis(timeout_ms);
+        let result = client.call(address, &Probe::Ignore, deadline).await;
+        assert!(matches!(result, Err(RpcError::Timeout { .. })), "{result:?}");
+        assert!(Instant::now() >= deadline);
+    }));
+    tokio::select! {
+        biased;
+        result = client.call(address, &Probe::Ignore, get_deadline()) => panic!("{result:?}"),
+        _ = expiring_calls => {}
+    }
 }

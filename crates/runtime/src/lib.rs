@@ -4,12 +4,14 @@
 //! takes everything else from an [`Environment`]. To stay replayable from a seed it also uses
 //! `biased` in every `select!`, and never iterates a map with a randomized hasher.
 
+pub mod logging;
 pub mod metrics;
 mod network;
 mod system;
 
 use std::sync::Arc;
 
+pub use logging::TraceId;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
 
