@@ -57,8 +57,7 @@ impl Client {
             // Boxed, to keep the future of the common case small.
             Box::pin(connection.wait_until_settled(deadline)).await?;
         }
-        let frame =
-            connection.start_call(M::ID, message, payload, deadline)?.wait_for_response().await?;
+        let frame = connection.start_call(message, payload, deadline)?.wait_for_response().await?;
         let reason = if frame.envelope.code == CODE_OK {
             match codec::decode(&frame.header) {
                 Ok(response) => return Ok((response, frame.payload)),

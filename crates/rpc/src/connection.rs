@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::frame::{CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
-use crate::outbox::Outbox;
-use crate::{ClusterSecret, RpcError};
+use crate::outbox::{Delivery, Outbox};
+use crate::{ClusterSecret, Lane, Method, RpcError};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PINGS: u32 = 3;
@@ -128,10 +128,9 @@ impl Connection {
 
     /// Queues a request on a settled connection. Its deadline is translated to the server's
     /// clock so that it passes there no later than `deadline` passes here.
-    pub fn start_call(
+    pub fn start_call<M: Method>(
         &self,
-        code: u16,
-        header: &impl Serialize,
+        header: &M,
         payload: Payload,
         deadline: Instant,
     ) -> Result<PendingCall<'_>, RpcError> {
@@ -148,8 +147,11 @@ impl Connection {
         let server_time_us =
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
         drop(state);
-        let envelope = Envelope { code, call_id, server_time_us, trace_id: TraceId::get_current() };
-        self.outbox.push_frame(envelope, header, payload);
+        let delivery =
+            if M::LANE == Lane::Data { Delivery::Coalesced } else { Delivery::Immediate };
+        let envelope =
+            Envelope { code: M::ID, call_id, server_time_us, trace_id: TraceId::get_current() };
+        self.outbox.push_frame(envelope, header, payload, delivery);
         Ok(PendingCall { connection: self, call_id, response })
     }
 
@@ -161,7 +163,7 @@ impl Connection {
     ) -> Result<(), RpcError> {
         self.check_writable(&self.state.lock())?;
         let envelope = Envelope::new(code, ONE_WAY_CALL_ID, 0);
-        self.outbox.push_frame(envelope, header, payload);
+        self.outbox.push_frame(envelope, header, payload, Delivery::Immediate);
         Ok(())
     }
 
@@ -245,7 +247,7 @@ impl Connection {
             }
             state.unanswered_ping_count += 1;
             let envelope = Envelope::new(CODE_PING, PING_CALL_ID, 0);
-            self.outbox.push_frame(envelope, &(), Payload::default());
+            self.outbox.push_frame(envelope, &(), Payload::default(), Delivery::Immediate);
         }
     }
 

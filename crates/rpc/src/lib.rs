@@ -1,8 +1,8 @@
 //! Typed requests over authenticated, multiplexed connections.
 //!
 //! A message is a small encoded header plus an opaque payload, which is never copied on the way
-//! out. All frames queued for one peer leave in one vectored write, so batching grows with load
-//! and needs no timer. Each request is answered separately, in any order.
+//! out. All frames queued for one peer leave in one vectored write, so batching grows with load.
+//! Each request is answered separately, in any order.
 
 mod client;
 mod connection;
@@ -22,6 +22,7 @@ pub use server::{Request, Responder, Router};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Control,
+    /// Under load, a call waits up to about a millisecond to share a write with other calls.
     Data,
     /// Reads of object data, which must not wait behind appends.
     Read,

@@ -1,6 +1,10 @@
 //! The send queue of one connection.
+//!
+//! A write costs both peers far more than a small frame does. So on a busy connection, a frame
+//! that is not urgent waits for the next timer tick and shares its write with other frames.
 
 use std::io::{self, IoSlice};
+use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_types::Payload;
@@ -8,16 +12,31 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use crate::frame::{Envelope, encode_head};
 
 /// Above this many unsent bytes, a client refuses new calls and a server stops reading requests.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// This many queued bytes are worth a write of their own.
+const MAX_COALESCED_BYTES: usize = 256 << 10;
+/// Tokio rounds this up to its next millisecond tick.
+const COALESCING_DELAY: Duration = Duration::from_micros(1);
+/// A connection is busy while it sends this many frames per [`RATE_WINDOW`].
+const MIN_BUSY_FRAME_COUNT: u32 = 16;
+const RATE_WINDOW: Duration = Duration::from_millis(16);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    Immediate,
+    Coalesced,
+}
 
 #[derive(Default)]
 pub struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
+    urged: Notify,
     drained: Notify,
 }
 
@@ -26,6 +45,26 @@ struct Queue {
     segments: Vec<Bytes>,
     /// Includes the segments that are being written.
     byte_count: usize,
+    frame_count: u32,
+    is_urgent: bool,
+}
+
+struct FrameRate {
+    window_start: Instant,
+    frame_count: u32,
+    busy_until: Instant,
+}
+
+impl FrameRate {
+    fn record_frames(&mut self, frame_count: u32, now: Instant) {
+        self.frame_count += frame_count;
+        if self.frame_count >= MIN_BUSY_FRAME_COUNT {
+            if now < self.window_start + RATE_WINDOW {
+                self.busy_until = now + RATE_WINDOW;
+            }
+            (self.window_start, self.frame_count) = (now, 0);
+        }
+    }
 }
 
 impl Outbox {
@@ -39,16 +78,27 @@ impl Outbox {
         }
     }
 
-    pub fn push_frame(&self, envelope: Envelope, header: &impl Serialize, payload: Payload) {
+    pub fn push_frame(
+        &self,
+        envelope: Envelope,
+        header: &impl Serialize,
+        payload: Payload,
+        delivery: Delivery,
+    ) {
         let head = Bytes::from(encode_head(envelope, header, &payload));
         let mut queue = self.queue.lock();
         let was_empty = queue.segments.is_empty();
         queue.byte_count += head.len() + payload.len();
         queue.segments.push(head);
         queue.segments.extend(payload.into_segments());
+        queue.frame_count += 1;
+        let is_urgent = delivery == Delivery::Immediate || queue.byte_count >= MAX_COALESCED_BYTES;
+        let became_urgent = is_urgent && !std::mem::replace(&mut queue.is_urgent, true);
         drop(queue);
         if was_empty {
             self.filled.notify_one();
+        } else if became_urgent {
+            self.urged.notify_waiters();
         }
     }
 
@@ -60,9 +110,20 @@ impl Outbox {
     /// Writes queued frames to `stream` until it fails.
     pub async fn write_frames(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut segments = Vec::new();
+        let now = Instant::now();
+        let mut rate = FrameRate { window_start: now, frame_count: 0, busy_until: now };
         loop {
             self.filled.notified().await;
-            std::mem::swap(&mut segments, &mut self.queue.lock().segments);
+            let (now, urged) = (Instant::now(), self.urged.notified());
+            if now < rate.busy_until && !self.queue.lock().is_urgent {
+                let _ = timeout(COALESCING_DELAY, urged).await;
+            }
+            {
+                let mut queue = self.queue.lock();
+                std::mem::swap(&mut segments, &mut queue.segments);
+                queue.is_urgent = false;
+                rate.record_frames(std::mem::take(&mut queue.frame_count), now);
+            }
             let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
             let mut remaining = &mut slices[..];
             while !remaining.is_empty() {

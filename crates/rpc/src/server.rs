@@ -19,7 +19,7 @@ use crate::frame::{
     CODE_FAILED, CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID,
 };
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
-use crate::outbox::Outbox;
+use crate::outbox::{Delivery, Outbox};
 use crate::{ClusterSecret, Method};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -56,6 +56,7 @@ impl Reply {
                 Envelope::new(code, call_id, server_time_us),
                 header,
                 payload,
+                Delivery::Immediate,
             );
         }
     }
