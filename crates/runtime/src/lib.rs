@@ -12,7 +12,7 @@ mod system;
 use std::sync::Arc;
 
 pub use logging::TraceId;
-pub use network::{Listener, Network, Stream, TcpNetwork};
+pub use network::{ClusterNetwork, Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
 
 #[derive(Clone)]
@@ -23,7 +23,7 @@ pub struct Environment {
 
 impl Environment {
     pub fn new_production() -> Self {
-        Self { network: Arc::new(TcpNetwork), system: Arc::new(OperatingSystem) }
+        Self { network: Arc::new(ClusterNetwork), system: Arc::new(OperatingSystem) }
     }
 
     pub fn generate_bytes<const N: usize>(&self) -> [u8; N] {

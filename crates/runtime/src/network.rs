@@ -1,10 +1,11 @@
 //! Byte streams between processes. Addresses are `host:port`.
 
 use std::io;
+use std::net::SocketAddr;
 
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 const LISTEN_BACKLOG: u32 = 16_384;
 
@@ -26,30 +27,62 @@ pub trait Listener: Send + Sync {
     fn get_local_address(&self) -> io::Result<String>;
 }
 
+/// TCP with the system's congestion control, for traffic with clients.
 pub struct TcpNetwork;
+
+/// TCP between the nodes of a cluster. It uses Reno, which Linux permits to every process: a
+/// pacing algorithm such as BBR costs a timer interrupt per burst and gains nothing on a LAN.
+pub struct ClusterNetwork;
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
 }
 
-async fn bind_listener(address: &str) -> io::Result<TcpListener> {
-    let address =
-        tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+/// Sets the options of a socket before it connects or listens.
+trait SocketOptions: Send + Sync {
+    fn configure_socket(&self, _socket: &TcpSocket) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn create_socket(&self, address: SocketAddr) -> io::Result<TcpSocket> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        self.configure_socket(&socket).map(|()| socket)
+    }
+}
+
+impl SocketOptions for TcpNetwork {}
+
+impl SocketOptions for ClusterNetwork {
+    #[cfg(target_os = "linux")]
+    fn configure_socket(&self, socket: &TcpSocket) -> io::Result<()> {
+        Ok(rustix::net::sockopt::set_tcp_congestion(socket, "reno")?)
+    }
 }
 
 #[async_trait]
-impl Network for TcpNetwork {
+impl<T: SocketOptions> Network for T {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        configure_stream(TcpStream::connect(address).await?)
+        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+        for address in lookup_host(address).await? {
+            match async { self.create_socket(address)?.connect(address).await }.await {
+                Ok(stream) => return configure_stream(stream),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let listener = bind_listener(address).await.map_err(|error| {
+        let bind = async {
+            let address =
+                lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let socket = self.create_socket(address)?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(LISTEN_BACKLOG)
+        };
+        let listener = bind.await.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on address={address}: {error}"))
         })?;
         Ok(Box::new(listener))
