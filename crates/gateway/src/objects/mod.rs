@@ -1,6 +1,7 @@
 //! Object operations over the storage nodes and the index.
 
 mod get;
+mod hashing;
 mod put;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use groupstore_index::IndexClient;
 use groupstore_index::protocol::{Command, Outcome};
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::ShardId;
+use hashing::Md5Batcher;
 pub use put::{BodyGuard, StoredBody};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -35,6 +37,7 @@ pub struct ObjectStore {
     environment: Environment,
     blobs: BlobClient,
     index: IndexClient,
+    md5_batcher: Md5Batcher,
     body_budget: Arc<Semaphore>,
 }
 
@@ -46,6 +49,7 @@ impl ObjectStore {
             environment: client.environment().clone(),
             blobs: BlobClient::start(client.clone(), maps),
             index,
+            md5_batcher: Md5Batcher::new(client.environment().clone()),
             body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
         })
     }

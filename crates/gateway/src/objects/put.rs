@@ -11,11 +11,11 @@ use groupstore_index::IndexClient;
 use groupstore_index::protocol::Command;
 use groupstore_index::rows::{BlobExtent, Content};
 use groupstore_runtime::observe_stage;
-use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, Payload, ShardId};
-use md5::{Digest, Md5};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, ShardId};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use super::hashing::{Md5Digest, Md5Stream};
 use super::{ObjectStore, start_deadline};
 use crate::GatewayError;
 
@@ -52,7 +52,7 @@ impl ObjectStore {
             .clone()
             .try_acquire_many_owned(buffered_length)
             .map_err(|_| GatewayError::Overloaded)?;
-        let mut reader = ChunkReader { body: pin!(body), remainder: Bytes::new(), md5: Md5::new() };
+        let mut reader = ChunkReader { body: pin!(body), remainder: Bytes::new() };
         let shard_id = self.index.find_shard(object);
         let blob_id = BlobId(self.environment.generate_bytes());
         let mut owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
@@ -61,7 +61,8 @@ impl ObjectStore {
         let (content, md5, deadline);
         if size <= CHUNK_LENGTH.into() {
             let data = reader.read_chunk(size as usize).await?;
-            md5 = reader.finish().await?;
+            reader.finish().await?;
+            let digest = self.md5_batcher.submit_body(data.clone());
             deadline = start_deadline();
             content = match size {
                 0 => Content::Empty,
@@ -70,11 +71,12 @@ impl ObjectStore {
                     chunk: self.write_chunk(&owner, data, deadline).await?,
                 },
             };
+            md5 = digest.wait_for_digest().await;
         } else {
             open_blob = Some(OpenBlob { index: self.index.clone(), shard_id, blob_id });
             let extent = BlobExtent { blob_id, size, chunk_length: CHUNK_LENGTH };
-            self.write_blob(&mut owner, extent, &mut reader).await?;
-            md5 = reader.finish().await?;
+            md5 = self.write_blob(&mut owner, extent, &mut reader).await?;
+            reader.finish().await?;
             deadline = start_deadline();
             content = Content::Blobs(vec![extent]);
         }
@@ -90,11 +92,11 @@ impl ObjectStore {
     async fn write_chunk(
         &self,
         owner: &ChunkOwner,
-        data: Payload,
+        data: Bytes,
         deadline: Instant,
     ) -> Result<Chunk, GatewayError> {
         let start = Instant::now();
-        let result = self.blobs.write_chunk(owner, data, deadline).await;
+        let result = self.blobs.write_chunk(owner, data.into(), deadline).await;
         observe_stage!("gateway_append", start);
         Ok(result?)
     }
@@ -105,12 +107,14 @@ impl ObjectStore {
         owner: &mut ChunkOwner,
         extent: BlobExtent,
         reader: &mut ChunkReader<'_, impl Stream<Item = Result<Bytes, E>>>,
-    ) -> Result<(), E> {
+    ) -> Result<Md5Digest, E> {
+        let mut md5 = Md5Stream::new();
         let shard_id = self.index.find_shard(&owner.object);
         let mut unread_size = extent.size;
         let mut data = reader.read_chunk(extent.chunk_length as usize).await?;
         while !data.is_empty() {
             unread_size -= data.len() as u64;
+            let hash = md5.submit_chunk(data.clone(), self.environment.clone());
             let store = async {
                 let deadline = start_deadline();
                 let chunk = self.write_chunk(owner, data, deadline).await?;
@@ -119,9 +123,10 @@ impl ObjectStore {
             };
             let receive = reader.read_chunk(unread_size.min(extent.chunk_length.into()) as usize);
             (_, data) = futures::future::try_join(store, receive).await?;
+            hash.await;
             owner.chunk_index += 1;
         }
-        Ok(())
+        Ok(md5.wait_for_digest().await)
     }
 }
 
@@ -149,11 +154,10 @@ impl Drop for OpenBlob {
 struct ChunkReader<'a, S> {
     body: Pin<&'a mut S>,
     remainder: Bytes,
-    md5: Md5,
 }
 
 impl<E, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'_, S> {
-    async fn read_chunk(&mut self, length: usize) -> Result<Payload, E> {
+    async fn read_chunk(&mut self, length: usize) -> Result<Bytes, E> {
         let start = Instant::now();
         let mut data = Vec::with_capacity(length);
         while data.len() < length {
@@ -164,14 +168,13 @@ impl<E, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'_, S> {
                 &self.remainder.split_to(self.remainder.len().min(length - data.len())),
             );
         }
-        self.md5.update(&data);
         observe_stage!("gateway_receive", start);
         Ok(data.into())
     }
 
     /// Reads to the end of the body, where its signature and checksums are verified.
-    async fn finish(mut self) -> Result<[u8; 16], E> {
+    async fn finish(mut self) -> Result<(), E> {
         while self.body.try_next().await?.is_some() {}
-        Ok(self.md5.finalize().into())
+        Ok(())
     }
 }

@@ -1,0 +1,226 @@
+//! Computes the MD5 of many bodies at once, in the lanes of SIMD registers.
+//!
+//! A body is submitted before its append, and its digest is needed only afterwards, so a batch
+//! fills during the disk sync. It runs when it is full or when one of its digests is needed.
+//! Invariant: every job in an open batch has a live [`PendingDigest`], so no batch is left behind.
+
+use bytes::Bytes;
+use groupstore_runtime::Environment;
+use groupstore_runtime::metrics::{Histogram, get_batch_histogram};
+use md5_many::{Md5Many, Md5State};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+
+pub type Md5Digest = [u8; 16];
+
+/// Two interleaved AVX-512 registers.
+const MAX_BATCH_SIZE: usize = 32;
+/// With fewer concurrent bodies than this, SIMD gains nothing, and each is hashed at once.
+const MIN_CONCURRENT_BODY_COUNT: usize = 3;
+/// A batch of bodies below this length takes less time than waking another thread.
+const MIN_OFFLOADED_LENGTH: usize = 16 << 10;
+/// A batch takes as long as its longest body, so each power of two has its own.
+const SIZE_CLASS_COUNT: usize = 10;
+
+#[derive(Default)]
+struct SizeClass {
+    batch_number: u64,
+    jobs: Vec<(Bytes, oneshot::Sender<Md5Digest>)>,
+    pending_digest_count: usize,
+}
+
+pub struct Md5Batcher {
+    environment: Environment,
+    size_classes: [Mutex<SizeClass>; SIZE_CLASS_COUNT],
+    batch_sizes: Histogram,
+}
+
+impl Md5Batcher {
+    pub fn new(environment: Environment) -> Self {
+        Self {
+            environment,
+            size_classes: Default::default(),
+            batch_sizes: get_batch_histogram("md5"),
+        }
+    }
+
+    pub fn submit_body(&self, body: Bytes) -> PendingDigest<'_> {
+        let class_index = usize::BITS - (body.len() / MIN_OFFLOADED_LENGTH).leading_zeros();
+        let size_class = &self.size_classes[(class_index as usize).min(SIZE_CLASS_COUNT - 1)];
+        let (sender, receiver) = oneshot::channel();
+        let mut class = size_class.lock();
+        let batch_number = class.batch_number;
+        class.jobs.push((body, sender));
+        class.pending_digest_count += 1;
+        if class.jobs.len() == MAX_BATCH_SIZE
+            || class.pending_digest_count < MIN_CONCURRENT_BODY_COUNT
+        {
+            self.start_batch(class);
+        }
+        PendingDigest {
+            membership: BatchMembership { batcher: self, size_class, batch_number },
+            receiver,
+        }
+    }
+
+    fn start_batch(&self, mut class: MutexGuard<SizeClass>) {
+        class.batch_number += 1;
+        let jobs: Vec<_> = class.jobs.drain(..).collect();
+        drop(class);
+        self.batch_sizes.observe(jobs.len() as f64);
+        let is_offloaded = jobs[0].0.len() >= MIN_OFFLOADED_LENGTH;
+        let hash_batch = move || {
+            let bodies: Vec<_> = jobs.iter().map(|(body, _)| &body[..]).collect();
+            let mut digests = [Md5Digest::default(); MAX_BATCH_SIZE];
+            Md5Many::new().hash_many(&bodies, &mut digests);
+            for ((_, sender), digest) in jobs.into_iter().zip(digests) {
+                let _ = sender.send(digest);
+            }
+        };
+        if is_offloaded {
+            self.environment.system.spawn_blocking(Box::new(hash_batch));
+        } else {
+            hash_batch();
+        }
+    }
+}
+
+pub struct PendingDigest<'a> {
+    membership: BatchMembership<'a>,
+    receiver: oneshot::Receiver<Md5Digest>,
+}
+
+impl PendingDigest<'_> {
+    pub async fn wait_for_digest(self) -> Md5Digest {
+        drop(self.membership);
+        receive_result(self.receiver).await
+    }
+}
+
+/// Dropping it starts its batch, if that is still open.
+struct BatchMembership<'a> {
+    batcher: &'a Md5Batcher,
+    size_class: &'a Mutex<SizeClass>,
+    batch_number: u64,
+}
+
+impl Drop for BatchMembership<'_> {
+    fn drop(&mut self) {
+        let mut class = self.size_class.lock();
+        class.pending_digest_count -= 1;
+        if class.batch_number == self.batch_number {
+            self.batcher.start_batch(class);
+        }
+    }
+}
+
+/// Hashes the chunks of one long body in order, concurrently with their reception.
+pub struct Md5Stream(oneshot::Receiver<Md5State>);
+
+impl Md5Stream {
+    pub fn new() -> Self {
+        let (sender, receiver) = oneshot::channel();
+        let _ = sender.send(Md5State::new());
+        Self(receiver)
+    }
+
+    /// Returns a future that completes when `chunk` has been hashed.
+    pub fn submit_chunk(&mut self, chunk: Bytes, environment: Environment) -> impl Future + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let previous_state = std::mem::replace(&mut self.0, receiver);
+        tokio::spawn(async move {
+            let mut state = receive_result(previous_state).await;
+            let hash_chunk = move || {
+                state.update(&chunk);
+                let _ = sender.send(state);
+            };
+            environment.run_blocking(hash_chunk).await;
+        })
+    }
+
+    pub async fn wait_for_digest(self) -> Md5Digest {
+        receive_result(self.0).await.finalize()
+    }
+}
+
+/// The executor drops queued work only at shutdown, which also drops the waiting task.
+async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(result) => result,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use md5::{Digest, Md5};
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// The body starts at a random alignment.
+    fn generate_body(length: usize, random: &mut StdRng) -> Bytes {
+        let offset = random.random_range(0..64);
+        let mut bytes = vec![0; offset + length];
+        random.fill(&mut bytes[..]);
+        Bytes::from(bytes).slice(offset..)
+    }
+
+    async fn check_digests(lengths: impl IntoIterator<Item = usize>, random: &mut StdRng) {
+        let batcher = Md5Batcher::new(Environment::new_production());
+        let bodies = lengths.into_iter().map(|length| generate_body(length, random));
+        let jobs: Vec<_> = bodies.map(|body| (batcher.submit_body(body.clone()), body)).collect();
+        for (digest, body) in jobs {
+            assert_eq!(
+                digest.wait_for_digest().await,
+                Md5::digest(&body).0,
+                "length={}",
+                body.len()
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn equal_lengths_match_the_reference_in_every_batch_size() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for body_count in 1..MAX_BATCH_SIZE + MIN_CONCURRENT_BODY_COUNT {
+            for length in (0..=130).chain([4096, 16_383, 16_384, 20_023]) {
+                check_digests(vec![length; body_count], random).await;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn mixed_lengths_match_the_reference_in_every_size_class() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let many_small_batches = (6..14).cycle().take(1000).zip((1..70).cycle());
+        for (bit_count, body_count) in
+            many_small_batches.chain((14..=23).zip((4..=40).rev().step_by(4)))
+        {
+            let lengths: Vec<_> =
+                (0..body_count).map(|_| random.random_range(0..1 << bit_count)).collect();
+            check_digests(lengths, random).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn cancelled_requests_release_their_bodies() {
+        let batcher = Md5Batcher::new(Environment::new_production());
+        let body = Bytes::from(vec![1; 100]);
+        drop([(); 10].map(|()| batcher.submit_body(body.clone())));
+        assert!(body.is_unique());
+    }
+
+    #[tokio::test]
+    async fn stream_matches_the_reference() {
+        let random = &mut StdRng::seed_from_u64(2);
+        let (mut stream, mut reference) = (Md5Stream::new(), Md5::new());
+        for length in [1 << 20, 1, 63, 64, 100_001] {
+            let chunk = generate_body(length, random);
+            reference.update(&chunk);
+            drop(stream.submit_chunk(chunk, Environment::new_production()));
+        }
+        assert_eq!(stream.wait_for_digest().await, reference.finalize().0);
+    }
+}
