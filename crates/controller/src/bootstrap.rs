@@ -2,18 +2,19 @@
 //!
 //! This is an explicit step, because a node cannot tell a new cluster from its own wiped disk.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use groupstore_consensus::RaftGroupId;
-use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer};
+use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer, ReplicaStatus};
 use groupstore_index::protocol::Command as ShardCommand;
 use groupstore_rpc::{Client, RpcError};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Credential;
 use crate::protocol::{Command, Rejection};
+use crate::reconciler::placement::place_groups;
+use crate::service::DescribeNode;
 use crate::{
     ClusterMap, ClusterSettings, ControllerClient, NodeDescriptor, Role, retry_until_available,
 };
@@ -46,13 +47,13 @@ pub async fn initialize_cluster(
     root_credential: Credential,
 ) -> Result<(), BootstrapError> {
     let (statuses, peers) = discover_peers(client, index_addresses).await?;
-    let map = create_initial_map(&peers, settings)?;
+    let map = create_initial_map(client, &peers, settings).await?;
     for (status, peer) in statuses.iter().zip(&peers) {
-        if status
-            .replicas
-            .iter()
-            .any(|replica| map.groups.get(usize::from(replica.group_id.0)) != Some(&replica.voters))
-        {
+        let is_expected = |replica: &ReplicaStatus| {
+            let expected = map.groups.get(usize::from(replica.group_id.0));
+            expected.is_some_and(|expected| replica.voters.iter().all(|id| expected.contains(id)))
+        };
+        if !status.replicas.iter().all(is_expected) {
             return Err(BootstrapError::MembershipConflict(peer.address.clone()));
         }
     }
@@ -117,25 +118,34 @@ async fn wait_for_status(client: &Client, address: &str) -> Result<NodeStatus, R
     }
 }
 
-fn create_initial_map(
+/// A placeholder, which the node replaces when it registers.
+pub fn describe_peer(peer: &Peer) -> NodeDescriptor {
+    NodeDescriptor::new(Role::Index, &peer.address, &peer.address)
+}
+
+/// Forgets all index nodes and gateways, and places every group on `nodes`.
+pub fn set_index_nodes(map: &mut ClusterMap, nodes: Vec<(NodeId, NodeDescriptor)>) {
+    let node_ids = nodes.iter().map(|(node_id, _)| *node_id).collect();
+    map.nodes.retain(|_, node| node.role == Role::Storage);
+    map.nodes.extend(nodes.into_iter().map(|(node_id, descriptor)| (node_id, descriptor.into())));
+    map.groups = place_groups(map, node_ids);
+}
+
+async fn create_initial_map(
+    client: &Client,
     peers: &[Peer],
     settings: ClusterSettings,
 ) -> Result<ClusterMap, BootstrapError> {
-    // Each node replaces its descriptor when it registers.
-    let describe_peer = |Peer { node_id, address }: &Peer| {
-        (*node_id, NodeDescriptor::new(Role::Index, address, address).into())
-    };
-    let nodes: BTreeMap<_, _> = peers.iter().map(describe_peer).collect();
     let replica_count = usize::from(settings.index_replica_count);
-    if nodes.len() < peers.len() {
-        return Err(BootstrapError::DuplicateNode);
-    }
     if peers.len() < replica_count {
         return Err(BootstrapError::TooFewNodes { replica_count, node_count: peers.len() });
     }
-    let mut node_ids = peers.iter().map(|peer| peer.node_id).cycle();
-    let groups = (0..=settings.shard_count)
-        .map(|_| node_ids.by_ref().take(replica_count).collect())
-        .collect();
-    Ok(ClusterMap { nodes, groups, ..ClusterMap::new(settings) })
+    let deadline = Instant::now() + NODE_TIMEOUT;
+    let descriptors = try_join_all(peers.iter().map(|peer| client.call(&peer.address, &DescribeNode, deadline))).await?;
+    let mut map = ClusterMap::new(settings);
+    set_index_nodes(&mut map, peers.iter().map(|peer| peer.node_id).zip(descriptors).collect());
+    if map.nodes.len() < peers.len() {
+        return Err(BootstrapError::DuplicateNode);
+    }
+    Ok(map)
 }

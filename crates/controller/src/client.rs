@@ -1,8 +1,11 @@
-//! Talks to the controller, and keeps a node's copy of the cluster map current.
+//! Talks to the controller, wherever it has moved, and routes requests by the newest known map.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use parking_lot::Mutex;
 use groupstore_consensus::protocol::{Operation, Peer};
 use groupstore_consensus::{ExecuteError, GroupClient, RaftGroupId};
 use groupstore_index::IndexClient;
@@ -13,10 +16,12 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::heartbeat::Heartbeat;
 use crate::protocol::{Command, Query, Rejection};
-use crate::{CONTROLLER_GROUP_ID, ClusterMap, DiskReport, NodeDescriptor};
+use crate::{CONTROLLER_GROUP_ID, ClusterMap, MapChange, NodeDescriptor, Registration, Role};
 
-const MAP_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DISCOVERY_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -34,41 +39,63 @@ pub enum ControllerError {
 #[derive(Clone)]
 pub struct ControllerClient {
     groups: GroupClient,
+    shared: Arc<Shared>,
 }
 
-/// Repeats `attempt(deadline)` while the cluster is unreachable or not yet initialized.
+#[derive(Default)]
+struct Shared {
+    seed_addresses: Vec<String>,
+    map: Mutex<Option<Arc<ClusterMap>>>,
+    discovery_lock: tokio::sync::Mutex<()>,
+    is_restart_requested: watch::Sender<bool>,
+}
+
+/// Repeats `attempt(deadline)` while the cluster is unreachable or not yet initialized, and
+/// when the map changes concurrently.
 pub async fn retry_until_available<T, F>(attempt: impl Fn(Instant) -> F) -> Result<T, Rejection>
 where
     F: Future<Output = Result<T, ControllerError>>,
 {
-    loop {
+ let mut warned_at = Instant::now();   loop {
         match attempt(Instant::now() + ATTEMPT_TIMEOUT).await {
             Ok(value) => return Ok(value),
-            Err(ControllerError::Rejected(rejection)) if rejection != Rejection::NotInitialized => {
+            Err(ControllerError::Rejected(rejection)) if !matches!(rejection, Rejection::NotInitialized | Rejection::StaleMap) => {
                 return Err(rejection);
             }
-            Err(error) => tracing::warn!(%error, "waiting for the cluster"),
+            Err(error) if warned_at.elapsed() >= WARNING_INTERVAL => {
+ warned_at = Instant::now();
+ tracing::warn!(%error, "waiting for the cluster");
+}
+Err(_) => {}
         }
         sleep(RETRY_DELAY).await;
     }
 }
 
 impl ControllerClient {
-    /// `seed_addresses` are the RPC addresses of the index nodes that host the controller.
+    /// `seed_addresses` are the RPC addresses of any index nodes.
     pub fn new(client: Client, seed_addresses: &[String]) -> Self {
-        let groups = GroupClient::new(client);
-        let create_seed = |address: &String| Peer { node_id: NodeId(0), address: address.clone() };
-        groups.set_replicas(CONTROLLER_GROUP_ID, seed_addresses.iter().map(create_seed).collect());
-        Self { groups }
+        let shared = Arc::new(Shared { seed_addresses: seed_addresses.to_vec(), ..Shared::default() });
+        let controller = Self { groups: GroupClient::new(client), shared };
+        controller.groups.set_replicas(CONTROLLER_GROUP_ID, controller.list_controller_peers(None));
+        controller
     }
 
     pub fn rpc_client(&self) -> &Client {
         self.groups.rpc_client()
     }
 
+    pub fn group_client(&self) -> &GroupClient {
+        &self.groups
+    }
+
+    pub fn seed_addresses(&self) -> &[String] {
+        &self.shared.seed_addresses
+    }
+
     /// The returned client shares this one's routes, which [`Self::watch_map`] keeps current.
     pub fn create_index_client(&self, map: &ClusterMap) -> IndexClient {
-        self.update_routes(map);
+        self.install_map(Arc::new(map.clone()));
         IndexClient::new(self.groups.clone(), map.settings.shard_count)
     }
 
@@ -94,9 +121,34 @@ impl ControllerClient {
         input: &impl Serialize,
         deadline: Instant,
     ) -> Result<R, ControllerError> {
-        let response: Result<R, Rejection> =
-            self.groups.execute(CONTROLLER_GROUP_ID, operation, input, deadline).await?;
+        let response: Result<R, Rejection> = tokio::select! {
+            biased;
+            result = self.groups.execute(CONTROLLER_GROUP_ID, operation, input, deadline) => result?,
+            never = self.search_for_controller() => match never {},
+        };
         Ok(response?)
+    }
+
+    /// Redirects a slow request, in case the controller has left every node on its route.
+    async fn search_for_controller(&self) -> Infallible {
+        sleep(DISCOVERY_INTERVAL).await;
+        let _discovery = self.shared.discovery_lock.lock().await;
+        loop {
+            sleep(DISCOVERY_INTERVAL).await;
+            self.discover_map(Instant::now() + 2 * DISCOVERY_INTERVAL).await;
+        }
+    }
+
+    /// Returns the newest map that any known index node has cached. It needs no quorum.
+    pub async fn discover_map(&self, deadline: Instant) -> Option<Arc<ClusterMap>> {
+        let map = self.get_cached_map();
+        let request = &Heartbeat { known_version: map.as_ref().map_or(0, |map| map.version), ..Heartbeat::default() };
+        join_all(self.list_controller_peers(map.as_deref()).into_iter().map(|peer| async move {
+            let response = self.rpc_client().call(&peer.address, request, deadline).await;
+            response.ok()?.newer_map.map(|map| self.install_map(map))
+        }))
+        .await;
+        self.get_cached_map()
     }
 
     /// Waits for the controller, and returns the map that holds this registration.
@@ -106,54 +158,76 @@ impl ControllerClient {
         descriptor: NodeDescriptor,
         directory_ids: Vec<u64>,
     ) -> Result<ClusterMap, Rejection> {
-        let command = Command::RegisterNode { node_id, descriptor, directory_ids };
-        retry_until_available(|deadline| self.run_command(&command, deadline)).await
+        let registration_id = self.rpc_client().environment().generate_in_range(1..u64::MAX);
+        let template = &Registration { node_id, descriptor, directory_ids, registration_id, known_version: 0 };
+        retry_until_available(|deadline| async move {
+            let known_version = self.refresh_map(deadline).await?.version;
+            let command = Command::RegisterNode(Registration { known_version, ..template.clone() });
+            self.run_command(&command, deadline).await
+        })
+        .await
+    }
+
+    /// Applies `changes` if `map` is still the current version, and returns the new map.
+    pub async fn update_map(&self, map: &ClusterMap, changes: Vec<MapChange>, deadline: Instant) -> Result<Arc<ClusterMap>, ControllerError> {
+        let command = Command::UpdateMap { expected_version: map.version, changes };
+        Ok(self.install_map(self.run_command(&command, deadline).await?))
     }
 
     /// Reads the current map linearizably.
     pub async fn fetch_map(&self, deadline: Instant) -> Result<ClusterMap, ControllerError> {
-        let map: Option<_> = self.run_query(&Query::GetMap { known_version: 0 }, deadline).await?;
-        Ok(map.ok_or(Rejection::NotInitialized)?)
+        self.refresh_map(deadline).await.map(Arc::unwrap_or_clone)
     }
 
-    /// Like [`Self::watch_map`], for the registered node `node_id`.
-    pub fn start_heartbeats(
-        &self,
-        _node_id: NodeId,
-        map: ClusterMap,
-        _report_disks: impl Fn() -> Vec<DiskReport> + Send + Sync + 'static,
-    ) -> MapWatch {
-        self.watch_map(map)
+    /// Like [`Self::fetch_map`], without a copy.
+    pub async fn refresh_map(&self, deadline: Instant) -> Result<Arc<ClusterMap>, ControllerError> {
+        let cached = self.get_cached_map();
+        let query = Query::GetMap { known_version: cached.as_ref().map_or(0, |map| map.version) };
+        let newer: Option<_> = self.run_query(&query, deadline).await?;
+        Ok(self.install_map(newer.or(cached).ok_or(Rejection::NotInitialized)?))
     }
 
-    /// Polls for newer maps until every clone of the returned watch is dropped.
-    pub fn watch_map(&self, map: ClusterMap) -> MapWatch {
-        self.update_routes(&map);
-        let (sender, receiver) = watch::channel(Arc::new(map));
-        let client = self.clone();
-        tokio::spawn(async move {
-            while !sender.is_closed() {
-                sleep(MAP_POLL_INTERVAL).await;
-                let query = Query::GetMap { known_version: sender.borrow().version };
-                match client.run_query(&query, Instant::now() + ATTEMPT_TIMEOUT).await {
-                    Ok(Some(map)) => {
-                        client.update_routes(&map);
-                        sender.send_replace(Arc::new(map));
-                    }
-                    Ok(None) => {}
-                    Err(error) => tracing::warn!(%error, "cannot refresh the cluster map"),
-                }
-            }
-        });
-        receiver
+    pub fn get_cached_map(&self) -> Option<Arc<ClusterMap>> {
+        self.shared.map.lock().clone()
     }
 
-    fn update_routes(&self, map: &ClusterMap) {
-        for (group_id, replicas) in (0..).map(RaftGroupId).zip(&map.groups) {
-            self.groups.set_replicas(
-                group_id,
-                replicas.iter().filter_map(|node_id| map.find_peer(*node_id)).collect(),
-            );
+    /// Resolves when the heartbeats show that this process must stop and register again: it is no
+    /// longer in the map, or a fenced disk needs a new incarnation.
+    pub async fn wait_for_restart_request(&self) {
+        drop(self.shared.is_restart_requested.subscribe().wait_for(|is_requested| *is_requested).await);
+    }
+
+    pub(crate) fn request_restart(&self) {
+        self.shared.is_restart_requested.send_replace(true);
+    }
+
+    /// Keeps and returns the newer of `map` and the cached map.
+    pub(crate) fn install_map(&self, map: Arc<ClusterMap>) -> Arc<ClusterMap> {
+        let mut cached = self.shared.map.lock();
+        if let Some(current) = cached.as_ref().filter(|current| current.version >= map.version) {
+            return current.clone();
         }
+        self.groups.set_replicas(CONTROLLER_GROUP_ID, self.list_controller_peers(Some(&map)));
+        for (group_id, replicas) in (0..).map(RaftGroupId).zip(&map.groups).skip(1) {
+            self.groups.set_replicas(group_id, replicas.iter().filter_map(|node_id| map.find_peer(*node_id)).collect());
+        }
+        cached.insert(map).clone()
+    }
+
+    /// Lists the controller's voters, then the other index nodes, then the remaining seeds.
+    pub(crate) fn list_controller_peers(&self, map: Option<&ClusterMap>) -> Vec<Peer> {
+        let mut peers = Vec::new();
+        if let Some(map) = map {
+            let is_voter = |node_id| map.groups.first().is_some_and(|voters| voters.contains(&node_id));
+            let nodes = map.list_nodes(Role::Index).filter(|(node_id, node)| node.is_up || is_voter(*node_id));
+            peers.extend(nodes.filter_map(|(node_id, _)| map.find_peer(node_id)));
+            peers.sort_by_key(|peer| !is_voter(peer.node_id));
+        }
+        for address in &self.shared.seed_addresses {
+            if peers.iter().all(|peer| peer.address != *address) {
+                peers.push(Peer { node_id: NodeId(0), address: address.clone() });
+            }
+        }
+        peers
     }
 }

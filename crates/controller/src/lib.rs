@@ -6,8 +6,12 @@
 mod bootstrap;
 pub mod catalog;
 mod client;
+mod heartbeat;
 mod map;
+mod membership;
 pub mod protocol;
+mod reconciler;
+mod service;
 mod state_machine;
 
 pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster};
@@ -17,7 +21,10 @@ use groupstore_index::ShardStateMachine;
 pub use map::{
     ClusterMap, ClusterSettings, DiskEntry, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
 };
-pub use protocol::DiskReport;
+pub use heartbeat::DiskReport;
+pub use membership::{MapChange, Registration};
+pub use reconciler::replicas::find_leaders;
+pub use service::{ControllerService, ServiceOptions};
 
 pub const CONTROLLER_GROUP_ID: RaftGroupId = RaftGroupId(0);
 

@@ -78,11 +78,15 @@ pub struct NodeEntry {
     pub is_up: bool,
     /// Whether its fragments and replicas are being moved away, so that it can be removed.
     pub is_draining: bool,
+    /// Identifies the process that registered last.
+    pub registration_id: u64,
+    /// The first map version that holds that registration.
+    pub registered_version: u64,
 }
 
 impl From<NodeDescriptor> for NodeEntry {
     fn from(descriptor: NodeDescriptor) -> Self {
-        Self { descriptor, is_up: true, is_draining: false }
+        Self { descriptor, is_up: true, is_draining: false, registration_id: 0, registered_version: 0 }
     }
 }
 
@@ -123,6 +127,10 @@ pub struct DiskEntry {
     pub node_id: NodeId,
     pub incarnation: u32,
     pub state: DiskState,
+    /// Whether an operator has drained it. It then stays out of use when its node restarts.
+    pub is_draining: bool,
+    /// Whether it fails I/O, or its node runs without it.
+    pub has_failed: bool,
     /// Coarse, so that writes rarely change the map.
     pub space: DiskSpace,
 }
@@ -134,8 +142,10 @@ impl DiskEntry {
             node_id,
             incarnation: 1,
             state: DiskState::Active,
-            space: DiskSpace::default(),
-        }
+is_draining: false, has_failed: false, space: DiskSpace::default() } }
+
+    pub fn provides_redundancy(&self) -> bool {
+        matches!(self.state, DiskState::Active | DiskState::Draining)
     }
 }
 
@@ -167,6 +177,58 @@ impl ClusterMap {
             .iter()
             .find(|(_, disk)| disk.directory_id == directory_id)
             .map(|(disk_id, disk)| (*disk_id, disk))
+    }
+
+    pub fn list_nodes(&self, role: Role) -> impl Iterator<Item = (NodeId, &NodeEntry)> {
+        self.nodes.iter().filter(move |(_, node)| node.role == role).map(|(id, node)| (*id, node))
+    }
+
+    pub fn list_down_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(|(_, node)| !node.is_up).map(|(node_id, _)| *node_id)
+    }
+
+    pub fn list_disks(&self, node_id: NodeId) -> impl Iterator<Item = (DiskId, &DiskEntry)> {
+        self.disks.iter().filter(move |(_, disk)| disk.node_id == node_id).map(|(id, disk)| (*id, disk))
+    }
+
+    pub fn count_replicas(&self, node_id: NodeId) -> usize {
+        self.groups.iter().filter(|voters| voters.contains(&node_id)).count()
+    }
+
+    pub fn sum_active_space(&self) -> DiskSpace {
+        let disks = self.disks.values().filter(|disk| disk.state == DiskState::Active);
+        disks.fold(DiskSpace::default(), |total, disk| DiskSpace {
+            capacity_bytes: total.capacity_bytes.saturating_add(disk.space.capacity_bytes),
+            free_bytes: total.free_bytes.saturating_add(disk.space.free_bytes),
+        })
+    }
+
+    pub fn is_disk_available(&self, disk: &DiskEntry) -> bool {
+        !disk.has_failed && self.nodes[&disk.node_id].is_up
+    }
+
+    pub fn is_node_empty(&self, node_id: NodeId) -> bool {
+        self.count_replicas(node_id) == 0
+            && self.list_disks(node_id).all(|(_, disk)| disk.state == DiskState::Evacuated)
+    }
+
+    /// Whether the node is down, and a node with an empty directory has taken its name and address.
+    pub fn is_superseded(&self, node_id: NodeId) -> bool {
+        let old = &self.nodes[&node_id];
+        let is_successor = |new: &NodeEntry| {
+            new.is_up && (new.role, &new.name, &new.address) == (old.role, &old.name, &old.address)
+        };
+        !old.is_up && self.nodes.values().any(is_successor)
+    }
+
+    /// Whether so many storage nodes are down that a network partition is the likely cause. Their
+    /// disks are then marked lost only by an operator.
+    pub fn is_repair_suspended(&self) -> bool {
+        let awaits_repair = |node_id: &NodeId| {
+            self.list_disks(*node_id).any(|(_, disk)| disk.provides_redundancy()) && !self.is_superseded(*node_id)
+        };
+        let limit = (self.list_nodes(Role::Storage).count() / 10).max(self.settings.parity_count.into());
+        self.list_down_nodes().filter(awaits_repair).nth(limit).is_some()
     }
 
     /// No two fragments of a chunk are placed on disks with the same failure domain.

@@ -1,10 +1,11 @@
 //! The commands and queries of the controller. Each returns `Result<T, Rejection>`.
 
+use groupstore_consensus::protocol::Peer;
 use groupstore_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential};
-use crate::{ClusterMap, DiskSpace, NodeDescriptor};
+use crate::{ClusterMap, MapChange, Registration};
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -14,10 +15,17 @@ pub enum Command {
         root_credential: Credential,
     },
     /// Gives each directory a disk ID and a new incarnation. Returns the new [`ClusterMap`].
-    RegisterNode {
-        node_id: NodeId,
-        descriptor: NodeDescriptor,
-        directory_ids: Vec<u64>,
+    RegisterNode(Registration),
+    /// Applies all `changes` or none. Returns the new [`ClusterMap`].
+    UpdateMap {
+        expected_version: u64,
+        changes: Vec<MapChange>,
+    },
+    /// Makes state that may be outdated safe to use: raises every counter, to at least `id_floor`,
+    /// and holds reclamation. `index_nodes` replace the existing ones. Returns the new [`ClusterMap`].
+    Recover {
+        id_floor: u32,
+        index_nodes: Option<Vec<Peer>>,
     },
     /// States that every shard has fenced `incarnation` of a draining or lost disk and holds no
     /// reference to it. Ignored if the disk has a newer incarnation. Returns `()`.
@@ -26,15 +34,6 @@ pub enum Command {
         incarnation: u32,
     },
     Catalog(catalog::Command),
-}
-
-/// What a storage node says about one of its disks in each heartbeat.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct DiskReport {
-    pub disk_id: DiskId,
-    pub space: DiskSpace,
-    /// Whether it currently fails I/O. A full disk has not failed.
-    pub has_failed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +51,12 @@ pub enum Rejection {
     NotInitialized,
     #[error("the cluster is already initialized")]
     AlreadyInitialized,
+    #[error("the cluster map changed after it was read; retry")]
+    StaleMap,
+    #[error("the node or disk still holds fragments or index replicas; drain it first")]
+    NotEmpty,
+    #[error("node_id={0} was removed from the cluster; to rejoin, start it with empty directories")]
+    NodeRemoved(NodeId),
     #[error(transparent)]
     Catalog(#[from] catalog::Rejection),
 }

@@ -5,25 +5,25 @@
 //! | `a` to `l` | the [`catalog`] |
 //! | `m` | [`ClusterMap`] |
 //! | `n` | [`Counters`] |
+//! | `o`, node ID | empty; marks a removed node |
 
 use std::io;
 
 use groupstore_consensus::{LogTime, Reader, StateMachine, Transaction};
-use groupstore_types::{DiskId, NodeId, codec};
-use serde::{Deserialize, Serialize};
+use groupstore_types::{NodeId, codec};
+use serde::Serialize;
 
+use crate::bootstrap::{describe_peer, set_index_nodes};
 use crate::catalog::{self, Credential, encode_credential_key};
+use crate::membership::{Counters, mark_evacuated};
 use crate::protocol::{Command, Query, Rejection};
-use crate::{ClusterMap, DiskEntry, DiskState, NodeDescriptor, Role};
+use crate::{ClusterMap, Role};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
 
-/// Exists once the cluster is initialized.
-#[derive(Default, Serialize, Deserialize)]
-struct Counters {
-    map_version: u64,
-    last_disk_id: u32,
+fn encode_removed_node_key(node_id: NodeId) -> Vec<u8> {
+    codec::encode_after(b"o".to_vec(), &node_id)
 }
 
 pub fn encode_success(value: impl Serialize) -> Vec<u8> {
@@ -77,22 +77,34 @@ fn apply_command(
         Command::Initialize { map, root_credential } => {
             initialize_state(transaction, &mut counters, map, root_credential)?
         }
-        Command::RegisterNode { node_id, descriptor, directory_ids } => {
-            let mut map = load_map(transaction)?;
-            register_node(&mut map, &mut counters, node_id, descriptor, &directory_ids);
-            store_map(transaction, &mut counters, &mut map);
-            encode_success(map)
+        Command::RegisterNode(registration) => {
+            match transaction.get::<()>(&encode_removed_node_key(registration.node_id))? {
+                Some(()) => encode_rejection(Rejection::NodeRemoved(registration.node_id)),
+                None => codec::encode(&edit_map(transaction, &mut counters, |map, counters| registration.apply(map, counters))?),
+            }
+        }
+        Command::UpdateMap { expected_version, .. } if expected_version != counters.map_version => {
+            encode_rejection(Rejection::StaleMap)
+        }
+        Command::UpdateMap { changes, .. } => codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
+            changes.into_iter().try_for_each(|change| change.apply(map, counters))
+        })?),
+        Command::Recover { id_floor, index_nodes } => {
+            codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
+                counters.raise_identifiers(map, id_floor);
+                map.reclamation_hold = Some("the index was recovered, and may lack recent objects".into());
+                if let Some(peers) = index_nodes {
+                    set_index_nodes(map, peers.iter().map(|peer| (peer.node_id, describe_peer(peer))).collect());
+                }
+                Ok(())
+            })?)
         }
         Command::ReportEvacuated { disk_id, incarnation } => {
-            let mut map = load_map(transaction)?;
-            if let Some(disk) = map.disks.get_mut(&disk_id)
-                && disk.incarnation == incarnation
-                && matches!(disk.state, DiskState::Draining | DiskState::Lost)
-            {
-                disk.state = DiskState::Evacuated;
-                store_map(transaction, &mut counters, &mut map);
-            }
-            encode_success(())
+            let result = edit_map(transaction, &mut counters, |map, _| {
+                mark_evacuated(map, disk_id, incarnation);
+                Ok(())
+            })?;
+            codec::encode(&result.map(drop))
         }
         Command::Catalog(command) => catalog::apply_command(transaction, time, command)?,
     };
@@ -100,8 +112,24 @@ fn apply_command(
     Ok(response)
 }
 
-fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {
-    transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))
+/// Stores the edited map, unless `edit` fails or changes nothing.
+fn edit_map(
+    transaction: &mut Transaction,
+    counters: &mut Counters,
+    edit: impl FnOnce(&mut ClusterMap, &mut Counters) -> Result<(), Rejection>,
+) -> io::Result<Result<ClusterMap, Rejection>> {
+    let previous: ClusterMap = transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))?;
+    let mut map = previous.clone();
+    let result = edit(&mut map, counters);
+    if result.is_ok() && (map != previous || counters.map_version != map.version) {
+        for (node_id, node) in &previous.nodes {
+            if node.role != Role::Gateway && !map.nodes.contains_key(node_id) {
+                transaction.put(encode_removed_node_key(*node_id), &());
+            }
+        }
+        store_map(transaction, counters, &mut map);
+    }
+    Ok(result.map(|()| map))
 }
 
 fn store_map(transaction: &mut Transaction, counters: &mut Counters, map: &mut ClusterMap) {
@@ -126,25 +154,3 @@ fn initialize_state(
     Ok(encode_success(()))
 }
 
-fn register_node(
-    map: &mut ClusterMap,
-    counters: &mut Counters,
-    node_id: NodeId,
-    descriptor: NodeDescriptor,
-    directory_ids: &[u64],
-) {
-    // A gateway has no directory, so it has a new ID at every start.
-    map.nodes.retain(|_, node| node.role != Role::Gateway || node.address != descriptor.address);
-    map.nodes.insert(node_id, descriptor.into());
-    for &directory_id in directory_ids {
-        let (disk_id, incarnation) = match map.find_disk(directory_id) {
-            Some((disk_id, disk)) => (disk_id, disk.incarnation + 1),
-            None => {
-                counters.last_disk_id += 1;
-                (DiskId(counters.last_disk_id), 1)
-            }
-        };
-        map.disks
-            .insert(disk_id, DiskEntry { incarnation, ..DiskEntry::new(directory_id, node_id) });
-    }
-}

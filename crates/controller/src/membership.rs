@@ -1,0 +1,181 @@
+//! The deterministic transitions of the cluster map.
+//!
+//! Invariants: a disk ID, and an incarnation of a directory, is never issued twice. A disk becomes
+//! active only with a new incarnation. A disk or node leaves the map only when it holds nothing.
+
+use groupstore_consensus::RaftGroupId;
+use groupstore_types::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::Rejection;
+use crate::{ClusterMap, DiskEntry, DiskReport, DiskState, NodeDescriptor, NodeEntry, Role};
+
+/// How many identifiers a restore assumes were issued after its backup.
+const RECOVERY_ID_MARGIN: u32 = 4096;
+const RECOVERY_VERSION_MARGIN: u64 = 1 << 20;
+
+/// Exists once the cluster is initialized.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub map_version: u64,
+    last_disk_id: u32,
+    /// No directory that is missing from the map holds a group with a higher incarnation.
+    incarnation_floor: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Registration {
+    pub node_id: NodeId,
+    pub descriptor: NodeDescriptor,
+    pub directory_ids: Vec<u64>,
+    /// Random for each process, which makes a duplicate command a no-op.
+    pub registration_id: u64,
+    /// A map version that the process has read, which exposes an earlier process's late command.
+    pub known_version: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapChange {
+    SetLiveness { node_id: NodeId, is_up: bool },
+    /// Also applies to each disk of the node.
+    SetDraining { node_id: NodeId, is_draining: bool },
+    RemoveNode(NodeId),
+    UpdateDisk(DiskReport),
+    DrainDisk(DiskId),
+    MarkDiskLost(DiskId),
+    RemoveDisk(DiskId),
+    SetReplicas(RaftGroupId, Vec<NodeId>),
+    SetReclamationHold(Option<String>),
+}
+
+/// Returns a value above every identifier that was issued after a backup in which `id` was last.
+pub fn raise_identifier(id: u32, id_floor: u32) -> u32 {
+    id.saturating_add(RECOVERY_ID_MARGIN).max(id_floor)
+}
+
+impl Counters {
+    pub fn raise_identifiers(&mut self, map: &mut ClusterMap, id_floor: u32) {
+        let incarnations = map.disks.values_mut().map(|disk| &mut disk.incarnation);
+        for id in incarnations.chain([&mut self.last_disk_id, &mut self.incarnation_floor]) {
+            *id = raise_identifier(*id, id_floor);
+        }
+        self.map_version = (self.map_version + RECOVERY_VERSION_MARGIN).max(u64::from(id_floor) << 16);
+    }
+
+    fn remove_disks(&mut self, map: &mut ClusterMap, is_removed: impl Fn(DiskId, &DiskEntry) -> bool) {
+        for (_, disk) in map.disks.extract_if(.., |disk_id, disk| is_removed(*disk_id, disk)) {
+            self.incarnation_floor = self.incarnation_floor.max(disk.incarnation);
+        }
+    }
+}
+
+impl Registration {
+    pub(crate) fn apply(self, map: &mut ClusterMap, counters: &mut Counters) -> Result<(), Rejection> {
+        let Self { node_id, descriptor, directory_ids, registration_id, known_version } = self;
+        let previous = map.nodes.get(&node_id);
+        if previous.is_some_and(|node| node.registration_id == registration_id) {
+            return Ok(());
+        }
+        let is_draining = previous.is_some_and(|node| node.is_draining);
+        // A gateway has no directory, so it has a new ID at every start.
+        let is_replaced = |id: &NodeId, node: &NodeEntry| {
+            *id == node_id || node.role == Role::Gateway && node.address == descriptor.address
+        };
+        if map.nodes.iter().any(|(id, node)| is_replaced(id, node) && node.registered_version > known_version) {
+            return Err(Rejection::StaleMap);
+        }
+        map.nodes.retain(|id, node| !is_replaced(id, node));
+        let registered_version = map.version + 1;
+        map.nodes.insert(node_id, NodeEntry { descriptor, is_up: true, is_draining, registration_id, registered_version });
+
+        let is_absent = |disk: &DiskEntry| disk.node_id == node_id && !directory_ids.contains(&disk.directory_id);
+        counters.remove_disks(map, |_, disk| is_absent(disk) && disk.state == DiskState::Evacuated);
+        let has_replacement = directory_ids.iter().any(|id| map.find_disk(*id).is_none());
+        for disk in map.disks.values_mut().filter(|disk| is_absent(disk)) {
+            disk.has_failed = true;
+            if has_replacement {
+                disk.state = DiskState::Lost;
+            }
+        }
+        for &directory_id in &directory_ids {
+            let disk_id = map.find_disk(directory_id).map(|(disk_id, _)| disk_id).unwrap_or_else(|| {
+                counters.last_disk_id += 1;
+                DiskId(counters.last_disk_id)
+            });
+            let disk = map.disks.entry(disk_id).or_insert(DiskEntry {
+                incarnation: counters.incarnation_floor,
+                ..DiskEntry::new(directory_id, node_id)
+            });
+            disk.incarnation += 1;
+            disk.has_failed = false;
+            disk.is_draining |= is_draining;
+            // No fence covers the new incarnation, so an evacuated disk must be checked again.
+            disk.state = if disk.is_draining { DiskState::Draining } else { DiskState::Active };
+        }
+        Ok(())
+    }
+}
+
+impl MapChange {
+    /// A change to a node or disk that is not in the map has no effect.
+    pub(crate) fn apply(self, map: &mut ClusterMap, counters: &mut Counters) -> Result<(), Rejection> {
+        match self {
+            Self::SetLiveness { node_id, is_up } => {
+                map.nodes.entry(node_id).and_modify(|node| node.is_up = is_up);
+            }
+            Self::SetDraining { node_id, is_draining } => {
+                map.nodes.entry(node_id).and_modify(|node| node.is_draining = is_draining);
+                let disks = map.disks.values_mut().filter(|disk| disk.node_id == node_id);
+                disks.for_each(|disk| set_draining(disk, is_draining));
+            }
+            Self::RemoveNode(node_id) => {
+                if !map.is_node_empty(node_id) {
+                    return Err(Rejection::NotEmpty);
+                }
+                counters.remove_disks(map, |_, disk| disk.node_id == node_id);
+                map.nodes.remove(&node_id);
+            }
+            Self::UpdateDisk(DiskReport { disk_id, space, has_failed }) => {
+                map.disks.entry(disk_id).and_modify(|disk| (disk.space, disk.has_failed) = (space, has_failed));
+            }
+            Self::DrainDisk(disk_id) => {
+                map.disks.entry(disk_id).and_modify(|disk| set_draining(disk, true));
+            }
+            Self::MarkDiskLost(disk_id) => {
+                if let Some(disk) = map.disks.get_mut(&disk_id).filter(|disk| disk.provides_redundancy()) {
+                    disk.state = DiskState::Lost;
+                }
+            }
+            Self::RemoveDisk(disk_id) => {
+                if map.disks.get(&disk_id).is_some_and(|disk| disk.state != DiskState::Evacuated) {
+                    return Err(Rejection::NotEmpty);
+                }
+                counters.remove_disks(map, |id, _| id == disk_id);
+            }
+            Self::SetReplicas(group_id, voters) => {
+                if let Some(replicas) = map.groups.get_mut(usize::from(group_id.0)) {
+                    *replicas = voters;
+                }
+            }
+            Self::SetReclamationHold(reason) => map.reclamation_hold = reason,
+        }
+        Ok(())
+    }
+}
+
+/// Cancelling a drain leaves `state` alone. The disk's node then registers a new incarnation.
+fn set_draining(disk: &mut DiskEntry, is_draining: bool) {
+    disk.is_draining = is_draining;
+    if is_draining && disk.state == DiskState::Active {
+        disk.state = DiskState::Draining;
+    }
+}
+
+pub fn mark_evacuated(map: &mut ClusterMap, disk_id: DiskId, incarnation: u32) {
+    if let Some(disk) = map.disks.get_mut(&disk_id)
+        && disk.incarnation == incarnation
+        && disk.state != DiskState::Active
+    {
+        disk.state = DiskState::Evacuated;
+    }
+}

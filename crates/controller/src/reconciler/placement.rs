@@ -1,0 +1,157 @@
+//! Chooses the index nodes for each Raft group. Performs no I/O.
+//!
+//! The planner keeps no record of a move. It derives each group's next step from the members that
+//! Raft reports, so a new controller leader continues where the previous one stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use groupstore_consensus::RaftGroupId;
+use groupstore_types::NodeId;
+
+use crate::{ClusterMap, NodeEntry};
+
+/// Bounds the snapshots that one node receives at a time.
+const MAX_LEARNERS_PER_NODE: usize = 2;
+
+#[derive(Debug, Clone, Default)]
+pub struct GroupMembers {
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    AddLearner(NodeId),
+    Promote(NodeId),
+    Remove(NodeId),
+}
+
+/// How many other replicas of a group share a node's host, and how many its failure domain.
+type ConflictCounts = [usize; 2];
+
+pub struct Planner<'a> {
+    map: &'a ClusterMap,
+    /// The nodes that can receive replicas, in order of preference.
+    targets: Vec<NodeId>,
+    /// Nodes that have been down for too long.
+    dead_nodes: BTreeSet<NodeId>,
+    /// Replicas per node, once the moves in progress have finished.
+    replica_counts: BTreeMap<NodeId, isize>,
+    learner_counts: BTreeMap<NodeId, usize>,
+}
+
+/// Returns the voters of the controller and of each shard, for a cluster of empty `nodes`.
+pub fn place_groups(map: &ClusterMap, nodes: Vec<NodeId>) -> Vec<Vec<NodeId>> {
+    let mut planner = Planner::new(map, nodes, BTreeSet::new());
+    let mut groups = vec![Vec::new(); usize::from(map.settings.shard_count) + 1];
+    for voters in &mut groups {
+        while voters.len() < map.settings.index_replica_count.into()
+            && let Some(node_id) = planner.choose_target(voters, voters)
+        {
+            planner.add_replica_count(node_id, 1);
+            voters.push(node_id);
+        }
+        voters.sort_unstable();
+    }
+    groups
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(map: &'a ClusterMap, mut reachable: Vec<NodeId>, dead_nodes: BTreeSet<NodeId>) -> Self {
+        reachable.retain(|id| map.nodes.get(id).is_some_and(|node| node.is_up && !node.is_draining));
+        let (replica_counts, learner_counts) = Default::default();
+        Self { map, targets: reachable, dead_nodes, replica_counts, learner_counts }
+    }
+
+    /// `groups` holds the groups that have a leader. Returns at most one step for each.
+    pub fn plan_steps(mut self, groups: &BTreeMap<RaftGroupId, GroupMembers>) -> BTreeMap<RaftGroupId, Step> {
+        let replica_count = usize::from(self.map.settings.index_replica_count);
+        for (group_id, recorded) in (0..).map(RaftGroupId).zip(&self.map.groups) {
+            let voters = groups.get(&group_id).map_or(recorded, |group| &group.voters);
+            voters.iter().for_each(|node_id| self.add_replica_count(*node_id, 1));
+        }
+        let mut steps = BTreeMap::new();
+        for (&group_id, group) in groups {
+            steps.extend(self.continue_move(group, replica_count).map(|step| (group_id, step)));
+        }
+        // Groups that lack a working voter get the limited learner slots first.
+        let mut idle_groups: Vec<_> = groups.iter().filter(|(id, _)| !steps.contains_key(id)).collect();
+        idle_groups.sort_by_key(|(_, group)| group.voters.iter().filter(|id| !self.is_leaving(**id)).count());
+        for (&group_id, group) in idle_groups {
+            steps.extend(self.start_move(&group.voters, replica_count).map(|step| (group_id, step)));
+        }
+        steps
+    }
+
+    fn continue_move(&mut self, group: &GroupMembers, replica_count: usize) -> Option<Step> {
+        let learner = group.learners.first().copied();
+        let mut members = group.voters.clone();
+        if let Some(learner) = learner {
+            if self.is_leaving(learner) || !self.map.nodes[&learner].is_up {
+                return Some(Step::Remove(learner));
+            }
+            *self.learner_counts.entry(learner).or_default() += 1;
+            self.add_replica_count(learner, 1);
+            members.push(learner);
+        }
+        let rank_voter = |id: &NodeId| {
+            let is_unreachable = !self.targets.contains(id);
+            (self.is_leaving(*id), is_unreachable, self.rank_node(*id, &members))
+        };
+        let surplus = group.voters.iter().copied().max_by_key(rank_voter).filter(|_| members.len() > replica_count);
+        surplus.inspect(|node_id| self.add_replica_count(*node_id, -1));
+        learner.map(Step::Promote).or(surplus.map(Step::Remove))
+    }
+
+    fn start_move(&mut self, voters: &[NodeId], replica_count: usize) -> Option<Step> {
+        let (source, target) = if voters.len() < replica_count {
+            (None, self.choose_target(voters, voters)?)
+        } else {
+            // While a voter is briefly down, its group changes only to replace a leaving voter.
+            let is_stable = voters.iter().all(|node_id| self.targets.contains(node_id));
+            let find_move = |&source: &NodeId| {
+                let others: Vec<_> = voters.iter().copied().filter(|id| *id != source).collect();
+                let target = self.choose_target(voters, &others)?;
+                let source_rank = self.rank_node(source, &others);
+                let (target_conflicts, target_count) = self.rank_node(target, &others);
+                let is_better = is_stable && (target_conflicts, target_count + 1) < source_rank;
+                let is_leaving = self.is_leaving(source);
+                (is_leaving || is_better).then_some((is_leaving, source_rank, source, target))
+            };
+            let (_, _, source, target) = voters.iter().filter_map(find_move).max()?;
+            (Some(source), target)
+        };
+        let learner_count = self.learner_counts.entry(target).or_default();
+        if *learner_count >= MAX_LEARNERS_PER_NODE {
+            return None;
+        }
+        *learner_count += 1;
+        self.add_replica_count(target, 1);
+        source.inspect(|node_id| self.add_replica_count(*node_id, -1));
+        Some(Step::AddLearner(target))
+    }
+
+    fn choose_target(&self, excluded: &[NodeId], neighbors: &[NodeId]) -> Option<NodeId> {
+        let candidates = self.targets.iter().copied().filter(|id| !excluded.contains(id));
+        candidates.min_by_key(|id| self.rank_node(*id, neighbors))
+    }
+
+    /// Lower is a better place for a replica of the group with `members`.
+    fn rank_node(&self, node_id: NodeId, members: &[NodeId]) -> (ConflictCounts, isize) {
+        let count_conflicts = |get_label: fn(&NodeEntry) -> &str| {
+            let label = self.map.nodes.get(&node_id).map(get_label);
+            let others = members.iter().filter(|id| **id != node_id && !self.is_leaving(**id));
+            others.filter(|id| self.map.nodes.get(id).map(get_label) == label).count()
+        };
+        let conflicts = [count_conflicts(|node| &node.host), count_conflicts(|node| node.get_failure_domain())];
+        (conflicts, self.replica_counts.get(&node_id).copied().unwrap_or(0))
+    }
+
+    fn is_leaving(&self, node_id: NodeId) -> bool {
+        self.dead_nodes.contains(&node_id) || self.map.nodes.get(&node_id).is_none_or(|node| node.is_draining)
+    }
+
+    fn add_replica_count(&mut self, node_id: NodeId, change: isize) {
+        *self.replica_counts.entry(node_id).or_default() += change;
+    }
+}
