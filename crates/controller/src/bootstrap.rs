@@ -9,6 +9,7 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer, ReplicaStatus};
 use groupstore_index::protocol::Command as ShardCommand;
 use groupstore_rpc::{Client, RpcError};
+use groupstore_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Credential;
@@ -141,7 +142,9 @@ async fn create_initial_map(
         return Err(BootstrapError::TooFewNodes { replica_count, node_count: peers.len() });
     }
     let deadline = Instant::now() + NODE_TIMEOUT;
-    let descriptors = try_join_all(peers.iter().map(|peer| client.call(&peer.address, &DescribeNode, deadline))).await?;
+    let descriptors =
+        try_join_all(peers.iter().map(|peer| client.call(&peer.address, &DescribeNode, deadline)))
+            .await?;
     let mut map = ClusterMap::new(settings);
     set_index_nodes(&mut map, peers.iter().map(|peer| peer.node_id).zip(descriptors).collect());
     if map.nodes.len() < peers.len() {

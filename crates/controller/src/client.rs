@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use groupstore_consensus::protocol::{Operation, Peer};
 use groupstore_consensus::{ExecuteError, GroupClient, RaftGroupId};
 use groupstore_index::IndexClient;
 use groupstore_rpc::Client;
 use groupstore_types::NodeId;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -56,17 +56,20 @@ pub async fn retry_until_available<T, F>(attempt: impl Fn(Instant) -> F) -> Resu
 where
     F: Future<Output = Result<T, ControllerError>>,
 {
- let mut warned_at = Instant::now();   loop {
+    let mut warned_at = Instant::now();
+    loop {
         match attempt(Instant::now() + ATTEMPT_TIMEOUT).await {
             Ok(value) => return Ok(value),
-            Err(ControllerError::Rejected(rejection)) if !matches!(rejection, Rejection::NotInitialized | Rejection::StaleMap) => {
+            Err(ControllerError::Rejected(rejection))
+                if !matches!(rejection, Rejection::NotInitialized | Rejection::StaleMap) =>
+            {
                 return Err(rejection);
             }
             Err(error) if warned_at.elapsed() >= WARNING_INTERVAL => {
- warned_at = Instant::now();
- tracing::warn!(%error, "waiting for the cluster");
-}
-Err(_) => {}
+                warned_at = Instant::now();
+                tracing::warn!(%error, "waiting for the cluster");
+            }
+            Err(_) => {}
         }
         sleep(RETRY_DELAY).await;
     }
@@ -75,7 +78,8 @@ Err(_) => {}
 impl ControllerClient {
     /// `seed_addresses` are the RPC addresses of any index nodes.
     pub fn new(client: Client, seed_addresses: &[String]) -> Self {
-        let shared = Arc::new(Shared { seed_addresses: seed_addresses.to_vec(), ..Shared::default() });
+        let shared =
+            Arc::new(Shared { seed_addresses: seed_addresses.to_vec(), ..Shared::default() });
         let controller = Self { groups: GroupClient::new(client), shared };
         controller.groups.set_replicas(CONTROLLER_GROUP_ID, controller.list_controller_peers(None));
         controller
@@ -142,7 +146,10 @@ impl ControllerClient {
     /// Returns the newest map that any known index node has cached. It needs no quorum.
     pub async fn discover_map(&self, deadline: Instant) -> Option<Arc<ClusterMap>> {
         let map = self.get_cached_map();
-        let request = &Heartbeat { known_version: map.as_ref().map_or(0, |map| map.version), ..Heartbeat::default() };
+        let request = &Heartbeat {
+            known_version: map.as_ref().map_or(0, |map| map.version),
+            ..Heartbeat::default()
+        };
         join_all(self.list_controller_peers(map.as_deref()).into_iter().map(|peer| async move {
             let response = self.rpc_client().call(&peer.address, request, deadline).await;
             response.ok()?.newer_map.map(|map| self.install_map(map))
@@ -159,7 +166,8 @@ impl ControllerClient {
         directory_ids: Vec<u64>,
     ) -> Result<ClusterMap, Rejection> {
         let registration_id = self.rpc_client().environment().generate_in_range(1..u64::MAX);
-        let template = &Registration { node_id, descriptor, directory_ids, registration_id, known_version: 0 };
+        let template =
+            &Registration { node_id, descriptor, directory_ids, registration_id, known_version: 0 };
         retry_until_available(|deadline| async move {
             let known_version = self.refresh_map(deadline).await?.version;
             let command = Command::RegisterNode(Registration { known_version, ..template.clone() });
@@ -169,7 +177,12 @@ impl ControllerClient {
     }
 
     /// Applies `changes` if `map` is still the current version, and returns the new map.
-    pub async fn update_map(&self, map: &ClusterMap, changes: Vec<MapChange>, deadline: Instant) -> Result<Arc<ClusterMap>, ControllerError> {
+    pub async fn update_map(
+        &self,
+        map: &ClusterMap,
+        changes: Vec<MapChange>,
+        deadline: Instant,
+    ) -> Result<Arc<ClusterMap>, ControllerError> {
         let command = Command::UpdateMap { expected_version: map.version, changes };
         Ok(self.install_map(self.run_command(&command, deadline).await?))
     }
@@ -194,7 +207,13 @@ impl ControllerClient {
     /// Resolves when the heartbeats show that this process must stop and register again: it is no
     /// longer in the map, or a fenced disk needs a new incarnation.
     pub async fn wait_for_restart_request(&self) {
-        drop(self.shared.is_restart_requested.subscribe().wait_for(|is_requested| *is_requested).await);
+        drop(
+            self.shared
+                .is_restart_requested
+                .subscribe()
+                .wait_for(|is_requested| *is_requested)
+                .await,
+        );
     }
 
     pub(crate) fn request_restart(&self) {
@@ -209,7 +228,10 @@ impl ControllerClient {
         }
         self.groups.set_replicas(CONTROLLER_GROUP_ID, self.list_controller_peers(Some(&map)));
         for (group_id, replicas) in (0..).map(RaftGroupId).zip(&map.groups).skip(1) {
-            self.groups.set_replicas(group_id, replicas.iter().filter_map(|node_id| map.find_peer(*node_id)).collect());
+            self.groups.set_replicas(
+                group_id,
+                replicas.iter().filter_map(|node_id| map.find_peer(*node_id)).collect(),
+            );
         }
         cached.insert(map).clone()
     }
@@ -218,8 +240,11 @@ impl ControllerClient {
     pub(crate) fn list_controller_peers(&self, map: Option<&ClusterMap>) -> Vec<Peer> {
         let mut peers = Vec::new();
         if let Some(map) = map {
-            let is_voter = |node_id| map.groups.first().is_some_and(|voters| voters.contains(&node_id));
-            let nodes = map.list_nodes(Role::Index).filter(|(node_id, node)| node.is_up || is_voter(*node_id));
+            let is_voter =
+                |node_id| map.groups.first().is_some_and(|voters| voters.contains(&node_id));
+            let nodes = map
+                .list_nodes(Role::Index)
+                .filter(|(node_id, node)| node.is_up || is_voter(*node_id));
             peers.extend(nodes.filter_map(|(node_id, _)| map.find_peer(node_id)));
             peers.sort_by_key(|peer| !is_voter(peer.node_id));
         }

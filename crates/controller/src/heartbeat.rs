@@ -86,7 +86,8 @@ impl ControllerClient {
                     probe_index += 1;
                     peers.swap_remove(probe_index % peers.len()).address
                 });
-                let request = Heartbeat { node_id, disks: report_disks(), known_version: map.version };
+                let request =
+                    Heartbeat { node_id, disks: report_disks(), known_version: map.version };
                 let deadline = Instant::now() + interval.max(MIN_RESPONSE_TIMEOUT);
                 let mut delay = interval / ATTEMPTS_PER_INTERVAL;
                 if let Ok(response) = client.rpc_client().call(&address, &request, deadline).await {
@@ -94,14 +95,17 @@ impl ControllerClient {
                     map = client.install_map(response.newer_map.unwrap_or(map));
                     if response.is_leader {
                         (leader_address, delay, probe_index) = (Some(address), interval, 0);
-                    } else if let Some(leader) = response.leader_id.and_then(|id| map.find_peer(id)) {
+                    } else if let Some(leader) = response.leader_id.and_then(|id| map.find_peer(id))
+                    {
                         leader_address = Some(leader.address);
                     }
                 }
                 if map.version > request.known_version {
                     sender.send_replace(map.clone());
                 }
-                if node_id.is_some_and(|id| is_registration_obsolete(id, &request.disks, &initial_map, &map)) {
+                if node_id.is_some_and(|id| {
+                    is_registration_obsolete(id, &request.disks, &initial_map, &map)
+                }) {
                     client.request_restart();
                 }
                 sleep(delay).await;

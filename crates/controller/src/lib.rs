@@ -18,10 +18,10 @@ pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster
 pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};
 use groupstore_consensus::{RaftGroupId, StateMachine};
 use groupstore_index::ShardStateMachine;
+pub use heartbeat::DiskReport;
 pub use map::{
     ClusterMap, ClusterSettings, DiskEntry, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
 };
-pub use heartbeat::DiskReport;
 pub use membership::{MapChange, Registration};
 pub use reconciler::replicas::find_leaders;
 pub use service::{ControllerService, ServiceOptions};

@@ -49,20 +49,12 @@ pub struct NodeDescriptor {
     pub address: String,
     pub host: String,
     pub rack: Option<String>,
-    pub failure_domain: String,
 }
 
 impl NodeDescriptor {
     /// Describes a node that is alone on a host called `name`.
     pub fn new(role: Role, name: &str, address: &str) -> Self {
-        Self {
-            role,
-            name: name.into(),
-            address: address.into(),
-            host: name.into(),
-            rack: None,
-            failure_domain: name.into(),
-        }
+        Self { role, name: name.into(), address: address.into(), host: name.into(), rack: None }
     }
 
     /// The widest labelled unit that can fail at once.
@@ -86,7 +78,13 @@ pub struct NodeEntry {
 
 impl From<NodeDescriptor> for NodeEntry {
     fn from(descriptor: NodeDescriptor) -> Self {
-        Self { descriptor, is_up: true, is_draining: false, registration_id: 0, registered_version: 0 }
+        Self {
+            descriptor,
+            is_up: true,
+            is_draining: false,
+            registration_id: 0,
+            registered_version: 0,
+        }
     }
 }
 
@@ -119,6 +117,15 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+impl std::iter::Sum for DiskSpace {
+    fn sum<I: Iterator<Item = Self>>(spaces: I) -> Self {
+        spaces.fold(Self::default(), |total, space| Self {
+            capacity_bytes: total.capacity_bytes.saturating_add(space.capacity_bytes),
+            free_bytes: total.free_bytes.saturating_add(space.free_bytes),
+        })
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskEntry {
     /// The random identity that is stored in the disk's directory.
@@ -142,7 +149,11 @@ impl DiskEntry {
             node_id,
             incarnation: 1,
             state: DiskState::Active,
-is_draining: false, has_failed: false, space: DiskSpace::default() } }
+            is_draining: false,
+            has_failed: false,
+            space: DiskSpace::default(),
+        }
+    }
 
     pub fn provides_redundancy(&self) -> bool {
         matches!(self.state, DiskState::Active | DiskState::Draining)
@@ -188,7 +199,10 @@ impl ClusterMap {
     }
 
     pub fn list_disks(&self, node_id: NodeId) -> impl Iterator<Item = (DiskId, &DiskEntry)> {
-        self.disks.iter().filter(move |(_, disk)| disk.node_id == node_id).map(|(id, disk)| (*id, disk))
+        self.disks
+            .iter()
+            .filter(move |(_, disk)| disk.node_id == node_id)
+            .map(|(id, disk)| (*id, disk))
     }
 
     pub fn count_replicas(&self, node_id: NodeId) -> usize {
@@ -197,10 +211,7 @@ impl ClusterMap {
 
     pub fn sum_active_space(&self) -> DiskSpace {
         let disks = self.disks.values().filter(|disk| disk.state == DiskState::Active);
-        disks.fold(DiskSpace::default(), |total, disk| DiskSpace {
-            capacity_bytes: total.capacity_bytes.saturating_add(disk.space.capacity_bytes),
-            free_bytes: total.free_bytes.saturating_add(disk.space.free_bytes),
-        })
+        disks.map(|disk| disk.space).sum()
     }
 
     pub fn is_disk_available(&self, disk: &DiskEntry) -> bool {
@@ -225,9 +236,11 @@ impl ClusterMap {
     /// disks are then marked lost only by an operator.
     pub fn is_repair_suspended(&self) -> bool {
         let awaits_repair = |node_id: &NodeId| {
-            self.list_disks(*node_id).any(|(_, disk)| disk.provides_redundancy()) && !self.is_superseded(*node_id)
+            self.list_disks(*node_id).any(|(_, disk)| disk.provides_redundancy())
+                && !self.is_superseded(*node_id)
         };
-        let limit = (self.list_nodes(Role::Storage).count() / 10).max(self.settings.parity_count.into());
+        let limit =
+            (self.list_nodes(Role::Storage).count() / 10).max(self.settings.parity_count.into());
         self.list_down_nodes().filter(awaits_repair).nth(limit).is_some()
     }
 

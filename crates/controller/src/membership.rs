@@ -36,9 +36,15 @@ pub struct Registration {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MapChange {
-    SetLiveness { node_id: NodeId, is_up: bool },
+    SetLiveness {
+        node_id: NodeId,
+        is_up: bool,
+    },
     /// Also applies to each disk of the node.
-    SetDraining { node_id: NodeId, is_draining: bool },
+    SetDraining {
+        node_id: NodeId,
+        is_draining: bool,
+    },
     RemoveNode(NodeId),
     UpdateDisk(DiskReport),
     DrainDisk(DiskId),
@@ -59,10 +65,15 @@ impl Counters {
         for id in incarnations.chain([&mut self.last_disk_id, &mut self.incarnation_floor]) {
             *id = raise_identifier(*id, id_floor);
         }
-        self.map_version = (self.map_version + RECOVERY_VERSION_MARGIN).max(u64::from(id_floor) << 16);
+        self.map_version =
+            (self.map_version + RECOVERY_VERSION_MARGIN).max(u64::from(id_floor) << 16);
     }
 
-    fn remove_disks(&mut self, map: &mut ClusterMap, is_removed: impl Fn(DiskId, &DiskEntry) -> bool) {
+    fn remove_disks(
+        &mut self,
+        map: &mut ClusterMap,
+        is_removed: impl Fn(DiskId, &DiskEntry) -> bool,
+    ) {
         for (_, disk) in map.disks.extract_if(.., |disk_id, disk| is_removed(*disk_id, disk)) {
             self.incarnation_floor = self.incarnation_floor.max(disk.incarnation);
         }
@@ -70,7 +81,11 @@ impl Counters {
 }
 
 impl Registration {
-    pub(crate) fn apply(self, map: &mut ClusterMap, counters: &mut Counters) -> Result<(), Rejection> {
+    pub(crate) fn apply(
+        self,
+        map: &mut ClusterMap,
+        counters: &mut Counters,
+    ) -> Result<(), Rejection> {
         let Self { node_id, descriptor, directory_ids, registration_id, known_version } = self;
         let previous = map.nodes.get(&node_id);
         if previous.is_some_and(|node| node.registration_id == registration_id) {
@@ -81,14 +96,23 @@ impl Registration {
         let is_replaced = |id: &NodeId, node: &NodeEntry| {
             *id == node_id || node.role == Role::Gateway && node.address == descriptor.address
         };
-        if map.nodes.iter().any(|(id, node)| is_replaced(id, node) && node.registered_version > known_version) {
+        if map
+            .nodes
+            .iter()
+            .any(|(id, node)| is_replaced(id, node) && node.registered_version > known_version)
+        {
             return Err(Rejection::StaleMap);
         }
         map.nodes.retain(|id, node| !is_replaced(id, node));
         let registered_version = map.version + 1;
-        map.nodes.insert(node_id, NodeEntry { descriptor, is_up: true, is_draining, registration_id, registered_version });
+        map.nodes.insert(
+            node_id,
+            NodeEntry { descriptor, is_up: true, is_draining, registration_id, registered_version },
+        );
 
-        let is_absent = |disk: &DiskEntry| disk.node_id == node_id && !directory_ids.contains(&disk.directory_id);
+        let is_absent = |disk: &DiskEntry| {
+            disk.node_id == node_id && !directory_ids.contains(&disk.directory_id)
+        };
         counters.remove_disks(map, |_, disk| is_absent(disk) && disk.state == DiskState::Evacuated);
         let has_replacement = directory_ids.iter().any(|id| map.find_disk(*id).is_none());
         for disk in map.disks.values_mut().filter(|disk| is_absent(disk)) {
@@ -98,10 +122,11 @@ impl Registration {
             }
         }
         for &directory_id in &directory_ids {
-            let disk_id = map.find_disk(directory_id).map(|(disk_id, _)| disk_id).unwrap_or_else(|| {
-                counters.last_disk_id += 1;
-                DiskId(counters.last_disk_id)
-            });
+            let disk_id =
+                map.find_disk(directory_id).map(|(disk_id, _)| disk_id).unwrap_or_else(|| {
+                    counters.last_disk_id += 1;
+                    DiskId(counters.last_disk_id)
+                });
             let disk = map.disks.entry(disk_id).or_insert(DiskEntry {
                 incarnation: counters.incarnation_floor,
                 ..DiskEntry::new(directory_id, node_id)
@@ -118,7 +143,11 @@ impl Registration {
 
 impl MapChange {
     /// A change to a node or disk that is not in the map has no effect.
-    pub(crate) fn apply(self, map: &mut ClusterMap, counters: &mut Counters) -> Result<(), Rejection> {
+    pub(crate) fn apply(
+        self,
+        map: &mut ClusterMap,
+        counters: &mut Counters,
+    ) -> Result<(), Rejection> {
         match self {
             Self::SetLiveness { node_id, is_up } => {
                 map.nodes.entry(node_id).and_modify(|node| node.is_up = is_up);
@@ -136,13 +165,17 @@ impl MapChange {
                 map.nodes.remove(&node_id);
             }
             Self::UpdateDisk(DiskReport { disk_id, space, has_failed }) => {
-                map.disks.entry(disk_id).and_modify(|disk| (disk.space, disk.has_failed) = (space, has_failed));
+                map.disks
+                    .entry(disk_id)
+                    .and_modify(|disk| (disk.space, disk.has_failed) = (space, has_failed));
             }
             Self::DrainDisk(disk_id) => {
                 map.disks.entry(disk_id).and_modify(|disk| set_draining(disk, true));
             }
             Self::MarkDiskLost(disk_id) => {
-                if let Some(disk) = map.disks.get_mut(&disk_id).filter(|disk| disk.provides_redundancy()) {
+                if let Some(disk) =
+                    map.disks.get_mut(&disk_id).filter(|disk| disk.provides_redundancy())
+                {
                     disk.state = DiskState::Lost;
                 }
             }

@@ -80,16 +80,27 @@ impl ControllerService {
         descriptor: NodeDescriptor,
         options: ServiceOptions,
     ) -> Arc<Self> {
-        Arc::new(Self { controller, consensus, node_id, options, state: Mutex::default(), descriptor })
+        Arc::new(Self {
+            controller,
+            consensus,
+            node_id,
+            options,
+            state: Mutex::default(),
+            descriptor,
+        })
     }
 
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
-        let (service, controller, descriptor) = (self.clone(), self.controller.clone(), self.descriptor.clone());
+        let (service, controller, descriptor) =
+            (self.clone(), self.controller.clone(), self.descriptor.clone());
         router.add_handler(move |request: Request<Heartbeat>, responder| {
             responder.respond(&service.receive_heartbeat(request.message))
         });
-        router.add_handler(move |request: Request<AnnounceMap>, _| drop(controller.install_map(request.message.0)));
-        router.add_handler(move |_: Request<DescribeNode>, responder| responder.respond(&descriptor));
+        router.add_handler(move |request: Request<AnnounceMap>, _| {
+            drop(controller.install_map(request.message.0))
+        });
+        router
+            .add_handler(move |_: Request<DescribeNode>, responder| responder.respond(&descriptor));
     }
 
     /// Registers the node, and reconciles the cluster whenever it leads the controller. Returns
@@ -119,7 +130,10 @@ impl ControllerService {
         HeartbeatResponse {
             is_leader,
             leader_id: state.leader_id,
-            newer_map: self.controller.get_cached_map().filter(|map| map.version > heartbeat.known_version),
+            newer_map: self
+                .controller
+                .get_cached_map()
+                .filter(|map| map.version > heartbeat.known_version),
             interval: self.options.down_timeout / HEARTBEATS_PER_TIMEOUT,
         }
     }

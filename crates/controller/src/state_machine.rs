@@ -14,8 +14,8 @@ use groupstore_types::{NodeId, codec};
 use serde::Serialize;
 
 use crate::bootstrap::{describe_peer, set_index_nodes};
-use crate::catalog::{self, Credential, encode_credential_key};
-use crate::membership::{Counters, mark_evacuated};
+use crate::catalog::{self, Credential};
+use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::protocol::{Command, Query, Rejection};
 use crate::{ClusterMap, Role};
 
@@ -80,21 +80,30 @@ fn apply_command(
         Command::RegisterNode(registration) => {
             match transaction.get::<()>(&encode_removed_node_key(registration.node_id))? {
                 Some(()) => encode_rejection(Rejection::NodeRemoved(registration.node_id)),
-                None => codec::encode(&edit_map(transaction, &mut counters, |map, counters| registration.apply(map, counters))?),
+                None => codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
+                    registration.apply(map, counters)
+                })?),
             }
         }
         Command::UpdateMap { expected_version, .. } if expected_version != counters.map_version => {
             encode_rejection(Rejection::StaleMap)
         }
-        Command::UpdateMap { changes, .. } => codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
-            changes.into_iter().try_for_each(|change| change.apply(map, counters))
-        })?),
+        Command::UpdateMap { changes, .. } => {
+            codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
+                changes.into_iter().try_for_each(|change| change.apply(map, counters))
+            })?)
+        }
         Command::Recover { id_floor, index_nodes } => {
+            catalog::raise_counters(transaction, |id| raise_identifier(id, id_floor))?;
             codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
                 counters.raise_identifiers(map, id_floor);
-                map.reclamation_hold = Some("the index was recovered, and may lack recent objects".into());
+                map.reclamation_hold =
+                    Some("the index was recovered, and may lack recent objects".into());
                 if let Some(peers) = index_nodes {
-                    set_index_nodes(map, peers.iter().map(|peer| (peer.node_id, describe_peer(peer))).collect());
+                    set_index_nodes(
+                        map,
+                        peers.iter().map(|peer| (peer.node_id, describe_peer(peer))).collect(),
+                    );
                 }
                 Ok(())
             })?)
@@ -118,7 +127,8 @@ fn edit_map(
     counters: &mut Counters,
     edit: impl FnOnce(&mut ClusterMap, &mut Counters) -> Result<(), Rejection>,
 ) -> io::Result<Result<ClusterMap, Rejection>> {
-    let previous: ClusterMap = transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))?;
+    let previous: ClusterMap =
+        transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))?;
     let mut map = previous.clone();
     let result = edit(&mut map, counters);
     if result.is_ok() && (map != previous || counters.map_version != map.version) {
@@ -144,13 +154,11 @@ fn initialize_state(
     mut map: ClusterMap,
     root_credential: Credential,
 ) -> io::Result<Vec<u8>> {
-    let credential_key = encode_credential_key(&root_credential.access_key);
     if counters.map_version == 0 {
         store_map(transaction, counters, &mut map);
-        transaction.put(credential_key, &root_credential);
-    } else if transaction.get(&credential_key)? != Some(root_credential) {
+        catalog::store_root_key(transaction, root_credential);
+    } else if !catalog::has_credential(transaction, &root_credential)? {
         return Ok(encode_rejection(Rejection::AlreadyInitialized));
     }
     Ok(encode_success(()))
 }
-

@@ -3,16 +3,16 @@
 mod admin;
 mod cluster;
 mod config_file;
+mod logging;
 mod node;
 mod secret_file;
 mod security;
+mod status;
 
-use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -36,6 +36,8 @@ enum Command {
     Bench(groupstore_bench::BenchOptions),
     /// Record clients against any S3 endpoint and check their history for wrong answers
     Check(groupstore_checker::CheckOptions),
+    /// Show a cluster's health, nodes, capacity and shards
+    Status(status::Options),
     /// Operate a running cluster
     #[command(subcommand)]
     Admin(admin::Command),
@@ -50,13 +52,12 @@ fn main() -> anyhow::Result<()> {
         Command::command(),
         std::env::args_os().collect(),
     )?);
-    let filter =
-        EnvFilter::try_from_env("GROUPSTORE_LOG").unwrap_or_else(|_| "info,s3s=off".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .init();
+    logging::initialize_logging(match &command {
+        Command::Gateway(options) => options.node.log_format,
+        Command::Storage(options) => options.node.log_format,
+        Command::Index(options) => options.node.log_format,
+        _ => logging::LogFormat::Text,
+    });
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
 
@@ -82,6 +83,7 @@ fn main() -> anyhow::Result<()> {
             );
             Ok(())
         }
+        Command::Status(options) => run_async(one_thread, options.run()),
         Command::Admin(command) => run_async(one_thread, command.run()),
     }
 }
@@ -96,7 +98,9 @@ fn run_async(
         .worker_threads(thread_count.get())
         .enable_all()
         .build()?;
+    // Read now, because an upgrade may replace the file.
+    let program = std::env::current_exe()?;
     let result = runtime.block_on(future);
     runtime.shutdown_background();
-    result
+    node::lifecycle::finish_process(result, &program)
 }

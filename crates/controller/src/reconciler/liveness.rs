@@ -67,7 +67,9 @@ impl LivenessTracker {
     /// The nodes that have just completed another timeout without a heartbeat.
     pub fn list_timed_out_nodes(&self) -> impl Iterator<Item = NodeId> {
         let nodes = self.last_heartbeats.iter();
-        nodes.filter(|(_, last)| (last.missed_pass_count + 1).is_multiple_of(PASSES_PER_TIMEOUT)).map(|(id, _)| *id)
+        nodes
+            .filter(|(_, last)| (last.missed_pass_count + 1).is_multiple_of(PASSES_PER_TIMEOUT))
+            .map(|(id, _)| *id)
     }
 
     pub fn plan_changes(
@@ -86,7 +88,11 @@ impl LivenessTracker {
             let disks = heartbeats.remove(&node_id);
             let has_heartbeat = disks.is_some();
             if has_heartbeat || last.registered_version != node.registered_version {
-                *last = LastHeartbeat { registered_version: node.registered_version, missed_pass_count: 0, disks };
+                *last = LastHeartbeat {
+                    registered_version: node.registered_version,
+                    missed_pass_count: 0,
+                    disks,
+                };
             }
             let is_silent = last.missed_pass_count >= PASSES_PER_TIMEOUT;
             if node.is_up && is_silent || !node.is_up && has_heartbeat {
@@ -108,9 +114,10 @@ impl LivenessTracker {
     /// Publishes all disks together, so the map changes no more often in a large cluster.
     fn plan_disk_updates(&self, map: &ClusterMap) -> impl Iterator<Item = MapChange> {
         let reports = self.last_heartbeats.values().flat_map(|last| last.disks.iter().flatten());
-        let changed = reports
-            .filter_map(|report| Some((report, map.disks.get(&report.disk_id)?)))
-            .filter(|(report, disk)| (report.space, report.has_failed) != (disk.space, disk.has_failed));
+        let changed =
+            reports.filter_map(|report| Some((report, map.disks.get(&report.disk_id)?))).filter(
+                |(report, disk)| (report.space, report.has_failed) != (disk.space, disk.has_failed),
+            );
         let is_significant = changed.clone().any(|(report, disk)| {
             let change_bytes = report.space.free_bytes.abs_diff(disk.space.free_bytes);
             report.has_failed != disk.has_failed
@@ -137,11 +144,15 @@ impl LivenessTracker {
                 is_overdue && disk.has_failed
             };
             let reports = self.last_heartbeats[&disk.node_id].disks.as_ref();
-            let is_absent = || reports.is_some_and(|reports| reports.iter().all(|report| report.disk_id != disk_id));
+            let is_absent = || {
+                reports
+                    .is_some_and(|reports| reports.iter().all(|report| report.disk_id != disk_id))
+            };
             if disk.provides_redundancy() {
                 is_lost.then_some(MapChange::MarkDiskLost(disk_id))
             } else {
-                (disk.state == DiskState::Evacuated && is_absent()).then_some(MapChange::RemoveDisk(disk_id))
+                (disk.state == DiskState::Evacuated && is_absent())
+                    .then_some(MapChange::RemoveDisk(disk_id))
             }
         })
     }

@@ -9,7 +9,8 @@ pub fn publish_gauges(map: &ClusterMap, status: &NodeStatus, is_leader: bool) {
     let sum_disks = |measure: fn(&DiskEntry) -> u64| {
         map.disks.values().filter(|disk| disk.state != DiskState::Evacuated).map(measure).sum()
     };
-    let led_groups = status.replicas.iter().filter(|replica| replica.leader_id == Some(status.node_id));
+    let led_groups =
+        status.replicas.iter().filter(|replica| replica.leader_id == Some(status.node_id));
     let space = map.sum_active_space();
     for (name, value) in [
         ("controller_is_leader", is_leader.into()),

@@ -35,13 +35,16 @@ impl ControllerService {
         let mut previous_version = 0;
         loop {
             let status = self.consensus.get_status().await;
-            let replica = status.replicas.iter().find(|replica| replica.group_id == CONTROLLER_GROUP_ID);
+            let replica =
+                status.replicas.iter().find(|replica| replica.group_id == CONTROLLER_GROUP_ID);
             self.state.lock().leader_id = replica.and_then(|replica| replica.leader_id);
 
             map = self.controller.install_map(map);
             for (node_id, node) in map.list_nodes(Role::Index) {
                 if node.registered_version > previous_version {
-                    map.find_peer(node_id).into_iter().for_each(|peer| self.consensus.update_peer(peer));
+                    map.find_peer(node_id)
+                        .into_iter()
+                        .for_each(|peer| self.consensus.update_peer(peer));
                 }
             }
             previous_version = map.version;
@@ -57,7 +60,10 @@ impl ControllerService {
         }
     }
 
-    async fn reconcile_liveness(&self, tracker: &mut LivenessTracker) -> Result<(), ControllerError> {
+    async fn reconcile_liveness(
+        &self,
+        tracker: &mut LivenessTracker,
+    ) -> Result<(), ControllerError> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let map = self.controller.refresh_map(deadline).await?;
         tracker.observe_map(&map);
@@ -72,9 +78,15 @@ impl ControllerService {
         self.publish_changes(&map, changes).await
     }
 
-    async fn publish_changes(&self, map: &ClusterMap, changes: Vec<MapChange>) -> Result<(), ControllerError> {
+    async fn publish_changes(
+        &self,
+        map: &ClusterMap,
+        changes: Vec<MapChange>,
+    ) -> Result<(), ControllerError> {
         if !changes.is_empty() {
-            self.controller.update_map(map, changes.clone(), Instant::now() + REQUEST_TIMEOUT).await?;
+            self.controller
+                .update_map(map, changes.clone(), Instant::now() + REQUEST_TIMEOUT)
+                .await?;
         }
         for change in changes {
             match change {

@@ -57,14 +57,22 @@ pub fn place_groups(map: &ClusterMap, nodes: Vec<NodeId>) -> Vec<Vec<NodeId>> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(map: &'a ClusterMap, mut reachable: Vec<NodeId>, dead_nodes: BTreeSet<NodeId>) -> Self {
-        reachable.retain(|id| map.nodes.get(id).is_some_and(|node| node.is_up && !node.is_draining));
+    pub fn new(
+        map: &'a ClusterMap,
+        mut reachable: Vec<NodeId>,
+        dead_nodes: BTreeSet<NodeId>,
+    ) -> Self {
+        reachable
+            .retain(|id| map.nodes.get(id).is_some_and(|node| node.is_up && !node.is_draining));
         let (replica_counts, learner_counts) = Default::default();
         Self { map, targets: reachable, dead_nodes, replica_counts, learner_counts }
     }
 
     /// `groups` holds the groups that have a leader. Returns at most one step for each.
-    pub fn plan_steps(mut self, groups: &BTreeMap<RaftGroupId, GroupMembers>) -> BTreeMap<RaftGroupId, Step> {
+    pub fn plan_steps(
+        mut self,
+        groups: &BTreeMap<RaftGroupId, GroupMembers>,
+    ) -> BTreeMap<RaftGroupId, Step> {
         let replica_count = usize::from(self.map.settings.index_replica_count);
         for (group_id, recorded) in (0..).map(RaftGroupId).zip(&self.map.groups) {
             let voters = groups.get(&group_id).map_or(recorded, |group| &group.voters);
@@ -75,10 +83,14 @@ impl<'a> Planner<'a> {
             steps.extend(self.continue_move(group, replica_count).map(|step| (group_id, step)));
         }
         // Groups that lack a working voter get the limited learner slots first.
-        let mut idle_groups: Vec<_> = groups.iter().filter(|(id, _)| !steps.contains_key(id)).collect();
-        idle_groups.sort_by_key(|(_, group)| group.voters.iter().filter(|id| !self.is_leaving(**id)).count());
+        let mut idle_groups: Vec<_> =
+            groups.iter().filter(|(id, _)| !steps.contains_key(id)).collect();
+        idle_groups.sort_by_key(|(_, group)| {
+            group.voters.iter().filter(|id| !self.is_leaving(**id)).count()
+        });
         for (&group_id, group) in idle_groups {
-            steps.extend(self.start_move(&group.voters, replica_count).map(|step| (group_id, step)));
+            steps
+                .extend(self.start_move(&group.voters, replica_count).map(|step| (group_id, step)));
         }
         steps
     }
@@ -98,7 +110,12 @@ impl<'a> Planner<'a> {
             let is_unreachable = !self.targets.contains(id);
             (self.is_leaving(*id), is_unreachable, self.rank_node(*id, &members))
         };
-        let surplus = group.voters.iter().copied().max_by_key(rank_voter).filter(|_| members.len() > replica_count);
+        let surplus = group
+            .voters
+            .iter()
+            .copied()
+            .max_by_key(rank_voter)
+            .filter(|_| members.len() > replica_count);
         surplus.inspect(|node_id| self.add_replica_count(*node_id, -1));
         learner.map(Step::Promote).or(surplus.map(Step::Remove))
     }
@@ -143,12 +160,14 @@ impl<'a> Planner<'a> {
             let others = members.iter().filter(|id| **id != node_id && !self.is_leaving(**id));
             others.filter(|id| self.map.nodes.get(id).map(get_label) == label).count()
         };
-        let conflicts = [count_conflicts(|node| &node.host), count_conflicts(|node| node.get_failure_domain())];
+        let conflicts =
+            [count_conflicts(|node| &node.host), count_conflicts(|node| node.get_failure_domain())];
         (conflicts, self.replica_counts.get(&node_id).copied().unwrap_or(0))
     }
 
     fn is_leaving(&self, node_id: NodeId) -> bool {
-        self.dead_nodes.contains(&node_id) || self.map.nodes.get(&node_id).is_none_or(|node| node.is_draining)
+        self.dead_nodes.contains(&node_id)
+            || self.map.nodes.get(&node_id).is_none_or(|node| node.is_draining)
     }
 
     fn add_replica_count(&mut self, node_id: NodeId, change: isize) {

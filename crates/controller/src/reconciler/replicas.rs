@@ -7,7 +7,9 @@ use std::convert::Infallible;
 
 use futures::future::join_all;
 use groupstore_consensus::RaftGroupId;
-use groupstore_consensus::protocol::{DestroyReplica, GetStatus, MembershipChange, NodeStatus, ReplicaStatus};
+use groupstore_consensus::protocol::{
+    DestroyReplica, GetStatus, MembershipChange, NodeStatus, ReplicaStatus,
+};
 use groupstore_types::NodeId;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +24,9 @@ const ACTIVE_PASS_FACTOR: u32 = 5;
 /// Returns the status that each group's leader reports, taking the highest term if several do.
 pub fn find_leaders(statuses: &[NodeStatus]) -> BTreeMap<RaftGroupId, &ReplicaStatus> {
     let mut leaders: Vec<_> = (statuses.iter())
-        .flat_map(|node| node.replicas.iter().filter(|replica| replica.leader_id == Some(node.node_id)))
+        .flat_map(|node| {
+            node.replicas.iter().filter(|replica| replica.leader_id == Some(node.node_id))
+        })
         .collect();
     leaders.sort_by_key(|leader| leader.term);
     leaders.into_iter().map(|leader| (leader.group_id, leader)).collect()
@@ -47,7 +51,10 @@ impl ControllerService {
     }
 
     /// Returns the number of groups whose membership is changing.
-    async fn reconcile_replicas(&self, down_nodes: &Timers<NodeId>) -> Result<usize, ControllerError> {
+    async fn reconcile_replicas(
+        &self,
+        down_nodes: &Timers<NodeId>,
+    ) -> Result<usize, ControllerError> {
         let map = self.controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
         let statuses = self.fetch_statuses(&map).await;
         let leaders = find_leaders(&statuses);
@@ -63,11 +70,20 @@ impl ControllerService {
         }
         self.publish_changes(&map, changes).await?;
 
-        let is_dead = |id: &NodeId| down_nodes.has_elapsed(*id, self.options.replace_delay) || map.is_superseded(*id);
+        let is_dead = |id: &NodeId| {
+            down_nodes.has_elapsed(*id, self.options.replace_delay) || map.is_superseded(*id)
+        };
         let reachable = statuses.iter().map(|status| status.node_id).collect();
-        let steps = Planner::new(&map, reachable, map.list_down_nodes().filter(is_dead).collect()).plan_steps(&groups);
-        join_all(steps.iter().map(|(group_id, step)| self.run_step(&map, leaders[group_id], *step))).await;
-        join_all(statuses.iter().map(|status| self.destroy_former_replicas(&map, status, &leaders))).await;
+        let steps = Planner::new(&map, reachable, map.list_down_nodes().filter(is_dead).collect())
+            .plan_steps(&groups);
+        join_all(
+            steps.iter().map(|(group_id, step)| self.run_step(&map, leaders[group_id], *step)),
+        )
+        .await;
+        join_all(
+            statuses.iter().map(|status| self.destroy_former_replicas(&map, status, &leaders)),
+        )
+        .await;
         Ok(steps.len())
     }
 
@@ -84,17 +100,29 @@ impl ControllerService {
 
     async fn run_step(&self, map: &ClusterMap, leader: &ReplicaStatus, step: Step) {
         let change = match step {
-            Step::AddLearner(node_id) => {
-                MembershipChange::AddLearner(map.find_peer(node_id).expect("every target is in the map"))
-            }
+            Step::AddLearner(node_id) => MembershipChange::AddLearner(
+                map.find_peer(node_id).expect("every target is in the map"),
+            ),
             Step::Promote(node_id) => MembershipChange::Promote(node_id),
             Step::Remove(node_id) => MembershipChange::Remove(node_id),
         };
         let ReplicaStatus { group_id, membership_index, .. } = *leader;
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        match self.controller.group_client().change_membership(group_id, membership_index, change, deadline).await {
-            Ok(Ok(())) => tracing::info!(group_id = group_id.0, ?step, "changed a group's membership"),
-            result => tracing::debug!(group_id = group_id.0, ?step, ?result, "postponed a membership change"),
+        match self
+            .controller
+            .group_client()
+            .change_membership(group_id, membership_index, change, deadline)
+            .await
+        {
+            Ok(Ok(())) => {
+                tracing::info!(group_id = group_id.0, ?step, "changed a group's membership")
+            }
+            result => tracing::debug!(
+                group_id = group_id.0,
+                ?step,
+                ?result,
+                "postponed a membership change"
+            ),
         }
     }
 
@@ -110,10 +138,16 @@ impl ControllerService {
                 && !leader.voters.contains(&status.node_id)
                 && !leader.learners.contains(&status.node_id)
             {
-                let request = DestroyReplica { group_id, membership_index: leader.membership_index };
+                let request =
+                    DestroyReplica { group_id, membership_index: leader.membership_index };
                 let address = &map.nodes[&status.node_id].address;
                 let result = self.controller.rpc_client().call(address, &request, deadline).await;
-                tracing::debug!(group_id = group_id.0, address, ?result, "asked a node to destroy a replica");
+                tracing::debug!(
+                    group_id = group_id.0,
+                    address,
+                    ?result,
+                    "asked a node to destroy a replica"
+                );
             }
         }
     }

@@ -14,7 +14,7 @@ use super::SettingsOptions;
 use super::launcher::{AddNode, Launcher, LauncherState, START_TIMEOUT, STATE_FILE_NAME};
 use super::manifest::{MANIFEST_FILE_NAME, Manifest};
 use super::plan::{CommandOptions, Topology};
-use crate::node::listen_for_shutdown;
+use crate::node::lifecycle::listen_for_shutdown;
 use crate::secret_file::read_secret_file;
 use crate::security::SecretOptions;
 

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::manifest::NodePlan;
-use crate::node::REMOVED_EXIT_CODE;
+use crate::node::lifecycle::REMOVED_EXIT_CODE;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 

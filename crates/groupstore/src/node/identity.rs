@@ -11,6 +11,7 @@ use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Node;
+use super::quarantine::is_foreign_entry;
 
 const FILE_NAME: &str = "identity";
 
@@ -59,7 +60,7 @@ impl Node {
                     );
                 } else {
                     let is_ignorable =
-                        |name: &String| name == "lost+found" || name.starts_with(FILE_NAME);
+                        |name: &String| is_foreign_entry(name) || name.starts_with(FILE_NAME);
                     ensure!(
                         disk.list_files().await?.iter().all(is_ignorable),
                         "it is not empty and has no {FILE_NAME} file"

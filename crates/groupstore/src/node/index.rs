@@ -1,27 +1,43 @@
 //! `groupstore index`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
-use groupstore_consensus::{ConsensusNode, NodeResources};
-use groupstore_controller::{Role, select_state_machine};
+use groupstore_consensus::{ConsensusNode, CorruptionError, NodeResources};
+use groupstore_controller::{ControllerService, Role, ServiceOptions};
 use groupstore_rpc::Router;
 
-use super::NodeOptions;
 use super::faults::{FaultInjector, FaultOptions};
+use super::quarantine::{begin_quarantine, finish_quarantine};
+use super::{NodeOptions, lifecycle};
+
+const READINESS_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_DOWN_TIMEOUT: Duration = Duration::from_millis(100);
+/// What write buffers, recent Raft entries and queues take from the memory budget.
+const RESERVED_MEMORY: ByteSize = ByteSize::mib(768);
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The directory for the Raft log and the index
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
-    /// Memory for cached index blocks and filters
-    #[arg(long, default_value = "512MiB")]
-    cache_size: ByteSize,
+    /// The node's memory; write buffers and queues take 768 MiB, and the rest caches the index
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
+    memory_budget: ByteSize,
+    /// Mark a node down after this long without a heartbeat
+    #[arg(long, value_name = "DURATION", default_value_t = ServiceOptions::default().down_timeout.into())]
+    down_timeout: humantime::Duration,
+    /// Rebuild a disk's fragments after it has been unavailable for this long
+    #[arg(long, value_name = "DURATION", default_value_t = ServiceOptions::default().repair_delay.into())]
+    repair_delay: humantime::Duration,
+    /// Replace an index node's replicas after it has been down for this long
+    #[arg(long, value_name = "DURATION", default_value_t = ServiceOptions::default().replace_delay.into())]
+    replace_delay: humantime::Duration,
     #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
@@ -30,38 +46,79 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self) -> anyhow::Result<()> {
+        ensure!(
+            self.memory_budget > RESERVED_MEMORY,
+            "--memory-budget={} must exceed {RESERVED_MEMORY}",
+            self.memory_budget
+        );
+        ensure!(
+            *self.down_timeout >= MIN_DOWN_TIMEOUT,
+            "--down-timeout={} must be at least {MIN_DOWN_TIMEOUT:?}",
+            self.down_timeout
+        );
+        let directory = self.data_directory.clone();
+        finish_quarantine(&directory)
+            .with_context(|| format!("cannot open data directory {}", directory.display()))?;
+        match self.serve_directory(&directory).await {
+            Err(error) if error.downcast_ref().is_some_and(CorruptionError::is_cause_of) => {
+                tracing::error!("{error:#}");
+                lifecycle::schedule_restart();
+                Ok(begin_quarantine(&directory)?)
+            }
+            result => result,
+        }
+    }
+
+    async fn serve_directory(self, directory: &Path) -> anyhow::Result<()> {
         let (node, listener) = self.node.bind_node(Role::Index).await?;
-        let (disk, identity) = node.open_directories(&[&self.data_directory]).await?.remove(0);
+        let (disk, identity) = node.open_directories(&[directory]).await?.remove(0);
         let mut injector = FaultInjector::new(self.faults);
+        let cache_bytes = (self.memory_budget - RESERVED_MEMORY).as_u64() as usize;
         let resources = NodeResources {
             client: node.client().clone(),
             local: Peer { node_id: identity.node_id, address: node.descriptor.address.clone() },
             log_disk: injector.wrap_disk(node.client().environment(), disk),
-            store: Arc::new(RocksStore::open(
-                &self.data_directory.join("store"),
-                self.cache_size.as_u64() as usize,
-            )?),
-            select_state_machine,
+            store: Arc::new(RocksStore::open(&directory.join("store"), cache_bytes)?),
+            select_state_machine: groupstore_controller::select_state_machine,
         };
         let (consensus, failure) = ConsensusNode::start(resources, Default::default()).await?;
+        let service = ControllerService::new(
+            node.controller.clone(),
+            consensus.clone(),
+            identity.node_id,
+            node.descriptor.clone(),
+            ServiceOptions {
+                down_timeout: *self.down_timeout,
+                repair_delay: *self.repair_delay,
+                replace_delay: *self.replace_delay,
+            },
+        );
 
         let mut router = Router::default();
         consensus.add_handlers(&mut router);
-        injector.consensus = Some(consensus);
+        service.add_handlers(&mut router);
+        injector.consensus = Some(consensus.clone());
         injector.add_handler(&mut router);
+        let shutdown = node.wait_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
 
-        let register = async {
-            Ok(node
-                .controller
-                .register_node(identity.node_id, node.descriptor.clone(), Vec::new())
-                .await?)
+        // A rolling restart may stop the next node only once every replica here votes again.
+        let track_readiness = async {
+            loop {
+                let replicas = consensus.get_status().await.replicas;
+                let is_voting = replicas.iter().all(|replica| replica.waiting_for.is_none());
+                lifecycle::set_serving(is_voting && node.controller.get_cached_map().is_some());
+                tokio::time::sleep(READINESS_INTERVAL).await;
+            }
         };
-        let wait_for_failure =
-            async { Err::<(), _>(failure.await?).context("the index node cannot continue") };
         tokio::select! {
-            result = futures::future::try_join(register, wait_for_failure) => result.map(drop),
-            () = node.wait_for_shutdown() => Ok(()),
+            error = failure => Err(error?).context("the index node cannot continue"),
+            rejection = service.run() => Err(rejection.into()),
+            never = track_readiness => never,
+            () = shutdown => {
+                consensus.hand_off_leadership().await;
+                Ok(())
+            }
         }
     }
 }

@@ -4,38 +4,23 @@ pub mod faults;
 pub mod gateway;
 mod identity;
 pub mod index;
+pub mod lifecycle;
+mod quarantine;
 pub mod storage;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use bytes::Bytes;
 use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
 use groupstore_rpc::{Client, Router};
-use groupstore_runtime::metrics::render_metrics;
-use groupstore_runtime::{Listener, Network, TcpNetwork};
-use http::{Response, StatusCode, header};
-use http_body_util::Full;
-use tokio::signal::unix::{SignalKind, signal};
+use groupstore_runtime::Listener;
 
+use crate::logging::LogFormat;
 use crate::security::SecretOptions;
+use crate::status;
 
-/// The exit code of a node that is no longer a member, and so should not be restarted.
-pub const REMOVED_EXIT_CODE: i32 = 78;
-
-/// The returned future resolves on the first SIGTERM or SIGINT after this call.
-pub fn listen_for_shutdown() -> impl Future<Output = ()> + Send {
-    let listen = |kind| signal(kind).expect("SIGTERM and SIGINT can be handled");
-    let (mut terminate, mut interrupt) =
-        (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
-    async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    }
-}
+const MAX_LABEL_LENGTH: usize = 255;
 
 /// The options of every role.
 #[derive(clap::Args)]
@@ -45,7 +30,7 @@ pub struct NodeOptions {
     config: Option<PathBuf>,
     #[command(flatten)]
     secret: SecretOptions,
-    /// The RPC addresses of the index nodes that host the controller
+    /// The RPC addresses of one or more index nodes
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
     join: Vec<String>,
     /// Where to listen for internal RPC
@@ -54,21 +39,31 @@ pub struct NodeOptions {
     /// The RPC address that other nodes use [default: --rpc-address]
     #[arg(long, value_name = "HOST:PORT")]
     advertise_address: Option<String>,
-    /// Where to serve Prometheus metrics, at /metrics
+    /// Where to serve the status page, /metrics, /livez and /readyz
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
     /// The node's name in reports [default: the advertised address]
-    #[arg(long)]
+    #[arg(long, value_parser = parse_label)]
     name: Option<String>,
     /// The machine that the node runs on [default: the advertised host]
-    #[arg(long)]
+    #[arg(long, value_parser = parse_label)]
     host: Option<String>,
     /// The machine's rack; if set, the rack is the node's failure domain instead of the host
-    #[arg(long)]
+    #[arg(long, value_parser = parse_label)]
     rack: Option<String>,
     /// Network and protocol threads [default: one per core for a gateway, otherwise 2]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
+    /// The format of the log on standard error; GROUPSTORE_LOG sets its level
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+fn parse_label(text: &str) -> Result<String, String> {
+    if text.is_empty() || text.len() > MAX_LABEL_LENGTH || text.contains(char::is_control) {
+        return Err(format!("expected 1 to {MAX_LABEL_LENGTH} bytes without control characters"));
+    }
+    Ok(text.into())
 }
 
 /// A process whose ports are bound.
@@ -88,52 +83,40 @@ impl NodeOptions {
         let client = self.secret.create_client()?;
         let network = &client.environment().network;
         let listener = network.listen(&self.rpc_address).await?;
+        let mut seeds = self.join;
+        seeds.extend((role == Role::Index).then(|| address.clone()));
         if let Some(address) = &self.metrics_address {
-            tokio::spawn(serve_metrics(TcpNetwork.listen(address).await?));
+            status::start_http_thread(
+                address,
+                ControllerClient::new(self.secret.create_client()?, &seeds),
+            )?;
         }
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let descriptor = NodeDescriptor {
             role,
             name: self.name.unwrap_or_else(|| address.clone()),
-            failure_domain: self.host.clone().unwrap_or_else(|| host.into()),
             host: self.host.unwrap_or_else(|| host.into()),
             rack: self.rack,
             address,
         };
-        Ok((Node { descriptor, controller: ControllerClient::new(client, &self.join) }, listener))
+        Ok((Node { descriptor, controller: ControllerClient::new(client, &seeds) }, listener))
     }
 }
 
 impl Node {
-    /// Resolves on SIGTERM or SIGINT. The role then finishes its requests and returns.
-    fn wait_for_shutdown(&self) -> impl Future<Output = ()> + Send + use<> {
-        listen_for_shutdown()
-    }
-
     fn client(&self) -> &Client {
         self.controller.rpc_client()
     }
 
     fn serve_rpc(
         &self,
-        router: Router,
+        mut router: Router,
         listener: Box<dyn Listener>,
     ) -> impl Future<Output = ()> + use<> {
         tracing::info!(name = self.descriptor.name, address = self.descriptor.address, "serving");
+        status::add_metrics_handler(&mut router);
+        // An index node is ready only once its replicas vote.
+        lifecycle::set_serving(self.descriptor.role != Role::Index);
         router.serve(listener, self.client().environment().clone(), self.client().secret().clone())
     }
-}
-
-async fn serve_metrics(listener: Box<dyn Listener>) {
-    groupstore_gateway::serve_http(listener, |request| {
-        let (status, body) = match request.uri().path() {
-            "/metrics" => (StatusCode::OK, render_metrics()),
-            _ => (StatusCode::NOT_FOUND, "not found\n".into()),
-        };
-        let response = Response::builder()
-            .status(status)
-            .header(header::CONTENT_TYPE, "text/plain; version=0.0.4");
-        std::future::ready(response.body(Full::new(Bytes::from(body))).map_err(Into::into))
-    })
-    .await;
 }

@@ -1,0 +1,77 @@
+//! The readiness, shutdown and restart of this process.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use groupstore_controller::protocol::Rejection;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::Node;
+
+/// The exit code of a node that is no longer a member, and so should not be restarted.
+pub const REMOVED_EXIT_CODE: i32 = 78;
+
+static IS_SERVING: AtomicBool = AtomicBool::new(false);
+static IS_STOPPING: AtomicBool = AtomicBool::new(false);
+static IS_RESTARTING: AtomicBool = AtomicBool::new(false);
+
+pub fn set_serving(is_serving: bool) {
+    IS_SERVING.store(is_serving, Relaxed);
+}
+
+pub fn is_ready() -> bool {
+    IS_SERVING.load(Relaxed) && !IS_STOPPING.load(Relaxed) && !IS_RESTARTING.load(Relaxed)
+}
+
+/// Makes [`finish_process`] start the program again, unless a signal has asked it to stop.
+pub fn schedule_restart() {
+    IS_RESTARTING.store(true, Relaxed);
+}
+
+/// The returned future resolves on the first SIGTERM or SIGINT after this call.
+pub fn listen_for_shutdown() -> impl Future<Output = ()> + Send {
+    let listen = |kind| signal(kind).expect("SIGTERM and SIGINT can be handled");
+    let (mut terminate, mut interrupt) =
+        (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
+    let task = tokio::spawn(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        IS_STOPPING.store(true, Relaxed);
+    });
+    async { drop(task.await) }
+}
+
+impl Node {
+    /// Resolves on SIGTERM or SIGINT, or when the node must register again. The role then finishes
+    /// its requests and returns.
+    pub(super) fn wait_for_shutdown(&self) -> impl Future<Output = ()> + Send + use<> {
+        let (signal, controller) = (listen_for_shutdown(), self.controller.clone());
+        async move {
+            tokio::select! {
+                () = signal => tracing::info!("shutting down"),
+                () = controller.wait_for_restart_request() => {
+                    tracing::warn!("restarting, because the cluster has ended this node's registration");
+                    schedule_restart();
+                }
+            }
+        }
+    }
+}
+
+/// Acts on the `result` of a command. A restart runs `program` under the same process ID.
+pub fn finish_process(result: anyhow::Result<()>, program: &Path) -> anyhow::Result<()> {
+    match result {
+        Ok(()) if IS_RESTARTING.load(Relaxed) && !IS_STOPPING.load(Relaxed) => {
+            Err(std::process::Command::new(program).args(std::env::args_os().skip(1)).exec().into())
+        }
+        Err(error) if matches!(error.downcast_ref(), Some(Rejection::NodeRemoved(_))) => {
+            tracing::error!("{error}");
+            std::process::exit(REMOVED_EXIT_CODE)
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,245 @@
+//! Collects the state of a cluster. It works from cached maps when the controller has no quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use groupstore_consensus::protocol::{GetStatus, NodeStatus};
+use groupstore_controller::{
+    ClusterMap, ControllerClient, DiskSpace, DiskState, NodeDescriptor, Role, find_leaders,
+};
+use groupstore_types::{DiskId, NodeId};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::groups::{GroupReport, describe_groups};
+
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Less than this fraction of free space is a problem.
+const LOW_SPACE_DIVISOR: u64 = 10;
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    #[default]
+    Healthy,
+    Degraded,
+    /// Some requests fail.
+    Unavailable,
+}
+
+#[derive(Default, Serialize)]
+pub struct ClusterReport {
+    pub health: Health,
+    pub problems: Vec<String>,
+    /// `None` if no index node has a map.
+    pub map_version: Option<u64>,
+    /// How many more failure domains can fail before an object may be unreadable.
+    pub tolerated_storage_failures: usize,
+    /// How many more index nodes can fail before a group may lose its quorum.
+    pub tolerated_index_failures: usize,
+    #[serde(flatten)]
+    pub space: DiskSpace,
+    pub nodes: Vec<NodeReport>,
+    pub groups: Vec<GroupReport>,
+}
+
+#[derive(Serialize)]
+pub struct NodeReport {
+    pub node_id: NodeId,
+    #[serde(flatten)]
+    pub descriptor: NodeDescriptor,
+    pub state: &'static str,
+    pub replica_count: usize,
+    pub leader_count: usize,
+    pub disks: Vec<DiskSummary>,
+}
+
+#[derive(Serialize)]
+pub struct DiskSummary {
+    pub disk_id: DiskId,
+    pub state: DiskState,
+    pub has_failed: bool,
+    #[serde(flatten)]
+    pub space: DiskSpace,
+}
+
+pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<ClusterReport> {
+    let map = match controller.refresh_map(Instant::now() + RESPONSE_TIMEOUT).await {
+        Ok(map) => Some(map),
+        Err(_) => controller.discover_map(Instant::now() + RESPONSE_TIMEOUT).await,
+    };
+    let addresses: BTreeSet<_> = match &map {
+        Some(map) => map.list_nodes(Role::Index).map(|(_, node)| &node.address).collect(),
+        None => controller.seed_addresses().iter().collect(),
+    };
+    let deadline = Instant::now() + RESPONSE_TIMEOUT;
+    let calls = Vec::from_iter(
+        addresses.iter().map(|address| controller.rpc_client().call(address, &GetStatus, deadline)),
+    );
+    let (mut statuses, mut names, mut last_error) = (Vec::new(), BTreeMap::new(), None);
+    for (result, address) in join_all(calls).await.into_iter().zip(&addresses) {
+        match result {
+            Ok(status) => {
+                names.insert(status.node_id, address.to_string());
+                statuses.push(status);
+            }
+            Err(error) => last_error = Some(error),
+        }
+    }
+    if let Some(error) = last_error.filter(|_| statuses.is_empty()) {
+        anyhow::bail!("no index node answers: {error}");
+    }
+    names.extend(map.iter().flat_map(|map| &map.nodes).map(|(id, node)| (*id, node.name.clone())));
+
+    let mut report = ClusterReport::default();
+    report.add_groups(describe_groups(
+        &statuses,
+        map.as_ref().map_or(&[], |map| &map.groups),
+        &names,
+    ));
+    if let Some(map) = &map {
+        report.add_nodes(map, &statuses);
+        report.add_storage(map);
+    } else {
+        report.add_problem(
+            Health::Unavailable,
+            "no index node has read the cluster map since its start".into(),
+        );
+    }
+    Ok(report)
+}
+
+impl ClusterReport {
+    fn add_problem(&mut self, health: Health, description: String) {
+        self.health = self.health.max(health);
+        self.problems.push(description);
+    }
+
+    /// Does nothing if `items` is empty.
+    fn add_problem_list(&mut self, health: Health, title: &str, items: Vec<String>) {
+        if !items.is_empty() {
+            self.add_problem(health, format!("{title}: {}", items.join(", ")));
+        }
+    }
+
+    fn add_groups(&mut self, groups: Vec<GroupReport>) {
+        if groups.is_empty() {
+            self.add_problem(
+                Health::Unavailable,
+                "the index nodes hold no replicas; run `groupstore cluster init`".into(),
+            );
+        }
+        let blocked = groups.iter().filter(|group| group.leader.is_none());
+        self.add_problem_list(
+            Health::Unavailable,
+            "shards without a quorum",
+            blocked.map(|group| group.name.clone()).collect(),
+        );
+        let is_degraded = |group: &&GroupReport| {
+            group.leader.is_some() && 2 * group.tolerated_failures + 2 < group.voters.len()
+        };
+        if let count @ 1.. = groups.iter().filter(is_degraded).count() {
+            self.add_problem(
+                Health::Degraded,
+                format!("{count} of {} Raft groups lack a working voter", groups.len()),
+            );
+        }
+        self.tolerated_index_failures =
+            groups.iter().map(|group| group.tolerated_failures).min().unwrap_or(0);
+        self.groups = groups;
+    }
+
+    fn add_nodes(&mut self, map: &ClusterMap, statuses: &[NodeStatus]) {
+        let leaders = find_leaders(statuses);
+        for (&node_id, node) in &map.nodes {
+            self.nodes.push(NodeReport {
+                node_id,
+                descriptor: node.descriptor.clone(),
+                state: match (node.is_up, node.is_draining) {
+                    (false, _) if map.is_superseded(node_id) => "superseded",
+                    (false, _) => "down",
+                    (true, true) if map.is_node_empty(node_id) => "drained",
+                    (true, true) => "draining",
+                    (true, false) => "up",
+                },
+                replica_count: map.count_replicas(node_id),
+                leader_count: leaders
+                    .values()
+                    .filter(|leader| leader.leader_id == Some(node_id))
+                    .count(),
+                disks: (map.list_disks(node_id))
+                    .map(|(disk_id, disk)| DiskSummary {
+                        disk_id,
+                        state: disk.state,
+                        has_failed: disk.has_failed,
+                        space: disk.space,
+                    })
+                    .collect(),
+            });
+        }
+        self.nodes.sort_by_cached_key(|NodeReport { descriptor: node, .. }| {
+            (node.role as u8, node.name.len(), node.name.clone())
+        });
+        self.map_version = Some(map.version);
+        let down_nodes = self.nodes.iter().filter(|node| node.state == "down");
+        self.add_problem_list(
+            Health::Degraded,
+            "nodes down",
+            down_nodes.map(|node| node.descriptor.name.clone()).collect(),
+        );
+    }
+
+    fn add_storage(&mut self, map: &ClusterMap) {
+        let parity_count = usize::from(map.settings.parity_count);
+        let (mut failed_domains, mut writable_domains) = (BTreeSet::new(), BTreeSet::new());
+        let (mut failed_disks, mut lost_disks) = (Vec::new(), Vec::new());
+        for (disk_id, disk) in
+            map.disks.iter().filter(|(_, disk)| disk.state != DiskState::Evacuated)
+        {
+            let describe_disk = || format!("{disk_id} on {}", map.nodes[&disk.node_id].name);
+            if disk.state == DiskState::Lost {
+                lost_disks.push(describe_disk());
+            } else if disk.has_failed {
+                failed_disks.push(describe_disk());
+            }
+            if !disk.provides_redundancy() || !map.is_disk_available(disk) {
+                failed_domains.insert(map.get_failure_domain(disk));
+            } else if disk.state == DiskState::Active {
+                writable_domains.insert(map.get_failure_domain(disk));
+            }
+        }
+        self.tolerated_storage_failures = parity_count.saturating_sub(failed_domains.len());
+        self.space = map.sum_active_space();
+        self.add_problem_list(Health::Degraded, "failed disks", failed_disks);
+        self.add_problem_list(Health::Degraded, "lost disks under repair", lost_disks);
+        if let count = writable_domains.len()
+            && count <= parity_count
+        {
+            self.add_problem(
+                Health::Unavailable,
+                format!(
+                    "writes need {} failure domains, but {count} are writable",
+                    parity_count + 1
+                ),
+            );
+        }
+        if let count = failed_domains.len()
+            && count > parity_count
+        {
+            self.add_problem(Health::Unavailable, format!("{count} failure domains have unavailable disks, so some objects may be unreadable"));
+        }
+        if map.is_repair_suspended() {
+            self.add_problem(Health::Degraded, "repair is suspended, because this may be a network partition; use `groupstore admin drain` on nodes that will not return".into());
+        }
+        if self.space.free_bytes < self.space.capacity_bytes / LOW_SPACE_DIVISOR {
+            self.add_problem(
+                Health::Degraded,
+                format!("less than {}% of the capacity is free", 100 / LOW_SPACE_DIVISOR),
+            );
+        }
+        if let Some(reason) = &map.reclamation_hold {
+            self.add_problem(Health::Degraded, format!("reclamation is on hold: {reason}"));
+        }
+    }
+}
