@@ -5,6 +5,7 @@
 //! | `b`, blob ID | `BlobRow` |
 //! | `c`, blob ID, chunk index | `Chunk` |
 //! | `d`, bucket ID | `BucketState` |
+//! | `f`, `h` and `m` | see [`crate::maintenance`] |
 //! | `g`, kind, elapsed time, ID | `CleanupTask` |
 //! | `o`, bucket ID, key | `ObjectRow` |
 //! | `p`, upload ID, part number | `PartRow` |

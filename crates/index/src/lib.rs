@@ -7,6 +7,7 @@ mod apply;
 mod client;
 mod keys;
 mod listing;
+pub mod maintenance;
 pub mod protocol;
 mod query;
 mod requests;
@@ -34,10 +35,12 @@ impl StateMachine for ShardStateMachine {
         commands: &[&[u8]],
     ) -> io::Result<Vec<Vec<u8>>> {
         let mut applier = apply::Applier::new(transaction, time)?;
-        commands
+        let responses = commands
             .iter()
             .map(|command| Ok(codec::encode(&applier.apply_command(codec::decode(command)?)?)))
-            .collect()
+            .collect();
+        applier.finish_entry();
+        responses
     }
 
     fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>> {

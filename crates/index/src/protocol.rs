@@ -32,6 +32,8 @@ pub enum Command {
     ExpireObjects { bucket_id: BucketId, keys: Vec<String>, cutoff_unix_ms: u64 },
     /// Does a bounded amount of the tasks in `keys` that are at least `min_age_ms` old.
     Clean { keys: Vec<CleanupKey>, min_age_ms: u64 },
+    /// Fences and relocates fragments.
+    Maintenance(crate::maintenance::Command),
 }
 
 /// A change that is applied at most once per request ID.
@@ -136,6 +138,10 @@ pub enum Rejection {
     BucketFenced,
     #[error("the bucket was deleted")]
     BucketDeleted,
+    #[error("the body's fragments were fenced before they were committed; retry")]
+    LocationFenced,
+    #[error("the row changed after it was read; read it again")]
+    Conflict,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -158,6 +164,8 @@ pub enum Query {
     ListBucketFences,
     /// Returns [`ExpiredPage`].
     ListExpired(ExpiredQuery),
+    /// Returns what the inner query documents.
+    Maintenance(crate::maintenance::Query),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

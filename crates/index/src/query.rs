@@ -23,6 +23,7 @@ const MAX_CLEANUP_KEYS: usize = 256;
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
+        Query::Maintenance(query) => crate::maintenance::run_query(reader, query)?,
         Query::GetObject(object) => match reader.get::<ObjectRow>(&encode_object_key(&object))? {
             Some(row) => codec::encode(&Ok::<_, Rejection>(row)),
             None => encode_response::<()>(reader, object.bucket_id, Err(Rejection::NoSuchKey))?,

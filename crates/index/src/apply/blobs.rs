@@ -24,6 +24,7 @@ impl Applier<'_, '_> {
         if self.transaction.get::<Chunk>(&chunk_key)?.is_some() {
             return Ok(());
         }
+        self.locations.check_fences(self.transaction, &chunk.locations)?;
         let (chunk_count, appended_count) = match self.get_blob(blob_id)? {
             None => (chunk_index + 1, 1),
             Some(blob) => {
@@ -43,6 +44,9 @@ impl Applier<'_, '_> {
 
     /// Checks that every byte of `content` can be referenced.
     pub(super) fn check_new_content(&mut self, content: &Content) -> ApplyResult {
+        if let Content::Inline { chunk, .. } = content {
+            return self.locations.check_fences(self.transaction, &chunk.locations);
+        }
         let Content::Blobs(extents) = content else { return Ok(()) };
         for extent in extents {
             match self.get_blob(extent.blob_id)?.map(|blob| blob.state) {

@@ -107,6 +107,9 @@ impl Applier<'_, '_> {
         let Some(mut blob) = self.get_blob(blob_id)? else { return Ok(0) };
         blob.chunk_count -= 1;
         let chunk_key = encode_chunk_key(blob_id, blob.chunk_count);
+        if let Some(chunk) = self.transaction.get(&chunk_key)? {
+            self.locations.release_chunk(&chunk);
+        }
         self.transaction.delete(chunk_key);
         match blob.chunk_count {
             0 => self.transaction.delete(encode_blob_key(blob_id)),

@@ -11,25 +11,27 @@ use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::BucketId;
 
 use crate::keys::{SETTINGS_KEY, encode_bucket_key};
+use crate::maintenance::LocationTracker;
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
 use crate::rows::{BucketState, ShardSettings};
 
 /// A rejection answers the command. An I/O error stops the node.
 #[derive(Debug, thiserror::Error)]
-enum ApplyError {
+pub enum ApplyError {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
-type ApplyResult<T = ()> = Result<T, ApplyError>;
+pub type ApplyResult<T = ()> = Result<T, ApplyError>;
 
 pub struct Applier<'a, 'store> {
     transaction: &'a mut Transaction<'store>,
     time: LogTime,
     requests: RequestTable,
+    locations: LocationTracker,
     /// Spares consecutive mutations of one bucket the lookup of its state.
     writable_bucket_id: Option<BucketId>,
 }
@@ -38,7 +40,12 @@ impl<'a, 'store> Applier<'a, 'store> {
     pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
         let settings = transaction.get(SETTINGS_KEY)?.unwrap_or_default();
         let requests = RequestTable::open(transaction, settings, time);
-        Ok(Self { transaction, time, requests, writable_bucket_id: None })
+        let locations = LocationTracker::default();
+        Ok(Self { transaction, time, requests, locations, writable_bucket_id: None })
+    }
+
+    pub fn finish_entry(self) {
+        self.locations.store_releases(self.transaction, self.time);
     }
 
     pub fn apply_command(&mut self, command: Command) -> io::Result<Outcome> {
@@ -56,6 +63,9 @@ impl<'a, 'store> Applier<'a, 'store> {
             }
             Command::Clean { keys, min_age_ms } => return Ok(self.run_tasks(&keys, min_age_ms)?),
             Command::AppendChunk { owner, chunk } => self.append_chunk(owner, &chunk)?,
+            Command::Maintenance(command) => {
+                self.locations.apply_command(self.transaction, command)?;
+            }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms } => {
                 self.expire_objects(bucket_id, keys, cutoff_unix_ms)?;

@@ -121,8 +121,10 @@ impl Applier<'_, '_> {
     fn retire_row(&mut self, row: &ObjectRow) {
         let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
         self.requests.record_outcome(self.transaction, row.request, Ok(receipt));
-        if let Content::Blobs(extents) = &row.value.content {
-            self.release_extents(extents);
+        match &row.value.content {
+            Content::Empty => {}
+            Content::Inline { chunk, .. } => self.locations.release_chunk(chunk),
+            Content::Blobs(extents) => self.release_extents(extents),
         }
     }
 }

@@ -1,0 +1,162 @@
+//! Enforces fences, records released fragments and applies maintenance commands.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+
+use groupstore_consensus::{LogTime, Transaction};
+use groupstore_types::{Chunk, DiskId, GroupId, Location, codec};
+
+use super::query::{ChunkRow, find_chunk_row};
+use super::{
+    Command, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedFragment, Relocation, RepairState, locate_fence,
+};
+use crate::apply::{ApplyError, ApplyResult};
+use crate::protocol::Rejection;
+use crate::rows::Content;
+
+/// Sees every location that one log entry introduces or releases.
+#[derive(Default)]
+pub struct LocationTracker {
+    fence_pages: BTreeMap<[u8; 5], Vec<GroupId>>,
+    released: Vec<ReleasedFragment>,
+    /// Makes the key of the entry's release row unique.
+    last_released: Option<Location>,
+}
+
+impl LocationTracker {
+    /// Must precede every new reference to `locations`.
+    pub fn check_fences<'a>(
+        &mut self,
+        transaction: &Transaction,
+        locations: impl IntoIterator<Item = &'a Location>,
+    ) -> ApplyResult {
+        for location in locations {
+            if location.group_id < *self.load_fence(transaction, location.disk_id)? {
+                return Err(Rejection::LocationFenced.into());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn release_chunk(&mut self, chunk: &Chunk) {
+        chunk.locations.iter().for_each(|location| self.release_fragment(chunk, *location));
+    }
+
+    fn release_fragment(&mut self, chunk: &Chunk, location: Location) {
+        let (Location { disk_id, group_id, .. }, length) = (location, chunk.get_fragment_length());
+        self.released.push(ReleasedFragment { disk_id, group_id, length });
+        self.last_released = Some(location);
+    }
+
+    /// Writes one row for all the fragments that the entry released.
+    pub fn store_releases(self, transaction: &mut Transaction, time: LogTime) {
+        if let Some(location) = self.last_released {
+            let prefix = [&[RELEASE_TAG][..], &time.elapsed_ms.to_be_bytes()].concat();
+            transaction.put(codec::encode_after(prefix, &location), &self.released);
+        }
+    }
+
+    pub fn apply_command(
+        &mut self,
+        transaction: &mut Transaction,
+        command: Command,
+    ) -> ApplyResult {
+        match command {
+            Command::RaiseFence { disk_id, min_group_id } => {
+                let fence = self.load_fence(transaction, disk_id)?;
+                *fence = min_group_id.max(*fence);
+                let (key, _) = locate_fence(disk_id);
+                transaction.put(key.to_vec(), &self.fence_pages[&key]);
+            }
+            Command::Relocate(relocations) => {
+                let mut result = Ok(());
+                for relocation in relocations {
+                    match self.relocate_chunk(transaction, relocation) {
+                        Err(error @ ApplyError::Io(_)) => return Err(error),
+                        outcome => result = result.and(outcome),
+                    }
+                }
+                return result;
+            }
+            Command::RemoveReleases(row_ids) => {
+                row_ids
+                    .iter()
+                    .for_each(|id| transaction.delete([&[RELEASE_TAG], &id[..]].concat()));
+            }
+            Command::AddSuspects(suspects) => {
+                let mut state: RepairState = transaction.get(REPAIR_STATE_KEY)?.unwrap_or_default();
+                state.suspects.merge_ranges(suspects);
+                transaction.put(REPAIR_STATE_KEY.to_vec(), &state);
+            }
+            Command::SaveCheckpoint { expected_version, checkpoint, taken_suspects } => {
+                let RepairState { version, mut suspects, .. } =
+                    transaction.get(REPAIR_STATE_KEY)?.unwrap_or_default();
+                if version != expected_version {
+                    return Err(Rejection::Conflict.into());
+                }
+                suspects.0.retain(|disk_id, range| taken_suspects.0.get(disk_id) != Some(range));
+                let state = RepairState { version: version + 1, checkpoint, suspects };
+                transaction.put(REPAIR_STATE_KEY.to_vec(), &state);
+            }
+        }
+        Ok(())
+    }
+
+    fn load_fence(
+        &mut self,
+        transaction: &Transaction,
+        disk_id: DiskId,
+    ) -> io::Result<&mut GroupId> {
+        let (key, index) = locate_fence(disk_id);
+        let page = match self.fence_pages.entry(key) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(transaction.get(&key)?.unwrap_or_default()),
+        };
+        page.resize(page.len().max(index + 1), GroupId::default());
+        Ok(&mut page[index])
+    }
+
+    /// Success means that the chunk references none of the replaced locations, or is deleted.
+    fn relocate_chunk(
+        &mut self,
+        transaction: &mut Transaction,
+        Relocation { owner, expected, mut relocated }: Relocation,
+    ) -> ApplyResult {
+        let row = find_chunk_row(&owner, |key| transaction.get(key), |key| transaction.get(key))?;
+        let Some(ChunkRow { key, chunk: current, object }) = row else { return Ok(()) };
+        let is_new = |location: &&Location| !expected.locations.contains(location);
+        self.check_fences(transaction, relocated.locations.iter().filter(is_new))?;
+        if !rebase_relocation(&current, &expected, &mut relocated) {
+            return Err(Rejection::Conflict.into());
+        }
+        for location in current.locations.iter().filter(|old| !relocated.locations.contains(old)) {
+            self.release_fragment(&current, *location);
+        }
+        match object {
+            Some(mut object) => {
+                object.value.content = Content::Inline { blob_id: owner.blob_id, chunk: relocated };
+                transaction.put(key, &object);
+            }
+            None => transaction.put(key, &relocated),
+        }
+        Ok(())
+    }
+}
+
+/// Gives the fragments that do not move their `current` locations, and returns whether the
+/// relocation is valid.
+fn rebase_relocation(current: &Chunk, expected: &Chunk, relocated: &mut Chunk) -> bool {
+    for (index, (now, before)) in current.locations.iter().zip(&expected.locations).enumerate() {
+        match relocated.locations.get_mut(index) {
+            Some(kept) if kept == before && now.disk_id == before.disk_id => *kept = *now,
+            _ if now == before => {}
+            _ => return false,
+        }
+    }
+    let locations = &relocated.locations;
+    let has_own_disk = |(index, location): (usize, &Location)| {
+        locations[..index].iter().all(|other| other.disk_id != location.disk_id)
+    };
+    current.layout == expected.layout && locations.iter().enumerate().all(has_own_disk)
+}

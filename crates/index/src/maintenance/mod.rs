@@ -1,0 +1,135 @@
+//! What reclamation and repair need from a shard: fences, relocation and reference queries.
+//!
+//! Invariants: a chunk is referenced only from its object's row or from its own chunk row, and a
+//! reference never moves between rows. No command introduces a location below its disk's fence.
+//! So a fenced location that one snapshot does not reference is never referenced again.
+//!
+//! | Key | Row |
+//! |---|---|
+//! | `f`, page index | the fences of 128 consecutive disk IDs |
+//! | `h`, elapsed time, location | the [`ReleasedFragment`]s of one log entry |
+//! | `m` | [`RepairState`] |
+
+mod apply;
+mod query;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub(crate) use apply::LocationTracker;
+use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, ObjectKey};
+pub(crate) use query::run_query;
+use serde::{Deserialize, Serialize};
+
+const DISKS_PER_FENCE_PAGE: u32 = 128;
+const RELEASE_TAG: u8 = b'h';
+const REPAIR_STATE_KEY: &[u8] = b"m";
+
+/// Returns the key of the row that holds the disk's fence, and the fence's index in that row.
+fn locate_fence(disk_id: DiskId) -> ([u8; 5], usize) {
+    let mut key = [b'f'; 5];
+    key[1..].copy_from_slice(&(disk_id.0 / DISKS_PER_FENCE_PAGE).to_be_bytes());
+    (key, (disk_id.0 % DISKS_PER_FENCE_PAGE) as usize)
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// From now on, rejects new references to the disk's groups below `min_group_id`.
+    RaiseFence { disk_id: DiskId, min_group_id: GroupId },
+    /// Applies each relocation that is still valid. Answers `Conflict` if any chunk has changed.
+    Relocate(Vec<Relocation>),
+    /// Removes the rows that [`ReleasePage::row_ids`] names.
+    RemoveReleases(Vec<Vec<u8>>),
+    /// Asks for the verification of every reference into these groups.
+    AddSuspects(GroupRanges),
+    /// Answers `Conflict` unless [`RepairState::version`] is `expected_version`.
+    SaveCheckpoint { expected_version: u64, checkpoint: Vec<u8>, taken_suspects: GroupRanges },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Query {
+    /// Returns [`References`].
+    FindReferences { disk_id: DiskId, owners: Vec<ChunkOwner> },
+    /// Returns [`ChunkPage`]: the chunks with a location in `filter`, or all chunks without one.
+    /// A scan starts with an empty `cursor`.
+    ScanChunks { cursor: Vec<u8>, filter: Option<GroupRanges> },
+    /// Returns [`ReleasePage`].
+    ListReleases { min_elapsed_ms: u64 },
+    /// Returns [`RepairState`].
+    GetRepairState,
+}
+
+/// A compare-and-swap of the locations in which `relocated` differs from `expected`.
+///
+/// The other fragments must still be on the disks in `expected`, because the new failure domains
+/// were chosen to differ from theirs. They may have been compacted within those disks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Relocation {
+    pub owner: ChunkOwner,
+    pub expected: Chunk,
+    pub relocated: Chunk,
+}
+
+/// At most one range of groups per disk.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRanges(pub BTreeMap<DiskId, Range<GroupId>>);
+
+impl GroupRanges {
+    pub fn contains(&self, location: &Location) -> bool {
+        self.0.get(&location.disk_id).is_some_and(|range| range.contains(&location.group_id))
+    }
+
+    /// Widens each disk's range to cover its range in `other`.
+    pub fn merge_ranges(&mut self, other: Self) {
+        for (disk_id, added) in other.0 {
+            let range = self.0.entry(disk_id).or_insert(added.clone());
+            *range = range.start.min(added.start)..range.end.max(added.end);
+        }
+    }
+}
+
+/// Read from one snapshot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct References {
+    /// The disk's groups below this one are fenced.
+    pub fence: GroupId,
+    /// The current chunk of each owner.
+    pub chunks: Vec<Option<Chunk>>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ChunkPage {
+    pub chunks: Vec<(ChunkOwner, Chunk)>,
+    /// Objects with a blob that lacks chunk rows. Only a scan without a filter looks for them.
+    pub incomplete_objects: Vec<ObjectKey>,
+    pub visited_row_count: u64,
+    /// `None` at the end of the shard.
+    pub next_cursor: Option<Vec<u8>>,
+}
+
+/// A hint that a fragment lost its reference.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleasedFragment {
+    pub disk_id: DiskId,
+    pub group_id: GroupId,
+    pub length: u32,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ReleasePage {
+    pub fragments: Vec<ReleasedFragment>,
+    pub row_ids: Vec<Vec<u8>>,
+    /// The `min_elapsed_ms` with which the next query skips the tombstones of removed rows.
+    pub last_elapsed_ms: u64,
+    pub is_truncated: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RepairState {
+    /// Increases with every checkpoint.
+    pub version: u64,
+    /// The progress of the shard's repair worker, which the index does not interpret.
+    pub checkpoint: Vec<u8>,
+    /// The groups whose verification no checkpoint has taken over yet.
+    pub suspects: GroupRanges,
+}

@@ -1,0 +1,147 @@
+//! Answers maintenance queries from one snapshot. Each visits a bounded number of rows.
+
+use std::io;
+
+use groupstore_consensus::Reader;
+use groupstore_consensus::store::ScanStep;
+use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, GroupId, ObjectKey, codec};
+
+use super::{
+    ChunkPage, GroupRanges, Query, RELEASE_TAG, REPAIR_STATE_KEY, References, ReleasePage,
+    ReleasedFragment, RepairState, locate_fence,
+};
+use crate::keys::{
+    OBJECT_PREFIX_LENGTH, OBJECT_TAG, encode_blob_key, encode_chunk_key, encode_object_key,
+};
+use crate::rows::{BlobRow, Content, ObjectRow};
+
+const CHUNK_TAG: u8 = b'c';
+/// The GETs in the same ReadIndex round wait for a page, so it takes about a millisecond.
+const MAX_ROWS_PER_PAGE: u64 = 2048;
+const MAX_CHUNKS_PER_PAGE: usize = 256;
+const MAX_RELEASES_PER_PAGE: usize = 16_384;
+
+pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
+    Ok(match query {
+        Query::FindReferences { disk_id, owners } => {
+            let (key, index) = locate_fence(disk_id);
+            let page: Vec<GroupId> = reader.get(&key)?.unwrap_or_default();
+            let find_chunk = |owner| {
+                let row = find_chunk_row(owner, |key| reader.get(key), |key| reader.get(key))?;
+                Ok(row.map(|row| row.chunk))
+            };
+            let chunks = owners.iter().map(find_chunk).collect::<io::Result<_>>()?;
+            let fence = page.get(index).copied().unwrap_or_default();
+            codec::encode(&References { fence, chunks })
+        }
+        Query::ScanChunks { cursor, filter } => {
+            codec::encode(&scan_chunks(reader, &cursor, filter.as_ref())?)
+        }
+        Query::ListReleases { min_elapsed_ms } => {
+            codec::encode(&list_releases(reader, min_elapsed_ms)?)
+        }
+        Query::GetRepairState => {
+            codec::encode(&reader.get::<RepairState>(REPAIR_STATE_KEY)?.unwrap_or_default())
+        }
+    })
+}
+
+/// The row that references a chunk.
+pub struct ChunkRow {
+    pub key: Vec<u8>,
+    pub chunk: Chunk,
+    /// `None` if the chunk has a row of its own.
+    pub object: Option<ObjectRow>,
+}
+
+pub fn find_chunk_row(
+    owner: &ChunkOwner,
+    get_object: impl Fn(&[u8]) -> io::Result<Option<ObjectRow>>,
+    get_chunk: impl Fn(&[u8]) -> io::Result<Option<Chunk>>,
+) -> io::Result<Option<ChunkRow>> {
+    let key = encode_object_key(&owner.object);
+    if owner.chunk_index == 0
+        && let Some(object) = get_object(&key)?
+        && let Content::Inline { blob_id, chunk } = &object.value.content
+        && *blob_id == owner.blob_id
+    {
+        return Ok(Some(ChunkRow { key, chunk: chunk.clone(), object: Some(object) }));
+    }
+    let key = encode_chunk_key(owner.blob_id, owner.chunk_index);
+    Ok(get_chunk(&key)?.map(|chunk| ChunkRow { key, chunk, object: None }))
+}
+
+fn read_array<const N: usize>(key: &[u8], offset: usize) -> io::Result<[u8; N]> {
+    let array = key.get(offset..).and_then(<[u8]>::first_chunk).copied();
+    array.ok_or_else(|| io::Error::other(format!("row key={key:?} is too short")))
+}
+
+/// Visits the chunk rows and then the object rows.
+fn scan_chunks(
+    reader: &Reader,
+    cursor: &[u8],
+    filter: Option<&GroupRanges>,
+) -> io::Result<ChunkPage> {
+    let is_selected = |chunk: &Chunk| {
+        filter.is_none_or(|ranges| chunk.locations.iter().any(|location| ranges.contains(location)))
+    };
+    let get_blob = |blob_id| reader.get::<BlobRow>(&encode_blob_key(blob_id));
+    let mut page = ChunkPage::default();
+    reader.scan(cursor.max(&[CHUNK_TAG]), &[OBJECT_TAG + 1], &mut |key, value| {
+        if page.visited_row_count >= MAX_ROWS_PER_PAGE || page.chunks.len() == MAX_CHUNKS_PER_PAGE {
+            page.next_cursor = Some(key.to_vec());
+            return Ok(ScanStep::Stop);
+        }
+        let decode_object_key = || {
+            let bucket_id = BucketId(u32::from_be_bytes(read_array(key, 1)?));
+            let key = str::from_utf8(&key[OBJECT_PREFIX_LENGTH..]).map_err(io::Error::other)?;
+            io::Result::Ok(ObjectKey { bucket_id, key: key.into() })
+        };
+        match key[0] {
+            CHUNK_TAG => {
+                let chunk = codec::decode(value)?;
+                if is_selected(&chunk) {
+                    let blob_id = BlobId(read_array(key, 1)?);
+                    let chunk_index = u32::from_be_bytes(read_array(key, 17)?);
+                    let BlobRow { object, .. } = get_blob(blob_id)?
+                        .ok_or_else(|| io::Error::other(format!("{blob_id:?} has no blob row")))?;
+                    page.chunks.push((ChunkOwner { object, blob_id, chunk_index }, chunk));
+                }
+            }
+            OBJECT_TAG => match codec::decode::<ObjectRow>(value)?.value.content {
+                Content::Inline { blob_id, chunk } if is_selected(&chunk) => {
+                    let object = decode_object_key()?;
+                    page.chunks.push((ChunkOwner { object, blob_id, chunk_index: 0 }, chunk));
+                }
+                Content::Blobs(extents) if filter.is_none() => {
+                    page.visited_row_count += extents.len() as u64;
+                    for extent in extents {
+                        let blob = get_blob(extent.blob_id)?;
+                        if blob.map_or(0, |blob| blob.chunk_count) < extent.chunk_count() {
+                            page.incomplete_objects.push(decode_object_key()?);
+                            break;
+                        }
+                    }
+                }
+                _ => {}
+            },
+            _ => return Ok(ScanStep::Seek(vec![OBJECT_TAG])),
+        }
+        page.visited_row_count += 1;
+        Ok(ScanStep::Next)
+    })?;
+    Ok(page)
+}
+
+fn list_releases(reader: &Reader, min_elapsed_ms: u64) -> io::Result<ReleasePage> {
+    let mut page = ReleasePage { last_elapsed_ms: min_elapsed_ms, ..Default::default() };
+    let start = [&[RELEASE_TAG][..], &min_elapsed_ms.to_be_bytes()].concat();
+    reader.scan(&start, &[RELEASE_TAG + 1], &mut |key, value| {
+        page.fragments.extend(codec::decode::<Vec<ReleasedFragment>>(value)?);
+        page.row_ids.push(key[1..].to_vec());
+        page.last_elapsed_ms = u64::from_be_bytes(read_array(key, 1)?);
+        page.is_truncated = page.fragments.len() >= MAX_RELEASES_PER_PAGE;
+        Ok(if page.is_truncated { ScanStep::Stop } else { ScanStep::Next })
+    })?;
+    Ok(page)
+}
