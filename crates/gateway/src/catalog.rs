@@ -1,79 +1,145 @@
-//! Buckets and credentials, cached from the controller.
+//! Buckets and access keys, cached from the controller.
 //!
-//! Absence is never cached: a miss is looked up linearizably.
+//! Absence is never cached: a miss is looked up linearizably. An entry is replaced or removed only
+//! on the controller's answer, so requests continue while the controller is unavailable.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use groupstore_controller::ControllerClient;
-use groupstore_controller::catalog::{Bucket, Command, Credential, Query};
-use groupstore_controller::protocol;
+use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_controller::catalog::{
+    AccessKey, Bucket, BucketChange, BucketSummary, Command, Deletion, Query,
+};
+use groupstore_controller::{ControllerClient, protocol};
+use groupstore_types::BucketId;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
+use tokio::time::sleep;
 
 use crate::GatewayError;
 use crate::objects::start_deadline;
 
-type Cache<T> = RwLock<HashMap<String, Arc<T>>>;
+const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_REFRESHES: usize = 64;
+
+struct Cache<T> {
+    /// Each value with the catalog version at which it was read.
+    entries: RwLock<BTreeMap<String, (u64, Arc<T>)>>,
+    create_query: fn(String) -> Query,
+}
 
 pub struct Catalog {
     controller: ControllerClient,
     buckets: Cache<Bucket>,
-    credentials: Cache<Credential>,
+    keys: Cache<AccessKey>,
+}
+
+fn is_present(bucket: &Arc<Bucket>) -> bool {
+    bucket.deletion != Some(Deletion::Committed)
 }
 
 impl Catalog {
     pub fn new(controller: ControllerClient) -> Self {
-        Self { controller, buckets: Cache::default(), credentials: Cache::default() }
+        Self {
+            controller,
+            buckets: Cache { entries: RwLock::default(), create_query: Query::GetBucket },
+            keys: Cache { entries: RwLock::default(), create_query: Query::GetKey },
+        }
     }
 
+    /// May return a deleted bucket. Its shards then answer `Rejection::BucketDeleted`.
     pub async fn find_bucket(&self, name: &str) -> Result<Option<Arc<Bucket>>, GatewayError> {
-        self.find_cached(&self.buckets, name, |name| Query::GetBucket { name }).await
+        if let Some((_, bucket)) = self.buckets.entries.read().get(name)
+            && is_present(bucket)
+        {
+            return Ok(Some(bucket.clone()));
+        }
+        Box::pin(self.fetch_bucket(name)).await
     }
 
-    pub async fn find_credential(
-        &self,
-        access_key: &str,
-    ) -> Result<Option<Arc<Credential>>, GatewayError> {
-        self.find_cached(&self.credentials, access_key, |access_key| Query::GetCredential {
-            access_key,
-        })
-        .await
+    /// Linearizable.
+    pub async fn fetch_bucket(&self, name: &str) -> Result<Option<Arc<Bucket>>, GatewayError> {
+        Ok(self.fetch_entry(&self.buckets, name.into()).await?.filter(is_present))
     }
 
+    pub async fn find_key(&self, access_key: &str) -> Result<Option<Arc<AccessKey>>, GatewayError> {
+        if let Some((_, key)) = self.keys.entries.read().get(access_key) {
+            return Ok(Some(key.clone()));
+        }
+        Box::pin(self.fetch_entry(&self.keys, access_key.into())).await
+    }
+
+    /// Returns the bucket that has `name`, even if its deletion is committed.
     pub async fn create_bucket(&self, name: String) -> Result<Bucket, GatewayError> {
-        Ok(self
-            .controller
-            .run_command(
-                &protocol::Command::Catalog(Command::CreateBucket { name }),
-                start_deadline(),
-            )
-            .await?)
+        self.run_command(Command::CreateBucket { name }).await
     }
 
-    pub async fn list_buckets(&self) -> Result<Vec<Bucket>, GatewayError> {
-        Ok(self
-            .controller
-            .run_query(&protocol::Query::Catalog(Query::ListBuckets), start_deadline())
-            .await?)
+    pub async fn change_bucket(
+        &self,
+        name: &str,
+        id: BucketId,
+        change: BucketChange,
+    ) -> Result<Option<Bucket>, GatewayError> {
+        self.run_command(Command::ChangeBucket { name: name.into(), id, change }).await
     }
 
-    async fn find_cached<T: DeserializeOwned>(
+    /// Includes buckets whose deletion is committed but unfinished.
+    pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, GatewayError> {
+        self.run_query(Query::ListBuckets).await
+    }
+
+    /// Keeps the cached entries current for as long as the catalog has another owner.
+    pub async fn refresh_periodically(self: Arc<Self>) {
+        while Arc::strong_count(&self) > 1 {
+            sleep(REFRESH_INTERVAL).await;
+            let refresh = async {
+                let version = self.run_query(Query::GetVersion).await?;
+                self.refresh_entries(&self.keys, version).await?;
+                self.refresh_entries(&self.buckets, version).await
+            };
+            if let Err(error) = refresh.await {
+                tracing::warn!(%error, "cannot refresh buckets and access keys");
+            }
+        }
+    }
+
+    async fn refresh_entries<T: DeserializeOwned>(
         &self,
         cache: &Cache<T>,
-        key: &str,
-        create_query: fn(String) -> Query,
+        version: u64,
+    ) -> Result<(), GatewayError> {
+        let stale_names: Vec<_> = (cache.entries.read().iter())
+            .filter(|(_, (entry_version, _))| *entry_version != version)
+            .map(|(name, _)| name.clone())
+            .collect();
+        let refresh = |name| async { self.fetch_entry(cache, name).await.map(drop) };
+        stream::iter(stale_names)
+            .map(Ok)
+            .try_for_each_concurrent(MAX_CONCURRENT_REFRESHES, refresh)
+            .await
+    }
+
+    async fn fetch_entry<T: DeserializeOwned>(
+        &self,
+        cache: &Cache<T>,
+        name: String,
     ) -> Result<Option<Arc<T>>, GatewayError> {
-        if let Some(value) = cache.read().get(key) {
-            return Ok(Some(value.clone()));
-        }
-        let value: Option<Arc<T>> = self
-            .controller
-            .run_query(&protocol::Query::Catalog(create_query(key.into())), start_deadline())
-            .await?;
-        if let Some(value) = &value {
-            cache.write().insert(key.into(), value.clone());
-        }
+        let (version, value): (u64, Option<Arc<T>>) =
+            self.run_query((cache.create_query)(name.clone())).await?;
+        match &value {
+            Some(value) => cache.entries.write().insert(name, (version, value.clone())),
+            None => cache.entries.write().remove(&name),
+        };
         Ok(value)
+    }
+
+    async fn run_command<R: DeserializeOwned>(&self, command: Command) -> Result<R, GatewayError> {
+        let command = protocol::Command::Catalog(command);
+        Ok(self.controller.run_command(&command, start_deadline()).await?)
+    }
+
+    async fn run_query<R: DeserializeOwned>(&self, query: Query) -> Result<R, GatewayError> {
+        Ok(self.controller.run_query(&protocol::Query::Catalog(query), start_deadline()).await?)
     }
 }

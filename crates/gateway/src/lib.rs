@@ -7,7 +7,7 @@ mod catalog;
 mod error;
 pub mod objects;
 pub mod operations;
-mod s3;
+pub mod s3;
 mod server;
 
 pub use catalog::Catalog;

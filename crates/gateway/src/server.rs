@@ -12,27 +12,20 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::StdError;
 use tokio::time::{Instant, sleep};
 
-use crate::objects::ObjectStore;
-use crate::{Catalog, s3};
+use crate::s3;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Also closes idle connections.
 const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Serves the S3 API until the future is dropped.
-pub async fn serve_s3(
-    listener: Box<dyn Listener>,
-    objects: Arc<ObjectStore>,
-    catalog: Catalog,
-    region: String,
-) {
-    let service = s3::create_service(objects, Arc::new(catalog), region);
+pub async fn serve_s3(listener: Box<dyn Listener>, service: Arc<s3::Service>) {
     let slow_down_count = metrics::get_event_counter("slow_down");
     serve_http(listener, move |request| {
         let (service, slow_down_count) = (service.clone(), slow_down_count.clone());
         async move {
             let start = Instant::now();
-            let response = service.call(s3::limit_buffering(request)).await?;
+            let response = service.call(request.map(Into::into)).await?;
             if response.status() == StatusCode::SERVICE_UNAVAILABLE {
                 slow_down_count.inc();
             }

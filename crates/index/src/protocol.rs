@@ -29,7 +29,13 @@ pub enum Command {
     /// Takes effect only if `state` is above the shard's.
     AdvanceBucket { bucket_id: BucketId, state: BucketState },
     /// Deletes those of `keys` that were last modified before `cutoff_unix_ms`.
-    ExpireObjects { bucket_id: BucketId, keys: Vec<String>, cutoff_unix_ms: u64 },
+    ExpireObjects {
+        bucket_id: BucketId,
+        keys: Vec<String>,
+        cutoff_unix_ms: u64,
+        /// The leader's clock must have reached this time, so one wrong clock deletes nothing.
+        not_before_unix_ms: u64,
+    },
     /// Does a bounded amount of the tasks in `keys` that are at least `min_age_ms` old.
     Clean { keys: Vec<CleanupKey>, min_age_ms: u64 },
     /// Fences and relocates fragments.
@@ -134,6 +140,8 @@ pub enum Rejection {
     InvalidRange { size: u64 },
     #[error("the copy source exceeds max_size={max_size}; use a multipart copy")]
     SourceTooLarge { max_size: u64 },
+    #[error("the clock of the shard's leader has not reached the time of expiry")]
+    NotYetExpired,
     #[error("a deletion of the bucket is in progress; retry")]
     BucketFenced,
     #[error("the bucket was deleted")]
@@ -183,6 +191,18 @@ pub struct ListQuery {
     /// An inclusive lower bound on item positions.
     pub start: Vec<u8>,
     pub max_items: usize,
+}
+
+impl ListQuery {
+    pub fn new(bucket_id: BucketId, prefix: &str, max_items: usize) -> Self {
+        Self {
+            bucket_id,
+            prefix: prefix.into(),
+            delimiter: String::new(),
+            start: Vec::new(),
+            max_items,
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

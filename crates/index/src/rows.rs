@@ -63,6 +63,12 @@ pub struct BodyDigest {
     pub checksum: Option<Checksum>,
 }
 
+impl BodyDigest {
+    pub fn get_scheme(&self) -> Option<ChecksumScheme> {
+        self.checksum.as_ref().map(|checksum| checksum.scheme)
+    }
+}
+
 /// The MD5 of the body if `part_count` is 0, and otherwise the MD5 of the parts' MD5s.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ETag {

@@ -1,117 +1,126 @@
-//! Buckets and credentials.
+//! Buckets and access keys.
+//!
+//! Invariant: every command raises the catalog's version, so a value that was read at the current
+//! version is current.
 //!
 //! | Key | Row |
 //! |---|---|
 //! | `b`, name | [`Bucket`] |
 //! | `c` | `Counters` |
-//! | `k`, access key | [`Credential`] |
+//! | `k`, access key | [`AccessKey`] |
+
+mod buckets;
+mod keys;
 
 use std::io;
 
+pub use buckets::{Bucket, BucketChange, CorsRule, DAY_MS, Deletion, Expiration, LifecycleRule};
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
-use groupstore_runtime::Environment;
 use groupstore_types::{BucketId, codec};
+pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_root_key};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::state_machine::{encode_rejection, encode_success};
 
 const COUNTERS_KEY: &[u8] = b"c";
-const MAX_BUCKET_COUNT: u32 = 10_000;
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     /// Returns the [`Bucket`], which may have existed before.
     CreateBucket { name: String },
+    /// Returns `Option<Bucket>`: the bucket with this `id` after the change.
+    ChangeBucket { name: String, id: BucketId, change: BucketChange },
+    /// Returns the [`AccessKey`], which may have existed before.
+    CreateKey(AccessKey),
+    /// Moves a key's expiry earlier, and returns the [`AccessKey`]. 0 revokes it.
+    ExpireKey { access_key: String, expires_unix_ms: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Query {
-    /// Returns `Option<Bucket>`.
-    GetBucket { name: String },
-    /// Returns `Vec<Bucket>`, ordered by name.
+    /// Returns `u64`.
+    GetVersion,
+    /// Returns the version and `Option<Bucket>`.
+    GetBucket(String),
+    /// Returns `Vec<BucketSummary>`, ordered by name.
     ListBuckets,
-    /// Returns `Option<Credential>`.
-    GetCredential { access_key: String },
+    /// Returns the version and `Option<AccessKey>`.
+    GetKey(String),
+    /// Returns `Vec<AccessKey>`.
+    ListKeys,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Rejection {
     #[error("the cluster has reached max_bucket_count={max_bucket_count}")]
     TooManyBuckets { max_bucket_count: u32 },
+    #[error("access_key={access_key:?} does not exist")]
+    UnknownKey { access_key: String },
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bucket {
+/// A [`Bucket`] without its rules, which can be large.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BucketSummary {
     pub id: BucketId,
     pub name: String,
     pub created_unix_ms: u64,
-}
-
-/// Deliberately not `Debug`, which keeps the secret out of logs.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credential {
-    pub access_key: String,
-    pub secret_key: String,
-}
-
-impl Credential {
-    pub fn generate(environment: &Environment) -> Self {
-        Self {
-            access_key: format!("GS{}", hex::encode_upper(environment.generate_bytes::<9>())),
-            secret_key: hex::encode(environment.generate_bytes::<20>()),
-        }
-    }
+    pub deletion: Option<Deletion>,
+    pub has_lifecycle_rules: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Counters {
+    version: u64,
     last_bucket_id: u32,
+    last_deletion_attempt: u32,
     bucket_count: u32,
-}
-
-fn encode_bucket_key(name: &str) -> Vec<u8> {
-    [b"b", name.as_bytes()].concat()
-}
-
-pub(crate) fn encode_credential_key(access_key: &str) -> Vec<u8> {
-    [b"k", access_key.as_bytes()].concat()
-}
-
-pub fn store_root_key(transaction: &mut Transaction, credential: Credential) {
-    transaction.put(encode_credential_key(&credential.access_key), &credential);
-}
-
-pub fn has_credential(transaction: &Transaction, credential: &Credential) -> io::Result<bool> {
-    Ok(transaction.get(&encode_credential_key(&credential.access_key))?.as_ref()
-        == Some(credential))
 }
 
 /// Raises the counters whose values must never be reused.
 pub fn raise_counters(transaction: &mut Transaction, raise: impl Fn(u32) -> u32) -> io::Result<()> {
     let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
     counters.last_bucket_id = raise(counters.last_bucket_id);
+    counters.last_deletion_attempt = raise(counters.last_deletion_attempt);
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(())
 }
 
+fn list_rows<T: DeserializeOwned, U>(
+    reader: &Reader,
+    tag: u8,
+    convert: impl Fn(T) -> U,
+) -> io::Result<Vec<U>> {
+    let mut rows = Vec::new();
+    reader.scan(&[tag], &[tag + 1], &mut |_, value| {
+        rows.push(convert(codec::decode(value)?));
+        Ok(ScanStep::Next)
+    })?;
+    Ok(rows)
+}
+
 pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
+    let Counters { version, .. } = reader.get(COUNTERS_KEY)?.unwrap_or_default();
     Ok(match query {
-        Query::GetBucket { name } => {
-            encode_success(reader.get::<Bucket>(&encode_bucket_key(&name))?)
+        Query::GetVersion => encode_success(version),
+        Query::GetBucket(name) => {
+            encode_success((version, reader.get::<Bucket>(&buckets::encode_row_key(&name))?))
         }
-        Query::GetCredential { access_key } => {
-            encode_success(reader.get::<Credential>(&encode_credential_key(&access_key))?)
+        Query::GetKey(access_key) => {
+            encode_success((version, reader.get::<AccessKey>(&keys::encode_row_key(&access_key))?))
         }
-        Query::ListBuckets => {
-            let mut buckets = Vec::<Bucket>::new();
-            reader.scan(b"b", b"c", &mut |_, value| {
-                buckets.push(codec::decode(value)?);
-                Ok(ScanStep::Next)
-            })?;
-            encode_success(buckets)
-        }
+        Query::ListBuckets => encode_success(list_rows(reader, b'b', |bucket| {
+            let Bucket { id, name, created_unix_ms, deletion, lifecycle_rules, .. } = bucket;
+            let has_lifecycle_rules = !lifecycle_rules.is_empty();
+            BucketSummary { id, name, created_unix_ms, deletion, has_lifecycle_rules }
+        })?),
+        Query::ListKeys => encode_success(list_rows(reader, b'k', |key: AccessKey| key)?),
     })
+}
+
+fn encode_result(result: Result<impl Serialize, Rejection>) -> Vec<u8> {
+    result.map_or_else(|rejection| encode_rejection(rejection.into()), encode_success)
 }
 
 pub(crate) fn apply_command(
@@ -119,22 +128,20 @@ pub(crate) fn apply_command(
     time: LogTime,
     command: Command,
 ) -> io::Result<Vec<u8>> {
-    let Command::CreateBucket { name } = command;
-    let key = encode_bucket_key(&name);
-    if let Some(bucket) = transaction.get::<Bucket>(&key)? {
-        return Ok(encode_success(bucket));
-    }
     let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
-    if counters.bucket_count == MAX_BUCKET_COUNT {
-        return Ok(encode_rejection(
-            Rejection::TooManyBuckets { max_bucket_count: MAX_BUCKET_COUNT }.into(),
-        ));
-    }
-    counters.bucket_count += 1;
-    counters.last_bucket_id += 1;
-    let bucket =
-        Bucket { id: BucketId(counters.last_bucket_id), name, created_unix_ms: time.unix_time_ms };
-    transaction.put(key, &bucket);
+    let response = match command {
+        Command::CreateBucket { name } => {
+            encode_result(buckets::create_bucket(transaction, &mut counters, time, name)?)
+        }
+        Command::ChangeBucket { name, id, change } => {
+            encode_success(buckets::change_bucket(transaction, &mut counters, &name, id, change)?)
+        }
+        Command::CreateKey(key) => encode_success(keys::create_key(transaction, key)?),
+        Command::ExpireKey { access_key, expires_unix_ms } => {
+            encode_result(keys::expire_key(transaction, access_key, expires_unix_ms)?)
+        }
+    };
+    counters.version += 1;
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
-    Ok(encode_success(bucket))
+    Ok(response)
 }

@@ -1,7 +1,8 @@
 //! Computes the checksums of bodies, and combines those of parts.
 
 use crc_fast::CrcAlgorithm;
-use groupstore_index::rows::{Checksum, ChecksumAlgorithm, ChecksumScheme};
+use groupstore_index::rows::{BodyDigest, Checksum, ChecksumAlgorithm, ChecksumScheme, ETag};
+use md5::Md5;
 use sha1::Sha1;
 use sha2::{Digest, Sha256};
 
@@ -59,6 +60,13 @@ impl Hasher {
             value,
         }
     }
+}
+
+pub fn compute_body_digest(body: &[u8], algorithm: Option<ChecksumAlgorithm>) -> BodyDigest {
+    let mut hasher = algorithm.map(Hasher::new);
+    hasher.iter_mut().for_each(|hasher| hasher.update(body));
+    let etag = ETag { md5: Md5::digest(body).into(), part_count: 0 };
+    BodyDigest { size: body.len() as u64, etag, checksum: hasher.map(Hasher::finalize) }
 }
 
 /// The checksum of an object, from the checksum and size of each part.

@@ -25,7 +25,7 @@ pub struct CopySource {
 }
 
 /// What to use in place of the source's own values.
-#[derive(Default, Clone, Serialize)]
+#[derive(Default, Clone, PartialEq, Serialize)]
 pub struct CopyOptions {
     /// Writes this part instead of the object.
     pub part: Option<PartTarget>,

@@ -3,18 +3,23 @@
 //! Invariant: the response to a mutation is the outcome that its shard recorded for the request
 //! ID, also when the gateway itself found the reason to refuse it.
 
+mod buckets;
 mod checksum;
 mod copy;
+mod housekeeper;
 mod multipart;
 mod read;
 mod write;
 
+pub use buckets::DeletionResult;
+pub use checksum::compute_body_digest;
 pub use copy::{CopyOptions, CopySource};
 use groupstore_index::protocol::{
     Command, Condition, Mutation, Outcome, Query, Receipt, Rejection,
 };
 use groupstore_index::rows::{ObjectSummary, RequestIdentity};
 use groupstore_types::{ObjectKey, RequestId, codec};
+pub use housekeeper::Housekeeper;
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
 use serde::Serialize;

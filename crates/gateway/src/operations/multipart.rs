@@ -19,9 +19,8 @@ use crate::GatewayError;
 use crate::objects::{ObjectStore, start_deadline};
 
 pub const MAX_PART_NUMBER: u16 = 10_000;
-const MIN_PART_SIZE: u64 = 5 << 20;
 
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 pub struct PartTarget {
     pub upload_id: UploadId,
     /// In `1..=MAX_PART_NUMBER`.
@@ -47,6 +46,8 @@ pub struct CompletionRequest {
     pub upload_id: UploadId,
     /// Nonempty, with strictly ascending part numbers.
     pub parts: Vec<CompletedPart>,
+    /// Applies to every part but the last.
+    pub min_part_size: u64,
     pub expected_size: Option<u64>,
     pub expected_checksum: Option<Vec<u8>>,
 }
@@ -197,9 +198,9 @@ impl CompletionRequest {
             part.ok_or(Rejection::InvalidPart { part_number })
         };
         let parts: Vec<_> = self.parts.iter().map(select_part).collect::<Result<_, _>>()?;
-        match parts.iter().rev().skip(1).find(|part| part.extent.size < MIN_PART_SIZE) {
+        match parts.iter().rev().skip(1).find(|part| part.extent.size < self.min_part_size) {
             Some(&PartRow { part_number, .. }) => {
-                Err(Rejection::PartTooSmall { part_number, min_size: MIN_PART_SIZE })
+                Err(Rejection::PartTooSmall { part_number, min_size: self.min_part_size })
             }
             None => Ok(parts),
         }

@@ -1,38 +1,101 @@
 //! Decides whether a request may run.
+//!
+//! An operation on an object is checked here. One on a bucket needs an administrator, unless it is
+//! in [`SCOPED_BUCKET_OPERATIONS`], whose handlers check the prefixes and keys that it names.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use groupstore_controller::catalog::{AccessKey, Permission};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
-use s3s::{S3Result, s3_error};
+use s3s::path::S3Path;
+use s3s::{S3Request, S3Result, s3_error};
 
+use super::api::Api;
 use super::headers::reject_unsupported;
-use crate::Catalog;
+use super::signing::list_parameters;
 
-pub struct Authenticator(pub Arc<Catalog>);
+const SCOPED_BUCKET_OPERATIONS: [&str; 8] = [
+    "DeleteObjects",
+    "GetBucketLocation",
+    "GetBucketVersioning",
+    "HeadBucket",
+    "ListMultipartUploads",
+    "ListObjectVersions",
+    "ListObjects",
+    "ListObjectsV2",
+];
 
-#[async_trait]
-impl S3Auth for Authenticator {
-    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        match self.0.find_credential(access_key).await? {
-            Some(credential) => Ok(credential.secret_key.as_str().into()),
-            None => Err(s3_error!(InvalidAccessKeyId, "The access key does not exist.")),
-        }
+pub fn check_access(is_permitted: bool) -> S3Result {
+    is_permitted
+        .then_some(())
+        .ok_or_else(|| s3_error!(AccessDenied, "The access key does not permit this."))
+}
+
+pub fn is_caller<T>(request: &S3Request<T>, predicate: impl FnOnce(&AccessKey) -> bool) -> bool {
+    request.extensions.get::<Arc<AccessKey>>().is_some_and(|key| predicate(key))
+}
+
+pub fn check_permission<T>(
+    request: &S3Request<T>,
+    permission: Permission,
+    bucket: &str,
+    prefix: &str,
+) -> S3Result {
+    check_access(is_caller(request, |key| key.is_permitted(permission, bucket, prefix)))
+}
+
+/// Every object has the one version `null`.
+pub fn check_version_id(version_id: Option<&str>) -> S3Result {
+    match version_id {
+        None | Some("null") => Ok(()),
+        Some(_) => Err(s3_error!(NotImplemented, "Versioning is not supported.")),
     }
 }
 
-pub struct AccessCheck;
+impl Api {
+    pub async fn resolve_key(&self, access_key: &str) -> S3Result<Arc<AccessKey>> {
+        let key = self.catalog.find_key(access_key).await?;
+        key.filter(|key| !key.is_expired(self.objects.environment())).ok_or_else(|| {
+            s3_error!(InvalidAccessKeyId, "The access key does not exist or was revoked.")
+        })
+    }
+}
 
 #[async_trait]
-impl S3Access for AccessCheck {
-    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
-        if context.credentials().is_none() {
+impl S3Auth for Api {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        Ok(self.resolve_key(access_key).await?.credential.secret_key.as_str().into())
+    }
+}
+
+#[async_trait]
+impl S3Access for Api {
+    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result {
+        let Some(credentials) = context.credentials() else {
             return Err(s3_error!(AccessDenied, "Anonymous access is not allowed."));
-        }
-        if context.s3_op().name() == "PostObject" {
-            return Err(s3_error!(NotImplemented, "PostObject is not supported."));
-        }
-        reject_unsupported(context.headers(), context.uri())
+        };
+        let caller = self.resolve_key(&credentials.access_key).await?;
+        let operation = context.s3_op().name();
+        check_access(match context.s3_path() {
+            _ if caller.is_admin => true,
+            S3Path::Root => operation == "ListBuckets",
+            // Tools create their destination before writing to it, which changes nothing if it exists.
+            S3Path::Bucket { bucket } => {
+                (operation == "CreateBucket" || SCOPED_BUCKET_OPERATIONS.contains(&operation))
+                    && caller.is_bucket_visible(bucket)
+            }
+            S3Path::Object { bucket, key }
+                if context.method().is_safe() && operation != "ListParts" =>
+            {
+                caller.is_permitted(Permission::Read, bucket, key)
+            }
+            S3Path::Object { bucket, key } => caller.is_permitted(Permission::Write, bucket, key),
+        })?;
+        context.extensions_mut().insert(caller);
+        let version_id = list_parameters(context.uri()).find(|(name, _)| name == "versionId");
+        check_version_id(version_id.as_ref().map(|(_, value)| &**value))?;
+        reject_unsupported(context.headers())
     }
 }

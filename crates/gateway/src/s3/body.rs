@@ -1,173 +1,134 @@
-//! Verifies a request body's length and checksums as it streams.
+//! Request bodies: their declared length, and how much of them a decoder may buffer.
 
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
-use http::{HeaderMap, HeaderValue, Request};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::body::{Body as _, Frame, Incoming};
-use s3s::checksum::ChecksumHasher;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http::{Method, Request};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
-use s3s::{Body, S3Error, S3Request, S3Result, StdError, TrailingHeaders, s3_error};
+use s3s::{Body, S3Error, S3Request, S3Result, StdError, s3_error};
 
+use super::checksums::ExpectedDigest;
 use super::errors::create_client_error;
+use super::headers::get_text;
+use super::signing::find_parameter;
+use crate::operations::{BodySource, compute_body_digest};
 
-const CHECKSUM_PREFIX: &str = "x-amz-checksum-";
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// `s3s` holds a whole aws-chunked chunk or form in memory, at a size that the client chooses.
+const MAX_BODY_SIZE: u64 = 5 << 30;
+/// `s3s` holds a whole aws-chunked chunk in memory, at a size that the client chooses.
 const MAX_UNDECODED_BYTES: usize = 16 << 20;
 
-/// The bytes that `s3s` has read from the socket since it last yielded any.
+/// Counts the bytes that a decoder has read since it last yielded any.
 #[derive(Clone, Default)]
-struct UndecodedBytes(Arc<AtomicUsize>);
+pub struct UndecodedBytes(Arc<AtomicUsize>);
 
-/// Makes a body fail once `s3s` buffers more than [`MAX_UNDECODED_BYTES`] of it.
-pub fn limit_buffering(mut request: Request<Incoming>) -> Request<Body> {
-    if request.body().size_hint().upper().is_some_and(|length| length <= MAX_UNDECODED_BYTES as u64)
+impl UndecodedBytes {
+    /// Makes `body` fail once the count is above `max_bytes`.
+    pub fn limit_body(
+        self,
+        body: Body,
+        max_bytes: usize,
+    ) -> impl Stream<Item = Result<Bytes, StdError>> {
+        body.map(move |bytes| {
+            let bytes = bytes?;
+            if self.0.fetch_add(bytes.len(), Relaxed) > max_bytes {
+                return Err(format!("an encoded section exceeds {max_bytes} bytes").into());
+            }
+            Ok(bytes)
+        })
+    }
+
+    pub fn reset_count(&self) {
+        self.0.store(0, Relaxed);
+    }
+}
+
+/// The XML of a DeleteObjects request, whose checksum `s3s` does not verify.
+#[derive(Clone, Default)]
+struct RetainedBody(Arc<Mutex<Vec<u8>>>);
+
+fn create_body(
+    source: impl Stream<Item = Result<Bytes, StdError>> + Send + Sync + 'static,
+) -> Body {
+    Body::http_body(StreamBody::new(source.map_ok(Frame::data)))
+}
+
+/// Limits what `s3s` can buffer of a large body, and retains that of DeleteObjects.
+pub fn wrap_body(request: &mut Request<Body>) {
+    let length = hyper::body::Body::size_hint(request.body()).upper();
+    if request.method() == Method::POST
+        && find_parameter(request.uri(), "delete").is_some()
+        && !request.headers().contains_key("x-amz-decoded-content-length")
     {
-        return request.map(Body::from);
+        let retained = request.extensions_mut().get_or_insert_default::<RetainedBody>().clone();
+        let body = std::mem::take(request.body_mut());
+        *request.body_mut() =
+            create_body(body.inspect_ok(move |bytes| retained.0.lock().extend_from_slice(bytes)));
     }
-    let undecoded = UndecodedBytes::default();
-    request.extensions_mut().insert(undecoded.clone());
-    let count_bytes = move |bytes: Result<Bytes, hyper::Error>| {
-        let bytes = bytes.map_err(io::Error::other)?;
-        if undecoded.0.fetch_add(bytes.len(), Relaxed) > MAX_UNDECODED_BYTES {
-            return Err(io::Error::other(format!(
-                "an encoded chunk exceeds {MAX_UNDECODED_BYTES} bytes"
-            )));
-        }
-        Ok(Frame::data(bytes))
-    };
-    request.map(|body| Body::http_body(StreamBody::new(body.into_data_stream().map(count_bytes))))
-}
-
-/// The one `x-amz-checksum-*` value of a request, sent as a header or announced as a trailer.
-struct ExpectedChecksum {
-    name: String,
-    header_value: Option<HeaderValue>,
-    trailers: Option<TrailingHeaders>,
-    hasher: ChecksumHasher,
-}
-
-impl ExpectedChecksum {
-    fn parse(headers: &HeaderMap, trailers: Option<TrailingHeaders>) -> S3Result<Option<Self>> {
-        let trailer_name = headers
-            .get("x-amz-trailer")
-            .and_then(|value| value.to_str().ok())
-            .map(str::to_ascii_lowercase);
-        let mut algorithms =
-            (headers.keys().map(|name| name.as_str()).chain(trailer_name.as_deref()))
-                .filter_map(|name| name.strip_prefix(CHECKSUM_PREFIX))
-                .filter(|suffix| !matches!(*suffix, "algorithm" | "mode" | "type"));
-        let Some(algorithm) = algorithms.next() else { return Ok(None) };
-        if algorithms.next().is_some() {
-            return Err(s3_error!(InvalidRequest, "Expected a single x-amz-checksum- header."));
-        }
-        let mut hasher = ChecksumHasher::default();
-        match algorithm {
-            "crc32" => hasher.crc32 = Some(Default::default()),
-            "crc32c" => hasher.crc32c = Some(Default::default()),
-            "crc64nvme" => hasher.crc64nvme = Some(Default::default()),
-            "sha1" => hasher.sha1 = Some(Default::default()),
-            "sha256" => hasher.sha256 = Some(Default::default()),
-            _ => {
-                return Err(s3_error!(
-                    NotImplemented,
-                    "The checksum algorithm {algorithm} is not supported."
-                ));
-            }
-        }
-        let name = format!("{CHECKSUM_PREFIX}{algorithm}");
-        Ok(Some(Self { header_value: headers.get(&name).cloned(), name, trailers, hasher }))
-    }
-
-    fn verify(self) -> S3Result<()> {
-        let Self { name, header_value, trailers, hasher } = self;
-        let expected = header_value
-            .or_else(|| trailers?.take()?.remove(&name))
-            .ok_or_else(|| s3_error!(IncompleteBody, "The announced trailer {name} is missing."))?;
-        let sums = hasher.finalize();
-        let actual = [
-            sums.checksum_crc32,
-            sums.checksum_crc32c,
-            sums.checksum_crc64nvme,
-            sums.checksum_sha1,
-            sums.checksum_sha256,
-        ];
-        if actual.into_iter().flatten().any(|actual| expected == actual) {
-            Ok(())
-        } else {
-            Err(s3_error!(BadDigest, "The body does not match {name}."))
-        }
+    if length.is_none_or(|length| length > MAX_UNDECODED_BYTES as u64) {
+        let undecoded = request.extensions_mut().get_or_insert_default::<UndecodedBytes>().clone();
+        let body = std::mem::take(request.body_mut());
+        *request.body_mut() = create_body(undecoded.limit_body(body, MAX_UNDECODED_BYTES));
     }
 }
 
-pub struct VerifiedBody {
-    source: StreamingBlob,
-    unread_size: u64,
-    checksum: Option<Box<ExpectedChecksum>>,
-    undecoded: Option<UndecodedBytes>,
+pub fn verify_retained_body<T>(request: &S3Request<T>) -> S3Result {
+    let Some(RetainedBody(xml)) = request.extensions.get() else { return Ok(()) };
+    let expected = ExpectedDigest::parse(&request.headers, None)?;
+    let actual = compute_body_digest(&xml.lock(), expected.algorithm);
+    expected.verify_digest(&actual)
 }
 
-impl VerifiedBody {
-    pub fn new<T>(
-        request: &S3Request<T>,
-        source: Option<StreamingBlob>,
-        size: u64,
-    ) -> S3Result<Self> {
-        Ok(Self {
-            source: source.unwrap_or_else(|| Body::empty().into()),
-            unread_size: size,
-            checksum: ExpectedChecksum::parse(&request.headers, request.trailing_headers.clone())?
-                .map(Box::new),
-            undecoded: request.extensions.get().cloned(),
-        })
+/// Returns a stream that fails unless it has the declared length, and the digest to expect.
+pub fn open_body<T>(
+    request: &S3Request<T>,
+    body: Option<StreamingBlob>,
+    content_length: Option<i64>,
+) -> S3Result<(BodySource<impl Stream<Item = S3Result<Bytes>> + use<T>>, ExpectedDigest)> {
+    let decoded_length =
+        || get_text(&request.headers, "x-amz-decoded-content-length")?.parse().ok();
+    let size = (content_length
+        .and_then(|length| u64::try_from(length).ok())
+        .or_else(decoded_length))
+    .ok_or_else(|| s3_error!(MissingContentLength, "The Content-Length header is required."))?;
+    if size > MAX_BODY_SIZE {
+        return Err(s3_error!(
+            EntityTooLarge,
+            "The body has {size} bytes; the limit is {MAX_BODY_SIZE}."
+        ));
     }
-
-    /// The stream ends without an error only if the whole body is valid.
-    pub fn into_stream(self) -> impl Stream<Item = S3Result<Bytes>> {
-        futures::stream::try_unfold(self, |mut body| async {
-            Ok(body.read_next().await?.map(|bytes| (bytes, body)))
-        })
-    }
-
-    async fn read_next(&mut self) -> S3Result<Option<Bytes>> {
-        let next = tokio::time::timeout(IDLE_TIMEOUT, self.source.next()).await.map_err(|_| {
-            s3_error!(RequestTimeout, "No body bytes arrived for {IDLE_TIMEOUT:?}.")
-        })?;
-        let length_error =
-            || s3_error!(IncompleteBody, "The body does not have the declared length.");
-        let Some(bytes) = next.transpose().map_err(convert_body_error)? else {
-            if self.unread_size > 0 {
-                return Err(length_error());
-            }
-            return self
-                .checksum
-                .take()
-                .map_or(Ok(()), |checksum| checksum.verify())
-                .map(|()| None);
-        };
-        self.unread_size =
-            self.unread_size.checked_sub(bytes.len() as u64).ok_or_else(length_error)?;
-        if let Some(checksum) = &mut self.checksum {
-            checksum.hasher.update(&bytes);
+    let expected = ExpectedDigest::parse(&request.headers, request.trailing_headers.clone())?;
+    let undecoded = request.extensions.get::<UndecodedBytes>().cloned();
+    let (mut body, mut received_size) = (body.unwrap_or_else(|| Body::empty().into()), 0);
+    let stream = stream::poll_fn(move |context| {
+        let bytes =
+            ready!(body.poll_next_unpin(context)).transpose().map_err(convert_body_error)?;
+        received_size += bytes.as_ref().map_or(0, Bytes::len) as u64;
+        if received_size > size || (bytes.is_none() && received_size < size) {
+            Err(s3_error!(IncompleteBody, "The body does not have the declared {size} bytes."))?;
         }
-        if let Some(undecoded) = &self.undecoded {
-            undecoded.0.store(0, Relaxed);
-        }
-        Ok(Some(bytes))
-    }
+        undecoded.iter().for_each(UndecodedBytes::reset_count);
+        Poll::Ready(bytes.map(Ok))
+    });
+    Ok((BodySource { stream, size, checksum_algorithm: expected.algorithm }, expected))
 }
 
 /// `s3s` does not export its stream error types, so their variants are recognized by name.
 fn convert_body_error(error: StdError) -> S3Error {
-    let causes = std::iter::successors(Some(&*error as &dyn Error), |&error| error.source());
+    let causes =
+        std::iter::successors(Some(&*error as &(dyn Error + 'static)), |&error| error.source());
+    let is_timeout = |error: &io::Error| error.kind() == io::ErrorKind::TimedOut;
+    if causes.clone().filter_map(|cause| cause.downcast_ref()).any(is_timeout) {
+        return s3_error!(RequestTimeout, "The body arrived too slowly.");
+    }
     let description = causes.last().map(ToString::to_string).unwrap_or_default();
     if description.contains("Sha256Mismatch") {
         create_client_error(

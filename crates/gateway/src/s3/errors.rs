@@ -16,13 +16,31 @@ pub fn create_client_error(code: &'static str, message: String) -> S3Error {
     error
 }
 
+fn convert_rejection(rejection: Rejection) -> S3ErrorCode {
+    match rejection {
+        Rejection::BlobClosed => S3ErrorCode::RequestTimeout,
+        Rejection::NoSuchKey => S3ErrorCode::NoSuchKey,
+        Rejection::PreconditionFailed => S3ErrorCode::PreconditionFailed,
+        Rejection::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+        Rejection::InvalidPart { .. } => S3ErrorCode::InvalidPart,
+        Rejection::PartTooSmall { .. } => S3ErrorCode::EntityTooSmall,
+        Rejection::DigestMismatch => S3ErrorCode::BadDigest,
+        Rejection::InvalidRange { .. } => S3ErrorCode::InvalidRange,
+        Rejection::WrongChecksumAlgorithm { .. } | Rejection::SourceTooLarge { .. } => {
+            S3ErrorCode::InvalidRequest
+        }
+        Rejection::BucketDeleted => S3ErrorCode::NoSuchBucket,
+        _ => S3ErrorCode::SlowDown,
+    }
+}
+
 impl From<GatewayError> for S3Error {
     fn from(error: GatewayError) -> Self {
         let code = match &error {
             GatewayError::Rejected(Rejection::RequestIdReused) => {
                 return create_client_error("IdempotencyParameterMismatch", error.to_string());
             }
-            GatewayError::Rejected(Rejection::BlobClosed) => S3ErrorCode::RequestTimeout,
+            GatewayError::Rejected(rejection) => convert_rejection(*rejection),
             GatewayError::Controller(ControllerError::Rejected(ControllerRejection::Catalog(
                 groupstore_controller::catalog::Rejection::TooManyBuckets { .. },
             ))) => S3ErrorCode::TooManyBuckets,

@@ -1,7 +1,14 @@
 //! Which request headers are stored with an object, and which are refused.
 
+use groupstore_index::rows::Attributes;
+use http::header::AsHeaderName;
 use http::{HeaderMap, HeaderName, HeaderValue, Uri, header};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::header::X_AMZ_TAGGING;
+use s3s::{S3Result, s3_error};
+
+use super::response::OWNER_ID;
+use super::signing::list_parameters;
+use super::tagging::parse_tagging_header;
 
 const METADATA_PREFIX: &str = "x-amz-meta-";
 const MAX_METADATA_BYTES: usize = 2 << 10;
@@ -16,26 +23,35 @@ const CONTENT_HEADERS: [&str; 6] = [
 ];
 
 /// Prefixes of headers that change a request's meaning, with the values that are harmless.
-const UNSUPPORTED_HEADERS: [(&str, &[&str]); 15] = [
-    ("if-", &[]),
-    ("x-amz-if-match-", &[]),
+const UNSUPPORTED_HEADERS: [(&str, &[&str]); 14] = [
     ("x-amz-acl", &["private", "bucket-owner-full-control"]),
     ("x-amz-bucket-object-lock-enabled", &["false"]),
-    ("x-amz-expected-bucket-owner", &[]),
+    ("x-amz-copy-source-server-side-encryption", &[]),
+    ("x-amz-expected-bucket-owner", &[OWNER_ID]),
     ("x-amz-grant-", &[]),
     ("x-amz-mfa", &[]),
     ("x-amz-object-lock-", &[]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
     ("x-amz-rename-source", &[]),
     ("x-amz-server-side-encryption", &[]),
+    ("x-amz-source-expected-bucket-owner", &[OWNER_ID]),
     ("x-amz-storage-class", &["STANDARD"]),
-    ("x-amz-tagging", &[]),
     ("x-amz-website-redirect-location", &[]),
     ("x-amz-write-offset-bytes", &[]),
 ];
-const UNSUPPORTED_PARAMETERS: [&str; 3] = ["partNumber=", "response-", "versionId="];
 
-pub fn reject_unsupported(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
+/// A value that is not ASCII reads as empty.
+pub fn get_text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
+    headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+pub fn parse_header(name: &str, value: &[u8]) -> S3Result<(HeaderName, HeaderValue)> {
+    (HeaderName::try_from(name).ok().zip(HeaderValue::from_bytes(value).ok())).ok_or_else(|| {
+        s3_error!(InvalidArgument, "{name:?} or its value is not valid in a header.")
+    })
+}
+
+pub fn reject_unsupported(headers: &HeaderMap) -> S3Result {
     for (name, value) in headers {
         let is_harmless =
             |harmless: &&str| value.as_bytes().eq_ignore_ascii_case(harmless.as_bytes());
@@ -48,21 +64,11 @@ pub fn reject_unsupported(headers: &HeaderMap, uri: &Uri) -> S3Result<()> {
             ));
         }
     }
-    for parameter in uri.query().unwrap_or_default().split('&') {
-        if let Some(prefix) =
-            UNSUPPORTED_PARAMETERS.iter().find(|prefix| parameter.starts_with(**prefix))
-        {
-            return Err(s3_error!(
-                NotImplemented,
-                "The query parameter {prefix} is not supported."
-            ));
-        }
-    }
     Ok(())
 }
 
 /// Returns the headers to store, sorted by name so that a retry has the same fingerprint.
-pub fn extract_stored_headers(headers: &HeaderMap) -> S3Result<Vec<(String, Vec<u8>)>> {
+fn extract_stored_headers(headers: &HeaderMap) -> S3Result<Vec<(String, Vec<u8>)>> {
     let mut stored = Vec::new();
     let (mut metadata_bytes, mut total_bytes) = (0, 0);
     for (name, value) in headers {
@@ -101,12 +107,30 @@ pub fn extract_stored_headers(headers: &HeaderMap) -> S3Result<Vec<(String, Vec<
     Ok(stored)
 }
 
-pub fn restore_headers(stored: Vec<(String, Vec<u8>)>) -> S3Result<HeaderMap> {
-    let mut headers = HeaderMap::new();
-    for (name, value) in stored {
-        let name = HeaderName::try_from(name).map_err(S3Error::internal_error)?;
-        headers.append(name, HeaderValue::try_from(value).map_err(S3Error::internal_error)?);
-    }
+pub fn extract_attributes(headers: &HeaderMap) -> S3Result<Attributes> {
+    let tags = headers.get(X_AMZ_TAGGING).map(|value| parse_tagging_header(value.as_bytes()));
+    Ok(Attributes {
+        headers: extract_stored_headers(headers)?,
+        tags: tags.transpose()?.unwrap_or_default(),
+    })
+}
+
+pub fn restore_headers(stored: &[(String, Vec<u8>)]) -> S3Result<HeaderMap> {
+    let headers = stored.iter().map(|(name, value)| parse_header(name, value));
+    let mut headers = headers.collect::<S3Result<HeaderMap>>()?;
     headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("binary/octet-stream"));
     Ok(headers)
+}
+
+/// Applies the `response-*` query parameters.
+pub fn override_headers(headers: &mut HeaderMap, uri: &Uri) -> S3Result {
+    for (name, value) in list_parameters(uri) {
+        if let Some(name) =
+            name.strip_prefix("response-").filter(|name| CONTENT_HEADERS.contains(name))
+        {
+            let (name, value) = parse_header(name, value.as_bytes())?;
+            headers.insert(name, value);
+        }
+    }
+    Ok(())
 }

@@ -1,106 +1,127 @@
-//! The S3 protocol, on `s3s`. An operation that is absent here answers `NotImplemented`.
+//! The S3 protocol, on `s3s`.
+//!
+//! `s3s` parses, authenticates and serializes. This module adds what it lacks around it: CORS,
+//! browser forms, limits on buffering, and corrections to requests and responses.
 
+mod api;
 mod auth;
 mod body;
 mod buckets;
+mod checksums;
+mod conditions;
+mod copy;
+mod cors;
 mod errors;
+mod form;
+mod form_policy;
 mod headers;
+mod lifecycle;
 mod listing;
+mod multipart;
 mod read;
 mod request_id;
+mod response;
+mod signing;
+mod tagging;
 mod write;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
-use async_trait::async_trait;
-pub use body::limit_buffering;
-use groupstore_types::{BucketId, ObjectKey};
-use s3s::dto::*;
+use http::{Method, Request, Response};
+use s3s::config::{S3Config, StaticConfigProvider};
+use s3s::host::{S3Host, VirtualHost};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use s3s::{Body, S3Error, S3Result, StdError};
+use tokio::sync::Semaphore;
 
+use self::api::Api;
 use crate::Catalog;
 use crate::objects::ObjectStore;
 
-type Reply<T> = S3Result<S3Response<T>>;
+/// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
+const MAX_XML_BODY_BYTES: usize = 8 << 20;
 
-struct Api {
-    objects: Arc<ObjectStore>,
-    catalog: Arc<Catalog>,
-    region: String,
-}
+/// The domains under which `BUCKET.DOMAIN` names a bucket. Any other host uses the path style.
+#[derive(Clone)]
+struct Domains(Vec<String>);
 
-pub fn create_service(
-    objects: Arc<ObjectStore>,
-    catalog: Arc<Catalog>,
-    region: String,
-) -> S3Service {
-    let mut builder = S3ServiceBuilder::new(Api { objects, catalog: catalog.clone(), region });
-    builder.set_auth(auth::Authenticator(catalog));
-    builder.set_access(auth::AccessCheck);
-    builder.build()
-}
-
-fn convert_timestamp(unix_ms: u64) -> Timestamp {
-    (SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)).into()
-}
-
-fn format_etag(md5: [u8; 16]) -> ETag {
-    ETag::Strong(hex::encode(md5))
-}
-
-impl Api {
-    async fn resolve_bucket(&self, name: &str) -> S3Result<BucketId> {
-        let bucket = self.catalog.find_bucket(name).await?;
-        Ok(bucket.ok_or_else(|| s3_error!(NoSuchBucket, "The bucket does not exist."))?.id)
+impl Domains {
+    fn find_bucket<'a>(&self, host: &'a str) -> Option<&'a str> {
+        let name = host.split(':').next()?;
+        let prefixes = self.0.iter().filter_map(|domain| name.strip_suffix(domain));
+        prefixes.min_by_key(|prefix| prefix.len())?.strip_suffix('.')
     }
 
-    async fn resolve_object(&self, bucket: &str, key: String) -> S3Result<ObjectKey> {
-        Ok(ObjectKey { bucket_id: self.resolve_bucket(bucket).await?, key })
+    /// Returns the bucket and the still encoded key.
+    fn split_target<'a>(&self, request: &'a Request<Body>) -> (&'a str, &'a str) {
+        let path = request.uri().path().get(1..).unwrap_or_default();
+        match headers::get_text(request.headers(), "host").and_then(|host| self.find_bucket(host)) {
+            Some(bucket) => (bucket, path),
+            None => path.split_once('/').unwrap_or((path, "")),
+        }
     }
 }
 
-#[async_trait]
-impl S3 for Api {
-    async fn create_bucket(
-        &self,
-        request: S3Request<CreateBucketInput>,
-    ) -> Reply<CreateBucketOutput> {
-        buckets::create_bucket(self, request.input).await
+impl S3Host for Domains {
+    fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
+        Ok(self
+            .find_bucket(host)
+            .into_iter()
+            .fold(VirtualHost::new(host), VirtualHost::with_bucket))
+    }
+}
+
+pub struct Service {
+    inner: S3Service,
+    api: Api,
+    domains: Domains,
+    form_memory: Semaphore,
+}
+
+impl Service {
+    /// Also keeps `catalog` current until the service is dropped.
+    pub fn start(
+        objects: Arc<ObjectStore>,
+        catalog: Catalog,
+        region: String,
+        domains: Vec<String>,
+    ) -> Arc<Self> {
+        let (api, domains) =
+            (Api { objects, catalog: Arc::new(catalog), region }, Domains(domains));
+        tokio::spawn(api.catalog.clone().refresh_periodically());
+        let mut config = S3Config::default();
+        config.xml_max_body_size = MAX_XML_BODY_BYTES;
+        let mut builder = S3ServiceBuilder::new(api.clone());
+        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        builder.set_auth(api.clone());
+        builder.set_access(api.clone());
+        builder.set_host(domains.clone());
+        let form_memory = Semaphore::new(form::MAX_BUFFERED_BYTES);
+        Arc::new(Self { inner: builder.build(), api, domains, form_memory })
     }
 
-    async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-        buckets::head_bucket(self, request.input).await
+    pub async fn call(&self, request: Request<Body>) -> Result<Response<Body>, StdError> {
+        let cors_request = cors::CorsRequest::parse(&request, &self.domains);
+        if request.method() == Method::OPTIONS {
+            let response = Box::pin(cors::answer_preflight(&self.api, cors_request)).await;
+            return Ok(response.or_else(S3Error::to_http_response)?);
+        }
+        let mut response = self.route_request(request).await.or_else(S3Error::to_http_response)?;
+        response::correct_response(&mut response);
+        if let Some(cors_request) = cors_request {
+            Box::pin(cors_request.add_headers(&self.api, response.headers_mut())).await;
+        }
+        Ok(response)
     }
 
-    async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
-        buckets::list_buckets(self, request.input).await
-    }
-
-    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        write::put_object(self, request).await
-    }
-
-    async fn delete_object(
-        &self,
-        request: S3Request<DeleteObjectInput>,
-    ) -> Reply<DeleteObjectOutput> {
-        write::delete_object(self, request).await
-    }
-
-    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-        read::get_object(self, request.input).await
-    }
-
-    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
-        read::head_object(self, request.input).await
-    }
-
-    async fn list_objects_v2(
-        &self,
-        request: S3Request<ListObjectsV2Input>,
-    ) -> Reply<ListObjectsV2Output> {
-        listing::list_objects_v2(self, request.input).await
+    async fn route_request(&self, mut request: Request<Body>) -> S3Result<Response<Body>> {
+        if form::is_form(&request) {
+            return Box::pin(form::post_object(self, request)).await;
+        }
+        signing::prepare_request(&mut request)?;
+        body::wrap_body(&mut request);
+        let response = self.inner.call(request).await;
+        response
+            .map_err(|error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error.into()))
     }
 }

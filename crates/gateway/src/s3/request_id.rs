@@ -1,30 +1,38 @@
 //! Derives the deduplication key of a mutation.
 
-use std::borrow::Cow;
-
 use groupstore_runtime::Environment;
 use groupstore_types::{ObjectKey, RequestId};
-use percent_encoding::percent_decode_str;
+use http::HeaderValue;
 use s3s::S3Request;
 
+use super::signing::list_parameters;
 use crate::operations::compute_digest;
 
-/// Uses `Idempotency-Key` (a header or a query parameter), else the SDK's invocation ID, else a
-/// random ID that covers only the gateway's own retries.
+/// Uses `Idempotency-Key` (a header or a query parameter), else the SDK's invocation ID.
 pub fn derive_request_id<T>(
     request: &S3Request<T>,
     object: &ObjectKey,
     environment: &Environment,
 ) -> RequestId {
-    let get_header = |name| request.headers.get(name).map(|value| Cow::from(value.as_bytes()));
-    let parameter = request.uri.query().unwrap_or_default().split('&').find_map(|parameter| {
-        let (name, value) = parameter.split_once('=')?;
-        name.eq_ignore_ascii_case("idempotency-key").then(|| Cow::from(percent_decode_str(value)))
-    });
+    let get_header = |name| request.headers.get(name).map(HeaderValue::as_bytes);
+    let parameter = list_parameters(&request.uri)
+        .find(|(name, _)| name.eq_ignore_ascii_case("idempotency-key"));
+    let parameter = parameter.as_ref().map(|(_, value)| value.as_bytes());
     let tokens = [get_header("idempotency-key"), parameter, get_header("amz-sdk-invocation-id")];
-    let access_key = request.credentials.as_ref().map(|credentials| &credentials.access_key);
-    RequestId(match tokens.into_iter().flatten().find(|token| !token.is_empty()) {
+    let token = tokens.into_iter().flatten().find(|token| !token.is_empty());
+    let access_key = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
+    scope_request_id(token, access_key, object, environment)
+}
+
+/// Without a token the ID is random, and covers only the gateway's own retries.
+pub fn scope_request_id(
+    token: Option<&[u8]>,
+    access_key: &str,
+    object: &ObjectKey,
+    environment: &Environment,
+) -> RequestId {
+    RequestId(match token {
+        None | Some([]) => environment.generate_bytes(),
         Some(token) => compute_digest(&(access_key, object, token)),
-        None => environment.generate_bytes(),
     })
 }

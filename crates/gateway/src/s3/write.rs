@@ -1,71 +1,131 @@
-//! PutObject and DeleteObject.
+//! PutObject, DeleteObject and DeleteObjects.
 
-use groupstore_index::rows::{Attributes, BodyDigest};
-use s3s::dto::{DeleteObjectInput, DeleteObjectOutput, PutObjectInput, PutObjectOutput};
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use futures::future::join_all;
+use groupstore_controller::catalog::Permission;
+use groupstore_index::protocol::Condition;
+use groupstore_types::ObjectKey;
+use s3s::dto::*;
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
-use super::body::VerifiedBody;
-use super::headers::extract_stored_headers;
-use super::request_id::derive_request_id;
-use super::{Api, Reply, format_etag};
-use crate::operations::{BodySource, WriteRequest};
+use super::api::{Api, Reply};
+use super::auth::{check_permission, check_version_id};
+use super::body::{open_body, verify_retained_body};
+use super::checksums::{ChecksumFields, format_type};
+use super::conditions::{create_etag_condition, parse_write_conditions};
+use super::headers::extract_attributes;
+use super::lifecycle::format_expiration;
+use super::response::{convert_unix_seconds, format_etag};
 
-const MAX_PUT_SIZE: u64 = 5 << 30;
+const MAX_KEYS_PER_DELETE: usize = 1000;
+const MAX_KEY_LENGTH: usize = 1024;
+
+/// For keys that are not in the request's path, where `s3s` checks them.
+pub fn check_key(key: &str) -> S3Result {
+    match key.len() {
+        0 => Err(s3_error!(InvalidArgument, "The key is missing or empty.")),
+        1..=MAX_KEY_LENGTH => Ok(()),
+        length => Err(s3_error!(
+            KeyTooLongError,
+            "The key has {length} bytes; the limit is {MAX_KEY_LENGTH}."
+        )),
+    }
+}
 
 pub async fn put_object(
     api: &Api,
-    mut request: S3Request<PutObjectInput>,
+    request: &S3Request<PutObjectInput>,
+    body: Option<StreamingBlob>,
 ) -> Reply<PutObjectOutput> {
-    let size = (request.input.content_length.and_then(|length| u64::try_from(length).ok()))
-        .ok_or_else(|| s3_error!(MissingContentLength, "The Content-Length header is required."))?;
-    if size > MAX_PUT_SIZE {
-        return Err(s3_error!(
-            EntityTooLarge,
-            "The body has {size} bytes; the limit is {MAX_PUT_SIZE}."
-        ));
-    }
-    let expected_md5 = request.input.content_md5.as_deref().map(parse_content_md5).transpose()?;
-    let headers = extract_stored_headers(&request.headers)?;
-    let source = request.input.body.take();
-    let body = VerifiedBody::new(&request, source, size)?.into_stream();
-    let object =
-        api.resolve_object(&request.input.bucket, std::mem::take(&mut request.input.key)).await?;
-    let request_id = derive_request_id(&request, &object, api.objects.environment());
-
-    let verify_md5 = |digest: &BodyDigest| match expected_md5 {
-        Some(expected) if expected != digest.etag.md5 => {
-            Err(s3_error!(BadDigest, "The body does not match Content-MD5."))
-        }
-        _ => Ok(()),
-    };
-    let md5 = api
+    let input = &request.input;
+    let (source, expected) = open_body(request, body, input.content_length)?;
+    let attributes = extract_attributes(&request.headers)?;
+    let bucket = api.resolve_bucket(&input.bucket).await?;
+    let mut write =
+        api.create_write(request, ObjectKey { bucket_id: bucket.id, key: input.key.clone() });
+    write.conditions = parse_write_conditions(&request.headers)?;
+    let digest = api
         .objects
-        .put_object(
-            WriteRequest::new(object, request_id),
-            Attributes { headers, tags: Vec::new() },
-            BodySource { stream: body, size, checksum_algorithm: None },
-            verify_md5,
-        )
+        .put_object(write, attributes, source, |digest| expected.verify_digest(digest))
         .await?;
-    Ok(S3Response::new(PutObjectOutput {
-        e_tag: Some(format_etag(md5.etag.md5)),
+    let output = PutObjectOutput {
+        e_tag: Some(format_etag(digest.etag)),
+        checksum_type: digest.get_scheme().map(format_type),
+        expiration: format_expiration(&bucket, &input.key, || {
+            api.objects.environment().system.get_unix_time_ms()
+        }),
         ..Default::default()
-    }))
+    };
+    Ok(S3Response::new(output.with_digest(&digest)))
 }
 
-fn parse_content_md5(text: &str) -> S3Result<[u8; 16]> {
-    let digest =
-        base64_simd::STANDARD.decode_to_vec(text).ok().and_then(|bytes| bytes.try_into().ok());
-    digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 must be 16 bytes in base64."))
+fn list_delete_conditions(
+    size: Option<i64>,
+    modified: &Option<Timestamp>,
+) -> impl Iterator<Item = Condition> {
+    let modified = modified.as_ref().map(convert_unix_seconds).map(Condition::ModifiedUnixSeconds);
+    modified.into_iter().chain(size.map(|size| Condition::Size(size as u64)))
 }
 
 pub async fn delete_object(
     api: &Api,
-    mut request: S3Request<DeleteObjectInput>,
+    request: &S3Request<DeleteObjectInput>,
 ) -> Reply<DeleteObjectOutput> {
-    let object =
-        api.resolve_object(&request.input.bucket, std::mem::take(&mut request.input.key)).await?;
-    let request_id = derive_request_id(&request, &object, api.objects.environment());
-    api.objects.delete_object(WriteRequest::new(object, request_id)).await?;
-    Ok(S3Response::new(DeleteObjectOutput::default()))
+    let input = &request.input;
+    let mut write = api.create_write(request, api.resolve_object(&input.bucket, &input.key).await?);
+    write.conditions = parse_write_conditions(&request.headers)?;
+    write
+        .conditions
+        .extend(list_delete_conditions(input.if_match_size, &input.if_match_last_modified_time));
+    api.objects.delete_object(write).await?;
+    Ok(S3Response::new(Default::default()))
+}
+
+/// Each key has its own request ID, so a retry repeats only the deletions that were not decided.
+pub async fn delete_objects(
+    api: &Api,
+    request: &S3Request<DeleteObjectsInput>,
+) -> Reply<DeleteObjectsOutput> {
+    let input = &request.input;
+    let targets = &input.delete.objects;
+    if !(1..=MAX_KEYS_PER_DELETE).contains(&targets.len()) {
+        return Err(s3_error!(MalformedXML, "Expected 1 to {MAX_KEYS_PER_DELETE} objects."));
+    }
+    verify_retained_body(request)?;
+    let bucket_id = api.resolve_bucket(&input.bucket).await?.id;
+    let deletions = targets.iter().map(|target| async move {
+        check_permission(request, Permission::Write, &input.bucket, &target.key)?;
+        check_key(&target.key)?;
+        check_version_id(target.version_id.as_deref())?;
+        let mut write = api.create_write(request, ObjectKey { bucket_id, key: target.key.clone() });
+        write
+            .conditions
+            .extend(target.e_tag.as_ref().map(|etag| create_etag_condition(etag.value())));
+        write.conditions.extend(list_delete_conditions(target.size, &target.last_modified_time));
+        S3Result::Ok(api.objects.delete_object(write).await?)
+    });
+    let results: Vec<S3Result> = join_all(deletions).await;
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    for (target, result) in targets.iter().zip(results) {
+        let (key, version_id) = (Some(target.key.clone()), target.version_id.clone());
+        match result {
+            Ok(()) if input.delete.quiet == Some(true) => {}
+            Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
+            // SDKs retry a failed request, but not a failed key.
+            Err(error)
+                if matches!(error.code(), S3ErrorCode::SlowDown | S3ErrorCode::NoSuchBucket) =>
+            {
+                return Err(error);
+            }
+            Err(error) => {
+                let (code, message) =
+                    (Some(error.code().as_str().into()), error.message().map(Into::into));
+                errors.push(Error { key, version_id, code, message });
+            }
+        }
+    }
+    Ok(S3Response::new(DeleteObjectsOutput {
+        deleted: Some(deleted),
+        errors: Some(errors),
+        request_charged: None,
+    }))
 }

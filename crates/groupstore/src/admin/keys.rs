@@ -1,10 +1,145 @@
-//! Manages access keys.
+//! Manages access keys. Every command prints JSON.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use groupstore_controller::catalog::{self, AccessKey, Credential, Grant, Permission};
+use groupstore_controller::{ControllerClient, protocol};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::ClusterOptions;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_OVERLAP: Duration = Duration::from_hours(365 * 24);
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Create an S3 access key, and print its secret once
+    #[command(group = clap::ArgGroup::new("scope").required(true).multiple(true))]
+    CreateKey {
+        /// A label, such as the application that uses the key
+        name: String,
+        /// Permit getting and listing objects; repeatable, and BUCKET may be *
+        #[arg(long, value_name = "BUCKET[/PREFIX]", group = "scope")]
+        #[arg(value_parser = |scope: &str| parse_grant(Permission::Read, scope))]
+        read: Vec<Grant>,
+        /// Permit creating, tagging and deleting objects; repeatable, and BUCKET may be *
+        #[arg(long, value_name = "BUCKET[/PREFIX]", group = "scope")]
+        #[arg(value_parser = |scope: &str| parse_grant(Permission::Write, scope))]
+        write: Vec<Grant>,
+        /// Permit everything, including creating, configuring and deleting buckets
+        #[arg(long, group = "scope", conflicts_with_all = ["read", "write"])]
+        admin: bool,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
+    /// List the S3 access keys, without their secrets
+    ListKeys(ClusterOptions),
+    /// Replace an S3 access key with a new one of the same scope
+    RotateKey {
+        access_key: String,
+        /// How long the old key stays valid
+        #[arg(long, value_name = "DURATION", default_value = "24h")]
+        overlap: humantime::Duration,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
+    /// Permanently disable an S3 access key and the URLs that it signed
+    RevokeKey {
+        access_key: String,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
+}
+
+fn parse_grant(permission: Permission, scope: &str) -> anyhow::Result<Grant> {
+    let (bucket, prefix) = scope.split_once('/').unwrap_or((scope, ""));
+    let is_name_byte = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-');
+    let is_bucket_name = (3..=63).contains(&bucket.len()) && bucket.bytes().all(is_name_byte);
+    ensure!(bucket == "*" || is_bucket_name, "bucket={bucket:?} is neither a bucket name nor *");
+    ensure!(!prefix.ends_with('*'), "prefix={prefix:?} is matched literally; omit the final *");
+    Ok(Grant { permission, bucket: bucket.into(), prefix: prefix.into() })
+}
+
+struct KeyClient(ControllerClient);
+
+impl KeyClient {
+    async fn run_command(&self, command: catalog::Command) -> anyhow::Result<AccessKey> {
+        let command = protocol::Command::Catalog(command);
+        Ok(self.0.run_command(&command, Instant::now() + REQUEST_TIMEOUT).await?)
+    }
+
+    async fn run_query<R: DeserializeOwned>(&self, query: catalog::Query) -> anyhow::Result<R> {
+        let query = protocol::Query::Catalog(query);
+        Ok(self.0.run_query(&query, Instant::now() + REQUEST_TIMEOUT).await?)
+    }
+
+    fn describe_key(&self, key: &AccessKey) -> Value {
+        let format_time = |unix_ms| {
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
+                .to_string()
+        };
+        json!({
+            "access_key": key.credential.access_key,
+            "name": key.name,
+            "is_active": !key.is_expired(self.0.rpc_client().environment()),
+            "is_admin": key.is_admin,
+            "grants": key.grants,
+            "expires": key.expires_unix_ms.filter(|unix_ms| *unix_ms > 0).map(format_time),
+        })
+    }
+
+    async fn create_key(
+        &self,
+        name: String,
+        is_admin: bool,
+        grants: Vec<Grant>,
+    ) -> anyhow::Result<()> {
+        let credential = Credential::generate(self.0.rpc_client().environment());
+        let key = AccessKey { credential, name, is_admin, grants, expires_unix_ms: None };
+        let key = self.run_command(catalog::Command::CreateKey(key)).await?;
+        let mut description = self.describe_key(&key);
+        description["secret_key"] = key.credential.secret_key.into();
+        println!("{description:#}");
+        Ok(())
+    }
+}
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        match self {}
+        let (Self::CreateKey { cluster, .. }
+        | Self::ListKeys(cluster)
+        | Self::RotateKey { cluster, .. }
+        | Self::RevokeKey { cluster, .. }) = &self;
+        let client = KeyClient(cluster.connect().await?.0);
+        match self {
+            Self::CreateKey { name, read, write, admin, .. } => {
+                client.create_key(name, admin, [read, write].concat()).await?;
+            }
+            Self::ListKeys(_) => {
+                let keys: Vec<AccessKey> = client.run_query(catalog::Query::ListKeys).await?;
+                println!("{:#}", Value::from_iter(keys.iter().map(|key| client.describe_key(key))));
+            }
+            Self::RotateKey { access_key, overlap, .. } => {
+                ensure!(*overlap <= MAX_OVERLAP, "overlap={overlap} exceeds 365 days");
+                let (_, key): (u64, Option<AccessKey>) =
+                    client.run_query(catalog::Query::GetKey(access_key.clone())).await?;
+                let key =
+                    key.with_context(|| format!("access_key={access_key:?} does not exist"))?;
+                client.create_key(key.name, key.is_admin, key.grants).await?;
+                let now_unix_ms = client.0.rpc_client().environment().system.get_unix_time_ms();
+                let expires_unix_ms = now_unix_ms + overlap.as_millis() as u64;
+                client
+                    .run_command(catalog::Command::ExpireKey { access_key, expires_unix_ms })
+                    .await?;
+            }
+            Self::RevokeKey { access_key, .. } => {
+                let command = catalog::Command::ExpireKey { access_key, expires_unix_ms: 0 };
+                println!("{:#}", client.describe_key(&client.run_command(command).await?));
+            }
+        }
+        Ok(())
     }
 }

@@ -1,8 +1,11 @@
 //! `groupstore gateway`.
 
+use std::time::Duration;
+
 use groupstore_controller::Role;
 use groupstore_gateway::objects::ObjectStore;
-use groupstore_gateway::{Catalog, serve_s3};
+use groupstore_gateway::operations::Housekeeper;
+use groupstore_gateway::{Catalog, s3, serve_s3};
 use groupstore_rpc::Router;
 use groupstore_runtime::{Network, TcpNetwork};
 use groupstore_tls::S3TlsOptions;
@@ -10,11 +13,22 @@ use groupstore_tls::S3TlsOptions;
 use super::NodeOptions;
 use super::identity::generate_node_id;
 
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 pub struct Options {
     /// Where to serve the S3 API
     #[arg(long, value_name = "HOST:PORT")]
     s3_address: String,
+    /// The domains under which BUCKET.DOMAIN names a bucket; other hosts use the path style
+    #[arg(long, value_name = "DOMAIN", value_delimiter = ',', default_value = "localhost")]
+    s3_domain: Vec<String>,
+    /// How long a multipart upload may go without a new part before it is aborted
+    #[arg(long, value_name = "DURATION", default_value = "7d", env = "GROUPSTORE_UPLOAD_TIMEOUT")]
+    upload_timeout: humantime::Duration,
+    /// How long a running download can outlast the deletion of its large object
+    #[arg(long, value_name = "DURATION", default_value = "10m", env = "GROUPSTORE_DOWNLOAD_GRACE")]
+    download_grace: humantime::Duration,
     #[command(flatten)]
     tls: S3TlsOptions,
     #[command(flatten)]
@@ -29,10 +43,19 @@ impl Options {
             node.controller.register_node(node_id, node.descriptor.clone(), Vec::new()).await?;
         let region = map.settings.region.clone();
         let maps = node.controller.start_heartbeats(node_id, map, Vec::new);
-        let objects = ObjectStore::start(&node.controller, maps);
+        let objects = ObjectStore::start(&node.controller, maps.clone());
+        let housekeeper = Housekeeper {
+            objects: objects.clone(),
+            catalog: Catalog::new(node.controller.clone()),
+            interval: HOUSEKEEPING_INTERVAL,
+            upload_timeout: *self.upload_timeout,
+            download_grace: *self.download_grace,
+        };
+        tokio::spawn(housekeeper.run_when_first(node_id, maps));
+        let catalog = Catalog::new(node.controller.clone());
+        let service = s3::Service::start(objects, catalog, region, self.s3_domain);
         let s3_listener = self.tls.wrap_listener(TcpNetwork.listen(&self.s3_address).await?)?;
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
-        Ok(tokio::spawn(serve_s3(s3_listener, objects, Catalog::new(node.controller), region))
-            .await?)
+        Ok(tokio::spawn(serve_s3(s3_listener, service)).await?)
     }
 }

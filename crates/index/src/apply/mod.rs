@@ -67,7 +67,10 @@ impl<'a, 'store> Applier<'a, 'store> {
                 self.locations.apply_command(self.transaction, command)?;
             }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
-            Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms } => {
+            Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
+                if self.time.unix_time_ms < not_before_unix_ms {
+                    return Err(Rejection::NotYetExpired.into());
+                }
                 self.expire_objects(bucket_id, keys, cutoff_unix_ms)?;
             }
             Command::Configure(settings) => {

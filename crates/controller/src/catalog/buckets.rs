@@ -1,0 +1,160 @@
+//! Buckets, their rules, and the decision of DeleteBucket.
+//!
+//! Invariant: only the latest deletion attempt can commit, and only if it was not cancelled. A
+//! fence is lifted after its attempt has lost that ability, so a committing attempt's fences held.
+
+use std::io;
+
+use groupstore_consensus::{LogTime, Transaction};
+use groupstore_types::BucketId;
+use serde::{Deserialize, Serialize};
+
+use super::{Counters, Rejection};
+
+pub const DAY_MS: u64 = 24 * 3_600_000;
+const MAX_BUCKET_COUNT: u32 = 10_000;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bucket {
+    pub id: BucketId,
+    pub name: String,
+    pub created_unix_ms: u64,
+    pub deletion: Option<Deletion>,
+    pub cors_rules: Vec<CorsRule>,
+    pub lifecycle_rules: Vec<LifecycleRule>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deletion {
+    /// The shards are being fenced and checked for objects.
+    Tentative { attempt: u32 },
+    /// The bucket no longer exists. Its name is taken until every shard has its tombstone.
+    Committed,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BucketChange {
+    SetCorsRules(Vec<CorsRule>),
+    SetLifecycleRules(Vec<LifecycleRule>),
+    /// Supersedes any tentative attempt.
+    BeginDeletion,
+    DecideDeletion {
+        attempt: u32,
+        is_empty: bool,
+    },
+    /// Frees the name of a bucket whose deletion is committed.
+    FinishDeletion,
+}
+
+/// An origin or a header may contain one `*`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorsRule {
+    pub id: Option<String>,
+    pub allowed_origins: Vec<String>,
+    pub allowed_methods: Vec<String>,
+    pub allowed_headers: Vec<String>,
+    pub expose_headers: Vec<String>,
+    pub max_age_seconds: Option<i32>,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LifecycleRule {
+    pub id: String,
+    pub is_enabled: bool,
+    pub prefix: String,
+    /// Whether the client gave `prefix` inside a `Filter` element.
+    pub has_filter: bool,
+    pub expiration: Option<Expiration>,
+    pub abort_upload_days: Option<u32>,
+}
+
+/// Takes effect at a midnight UTC.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiration {
+    Days(u32),
+    Date { unix_ms: u64 },
+}
+
+impl Expiration {
+    pub fn compute_expiry(self, modified_unix_ms: u64) -> u64 {
+        match self {
+            Self::Days(days) => (modified_unix_ms / DAY_MS + 1 + u64::from(days)) * DAY_MS,
+            Self::Date { unix_ms } => unix_ms,
+        }
+    }
+
+    /// Whatever was last modified before the returned time has expired.
+    pub fn compute_cutoff(self, now_unix_ms: u64) -> u64 {
+        match self {
+            Self::Days(days) => (now_unix_ms / DAY_MS).saturating_sub(days.into()) * DAY_MS,
+            Self::Date { unix_ms } if unix_ms <= now_unix_ms => now_unix_ms,
+            Self::Date { .. } => 0,
+        }
+    }
+}
+
+pub(super) fn encode_row_key(name: &str) -> Vec<u8> {
+    [b"b", name.as_bytes()].concat()
+}
+
+pub(super) fn create_bucket(
+    transaction: &mut Transaction,
+    counters: &mut Counters,
+    time: LogTime,
+    name: String,
+) -> io::Result<Result<Bucket, Rejection>> {
+    let key = encode_row_key(&name);
+    if let Some(bucket) = transaction.get(&key)? {
+        return Ok(Ok(bucket));
+    }
+    if counters.bucket_count == MAX_BUCKET_COUNT {
+        return Ok(Err(Rejection::TooManyBuckets { max_bucket_count: MAX_BUCKET_COUNT }));
+    }
+    counters.bucket_count += 1;
+    counters.last_bucket_id += 1;
+    let bucket = Bucket {
+        id: BucketId(counters.last_bucket_id),
+        name,
+        created_unix_ms: time.unix_time_ms,
+        deletion: None,
+        cors_rules: Vec::new(),
+        lifecycle_rules: Vec::new(),
+    };
+    transaction.put(key, &bucket);
+    Ok(Ok(bucket))
+}
+
+pub(super) fn change_bucket(
+    transaction: &mut Transaction,
+    counters: &mut Counters,
+    name: &str,
+    id: BucketId,
+    change: BucketChange,
+) -> io::Result<Option<Bucket>> {
+    let key = encode_row_key(name);
+    let Some(mut bucket) = transaction.get::<Bucket>(&key)?.filter(|bucket| bucket.id == id) else {
+        return Ok(None);
+    };
+    let is_committed = bucket.deletion == Some(Deletion::Committed);
+    match change {
+        BucketChange::SetCorsRules(rules) => bucket.cors_rules = rules,
+        BucketChange::SetLifecycleRules(rules) => bucket.lifecycle_rules = rules,
+        BucketChange::BeginDeletion if !is_committed => {
+            counters.last_deletion_attempt += 1;
+            bucket.deletion = Some(Deletion::Tentative { attempt: counters.last_deletion_attempt });
+        }
+        BucketChange::DecideDeletion { attempt, is_empty }
+            if bucket.deletion == Some(Deletion::Tentative { attempt }) =>
+        {
+            bucket.deletion = is_empty.then_some(Deletion::Committed);
+        }
+        BucketChange::FinishDeletion if is_committed => {
+            counters.bucket_count -= 1;
+            transaction.delete(key);
+            return Ok(None);
+        }
+        _ => {}
+    }
+    transaction.put(key, &bucket);
+    Ok(Some(bucket))
+}

@@ -1,0 +1,149 @@
+//! CreateBucket and DeleteBucket.
+//!
+//! A deletion fences every shard, checks that all are empty, and lets the controller decide.
+//! Invariant: a name is freed only after every shard has the old ID's tombstone, so a gateway
+//! with a stale ID never reports absence. The housekeeper resumes an interrupted deletion.
+
+use futures::future::{join_all, try_join_all};
+use groupstore_controller::catalog::{Bucket, BucketChange, Deletion};
+use groupstore_index::protocol::{Command, ListPage, ListQuery, Query, Rejection};
+use groupstore_index::rows::BucketState;
+use groupstore_types::BucketId;
+
+use crate::objects::{ObjectStore, start_deadline};
+use crate::{Catalog, GatewayError};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum DeletionResult {
+    Deleted,
+    NotEmpty,
+}
+
+impl ObjectStore {
+    /// Returns the bucket, which may have existed before.
+    pub async fn create_bucket(
+        &self,
+        catalog: &Catalog,
+        name: &str,
+    ) -> Result<Bucket, GatewayError> {
+        let bucket = catalog.create_bucket(name.into()).await?;
+        if bucket.deletion != Some(Deletion::Committed) {
+            return Ok(bucket);
+        }
+        self.finish_deletion(catalog, name, bucket.id).await?;
+        catalog.create_bucket(name.into()).await
+    }
+
+    /// Fails with [`Rejection::BucketDeleted`] if the bucket does not exist.
+    pub async fn delete_bucket(
+        &self,
+        catalog: &Catalog,
+        name: &str,
+    ) -> Result<DeletionResult, GatewayError> {
+        let id = catalog.fetch_bucket(name).await?.ok_or(Rejection::BucketDeleted)?.id;
+        // Spares a bucket that is in use the fence.
+        if !self.is_bucket_empty(id).await? {
+            return Ok(DeletionResult::NotEmpty);
+        }
+        let bucket = catalog.change_bucket(name, id, BucketChange::BeginDeletion).await?;
+        let Some(Deletion::Tentative { attempt }) = bucket.and_then(|bucket| bucket.deletion)
+        else {
+            return Err(Rejection::BucketDeleted.into());
+        };
+        let fence_and_check = async {
+            self.advance_shards(id, BucketState::Deleting { attempt, is_cancelled: false }).await?;
+            self.is_bucket_empty(id).await
+        };
+        let is_empty = fence_and_check.await;
+        if self.decide_deletion(catalog, name, id, attempt, matches!(is_empty, Ok(true))).await? {
+            Ok(DeletionResult::Deleted)
+        } else if is_empty? {
+            // Another attempt superseded this one.
+            Err(Rejection::BucketFenced.into())
+        } else {
+            Ok(DeletionResult::NotEmpty)
+        }
+    }
+
+    /// Ends `attempt`, and returns whether the bucket is deleted.
+    async fn decide_deletion(
+        &self,
+        catalog: &Catalog,
+        name: &str,
+        id: BucketId,
+        attempt: u32,
+        is_empty: bool,
+    ) -> Result<bool, GatewayError> {
+        let change = BucketChange::DecideDeletion { attempt, is_empty };
+        let bucket = catalog.change_bucket(name, id, change).await?;
+        let is_deleted = bucket.is_none_or(|bucket| bucket.deletion == Some(Deletion::Committed));
+        if is_deleted {
+            self.finish_deletion(catalog, name, id).await?;
+        } else {
+            self.advance_shards(id, BucketState::Deleting { attempt, is_cancelled: true }).await?;
+        }
+        Ok(is_deleted)
+    }
+
+    async fn finish_deletion(
+        &self,
+        catalog: &Catalog,
+        name: &str,
+        id: BucketId,
+    ) -> Result<(), GatewayError> {
+        self.advance_shards(id, BucketState::Deleted).await?;
+        catalog.change_bucket(name, id, BucketChange::FinishDeletion).await.map(drop)
+    }
+
+    /// Finishes committed deletions, cancels `stalled_attempts`, and lifts the fences of attempts
+    /// that have ended. Returns the attempts that are still tentative.
+    pub async fn resume_deletions(
+        &self,
+        catalog: &Catalog,
+        stalled_attempts: &[u32],
+    ) -> Result<Vec<u32>, GatewayError> {
+        let (index, query) = (self.index(), Query::ListBucketFences);
+        let queries =
+            index.list_shards().map(|id| index.run_query::<Vec<_>>(id, &query, start_deadline()));
+        // Read first: an attempt that has a fence began before the catalog is read.
+        let mut fences: Vec<(BucketId, u32)> = try_join_all(queries).await?.concat();
+        let mut tentative_attempts = Vec::new();
+        for bucket in catalog.list_buckets().await? {
+            let (name, id) = (&bucket.name, bucket.id);
+            match bucket.deletion {
+                None => continue,
+                Some(Deletion::Committed) => self.finish_deletion(catalog, name, id).await?,
+                Some(Deletion::Tentative { attempt }) if stalled_attempts.contains(&attempt) => {
+                    self.decide_deletion(catalog, name, id, attempt, false).await?;
+                }
+                Some(Deletion::Tentative { attempt }) => tentative_attempts.push(attempt),
+            }
+            fences.retain(|(fenced_id, _)| *fenced_id != id);
+        }
+        fences.sort();
+        fences.dedup();
+        for (id, attempt) in fences {
+            self.advance_shards(id, BucketState::Deleting { attempt, is_cancelled: true }).await?;
+        }
+        Ok(tentative_attempts)
+    }
+
+    async fn is_bucket_empty(&self, bucket_id: BucketId) -> Result<bool, GatewayError> {
+        let page: ListPage = self.list_items(ListQuery::new(bucket_id, "", 1)).await?;
+        Ok(page.items.is_empty())
+    }
+
+    async fn advance_shards(
+        &self,
+        bucket_id: BucketId,
+        state: BucketState,
+    ) -> Result<(), GatewayError> {
+        let (index, command) = (self.index(), Command::AdvanceBucket { bucket_id, state });
+        let commands =
+            index.list_shards().map(|id| index.run_command(id, &command, start_deadline()));
+        for outcome in join_all(commands).await {
+            outcome??;
+        }
+        Ok(())
+    }
+}

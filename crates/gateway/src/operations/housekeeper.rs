@@ -1,0 +1,206 @@
+//! Background work: cleanup tasks, interrupted bucket deletions and lifecycle rules.
+//!
+//! Invariant: every step is idempotent and is decided at apply, so any number of housekeepers may
+//! run, pause or stop at any point.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, join3};
+use groupstore_controller::catalog::{Bucket, DAY_MS, Expiration, LifecycleRule};
+use groupstore_controller::{ClusterMap, MapWatch, Role};
+use groupstore_index::protocol::{
+    Command, ExpiredPage, ExpiredQuery, ListQuery, Query, Receipt, Rejection,
+};
+use groupstore_index::rows::{CleanupKind, UploadSummary};
+use groupstore_types::{BucketId, NodeId, ObjectKey, RequestId, ShardId};
+use tokio::time::sleep;
+
+use super::WriteRequest;
+use crate::objects::{ObjectStore, start_deadline};
+use crate::{Catalog, GatewayError};
+
+/// Longer than the slowest accepted client needs for one chunk.
+const OPEN_BLOB_TIMEOUT: Duration = Duration::from_hours(6);
+
+/// The day and the rules of each bucket's latest complete lifecycle pass.
+type LifecyclePasses = BTreeMap<BucketId, (u64, Vec<LifecycleRule>)>;
+
+pub struct Housekeeper {
+    pub objects: Arc<ObjectStore>,
+    pub catalog: Catalog,
+    /// The pause between passes. A bucket deletion that two passes see is cancelled.
+    pub interval: Duration,
+    /// How long an upload may go without new data before it is aborted.
+    pub upload_timeout: Duration,
+    /// How long the chunks of a deleted large object stay readable.
+    pub download_grace: Duration,
+}
+
+fn log_failure(task: &str, result: Result<(), GatewayError>) {
+    if let Err(error) = result {
+        tracing::warn!(task, %error, "housekeeping failed and will be retried");
+    }
+}
+
+impl Housekeeper {
+    /// Works while `node_id` is the live gateway with the lowest ID.
+    pub async fn run_when_first(self, node_id: NodeId, mut maps: MapWatch) {
+        let is_first = |map: &Arc<ClusterMap>| {
+            let first = map.nodes.iter().find(|(_, node)| node.role == Role::Gateway && node.is_up);
+            first.is_none_or(|(first_id, _)| *first_id == node_id)
+        };
+        while maps.wait_for(is_first).await.is_ok() {
+            tokio::select! {
+                biased;
+                result = maps.wait_for(|map| !is_first(map)) => if result.is_err() { return },
+                () = self.run_forever() => {}
+            }
+        }
+    }
+
+    pub async fn run_forever(&self) {
+        let resume_deletions = async {
+            let mut stalled_attempts = Vec::new();
+            loop {
+                sleep(self.interval).await;
+                let result = self.objects.resume_deletions(&self.catalog, &stalled_attempts).await;
+                log_failure("bucket deletion", result.map(|attempts| stalled_attempts = attempts));
+            }
+        };
+        let clean_shards = async {
+            loop {
+                sleep(self.interval).await;
+                log_failure("cleanup", self.visit_shards(|id| self.clean_shard(id)).await);
+            }
+        };
+        let apply_lifecycle = async {
+            let mut passes = LifecyclePasses::new();
+            loop {
+                sleep(self.interval).await;
+                log_failure("lifecycle", self.apply_lifecycle(&mut passes).await);
+            }
+        };
+        join3(resume_deletions, clean_shards, apply_lifecycle).await.0
+    }
+
+    /// One shard's failure does not stop the others.
+    async fn visit_shards<F: Future<Output = Result<(), GatewayError>>>(
+        &self,
+        visit: impl Fn(ShardId) -> F,
+    ) -> Result<(), GatewayError> {
+        join_all(self.objects.index().list_shards().map(visit)).await.into_iter().collect()
+    }
+
+    async fn clean_shard(&self, shard_id: ShardId) -> Result<(), GatewayError> {
+        let index = self.objects.index();
+        for (kind, min_age) in [
+            (CleanupKind::OpenBlob, self.upload_timeout.min(OPEN_BLOB_TIMEOUT)),
+            (CleanupKind::OpenUpload, self.upload_timeout),
+            (CleanupKind::Unreferenced, self.download_grace),
+        ] {
+            let (query, min_age_ms) = (Query::ListCleanupTasks(kind), min_age.as_millis() as u64);
+            loop {
+                let keys: Vec<_> = index.run_query(shard_id, &query, start_deadline()).await?;
+                if keys.is_empty() {
+                    break;
+                }
+                let command = Command::Clean { keys, min_age_ms };
+                if index.run_command(shard_id, &command, start_deadline()).await?? == Receipt::Done
+                {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Scans a bucket once per UTC day, and whenever its rules change.
+    async fn apply_lifecycle(&self, passes: &mut LifecyclePasses) -> Result<(), GatewayError> {
+        let mut buckets = self.catalog.list_buckets().await?;
+        buckets.retain(|bucket| bucket.has_lifecycle_rules);
+        passes.retain(|id, _| buckets.iter().any(|bucket| bucket.id == *id));
+        for summary in buckets {
+            let now_unix_ms = self.objects.environment().system.get_unix_time_ms();
+            let Some(bucket) = self.catalog.fetch_bucket(&summary.name).await? else { continue };
+            let pass = (now_unix_ms / DAY_MS, bucket.lifecycle_rules.clone());
+            if passes.get(&bucket.id) != Some(&pass) {
+                for rule in bucket.lifecycle_rules.iter().filter(|rule| rule.is_enabled) {
+                    let scan = RuleScan { housekeeper: self, bucket: &bucket, rule, now_unix_ms };
+                    scan.abort_uploads().await?;
+                    self.visit_shards(|shard_id| scan.expire_objects(shard_id)).await?;
+                }
+                passes.insert(bucket.id, pass);
+            }
+        }
+        Ok(())
+    }
+}
+
+struct RuleScan<'a> {
+    housekeeper: &'a Housekeeper,
+    bucket: &'a Bucket,
+    rule: &'a LifecycleRule,
+    now_unix_ms: u64,
+}
+
+impl RuleScan<'_> {
+    /// A scan can take hours, and must stop when its rule is removed.
+    async fn is_rule_current(&self) -> Result<bool, GatewayError> {
+        let bucket = self.housekeeper.catalog.fetch_bucket(&self.bucket.name).await?;
+        Ok(bucket.is_some_and(|bucket| bucket.lifecycle_rules.contains(self.rule)))
+    }
+
+    async fn expire_objects(&self, shard_id: ShardId) -> Result<(), GatewayError> {
+        let Some(expiration) = self.rule.expiration else { return Ok(()) };
+        let (index, bucket_id) = (self.housekeeper.objects.index(), self.bucket.id);
+        let cutoff_unix_ms = expiration.compute_cutoff(self.now_unix_ms);
+        let not_before_unix_ms = self.now_unix_ms / DAY_MS * DAY_MS;
+        let mut next_key = (cutoff_unix_ms > 0).then(String::new);
+        while let Some(start_key) = next_key {
+            let prefix = self.rule.prefix.clone();
+            let query =
+                Query::ListExpired(ExpiredQuery { bucket_id, prefix, start_key, cutoff_unix_ms });
+            let ExpiredPage { keys, next_start_key } =
+                index.run_query(shard_id, &query, start_deadline()).await?;
+            if !keys.is_empty() {
+                let deadline = start_deadline();
+                if !self.is_rule_current().await? {
+                    break;
+                }
+                let command =
+                    Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms };
+                index.run_command(shard_id, &command, deadline).await??;
+            }
+            next_key = next_start_key;
+        }
+        Ok(())
+    }
+
+    async fn abort_uploads(&self) -> Result<(), GatewayError> {
+        let Some(days) = self.rule.abort_upload_days else { return Ok(()) };
+        let (objects, bucket_id) = (&self.housekeeper.objects, self.bucket.id);
+        let cutoff_unix_ms = Expiration::Days(days).compute_cutoff(self.now_unix_ms);
+        let mut query = ListQuery::new(bucket_id, &self.rule.prefix, 256);
+        while self.is_rule_current().await? {
+            let page = objects.list_items::<UploadSummary>(query.clone()).await?;
+            let Some(last) = page.items.last() else { break };
+            query.start = last.get_successor();
+            let aborts = page.items.into_iter().filter_map(|item| {
+                let upload =
+                    item.summary.filter(|upload| upload.created_unix_ms < cutoff_unix_ms)?;
+                let request_id = RequestId(objects.environment().generate_bytes());
+                let request =
+                    WriteRequest::new(ObjectKey { bucket_id, key: item.name }, request_id);
+                Some(objects.abort_upload(request, upload.upload_id))
+            });
+            for result in join_all(aborts).await {
+                if !matches!(result, Err(GatewayError::Rejected(Rejection::NoSuchUpload))) {
+                    result?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! Browser uploads: POST with a signed policy.
+//!
+//! A form does not declare its file's size, so the file is buffered. Invariant: buffering starts
+//! after the signature and the policy are verified, and all forms share [`MAX_BUFFERED_BYTES`].
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use groupstore_controller::catalog::Permission;
+use groupstore_index::rows::{Attributes, BodyDigest};
+use http::{HeaderMap, Method, Request, Response, StatusCode, header};
+use multer::{Field, Multipart};
+use percent_encoding::utf8_percent_encode;
+use s3s::dto::{PostResponse, Tagging};
+use s3s::xml::{Deserialize, Deserializer, Serialize, Serializer};
+use s3s::{Body, S3Error, S3Result, s3_error};
+
+use super::Service;
+use super::auth::check_access;
+use super::body::UndecodedBytes;
+use super::checksums::ExpectedDigest;
+use super::form_policy::FormFields;
+use super::headers::{extract_attributes, get_text, parse_header, reject_unsupported};
+use super::listing::URL_ENCODED_BYTES;
+use super::request_id::scope_request_id;
+use super::tagging::parse_tagging;
+use super::write::check_key;
+use crate::operations::{BodySource, WriteRequest};
+
+pub const MAX_BUFFERED_BYTES: usize = 512 << 20;
+const MAX_FILE_SIZE: u64 = 128 << 20;
+const MAX_FIELD_BYTES: usize = 20 << 10;
+/// What the parser may read without yielding any of the file.
+const MAX_UNPARSED_BYTES: usize = 2 << 20;
+
+pub fn is_form(request: &Request<Body>) -> bool {
+    let is_form_type = |value: &http::HeaderValue| {
+        value.as_bytes().to_ascii_lowercase().starts_with(b"multipart/form-data")
+    };
+    request.method() == Method::POST
+        && request.headers().get_all(header::CONTENT_TYPE).iter().any(is_form_type)
+}
+
+fn convert_form_error(error: multer::Error) -> S3Error {
+    s3_error!(MalformedPOSTRequest, "The form is malformed: {error}")
+}
+
+/// `multer` reads for as long as its source is ready. Yielding makes it parse after every read.
+fn yield_between_items<T>(source: impl Stream<Item = T>) -> impl Stream<Item = T> {
+    source.then(|item| async {
+        tokio::task::yield_now().await;
+        item
+    })
+}
+
+/// Returns the fields and the start of the file. Whatever follows the file is ignored.
+async fn read_fields(form: &mut Multipart<'static>) -> S3Result<(FormFields, Field<'static>)> {
+    let (mut fields, mut total_bytes) = (FormFields::default(), 0);
+    while let Some(field) = form.next_field().await.map_err(convert_form_error)? {
+        let name = field.name().unwrap_or_default().to_ascii_lowercase();
+        if name == "file" {
+            let file_name = field.file_name().and_then(|path| path.rsplit(['/', '\\']).next());
+            let key =
+                fields.get_field("key")?.replacen("${filename}", file_name.unwrap_or_default(), 1);
+            fields.0.insert("key".into(), key);
+            return Ok((fields, field));
+        }
+        let value = field.text().await.map_err(convert_form_error)?;
+        total_bytes += name.len() + value.len();
+        if total_bytes > MAX_FIELD_BYTES {
+            return Err(s3_error!(
+                MaxPostPreDataLengthExceededError,
+                "The fields exceed {MAX_FIELD_BYTES} bytes."
+            ));
+        }
+        if fields.0.insert(name, value).is_some() {
+            return Err(s3_error!(InvalidArgument, "The form repeats a field."));
+        }
+    }
+    Err(s3_error!(InvalidArgument, "The form has no field named file."))
+}
+
+/// Interprets the fields as the headers of a PUT.
+fn parse_fields(fields: &FormFields) -> S3Result<(Attributes, ExpectedDigest)> {
+    let headers = (fields.0.iter())
+        .map(|(name, value)| (if name == "acl" { "x-amz-acl" } else { name }, value))
+        .filter(|(name, _)| {
+            ["x-amz-", "content-", "cache-", "expires"]
+                .iter()
+                .any(|prefix| name.starts_with(prefix))
+        })
+        .map(|(name, value)| parse_header(name, value.as_bytes()))
+        .collect::<S3Result<HeaderMap>>()?;
+    reject_unsupported(&headers)?;
+    let mut attributes = extract_attributes(&headers)?;
+    if let Some(xml) = fields.find_field("tagging") {
+        let tagging = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()));
+        attributes.tags =
+            parse_tagging(tagging.map_err(|error| s3_error!(MalformedXML, "{error}"))?)?;
+    }
+    Ok((attributes, ExpectedDigest::parse(&headers, None)?))
+}
+
+pub async fn post_object(service: &Service, request: Request<Body>) -> S3Result<Response<Body>> {
+    let api = &service.api;
+    let bucket = match service.domains.split_target(&request) {
+        (bucket, "") if !bucket.is_empty() => bucket.to_owned(),
+        _ => return Err(s3_error!(MethodNotAllowed, "A form must be posted to a bucket.")),
+    };
+    let content_type = get_text(request.headers(), "content-type").unwrap_or_default();
+    let boundary = multer::parse_boundary(content_type).map_err(convert_form_error)?;
+    let undecoded = UndecodedBytes::default();
+    let body = undecoded.clone().limit_body(request.into_body(), MAX_UNPARSED_BYTES);
+    let mut form = Multipart::new(yield_between_items(body), boundary);
+    let (mut fields, mut file) = read_fields(&mut form).await?;
+    fields.0.insert("bucket".into(), bucket.clone());
+
+    let (key, environment) = (fields.get_field("key")?, api.objects.environment());
+    check_key(key)?;
+    let caller = fields.verify_signature(api).await?;
+    check_access(caller.is_permitted(Permission::Write, &bucket, key))?;
+    let (min_size, max_size) =
+        fields.check_policy(environment.system.get_unix_time_ms())?.into_inner();
+    let (attributes, expected) = parse_fields(&fields)?;
+    let object = api.resolve_object(&bucket, key).await?;
+
+    let (mut data, max_size) = (Vec::new(), max_size.min(MAX_FILE_SIZE));
+    let reserve_memory = |length: usize| {
+        let permit = service.form_memory.try_acquire_many(length as u32);
+        permit.map_err(|_| {
+            s3_error!(SlowDown, "The memory for forms is exhausted. Retry with backoff.")
+        })
+    };
+    let mut memory = reserve_memory(0)?;
+    while let Some(bytes) = file.chunk().await.map_err(convert_form_error)? {
+        if (data.len() + bytes.len()) as u64 > max_size {
+            return Err(s3_error!(EntityTooLarge, "The file exceeds {max_size} bytes."));
+        }
+        memory.merge(reserve_memory(bytes.len())?);
+        data.extend_from_slice(&bytes);
+        undecoded.reset_count();
+    }
+    let size = data.len() as u64;
+    if size < min_size {
+        return Err(s3_error!(EntityTooSmall, "The file has fewer than {min_size} bytes."));
+    }
+
+    let token = fields.find_field("idempotency-key").map(str::as_bytes);
+    let request_id = scope_request_id(token, &caller.credential.access_key, &object, environment);
+    let stream = stream::iter([Ok(Bytes::from(data))]);
+    let source = BodySource { stream, size, checksum_algorithm: expected.algorithm };
+    let write = WriteRequest::new(object, request_id);
+    let result = api
+        .objects
+        .put_object(write, attributes, source, |digest| expected.verify_digest(digest))
+        .await;
+    api.refuse_if_stale(&bucket, result.as_ref().err()).await?;
+    create_response(&fields, &bucket, key, &result?)
+}
+
+fn create_response(
+    fields: &FormFields,
+    bucket: &str,
+    key: &str,
+    digest: &BodyDigest,
+) -> S3Result<Response<Body>> {
+    let (etag, encoded_key) =
+        (&digest.etag.to_string(), utf8_percent_encode(key, URL_ENCODED_BYTES));
+    let (mut location, mut xml) = (format!("/{bucket}/{encoded_key}"), Vec::new());
+    let redirect = (fields.find_field("success_action_redirect").or(fields.find_field("redirect")))
+        .and_then(|url| url.parse::<http::Uri>().ok().filter(|url| url.scheme().is_some()));
+    let status = match (redirect, fields.find_field("success_action_status")) {
+        (Some(url), _) => {
+            let separator = if url.query().is_some() { '&' } else { '?' };
+            location =
+                format!("{url}{separator}bucket={bucket}&key={encoded_key}&etag=%22{etag}%22");
+            StatusCode::SEE_OTHER
+        }
+        (None, Some("200")) => StatusCode::OK,
+        (None, Some("201")) => {
+            let document = PostResponse { location: &location, bucket, key, etag };
+            document.serialize(&mut Serializer::new(&mut xml)).map_err(S3Error::internal_error)?;
+            StatusCode::CREATED
+        }
+        _ => StatusCode::NO_CONTENT,
+    };
+    let response = Response::builder().status(status).header(header::LOCATION, location);
+    let response = response.header(header::ETAG, format!("\"{etag}\""));
+    response
+        .header(header::CONTENT_TYPE, "application/xml")
+        .body(xml.into())
+        .map_err(S3Error::internal_error)
+}

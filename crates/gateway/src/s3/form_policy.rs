@@ -1,0 +1,109 @@
+//! Verifies the signature and the policy of a browser form.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use groupstore_controller::catalog::AccessKey;
+use hmac::{Hmac, KeyInit, Mac};
+use s3s::post_policy::{PostPolicy, PostPolicyCondition};
+use s3s::{S3Result, s3_error};
+use sha1::Sha1;
+use sha2::Sha256;
+
+use super::api::Api;
+use super::response::convert_unix_seconds;
+
+const FIELDS_WITHOUT_CONDITION: [&str; 4] =
+    ["awsaccesskeyid", "policy", "signature", "x-amz-signature"];
+
+/// The fields before the file, by lowercase name.
+#[derive(Default)]
+pub struct FormFields(pub BTreeMap<String, String>);
+
+fn start_hmac<M: Mac + KeyInit>(key: &[u8], message: &str) -> M {
+    M::new_from_slice(key).expect("HMAC accepts any key length").chain_update(message)
+}
+
+impl FormFields {
+    pub fn find_field(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(String::as_str)
+    }
+
+    pub fn get_field(&self, name: &str) -> S3Result<&str> {
+        self.find_field(name).ok_or_else(|| {
+            s3_error!(InvalidArgument, "The form has no field {name} before its file.")
+        })
+    }
+
+    /// Returns the key that signed the policy, with SigV4 or SigV2.
+    pub async fn verify_signature(&self, api: &Api) -> S3Result<Arc<AccessKey>> {
+        let policy = (self.find_field("policy"))
+            .ok_or_else(|| s3_error!(AccessDenied, "Anonymous access is not allowed."))?;
+        let (key, result);
+        if let Some(credential) = self.find_field("x-amz-credential") {
+            let signature = hex::decode(self.get_field("x-amz-signature")?).unwrap_or_default();
+            let (access_key, scope) = (credential.split_once('/'))
+                .filter(|(_, scope)| {
+                    scope.ends_with("/s3/aws4_request") && scope.split('/').count() == 4
+                })
+                .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-credential is malformed."))?;
+            key = api.resolve_key(access_key).await?;
+            let mut signing_key = format!("AWS4{}", key.credential.secret_key).into_bytes();
+            for component in scope.split('/') {
+                signing_key = start_hmac::<Hmac<Sha256>>(&signing_key, component)
+                    .finalize()
+                    .into_bytes()
+                    .to_vec();
+            }
+            result = start_hmac::<Hmac<Sha256>>(&signing_key, policy).verify_slice(&signature);
+        } else {
+            let signature = base64_simd::STANDARD.decode_to_vec(self.get_field("signature")?);
+            key = api.resolve_key(self.get_field("awsaccesskeyid")?).await?;
+            result = start_hmac::<Hmac<Sha1>>(key.credential.secret_key.as_bytes(), policy)
+                .verify_slice(&signature.unwrap_or_default());
+        }
+        result
+            .map(|()| key)
+            .map_err(|_| s3_error!(SignatureDoesNotMatch, "The policy's signature is wrong."))
+    }
+
+    /// Checks the fields against the policy, and returns the file sizes that it allows.
+    pub fn check_policy(&self, now_unix_ms: u64) -> S3Result<RangeInclusive<u64>> {
+        let policy = PostPolicy::from_base64(self.get_field("policy")?)
+            .map_err(|error| s3_error!(InvalidPolicyDocument, "The policy is invalid: {error}"))?;
+        if convert_unix_seconds(&policy.expiration) <= now_unix_ms / 1000 {
+            return Err(s3_error!(AccessDenied, "The policy has expired."));
+        }
+        let (mut sizes, mut covered_names) = (0..=u64::MAX, FIELDS_WITHOUT_CONDITION.to_vec());
+        for condition in &policy.conditions {
+            let get_value = |name| self.find_field(name).unwrap_or_default();
+            let (name, is_met) = match condition {
+                PostPolicyCondition::Eq { field, value } => (field, get_value(field) == value),
+                // A browser uses the last type in a list, so each must match.
+                PostPolicyCondition::StartsWith { field, prefix } if field == "content-type" => {
+                    (field, get_value(field).split(',').all(|item| item.trim().starts_with(prefix)))
+                }
+                PostPolicyCondition::StartsWith { field, prefix } => {
+                    (field, get_value(field).starts_with(prefix))
+                }
+                PostPolicyCondition::ContentLengthRange { min, max } => {
+                    sizes = *sizes.start().max(min)..=*sizes.end().min(max);
+                    continue;
+                }
+            };
+            if !is_met {
+                return Err(s3_error!(AccessDenied, "The field {name} does not meet the policy."));
+            }
+            covered_names.push(name);
+        }
+        match self
+            .0
+            .keys()
+            .find(|name| !name.starts_with("x-ignore-") && !covered_names.contains(&name.as_str()))
+        {
+            Some(name) => Err(s3_error!(AccessDenied, "The policy has no condition on {name}.")),
+            None => Ok(sizes),
+        }
+    }
+}
