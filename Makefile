@@ -2,7 +2,7 @@ DATA_DIR ?= data
 PYTHON_BIN := .venv/bin
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build run test lint system-packages
+.PHONY: build run test lint package system-packages
 
 build: system-packages
 	cargo build --release --locked
@@ -20,6 +20,9 @@ lint: system-packages .venv/installed
 	$(PYTHON_BIN)/ruff format --check
 	$(PYTHON_BIN)/ruff check
 	$(PYTHON_BIN)/mypy
+
+package: build
+	packaging/build-deb.sh target/release/groupstore target/debian
 
 # RocksDB needs a C++ compiler and libclang.
 system-packages:

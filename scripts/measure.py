@@ -53,12 +53,14 @@ def main() -> None:
             role: round((cluster.sum_cpu_seconds(role) - before) * 1e6 / request_count)
             for role, before in cpu_before.items()
         }
-    for name in ("put", "get"):
-        if summary := report[name]:
-            fields = ("per_second", "p50_ms", "p99_ms", "within_limit_fraction")
-            counts = ("refused_count", "error_count", "wrong_answer_count")
+    for name in ("put", "get", "list", "delete"):
+        if summary := report.get(name):
+            fields = ["per_second", "p50_ms", "p99_ms", "within_limit_fraction"]
+            counts = ["refused_count", "error_count", "wrong_answer_count"]
+            if summary["refused_attempt_count"]:
+                counts += ["within_limit_per_second", "refusal_p99_ms", "max_answer_ms"]
             print(name, *(f"{field}={summary[field]:g}" for field in fields + counts))
-    print("p99_ms_by_second", *(round(second["p99_ms"]) for second in report["put_by_second"]))
+    print("p99_ms_by_second", *(round(second["p99_ms"]) for second in report["by_second"]))
     print(f"cpu_us_per_put={sum(cpu_us.values())}", cpu_us)
 
 

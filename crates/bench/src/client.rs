@@ -1,12 +1,13 @@
 //! A minimal S3 client: one HTTP/1.1 connection, no retries.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::TryStreamExt;
+use groupstore_runtime::Stream;
 use http::{HeaderMap, Request, StatusCode, Uri, header};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
@@ -14,11 +15,24 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use serde::Deserialize;
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::signer::Signer;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
+
+/// Trusts the system's certificates, or those in `SSL_CERT_FILE`.
+static TLS_CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports the default versions");
+    Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()
+});
 
 type RequestBody =
     StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
@@ -50,6 +64,7 @@ impl Response {
 pub struct Connection {
     target: Arc<Target>,
     authority: http::uri::Authority,
+    is_https: bool,
     signer: Signer,
     sender: Option<SendRequest<RequestBody>>,
 }
@@ -63,13 +78,15 @@ impl Connection {
             .cycle()
             .nth(endpoint_index)
             .context("there are no endpoints")?;
-        let authority = (endpoint.parse::<Uri>().ok())
-            .filter(|uri| uri.scheme_str() == Some("http"))
-            .and_then(|uri| uri.into_parts().authority)
-            .with_context(|| {
-                format!("endpoint={endpoint:?} must have the form http://host:port")
-            })?;
-        Ok(Self { target, authority, signer: Signer::default(), sender: None })
+        let describe_error = || format!("endpoint={endpoint:?} must be an http:// or https:// URL");
+        let uri = endpoint.parse::<Uri>().with_context(describe_error)?;
+        let is_https = match uri.scheme_str() {
+            Some("http") => false,
+            Some("https") => true,
+            _ => anyhow::bail!(describe_error()),
+        };
+        let authority = uri.into_parts().authority.with_context(describe_error)?;
+        Ok(Self { target, authority, is_https, signer: Signer::default(), sender: None })
     }
 
     pub async fn connect(&mut self) -> anyhow::Result<&mut SendRequest<RequestBody>> {
@@ -78,12 +95,22 @@ impl Connection {
         {
             return Ok(self.sender.insert(sender));
         }
-        let address =
-            format!("{}:{}", self.authority.host(), self.authority.port_u16().unwrap_or(80));
+        let address = format!(
+            "{}:{}",
+            self.authority.host(),
+            self.authority.port_u16().unwrap_or(if self.is_https { 443 } else { 80 })
+        );
         let stream = TcpStream::connect(&address)
             .await
             .with_context(|| format!("cannot connect to {address}"))?;
         stream.set_nodelay(true)?;
+        let stream: Box<dyn Stream> = if self.is_https {
+            Box::new(
+                TLS_CONNECTOR.connect(self.authority.host().to_owned().try_into()?, stream).await?,
+            )
+        } else {
+            Box::new(stream)
+        };
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
         Ok(self.sender.insert(sender))

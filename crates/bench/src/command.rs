@@ -8,8 +8,9 @@ use serde::Serialize;
 use crate::BenchOptions;
 use crate::bodies::BodyGenerator;
 use crate::client::Connection;
-use crate::keys::KeyGenerator;
-use crate::load::{Workload, run_load};
+use crate::keys::{KeyDistribution, KeyGenerator, LiveObjects};
+use crate::load::Workload;
+use crate::recorder::Operation;
 use crate::report::Report;
 
 const SEARCH_STEP_FACTOR: f64 = 1.4;
@@ -18,12 +19,21 @@ const MAX_SEARCH_RUNS: usize = 20;
 
 /// Fails if any answer was wrong, or if a single run had an error other than a refusal.
 pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
-    let workload = Arc::new(Workload {
+    anyhow::ensure!(
+        options.delete.is_none() || options.keys != KeyDistribution::Zipf,
+        "--delete needs new keys, not --keys zipf"
+    );
+    anyhow::ensure!(
+        options.operation == Operation::Put || !(options.read_back || options.delete.is_some()),
+        "--read-back and --delete need --operation put"
+    );
+    let workload: &Workload = Box::leak(Box::new(Workload {
+        live_objects: options.delete.map(|order| LiveObjects::new(order, options.live_objects)),
         target: Arc::new(options.target.load_target()?),
         keys: KeyGenerator::new(options.keys, options.key_count.get())?,
         bodies: BodyGenerator::new(options.size.as_u64(), options.size_sigma)?,
         options,
-    });
+    }));
     let options = &workload.options;
     let mut connection = Connection::new(workload.target.clone(), 0)?;
     tokio::runtime::Builder::new_current_thread()
@@ -31,27 +41,30 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
         .build()?
         .block_on(connection.ensure_bucket(&options.target.bucket))?;
 
+    if options.operation != Operation::Put {
+        workload.preload_objects()?;
+    }
     let reports = match options.rate.map(|rate| f64::from(rate.get())) {
         Some(rate) if options.find_goodput => {
-            let search = search_goodput(&workload, rate)?;
+            let search = search_goodput(workload, rate)?;
             print_result(&search, options)?;
             search.runs
         }
         rate => {
-            let report = run_load(&workload, rate)?;
+            let report = workload.run_load(rate)?;
             print_result(&report, options)?;
             vec![report]
         }
     };
-    for (name, summary) in reports.iter().flat_map(Report::list_summaries) {
+    for (operation, summary) in reports.iter().flat_map(|report| &report.operations) {
         anyhow::ensure!(
             summary.wrong_answer_count == 0,
-            "{} {name} answers were wrong",
+            "{} {operation:?} answers were wrong",
             summary.wrong_answer_count
         );
         anyhow::ensure!(
             summary.error_count == 0 || options.find_goodput,
-            "{} {name} requests failed",
+            "{} {operation:?} requests failed",
             summary.error_count
         );
     }
@@ -82,14 +95,14 @@ impl fmt::Display for Search {
     }
 }
 
-fn search_goodput(workload: &Arc<Workload>, mut rate: f64) -> anyhow::Result<Search> {
+fn search_goodput(workload: &'static Workload, mut rate: f64) -> anyhow::Result<Search> {
     let mut search = Search { goodput: 0.0, runs: Vec::new() };
     let mut lowest_missed_rate = f64::INFINITY;
     while lowest_missed_rate > (search.goodput * SEARCH_PRECISION).max(search.goodput + 1.0)
         && search.runs.len() < MAX_SEARCH_RUNS
     {
         eprintln!("offering {rate} PUT/s");
-        let report = run_load(workload, Some(rate))?;
+        let report = workload.run_load(Some(rate))?;
         if report.meets_latency_limit() {
             search.goodput = rate;
         } else {

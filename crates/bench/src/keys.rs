@@ -1,7 +1,9 @@
-//! Key distributions.
+//! Chooses the keys to write, read and delete.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use rand::RngExt;
 use rand_distr::Zipf;
 
@@ -9,18 +11,19 @@ const ZIPF_EXPONENT: f64 = 0.99;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum KeyDistribution {
-    /// New keys in random order
+    /// In random order; every PUT has a new key
     Random,
-    /// New keys in ascending order
+    /// In ascending order; every PUT has a new key
     Sequential,
-    /// Overwrites, where a few keys are far busier than the rest
+    /// A few of --key-count keys are far busier than the rest
     Zipf,
 }
 
 pub struct KeyGenerator {
     distribution: KeyDistribution,
-    /// Keeps the keys of separate runs apart.
-    run_id: u32,
+    /// Random, which keeps the keys of separate runs apart.
+    prefix: String,
+    key_count: u64,
     next_number: AtomicU64,
     zipf: Zipf<f64>,
 }
@@ -28,15 +31,62 @@ pub struct KeyGenerator {
 impl KeyGenerator {
     pub fn new(distribution: KeyDistribution, key_count: u64) -> anyhow::Result<Self> {
         let zipf = Zipf::new(key_count as f64, ZIPF_EXPONENT)?;
-        Ok(Self { distribution, run_id: rand::random(), next_number: AtomicU64::new(0), zipf })
+        let prefix = format!("photos/{:08x}/", rand::random::<u32>());
+        Ok(Self { distribution, prefix, key_count, next_number: AtomicU64::new(0), zipf })
+    }
+
+    pub fn prefix(&self) -> &str {
+        &self.prefix
+    }
+
+    pub fn format_key(&self, number: u64) -> String {
+        format!("{}{number:016x}.jpg", self.prefix)
     }
 
     pub fn generate_key(&self) -> String {
-        let number = match self.distribution {
+        self.format_key(self.generate_number())
+    }
+
+    /// Returns a number in `1..=key_count`.
+    pub fn choose_number(&self) -> u64 {
+        self.generate_number() % self.key_count + 1
+    }
+
+    fn generate_number(&self) -> u64 {
+        match self.distribution {
             KeyDistribution::Random => rand::random(),
             KeyDistribution::Sequential => self.next_number.fetch_add(1, Ordering::Relaxed),
             KeyDistribution::Zipf => rand::rng().sample(self.zipf) as u64,
-        };
-        format!("photos/{:08x}/{number:016x}.jpg", self.run_id)
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+pub enum DeleteOrder {
+    Oldest,
+    Uniform,
+}
+
+/// The keys that were written and not yet deleted.
+pub struct LiveObjects {
+    order: DeleteOrder,
+    max_count: usize,
+    keys: Mutex<VecDeque<String>>,
+}
+
+impl LiveObjects {
+    pub fn new(order: DeleteOrder, max_count: usize) -> Self {
+        Self { order, max_count, keys: Mutex::default() }
+    }
+
+    /// Adds `new_key`, and returns the key to delete once there are more than `max_count`.
+    pub fn replace_key(&self, new_key: String) -> Option<String> {
+        let mut keys = self.keys.lock();
+        keys.push_back(new_key);
+        match self.order {
+            _ if keys.len() <= self.max_count => None,
+            DeleteOrder::Oldest => keys.pop_front(),
+            DeleteOrder::Uniform => keys.swap_remove_back(rand::random_range(0..=self.max_count)),
+        }
     }
 }

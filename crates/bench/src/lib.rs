@@ -6,8 +6,10 @@ mod command;
 pub mod keys;
 mod load;
 mod options;
+mod recorder;
 mod report;
 mod signer;
+mod worker;
 
 pub use command::run_benchmark;
 pub use options::{BenchOptions, TargetOptions};

@@ -7,7 +7,8 @@ use anyhow::Context;
 use bytesize::ByteSize;
 
 use crate::client::Target;
-use crate::keys::KeyDistribution;
+use crate::keys::{DeleteOrder, KeyDistribution};
+use crate::recorder::Operation;
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Target")]
@@ -15,7 +16,7 @@ pub struct TargetOptions {
     /// The cluster.json of a local cluster, which supplies endpoints and credentials
     #[arg(long, value_name = "FILE", conflicts_with = "endpoints")]
     pub cluster: Option<PathBuf>,
-    /// http:// URLs, used with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    /// Endpoint URLs, used with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
     #[arg(long, value_name = "URL", value_delimiter = ',', required_unless_present = "cluster")]
     pub endpoints: Vec<String>,
     #[arg(long, default_value = "us-east-1")]
@@ -45,10 +46,12 @@ impl TargetOptions {
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct BenchOptions {
-    /// Open loop: PUTs per second. Without it, each connection sends back to back
+    #[arg(long, value_enum, default_value_t = Operation::Put)]
+    pub operation: Operation,
+    /// Open loop: requests per second. Without it, each connection sends back to back
     #[arg(long)]
     pub rate: Option<NonZeroU32>,
-    /// The number of uploaders, each with its own connection
+    /// The number of clients, each with its own connection
     #[arg(long, default_value = "1000")]
     pub connections: NonZeroUsize,
     #[arg(long, default_value = "10")]
@@ -72,7 +75,7 @@ pub struct BenchOptions {
     pub size_sigma: f64,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Random)]
     pub keys: KeyDistribution,
-    /// The number of distinct Zipf keys
+    /// The number of distinct keys for Zipf PUTs, GET and LIST
     #[arg(long, default_value = "100000")]
     pub key_count: NonZeroU64,
     /// Include the body's SHA-256 in the signature
@@ -81,6 +84,14 @@ pub struct BenchOptions {
     /// Read each object back through the next endpoint, and compare its bytes
     #[arg(long)]
     pub read_back: bool,
+    /// Delete one object after each PUT, once --live-objects exist
+    #[arg(long, value_enum, value_name = "ORDER")]
+    pub delete: Option<DeleteOrder>,
+    #[arg(long, default_value_t = 100_000)]
+    pub live_objects: usize,
+    /// How often a refused or failed request is retried, with exponential backoff
+    #[arg(long, default_value_t = 0)]
+    pub retries: u32,
     /// Load generator threads [default: the available cores, at most 8]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,

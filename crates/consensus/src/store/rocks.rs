@@ -13,6 +13,7 @@ use rocksdb::{
 };
 
 use super::{Mutation, RowVisitor, ScanStep, Store, StoreReader};
+use crate::CorruptionError;
 
 pub struct RocksStore(Arc<DB>);
 
@@ -45,7 +46,14 @@ impl RocksStore {
         options.set_max_background_jobs(4);
         options.set_bytes_per_sync(1 << 20);
         options.set_keep_log_file_num(4);
-        Ok(Self(Arc::new(DB::open(&options, path).map_err(io::Error::other)?)))
+        Ok(Self(Arc::new(DB::open(&options, path).map_err(convert_error)?)))
+    }
+}
+
+fn convert_error(error: rocksdb::Error) -> io::Error {
+    match error.kind() {
+        rocksdb::ErrorKind::Corruption => CorruptionError(error.to_string()).into(),
+        _ => io::Error::other(error),
     }
 }
 
@@ -64,12 +72,12 @@ fn visit_rows(mut cursor: DBRawIterator, start: &[u8], visit: &mut RowVisitor) -
             ScanStep::Stop => break,
         }
     }
-    cursor.status().map_err(io::Error::other)
+    cursor.status().map_err(convert_error)
 }
 
 impl StoreReader for RocksStore {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.0.get(key).map_err(io::Error::other)
+        self.0.get(key).map_err(convert_error)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
@@ -79,7 +87,7 @@ impl StoreReader for RocksStore {
 
 impl StoreReader for RocksSnapshot {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.borrow_dependent().get(key).map_err(io::Error::other)
+        self.borrow_dependent().get(key).map_err(convert_error)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
@@ -97,11 +105,11 @@ impl Store for RocksStore {
                 Mutation::DeleteRange(range) => batch.delete_range(range.start, range.end),
             }
         }
-        self.0.write_without_wal(batch).map_err(io::Error::other)
+        self.0.write_without_wal(batch).map_err(convert_error)
     }
 
     fn flush(&self) -> io::Result<()> {
-        self.0.flush().map_err(io::Error::other)
+        self.0.flush().map_err(convert_error)
     }
 
     fn create_snapshot(&self) -> Arc<dyn StoreReader> {
