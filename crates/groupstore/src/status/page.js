@@ -17,9 +17,9 @@ const STAGE_TITLES = new Map([
   ["group_sync", "Disk sync"],
   ["gateway_index_commit", "Commit to index"],
   ["proposal_queue", "Proposal queue"],
-  ["raft_log_queue", "Raft log queue"],
-  ["raft_log_write", "Raft log write"],
-  ["raft_log_sync", "Raft log sync"],
+  ["raft_queue", "Raft log queue"],
+  ["raft_write", "Raft log write"],
+  ["raft_sync", "Raft log sync"],
   ["index_apply", "Index apply"],
   ["gateway_index_lookup", "Look up in index"],
   ["index_query", "Index query"],
@@ -175,7 +175,7 @@ function drawNodes(nodes, slowEntries) {
   const getState = (node) => (node.state === "up" && slowEntries.some((entry) => entry.node === node) ? "slow" : node.state);
   const sorted = nodes.toSorted((first, second) => (getState(first) === "up") - (getState(second) === "up"));
   const rows = sorted.map((node) => {
-    const sync = node.stages?.group_sync ?? node.stages?.raft_log_sync;
+    const sync = node.stages?.group_sync ?? node.stages?.raft_sync;
     return [
       node.name,
       createBadge(getState(node)),
