@@ -13,6 +13,8 @@ pub mod protocol;
 mod reconciler;
 mod service;
 mod state_machine;
+#[cfg(test)]
+mod tests;
 
 pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster};
 pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};

@@ -55,7 +55,12 @@ impl LivenessTracker {
     /// Every index node calls this, so that a change of leader does not restart the repair delay.
     pub fn observe_map(&mut self, map: &ClusterMap) {
         self.down_nodes.set_keys(map.list_down_nodes());
-        let disks = map.disks.iter().filter(|(_, disk)| !map.is_disk_available(disk));
+        // The delay restarts when a suspension ends, because a partition heals node by node.
+        let is_suspended = map.is_repair_suspended();
+        let disks = map
+            .disks
+            .iter()
+            .filter(|(_, disk)| disk.has_failed || !is_suspended && !map.is_disk_available(disk));
         self.unavailable_disks.set_keys(disks.map(|(disk_id, _)| *disk_id));
     }
 
@@ -135,11 +140,10 @@ impl LivenessTracker {
         silent_nodes: &BTreeSet<NodeId>,
         repair_delay: Duration,
     ) -> impl Iterator<Item = MapChange> {
-        let is_suspended = map.is_repair_suspended();
         map.disks.iter().filter_map(move |(&disk_id, disk)| {
             let is_overdue = self.unavailable_disks.has_elapsed(disk_id, repair_delay);
             let is_lost = if silent_nodes.contains(&disk.node_id) {
-                is_overdue && !is_suspended || map.is_superseded(disk.node_id)
+                is_overdue || map.is_superseded(disk.node_id)
             } else {
                 is_overdue && disk.has_failed
             };

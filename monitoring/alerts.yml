@@ -1,0 +1,97 @@
+# Prometheus alert rules for one cluster, whose nodes are scraped under the job name "groupstore".
+groups:
+  - name: groupstore
+    rules:
+      - alert: GroupstoreShardWithoutLeader
+        expr: sum(groupstore_state{name="controller_led_groups"}) < max(groupstore_state{name="cluster_groups"})
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: An index shard has no leader. `groupstore status` names what it waits for.
+
+      - alert: GroupstoreControllerUnavailable
+        expr: absent(groupstore_state{name="controller_is_leader"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The controller has no leader, so nodes cannot start and failures are not repaired.
+
+      - alert: GroupstoreServerErrors
+        expr: sum(rate(groupstore_events_total{event="server_error"}[1m])) > 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanize }} requests per second fail."
+
+      - alert: GroupstoreRefusingRequests
+        expr: >-
+          sum(rate(groupstore_events_total{event="slow_down"}[1m]))
+          > 0.01 * sum(rate(groupstore_events_total{event="put_succeeded"}[1m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanize }} requests per second get SlowDown."
+
+      - alert: GroupstoreRepairSuspended
+        expr: max(groupstore_state{name="cluster_is_repair_suspended"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Too many storage nodes are down for automatic repair. Restore them, or drain them.
+
+      - alert: GroupstoreNodeDown
+        expr: max(groupstore_state{name="cluster_down_nodes"}) > 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes send no heartbeats."
+
+      - alert: GroupstoreDiskFailed
+        expr: max(groupstore_state{name="cluster_failed_disks"}) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} disks fail I/O or are missing from their nodes."
+
+      - alert: GroupstoreRepairOverdue
+        expr: max(groupstore_state{name="cluster_lost_disks"}) > 0
+        for: 12h
+        labels: { severity: warning }
+        annotations:
+          summary: Objects have been below full redundancy for 12 hours.
+
+      - alert: GroupstoreLowSpace
+        expr: min(groupstore_state{name="cluster_free_bytes"}) / max(groupstore_state{name="cluster_capacity_bytes"}) < 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the capacity is free."
+
+      - alert: GroupstoreReclamationHeld
+        expr: max(groupstore_state{name="cluster_is_reclamation_held"}) == 1
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: Deleted objects are not erased until `groupstore admin release-reclamation` runs.
+
+      - alert: GroupstoreSlowStage
+        expr: >-
+          histogram_quantile(0.99, sum by (stage, le) (
+            rate(groupstore_stage_seconds_bucket{stage="gateway_append"}[1m])
+            or rate(groupstore_stage_seconds_bucket{stage="gateway_index_commit"}[1m])
+          )) > 0.128
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of {{ $labels.stage }} is {{ $value | humanizeDuration }}."
+
+      - alert: GroupstoreSlowDisk
+        expr: >-
+          histogram_quantile(0.5,
+            rate(groupstore_stage_seconds_bucket{stage="group_sync"}[5m])
+            or rate(groupstore_stage_seconds_bucket{stage="raft_sync"}[5m])
+          ) > 0.064
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The median sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
