@@ -12,7 +12,7 @@ use tokio::time::Instant;
 const MIN_AVOIDANCE_US: u64 = 100_000;
 const MAX_AVOIDANCE_DOUBLINGS: u64 = 4;
 /// An older latency is forgotten, so that a disk that was slow is tried again.
-const LATENCY_LIFETIME_US: u64 = 1_000_000;
+const LATENCY_LIFETIME: Duration = Duration::from_secs(1);
 const INITIAL_WINDOW: u64 = 4;
 const MAX_WINDOW: u64 = 1 << 16;
 
@@ -26,9 +26,9 @@ pub struct DiskHealth {
     /// Slow start: the requests that may be in flight. Each success adds one, so it doubles every
     /// round trip, and a new or recovering disk that is slow delays only a few requests.
     window: AtomicU64,
-    /// An exponentially weighted moving average.
+    /// An exponentially weighted moving average. 0 before the first success.
     latency_us: AtomicU64,
-    latency_expiry_us: AtomicU64,
+    last_success_us: AtomicU64,
     consecutive_failure_count: AtomicU64,
     avoided_until_us: AtomicU64,
 }
@@ -50,7 +50,7 @@ impl Default for DiskHealth {
             in_flight_bytes: 0.into(),
             window: INITIAL_WINDOW.into(),
             latency_us: 0.into(),
-            latency_expiry_us: 0.into(),
+            last_success_us: 0.into(),
             consecutive_failure_count: 0.into(),
             avoided_until_us: 0.into(),
         }
@@ -73,8 +73,15 @@ impl DiskHealth {
     }
 
     pub fn get_latency_us(&self, now: Instant) -> Option<u64> {
-        let is_recent = self.convert_to_us(now) < self.latency_expiry_us.load(Relaxed);
-        is_recent.then(|| self.latency_us.load(Relaxed))
+        let latency_us = self.latency_us.load(Relaxed);
+        (latency_us > 0 && self.get_time_since_success(now) < LATENCY_LIFETIME)
+            .then_some(latency_us)
+    }
+
+    pub fn get_time_since_success(&self, now: Instant) -> Duration {
+        Duration::from_micros(
+            self.convert_to_us(now).saturating_sub(self.last_success_us.load(Relaxed)),
+        )
     }
 
     pub fn record_success(&self, latency: Duration, now: Instant) {
@@ -84,7 +91,7 @@ impl DiskHealth {
         let weight = 4 * (1 + self.in_flight_count.load(Relaxed));
         let total_us = average_us * (weight - 1) + sample_us + weight / 2;
         self.latency_us.store(total_us / weight, Relaxed);
-        self.latency_expiry_us.store(self.convert_to_us(now) + LATENCY_LIFETIME_US, Relaxed);
+        self.last_success_us.store(self.convert_to_us(now), Relaxed);
         self.window.store(MAX_WINDOW.min(self.window.load(Relaxed) + 1), Relaxed);
         if !self.is_avoided(now) {
             self.consecutive_failure_count.store(0, Relaxed);

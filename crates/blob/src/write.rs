@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use groupstore_storage::Priority;
 use groupstore_storage::protocol::{AppendFragment, FragmentHeader};
@@ -17,8 +18,8 @@ use crate::requests::RequestSet;
 use crate::topology::{DiskTarget, Topology};
 use crate::{BlobClient, BlobError, FragmentError, PerFragment};
 
-/// After this many hedge delays without a spare domain, a narrower layout is tried.
-const MAX_UNHEDGED_DELAYS: u32 = 3;
+/// While no fragment is synced, the cause is rarely one disk, so hedging waits this much longer.
+const UNIFORM_STALL_DELAY_MULTIPLE: u32 = 8;
 
 /// The appends of some fragments of one chunk.
 pub struct ChunkWrite<'a> {
@@ -105,7 +106,7 @@ impl ChunkWrite<'_> {
             appends.start_append(slot, appends.choose_disk(start)?, start);
         }
         let mut hedge_timer = pin!(sleep_until(start + hedge_delay));
-        let mut synced_count = 0;
+        let (mut synced_count, mut majority_latency) = (0, None);
         while synced_count < fragment_count {
             tokio::select! {
                 biased;
@@ -115,14 +116,17 @@ impl ChunkWrite<'_> {
                         appends.complete_slot(slot, receipt.location, disk);
                         synced_count += 1;
                         if is_foreground && synced_count == fragment_count / 2 + 1 {
-                            policy.record_chunk(fragment_count, start.elapsed());
+                            policy.record_chunk(fragment_count, *majority_latency.insert(start.elapsed()));
                         }
                     }
                     Err(error) => appends.handle_failure(slot, disk, error)?,
                 },
                 () = &mut hedge_timer, if is_foreground => {
-                    let is_overdue = start.elapsed() >= hedge_delay * MAX_UNHEDGED_DELAYS;
-                    appends.hedge_late_appends(is_overdue && synced_count > fragment_count / 2)?;
+                    let elapsed = start.elapsed();
+                    if synced_count > 0 || elapsed >= hedge_delay * UNIFORM_STALL_DELAY_MULTIPLE {
+                        let is_overdue = |latency: Duration| elapsed >= 2 * (latency + hedge_delay);
+                        appends.hedge_late_appends(majority_latency.is_some_and(is_overdue))?;
+                    }
                     hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
                 }
             }
@@ -189,23 +193,23 @@ impl<'a> Appends<'a> {
         Ok(())
     }
 
+    /// Fails if an overdue append has no spare domain, so that the caller narrows the layout.
     fn hedge_late_appends(&mut self, is_overdue: bool) -> Result<(), BlobError> {
         let (policy, now) = (&self.write.client.append_hedging, Instant::now());
-        for slot in 0..self.synced.len() {
+        let fragment_count = self.synced.len();
+        for slot in 0..fragment_count {
             if self.synced[slot].is_some() {
                 continue;
             }
-            match self.choose_disk(now) {
-                Ok(disk) if policy.try_charge(1) => self.start_append(slot, disk, now),
-                Err(error)
-                    if is_overdue
-                        && self.write.can_narrow
-                        && policy.try_charge(self.synced.len()) =>
-                {
+            match self.choose_disk(now).ok().filter(|disk| disk.accepts_appends(now)) {
+                Some(disk) if policy.try_charge(1) => self.start_append(slot, disk, now),
+                None if is_overdue && self.write.can_narrow => {
                     for (_, disk) in self.in_flight.iter() {
                         self.write.topology.record_slow_disk(disk, |disk| &disk.appends);
                     }
-                    return Err(error);
+                    if policy.try_charge(fragment_count) {
+                        return Err(BlobError::TooFewDomains { fragment_count });
+                    }
                 }
                 _ => break,
             }

@@ -1,7 +1,7 @@
 //! [`Disk`] on the local filesystem.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -11,17 +11,24 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::{ReadWriteFlags, pread, preadv2, pwritev};
 
 use crate::direct_io::DirectWriter;
 use crate::{Disk, DiskFile, DiskSpace};
 
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+const MAX_INLINE_READ_LENGTH: usize = 512 << 10;
+
 pub struct LocalDisk {
+    is_in_memory: bool,
     path: PathBuf,
     /// Holds the exclusive lock on the directory.
     directory: Arc<File>,
 }
 
 struct LocalFile {
+    /// tmpfs refuses `RWF_NOWAIT`, but its reads wait for no device.
+    is_in_memory: bool,
     file: Arc<File>,
     direct_writer: Option<Arc<DirectWriter>>,
 }
@@ -30,6 +37,28 @@ async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await?
+}
+
+fn write_vectored(file: &File, mut offset: u64, segments: &[Bytes]) -> io::Result<()> {
+    let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
+    let mut remaining = &mut slices[..];
+    while !remaining.is_empty() {
+        let written_length = pwritev(file, remaining, offset)?;
+        IoSlice::advance_slices(&mut remaining, written_length);
+        offset += written_length as u64;
+    }
+    Ok(())
+}
+
+/// Extends `buffer`, which starts at `offset`, to its capacity or to the end of the file.
+fn read_remainder(file: &File, offset: u64, mut buffer: Vec<u8>) -> io::Result<Bytes> {
+    while buffer.len() < buffer.capacity() {
+        let position = offset + buffer.len() as u64;
+        if pread(file, spare_capacity(&mut buffer), position)? == 0 {
+            break;
+        }
+    }
+    Ok(buffer.into())
 }
 
 impl LocalDisk {
@@ -46,13 +75,15 @@ impl LocalDisk {
             TryLockError::WouldBlock => io::Error::other("another process has this directory open"),
             TryLockError::Error(error) => error,
         })?;
-        Ok(Self { path, directory: Arc::new(directory) })
+        let is_in_memory = rustix::fs::fstatfs(&directory)?.f_type == TMPFS_MAGIC;
+        Ok(Self { is_in_memory, path, directory: Arc::new(directory) })
     }
 
     async fn open_with(&self, name: &str, create: bool) -> io::Result<LocalFile> {
         let path = self.path.join(name);
         let open = move || File::options().read(true).write(true).create_new(create).open(path);
-        Ok(LocalFile { file: Arc::new(run_blocking(open).await?), direct_writer: None })
+        let file = Arc::new(run_blocking(open).await?);
+        Ok(LocalFile { is_in_memory: self.is_in_memory, file, direct_writer: None })
     }
 }
 
@@ -63,8 +94,9 @@ impl Disk for LocalDisk {
     }
 
     async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let file = self.open_with(name, true).await?.file;
-        Ok(Arc::new(LocalFile { direct_writer: DirectWriter::enable(&file)?.map(Arc::new), file }))
+        let mut created = self.open_with(name, true).await?;
+        created.direct_writer = DirectWriter::enable(&created.file)?.map(Arc::new);
+        Ok(Arc::new(created))
     }
 
     async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -108,37 +140,37 @@ impl Disk for LocalDisk {
 
 #[async_trait]
 impl DiskFile for LocalFile {
-    async fn write_at(&self, mut offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
-        let file = self.file.clone();
-        if let Some(writer) = self.direct_writer.clone() {
-            return run_blocking(move || writer.write_at(&file, offset, &segments)).await;
-        }
-        run_blocking(move || {
-            let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
-            let mut remaining = &mut slices[..];
-            while !remaining.is_empty() {
-                let written_length = rustix::io::pwritev(&file, remaining, offset)?;
-                IoSlice::advance_slices(&mut remaining, written_length);
-                offset += written_length as u64;
+    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
+        let (file, direct_writer) = (self.file.clone(), self.direct_writer.clone());
+        let write = move || {
+            match direct_writer {
+                Some(writer) => writer.write_at(&file, offset, &segments)?,
+                None => write_vectored(&file, offset, &segments)?,
             }
-            Ok(())
-        })
-        .await
+            // Freeing the segments is cheaper on the thread that allocated them.
+            Ok(segments)
+        };
+        run_blocking(write).await.map(drop)
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let file = self.file.clone();
-        run_blocking(move || {
-            let mut buffer = Vec::with_capacity(length);
-            while buffer.len() < length {
-                let position = offset + buffer.len() as u64;
-                if rustix::io::pread(&file, spare_capacity(&mut buffer), position)? == 0 {
-                    break;
-                }
+        let mut buffer = Vec::with_capacity(length);
+        // Two thread wakeups cost more than copying a short range that is in memory.
+        if length <= MAX_INLINE_READ_LENGTH {
+            if self.is_in_memory {
+                return read_remainder(&self.file, offset, buffer);
             }
-            Ok(buffer.into())
-        })
-        .await
+            buffer.resize(length, 0);
+            let slices = &mut [IoSliceMut::new(&mut buffer)];
+            let cached_length = preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT);
+            // The blocking read reports any error.
+            buffer.truncate(cached_length.unwrap_or(0));
+            if buffer.len() == length {
+                return Ok(buffer.into());
+            }
+        }
+        let file = self.file.clone();
+        run_blocking(move || read_remainder(&file, offset, buffer)).await
     }
 
     async fn sync_data(&self) -> io::Result<()> {

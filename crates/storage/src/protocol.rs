@@ -1,5 +1,7 @@
 //! The requests that a storage node serves.
 
+use std::fmt::Display;
+
 use groupstore_commit_log::{AppendError, ScanMode};
 use groupstore_rpc::{Lane, Method};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, DiskId, Location};
@@ -24,6 +26,10 @@ impl Method for AppendFragment {
     const ID: u16 = 0x0101;
     const LANE: Lane = Lane::Data;
     type Response = Result<AppendReceipt, StorageError>;
+
+    fn find_failure(response: &Self::Response) -> Option<&dyn Display> {
+        response.as_ref().err().map(|error| error as _)
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -59,6 +65,10 @@ impl Method for ReadFragment {
     const ID: u16 = 0x0102;
     const LANE: Lane = Lane::Read;
     type Response = Result<u32, StorageError>;
+
+    fn find_failure(response: &Self::Response) -> Option<&dyn Display> {
+        response.as_ref().err().map(|error| error as _)
+    }
 }
 
 /// An [`AppendFragment`] or [`ReadFragment`] that yields to foreground requests. Such an append

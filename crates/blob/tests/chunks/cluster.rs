@@ -1,0 +1,197 @@
+//! In-memory storage nodes behind the real RPC layer, on virtual time with seeded randomness.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use groupstore_blob::BlobClient;
+use groupstore_controller::{ClusterMap, ClusterSettings, DiskEntry, NodeDescriptor, Role};
+use groupstore_rpc::{Client, ClusterSecret, Method, Request, Responder, Router};
+use groupstore_runtime::{Environment, Listener, Network, Stream, System};
+use groupstore_storage::protocol::{
+    AppendFragment, AppendReceipt, Background, ReadFragment, StorageError,
+};
+use groupstore_types::{DiskId, GroupId, Location, NodeId, compute_crc};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::io::DuplexStream;
+use tokio::sync::{mpsc, watch};
+
+struct TestHost {
+    random: Mutex<StdRng>,
+    listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<DuplexStream>>>,
+}
+
+struct TestListener(String, tokio::sync::Mutex<mpsc::UnboundedReceiver<DuplexStream>>);
+
+impl System for TestHost {
+    fn get_unix_time_ms(&self) -> u64 {
+        0
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        self.random.lock().fill_bytes(bytes);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+}
+
+#[async_trait]
+impl Network for TestHost {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let (client, server) = tokio::io::duplex(1 << 20);
+        self.listeners.lock()[address].send(server).unwrap();
+        Ok(Box::new(client))
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        self.listeners.lock().insert(address.into(), sender);
+        Ok(Box::new(TestListener(address.into(), receiver.into())))
+    }
+}
+
+#[async_trait]
+impl Listener for TestListener {
+    async fn accept(&self) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(self.1.lock().await.recv().await.unwrap()))
+    }
+
+    fn get_local_address(&self) -> io::Result<String> {
+        Ok(self.0.clone())
+    }
+}
+
+#[derive(Default)]
+pub struct TestNode {
+    pub latency_ms: u64,
+    pub writable_bytes: u64,
+    /// The answer to every request.
+    pub error: Option<StorageError>,
+    /// Indexed by a location's offset.
+    pub fragments: Vec<Bytes>,
+}
+
+type Outcome<T> = Result<(T, Bytes), StorageError>;
+
+impl TestNode {
+    fn append_fragment(
+        &mut self,
+        message: AppendFragment,
+        payload: Bytes,
+    ) -> Outcome<AppendReceipt> {
+        assert_eq!(compute_crc(&payload), message.payload_crc);
+        let offset = self.fragments.len() as u64;
+        self.fragments.push(Bytes::copy_from_slice(&payload));
+        let location = Location { disk_id: message.disk_id, group_id: GroupId::default(), offset };
+        Ok((AppendReceipt { location, writable_bytes: self.writable_bytes }, Bytes::new()))
+    }
+
+    fn read_fragment(&mut self, message: ReadFragment, _: Bytes) -> Outcome<u32> {
+        let bytes = self.fragments.get(message.location.offset as usize);
+        let bytes = bytes.ok_or(StorageError::Missing(message.location))?;
+        Ok((compute_crc(bytes), bytes.clone()))
+    }
+}
+
+fn add_node_handler<T: Send + 'static, M: Method<Response = Result<T, StorageError>>>(
+    router: &mut Router,
+    node: &Arc<Mutex<TestNode>>,
+    handle: fn(&mut TestNode, M, Bytes) -> Outcome<T>,
+) {
+    let node = node.clone();
+    router.add_handler(move |request: Request<M>, responder: Responder<M>| {
+        let mut node = node.lock();
+        if let Some(error) = node.error.clone() {
+            return responder.respond(&Err(error));
+        }
+        let outcome = handle(&mut node, request.message, request.payload);
+        let delay = tokio::time::sleep(Duration::from_millis(node.latency_ms));
+        tokio::spawn(async move {
+            delay.await;
+            match outcome {
+                Ok((response, bytes)) => {
+                    responder.respond_with_payload(&Ok(response), bytes.into())
+                }
+                Err(error) => responder.respond(&Err(error)),
+            }
+        });
+    });
+}
+
+/// Node `i` has the disk `DiskId(i)`.
+pub struct TestCluster {
+    pub blobs: BlobClient,
+    pub nodes: Vec<Arc<Mutex<TestNode>>>,
+    maps: watch::Sender<Arc<ClusterMap>>,
+    client: Client,
+}
+
+impl TestCluster {
+    pub async fn start(node_count: usize) -> Self {
+        let random = Mutex::new(StdRng::seed_from_u64(1));
+        let host = Arc::new(TestHost { random, listeners: Mutex::default() });
+        let environment = Environment { network: host.clone(), system: host };
+        let client = Client::new(environment.clone(), ClusterSecret::generate(&environment));
+        let (maps, receiver) = watch::channel(Arc::new(ClusterMap::new(ClusterSettings {
+            region: String::new(),
+            shard_count: 1,
+            index_replica_count: 1,
+            parity_count: 2,
+            max_data_count: 4,
+            min_erasure_coded_bytes: 100,
+            shard: Default::default(),
+        })));
+        let blobs = BlobClient::start(client.clone(), receiver);
+        let mut cluster = Self { blobs, nodes: Vec::new(), maps, client };
+        for _ in 0..node_count {
+            cluster.add_node().await;
+        }
+        cluster.update_map(|_| ()).await;
+        cluster
+    }
+
+    pub async fn add_node(&mut self) {
+        let node = TestNode { latency_ms: 10, writable_bytes: 1 << 30, ..TestNode::default() };
+        let (node, mut router) = (Arc::new(Mutex::new(node)), Router::default());
+        add_node_handler(&mut router, &node, TestNode::append_fragment);
+        add_node_handler(&mut router, &node, TestNode::read_fragment);
+        add_node_handler(&mut router, &node, |node, Background(message), payload| {
+            node.append_fragment(message, payload)
+        });
+        add_node_handler(&mut router, &node, |node, Background(message), payload| {
+            node.read_fragment(message, payload)
+        });
+        let (environment, name) = (self.client.environment(), self.nodes.len().to_string());
+        let listener = environment.network.listen(&name).await.unwrap();
+        tokio::spawn(router.serve(listener, environment.clone(), self.client.secret().clone()));
+        let node_id = NodeId(environment.generate_in_range(1..u64::MAX));
+        self.maps.send_modify(|map| {
+            let map = Arc::make_mut(map);
+            map.nodes.insert(node_id, NodeDescriptor::new(Role::Storage, &name, &name).into());
+            map.disks.insert(DiskId(self.nodes.len() as u32), DiskEntry::new(node_id.0, node_id));
+        });
+        self.nodes.push(node);
+    }
+
+    /// Returns once the client has the new map.
+    pub async fn update_map(&self, update: impl FnOnce(&mut ClusterMap)) {
+        self.maps.send_modify(|map| update(Arc::make_mut(map)));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+
+    pub fn lock_node(&self, location: Location) -> parking_lot::MutexGuard<'_, TestNode> {
+        self.nodes[location.disk_id.0 as usize].lock()
+    }
+
+    /// Empties the nodes, and returns how many appends each had received.
+    pub fn take_append_counts(&self) -> Vec<usize> {
+        self.nodes.iter().map(|node| std::mem::take(&mut node.lock().fragments).len()).collect()
+    }
+}

@@ -1,0 +1,225 @@
+mod cluster;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use cluster::TestCluster;
+use groupstore_blob::{BlobClient, BlobError};
+use groupstore_controller::DiskState;
+use groupstore_storage::AppendError;
+use groupstore_storage::protocol::StorageError;
+use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, Layout, ObjectKey};
+use tokio::time::{Instant, sleep};
+
+const REPLICATED_LENGTH: usize = 50;
+const CODED_LENGTH: usize = 1001;
+const PAUSED_LATENCY_MS: u64 = 1_000_000;
+const OWNER: ChunkOwner = ChunkOwner {
+    object: ObjectKey { bucket_id: BucketId(1), key: String::new() },
+    blob_id: BlobId([1; 16]),
+    chunk_index: 0,
+};
+
+fn generate_bytes(range: Range<usize>) -> Vec<u8> {
+    range.map(|index| (index * index % 241) as u8).collect()
+}
+
+fn start_deadline() -> Instant {
+    Instant::now() + Duration::from_millis(1800)
+}
+
+async fn write_chunk(blobs: &BlobClient, length: usize) -> Result<Chunk, BlobError> {
+    blobs.write_chunk(&OWNER, generate_bytes(0..length).into(), start_deadline()).await
+}
+
+async fn assert_readable(blobs: &BlobClient, chunk: &Chunk, range: Range<usize>) {
+    let data = blobs.read_range(&OWNER, chunk, range.clone(), start_deadline()).await.unwrap();
+    assert_eq!(data.segments().concat(), generate_bytes(range));
+}
+
+fn list_disks(chunk: &Chunk) -> BTreeSet<u32> {
+    chunk.locations.iter().map(|location| location.disk_id.0).collect()
+}
+
+/// Writes one chunk per millisecond. Returns the chunks and their sorted latencies in ms.
+async fn run_load(blobs: &BlobClient, chunk_count: usize) -> (Vec<Chunk>, Vec<u128>) {
+    let mut writes = tokio::task::JoinSet::new();
+    for _ in 0..chunk_count {
+        let (blobs, start) = (blobs.clone(), Instant::now());
+        writes.spawn(async move {
+            (write_chunk(&blobs, CODED_LENGTH).await.unwrap(), start.elapsed().as_millis())
+        });
+        sleep(Duration::from_millis(1)).await;
+    }
+    let (chunks, mut latencies): (_, Vec<_>) = writes.join_all().await.into_iter().unzip();
+    latencies.sort();
+    (chunks, latencies)
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_domains_lower_data_count_and_keep_parity_count() {
+    for (node_count, failed_count, data_count) in
+        [(3, 0, 1), (4, 0, 1), (5, 0, 2), (7, 0, 4), (8, 2, 4), (8, 3, 3), (8, 5, 1)]
+    {
+        let cluster = TestCluster::start(node_count).await;
+        for node in &cluster.nodes[..failed_count] {
+            node.lock().error = Some(StorageError::DiskFull(DiskId(0)));
+        }
+        let chunk = write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap();
+        assert_eq!(chunk.layout, Layout { data_count, parity_count: 2 });
+        assert_eq!(list_disks(&chunk).len(), chunk.layout.fragment_count());
+        assert_readable(&cluster.blobs, &chunk, 0..CODED_LENGTH).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_fails_instead_of_lowering_fault_tolerance() {
+    let cluster = TestCluster::start(3).await;
+    cluster.nodes[0].lock().error = Some(AppendError::Io("EIO".into()).into());
+    let result = write_chunk(&cluster.blobs, REPLICATED_LENGTH).await;
+    assert!(matches!(result, Err(BlobError::TooFewDomains { .. })), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_are_readable_without_any_two_fragments() {
+    for (first, second) in (0..6).flat_map(|first| (first..6).map(move |second| (first, second))) {
+        let cluster = TestCluster::start(8).await;
+        let chunk = write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap();
+        cluster.lock_node(chunk.locations[first]).fragments.clear();
+        cluster.lock_node(chunk.locations[second]).latency_ms = PAUSED_LATENCY_MS;
+        for range in [0..CODED_LENGTH, 0..1, 250..252, 251..502, 1000..1001, 7..7] {
+            let start = Instant::now();
+            assert_readable(&cluster.blobs, &chunk, range).await;
+            assert!(start.elapsed() < Duration::from_millis(100));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_fragments_fail_a_read_at_once_and_are_reported() {
+    let cluster = TestCluster::start(8).await;
+    let (sender, reports) = mpsc::channel();
+    let blobs = cluster.blobs.clone();
+    let blobs =
+        blobs.with_damage_handler(move |report| sender.send(report.fragment_index).unwrap());
+    let chunk = write_chunk(&blobs, CODED_LENGTH).await.unwrap();
+    chunk.locations[..3].iter().for_each(|location| cluster.lock_node(*location).fragments.clear());
+    let start = Instant::now();
+    let result = blobs.read_range(&OWNER, &chunk, 0..CODED_LENGTH, start_deadline()).await;
+    assert!(matches!(result, Err(BlobError::FragmentsMissing)), "{result:?}");
+    assert!(start.elapsed() < Duration::from_millis(30));
+    assert_eq!(BTreeSet::from_iter(reports.try_iter()), BTreeSet::from([0, 1, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_chunk_survives_two_more_losses() {
+    for length in [REPLICATED_LENGTH, CODED_LENGTH] {
+        let cluster = TestCluster::start(8).await;
+        let chunk = write_chunk(&cluster.blobs, length).await.unwrap();
+        let lose_disk = |location| {
+            cluster.lock_node(location).error = Some(StorageError::Io("EIO".into()));
+        };
+        let lost_indexes = [0, chunk.locations.len() as u8 - 1];
+        lost_indexes.iter().for_each(|index| lose_disk(chunk.locations[usize::from(*index)]));
+        let blobs = &cluster.blobs;
+        let rebuilt = blobs
+            .relocate_fragments(&OWNER, &chunk, &lost_indexes, &[], start_deadline())
+            .await
+            .unwrap();
+        assert_eq!(list_disks(&rebuilt).len(), chunk.locations.len());
+        rebuilt.locations[1..3].iter().copied().for_each(lose_disk);
+        assert_readable(blobs, &rebuilt, 0..length).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_or_paused_nodes_delay_few_writes() {
+    for (slow_count, latency_ms) in
+        [(1, 1000), (1, PAUSED_LATENCY_MS), (2, PAUSED_LATENCY_MS), (3, PAUSED_LATENCY_MS)]
+    {
+        let cluster = TestCluster::start(8).await;
+        run_load(&cluster.blobs, 200).await;
+        cluster.nodes[..slow_count].iter().for_each(|node| node.lock().latency_ms = latency_ms);
+        let (_, latencies) = run_load(&cluster.blobs, 3000).await;
+        let (p90_ms, max_ms) = (latencies[2700], latencies[2999]);
+        let max_expected_ms = if slow_count == 1 { 50 } else { 400 };
+        assert!(
+            p90_ms < 20 && max_ms < max_expected_ms,
+            "slow_count={slow_count} p90_ms={p90_ms} max_ms={max_ms}"
+        );
+
+        cluster.nodes.iter().for_each(|node| node.lock().latency_ms = 10);
+        run_load(&cluster.blobs, 2000).await;
+        cluster.take_append_counts();
+        run_load(&cluster.blobs, 400).await;
+        assert!(cluster.take_append_counts()[0] > 250, "the recovered node is not used");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_uniform_slowdown_keeps_the_layout_and_stops_hedging() {
+    let cluster = TestCluster::start(8).await;
+    run_load(&cluster.blobs, 200).await;
+    cluster.nodes.iter().for_each(|node| node.lock().latency_ms = 300);
+    let (chunks, _) = run_load(&cluster.blobs, 1000).await;
+    assert!(chunks.iter().all(|chunk| chunk.layout.data_count == 4));
+    cluster.take_append_counts();
+    run_load(&cluster.blobs, 500).await;
+    assert_eq!(cluster.take_append_counts().iter().sum::<usize>(), 500 * 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_queues_are_overload_and_leave_the_disks_in_use() {
+    let cluster = TestCluster::start(8).await;
+    let error = StorageError::Append(AppendError::QueueFull { max_queued_bytes: 1 });
+    cluster.nodes.iter().for_each(|node| node.lock().error = Some(error.clone()));
+    assert!(write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap_err().is_overload());
+    cluster.nodes.iter().for_each(|node| node.lock().error = None);
+    assert_eq!(write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap().layout.data_count, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_new_node_gets_a_bounded_share_and_a_slow_one_almost_none() {
+    // An equal share is 1,000 appends.
+    for (latency_ms, expected_count) in [(10, 1000..1800), (25, 100..700), (1000, 1..20)] {
+        let mut cluster = TestCluster::start(11).await;
+        run_load(&cluster.blobs, 200).await;
+        cluster.add_node().await;
+        cluster.nodes[11].lock().latency_ms = latency_ms;
+        cluster.nodes[11].lock().writable_bytes = 100 << 30;
+        run_load(&cluster.blobs, 2000).await;
+        let append_count = cluster.take_append_counts()[11];
+        println!("latency_ms={latency_ms} append_count={append_count}");
+        assert!(expected_count.contains(&append_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fragments_go_to_distinct_racks_and_active_disks_of_live_nodes() {
+    let cluster = TestCluster::start(28).await;
+    let update = |map: &mut groupstore_controller::ClusterMap| {
+        for (disk_id, disk) in &mut map.disks {
+            let node = map.nodes.get_mut(&disk.node_id).unwrap();
+            node.descriptor.rack = Some((disk_id.0 % 7).to_string());
+            node.is_up = disk_id.0 != 0;
+            disk.state = if disk_id.0 == 1 { DiskState::Draining } else { DiskState::Active };
+        }
+    };
+    cluster.update_map(update).await;
+    for disks in run_load(&cluster.blobs, 500).await.0.iter().map(list_disks) {
+        assert_eq!(BTreeSet::from_iter(disks.iter().map(|disk| disk % 7)).len(), 6);
+        assert!(!disks.contains(&0) && !disks.contains(&1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_large_cluster_load_is_even_and_a_node_shares_chunks_with_few_others() {
+    let cluster = TestCluster::start(200).await;
+    let (chunks, _) = run_load(&cluster.blobs, 5000).await;
+    let with_first_node = chunks.iter().map(list_disks).filter(|disks| disks.contains(&0));
+    assert!((20..=31).contains(&BTreeSet::from_iter(with_first_node.flatten()).len()));
+    let counts = cluster.take_append_counts();
+    assert!(counts.iter().all(|count| (110..190).contains(count)), "{counts:?}");
+}
