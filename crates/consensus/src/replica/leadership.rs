@@ -113,7 +113,9 @@ impl Replica {
         let raft = &self.node.raft;
         self.health.get_report(node_id).is_some()
             && raft.prs().get(node_id.0).is_some_and(|progress| {
-                progress.state == ProgressState::Replicate
+                // After a snapshot, only the next append ends the probing state.
+                (progress.state == ProgressState::Replicate
+                    || progress.matched == raft.raft_log.last_index())
                     && progress.matched + MAX_LAG_ENTRIES >= raft.raft_log.committed
             })
     }
