@@ -31,8 +31,8 @@ type ConflictCounts = [usize; 2];
 
 pub struct Planner<'a> {
     map: &'a ClusterMap,
-    /// The nodes that can receive replicas, in order of preference.
-    targets: Vec<NodeId>,
+    /// In order of preference.
+    reachable: Vec<NodeId>,
     /// Nodes that have been down for too long.
     dead_nodes: BTreeSet<NodeId>,
     /// Replicas per node, once the moves in progress have finished.
@@ -62,10 +62,9 @@ impl<'a> Planner<'a> {
         mut reachable: Vec<NodeId>,
         dead_nodes: BTreeSet<NodeId>,
     ) -> Self {
-        reachable
-            .retain(|id| map.nodes.get(id).is_some_and(|node| node.is_up && !node.is_draining));
+        reachable.retain(|id| map.nodes.get(id).is_some_and(|node| node.is_up));
         let (replica_counts, learner_counts) = Default::default();
-        Self { map, targets: reachable, dead_nodes, replica_counts, learner_counts }
+        Self { map, reachable, dead_nodes, replica_counts, learner_counts }
     }
 
     /// `groups` holds the groups that have a leader. Returns at most one step for each.
@@ -83,8 +82,10 @@ impl<'a> Planner<'a> {
             steps.extend(self.continue_move(group, replica_count).map(|step| (group_id, step)));
         }
         // Groups that lack a working voter get the limited learner slots first.
-        let mut idle_groups: Vec<_> =
-            groups.iter().filter(|(id, _)| !steps.contains_key(id)).collect();
+        let mut idle_groups: Vec<_> = groups
+            .iter()
+            .filter(|(id, group)| group.learners.is_empty() && !steps.contains_key(id))
+            .collect();
         idle_groups.sort_by_key(|(_, group)| {
             group.voters.iter().filter(|id| !self.is_leaving(**id)).count()
         });
@@ -107,7 +108,7 @@ impl<'a> Planner<'a> {
             members.push(learner);
         }
         let rank_voter = |id: &NodeId| {
-            let is_unreachable = !self.targets.contains(id);
+            let is_unreachable = !self.reachable.contains(id);
             (self.is_leaving(*id), is_unreachable, self.rank_node(*id, &members))
         };
         let surplus = group
@@ -117,7 +118,14 @@ impl<'a> Planner<'a> {
             .max_by_key(rank_voter)
             .filter(|_| members.len() > replica_count);
         surplus.inspect(|node_id| self.add_replica_count(*node_id, -1));
-        learner.map(Step::Promote).or(surplus.map(Step::Remove))
+        // An extra voter beside an unreachable one would make the quorum depend on the new node.
+        let is_complete = members.iter().all(|node_id| self.reachable.contains(node_id));
+        match (learner, surplus) {
+            (Some(_), Some(surplus)) if !is_complete => (self.is_leaving(surplus)
+                && !self.reachable.contains(&surplus))
+            .then_some(Step::Remove(surplus)),
+            _ => learner.map(Step::Promote).or(surplus.map(Step::Remove)),
+        }
     }
 
     fn start_move(&mut self, voters: &[NodeId], replica_count: usize) -> Option<Step> {
@@ -125,7 +133,7 @@ impl<'a> Planner<'a> {
             (None, self.choose_target(voters, voters)?)
         } else {
             // While a voter is briefly down, its group changes only to replace a leaving voter.
-            let is_stable = voters.iter().all(|node_id| self.targets.contains(node_id));
+            let is_stable = voters.iter().all(|node_id| self.reachable.contains(node_id));
             let find_move = |&source: &NodeId| {
                 let others: Vec<_> = voters.iter().copied().filter(|id| *id != source).collect();
                 let target = self.choose_target(voters, &others)?;
@@ -149,7 +157,11 @@ impl<'a> Planner<'a> {
     }
 
     fn choose_target(&self, excluded: &[NodeId], neighbors: &[NodeId]) -> Option<NodeId> {
-        let candidates = self.targets.iter().copied().filter(|id| !excluded.contains(id));
+        let candidates = self
+            .reachable
+            .iter()
+            .copied()
+            .filter(|id| !excluded.contains(id) && !self.is_leaving(*id));
         candidates.min_by_key(|id| self.rank_node(*id, neighbors))
     }
 

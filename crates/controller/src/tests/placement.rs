@@ -116,3 +116,21 @@ fn briefly_down_node_keeps_its_replicas_and_a_short_group_grows() {
     assert_eq!(run_until_stable(&mut map, random), 2);
     assert_eq!(count_fewest_domains(&map), 3);
 }
+
+#[test]
+fn learner_is_not_promoted_beside_an_unreachable_voter() {
+    let mut map = create_map(3, (1..=3).map(|id| describe_node(id, None)));
+    add_node(&mut map, 4, None);
+    let plan_step = |voters: &[u64], dead_ids: &[u64]| {
+        let members = GroupMembers {
+            voters: voters.iter().copied().map(NodeId).collect(),
+            learners: vec![NodeId(4)],
+        };
+        let dead_nodes = dead_ids.iter().copied().map(NodeId).collect();
+        let planner = Planner::new(&map, [1, 2, 4].map(NodeId).into(), dead_nodes);
+        planner.plan_steps(&[(RaftGroupId(0), members)].into()).into_values().next()
+    };
+    assert_eq!(plan_step(&[1, 2, 3], &[]), None);
+    assert_eq!(plan_step(&[1, 2, 3], &[3]), Some(Step::Remove(NodeId(3))));
+    assert_eq!(plan_step(&[1, 2], &[3]), Some(Step::Promote(NodeId(4))));
+}

@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use groupstore_controller::catalog::Credential;
-use groupstore_controller::{ClusterSettings, Role, announce_index_addresses, initialize_cluster};
+use groupstore_controller::{
+    ClusterSettings, ControllerClient, Role, announce_index_addresses, initialize_cluster,
+};
 use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Ping, Request, Responder, Router};
 use groupstore_runtime::{Environment, Network, TcpNetwork};
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,7 @@ use crate::security::SecretOptions;
 
 pub const STATE_FILE_NAME: &str = "launcher.json";
 pub const START_TIMEOUT: Duration = Duration::from_secs(120);
+const HINT_INTERVAL: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_QUEUED_REQUESTS: usize = 256;
 
@@ -115,10 +118,25 @@ impl Launcher {
             self.state.is_initialized = true;
             self.save_state()?;
         }
+        self.wait_for_controller().await;
         // Gateways start last, so that their first map already lists every disk.
         self.start_nodes(select_nodes(Role::Storage)).await?;
         self.start_nodes(select_nodes(Role::Gateway)).await?;
         self.publish_manifest()
+    }
+
+    /// Has no timeout, because a controller that lost a replica may wait for an operator.
+    async fn wait_for_controller(&self) {
+        let addresses = self.manifest.list_index_addresses();
+        let controller = ControllerClient::new(self.client.clone(), &addresses);
+        while let Err(error) = controller.refresh_map(Instant::now() + HINT_INTERVAL).await {
+            eprintln!(
+                "{error}\nTo see what it waits for: groupstore status --join {} --secret-file {}",
+                addresses.join(","),
+                self.manifest.secret_file.display()
+            );
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub async fn supervise_nodes(&mut self) -> anyhow::Result<()> {
