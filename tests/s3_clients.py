@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import boto3
 import pytest
+import urllib3
 from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
@@ -15,13 +16,14 @@ from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
 
-def create_client(cluster, gateway_index=0, **config):
+def create_client(cluster, gateway_index=0, key=None, endpoint=None, **config):
+    key = key or cluster.manifest
     return boto3.session.Session().client(
         "s3",
-        endpoint_url=cluster.manifest["endpoints"][gateway_index],
+        endpoint_url=endpoint or cluster.manifest["endpoints"][gateway_index],
         region_name=cluster.manifest["region"],
-        aws_access_key_id=cluster.manifest["access_key"],
-        aws_secret_access_key=cluster.manifest["secret_key"],
+        aws_access_key_id=key["access_key"],
+        aws_secret_access_key=key["secret_key"],
         config=Config(**config),
     )
 
@@ -31,11 +33,21 @@ def create_environment(cluster):
         "AWS_ACCESS_KEY_ID": cluster.manifest["access_key"],
         "AWS_SECRET_ACCESS_KEY": cluster.manifest["secret_key"],
         "AWS_DEFAULT_REGION": cluster.manifest["region"],
+        "AWS_REGION": cluster.manifest["region"],
     }
 
 
 def read_object(client, bucket, key, **arguments):
     return client.get_object(Bucket=bucket, Key=key, **arguments)["Body"].read()
+
+
+def list_keys(client, bucket, **arguments):
+    response = client.list_objects_v2(Bucket=bucket, **arguments)
+    return [item["Key"] for item in response.get("Contents", [])]
+
+
+def send_unsigned_request(method, url, **arguments):
+    return urllib3.request(method, url, retries=False, timeout=60, **arguments)
 
 
 @contextlib.contextmanager

@@ -52,6 +52,14 @@ def test_ranges(writer, reader, bucket, size):
         read_object(reader, bucket, "photo", Range=f"bytes={size}-")
 
 
+def test_download_outlasts_the_deletion_of_its_object(writer, reader, bucket):
+    body = random.Random(0).randbytes(12 * CHUNK_LENGTH)
+    writer.put_object(Bucket=bucket, Key="video", Body=body)
+    download = reader.get_object(Bucket=bucket, Key="video")["Body"]
+    writer.delete_object(Bucket=bucket, Key="video")
+    assert download.read() == body
+
+
 @pytest.mark.parametrize("page_size", [1, 7, 1000])
 def test_listing_is_complete_and_ordered(writer, reader, bucket, page_size):
     keys = [f"album-{number % 5}/{number}" for number in range(60)] + ["a b+%", "z", "é"]
@@ -99,13 +107,13 @@ def test_retry_after_a_newer_put_changes_nothing(
     assert read_object(writer, bucket, "photo") == b"new"
 
 
-def test_aws_cli_round_trip(cluster, bucket, tmp_path):
+@pytest.mark.parametrize("size", [200 << 10, 20 << 20])
+def test_aws_cli_round_trip(cluster, bucket, tmp_path, size):
     source, copy = tmp_path / "source.jpg", tmp_path / "copy.jpg"
-    source.write_bytes(random.Random(0).randbytes(200 << 10))
+    source.write_bytes(random.Random(0).randbytes(size))
     url = f"s3://{bucket}/photo.jpg"
-    for endpoint, paths in zip(
-        cluster.manifest["endpoints"], [(source, url), (url, copy)], strict=True
-    ):
+    for index, paths in enumerate([(source, url), (url, f"{url}.copy"), (f"{url}.copy", copy)]):
+        endpoint = cluster.manifest["endpoints"][index % 2]
         command = [sys.executable, "-m", "awscli", "--endpoint-url", endpoint, "s3", "cp", *paths]
         subprocess.run(command, env=create_environment(cluster), check=True)
     assert copy.read_bytes() == source.read_bytes()

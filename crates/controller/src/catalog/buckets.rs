@@ -158,3 +158,47 @@ pub(super) fn change_bucket(
     transaction.put(key, &bucket);
     Ok(Some(bucket))
 }
+
+#[cfg(test)]
+mod tests {
+    use groupstore_consensus::Reader;
+    use groupstore_consensus::store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn only_the_latest_uncancelled_attempt_commits() {
+        let (store, mut counters) = (MemoryStore::default(), Counters::default());
+        let mut transaction = Transaction::new(Reader::new(&store, crate::CONTROLLER_GROUP_ID, 0));
+        let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
+        let id =
+            create_bucket(&mut transaction, &mut counters, time, "a".into()).unwrap().unwrap().id;
+        let decide = |attempt, is_empty| BucketChange::DecideDeletion { attempt, is_empty };
+        let tentative = |attempt| Some(Deletion::Tentative { attempt });
+        for (change, expected) in [
+            (BucketChange::BeginDeletion, tentative(1)),
+            (BucketChange::BeginDeletion, tentative(2)),
+            (decide(1, true), tentative(2)),
+            (BucketChange::FinishDeletion, tentative(2)),
+            (decide(2, false), None),
+            (decide(2, true), None),
+            (BucketChange::BeginDeletion, tentative(3)),
+            (decide(3, true), Some(Deletion::Committed)),
+            (decide(3, false), Some(Deletion::Committed)),
+            (BucketChange::BeginDeletion, Some(Deletion::Committed)),
+        ] {
+            let bucket = change_bucket(&mut transaction, &mut counters, "a", id, change.clone());
+            assert_eq!(bucket.unwrap().unwrap().deletion, expected, "change={change:?}");
+        }
+    }
+
+    #[test]
+    fn objects_expire_at_the_first_midnight_after_their_days() {
+        let expiration = Expiration::Days(3);
+        for modified_unix_ms in [10 * DAY_MS, 11 * DAY_MS - 1] {
+            assert_eq!(expiration.compute_expiry(modified_unix_ms), 14 * DAY_MS);
+            assert!(modified_unix_ms >= expiration.compute_cutoff(14 * DAY_MS - 1));
+            assert!(modified_unix_ms < expiration.compute_cutoff(14 * DAY_MS));
+        }
+    }
+}

@@ -44,9 +44,12 @@ fn convert_form_error(error: multer::Error) -> S3Error {
     s3_error!(MalformedPOSTRequest, "The form is malformed: {error}")
 }
 
-/// `multer` reads for as long as its source is ready. Yielding makes it parse after every read.
-fn yield_between_items<T>(source: impl Stream<Item = T>) -> impl Stream<Item = T> {
-    source.then(|item| async {
+/// `multer` reads for as long as its source is ready. Yielding makes it parse after every read,
+/// and before the end, which it would otherwise take for a form without a boundary.
+fn yield_between_items<E>(
+    source: impl Stream<Item = Result<Bytes, E>>,
+) -> impl Stream<Item = Result<Bytes, E>> {
+    source.chain(stream::iter([Ok(Bytes::new())])).then(|item| async {
         tokio::task::yield_now().await;
         item
     })

@@ -1,0 +1,136 @@
+use groupstore_index::protocol::{
+    Command, Completion, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
+};
+use groupstore_index::rows::{BlobExtent, CleanupKind, Content, ObjectValue, UploadId};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
+
+use crate::{Shard, create_object_key};
+
+const MIN_AGE_MS: u64 = 1000;
+/// Blobs, chunks, cleanup tasks, parts and uploads.
+const BLOB_ROW_TAGS: &[u8] = b"bcgpu";
+
+fn create_value(number: u8, chunk_count: u32) -> ObjectValue {
+    let extent =
+        BlobExtent { blob_id: BlobId([number; 16]), size: chunk_count.into(), chunk_length: 1 };
+    ObjectValue { content: Content::Blobs(vec![extent]), ..Default::default() }
+}
+
+impl Shard {
+    fn append_chunks(&mut self, number: u8, chunk_indexes: impl IntoIterator<Item = u32>) {
+        for chunk_index in chunk_indexes {
+            let owner = ChunkOwner {
+                object: create_object_key(),
+                blob_id: BlobId([number; 16]),
+                chunk_index,
+            };
+            let layout = Layout { data_count: 1, parity_count: 0 };
+            let chunk = Chunk { length: 1, layout, locations: Default::default() };
+            self.run_command(Command::AppendChunk { owner, chunk }).unwrap();
+        }
+    }
+
+    fn put_blob(&mut self, number: u8, chunk_count: u32) -> Outcome {
+        self.mutate_object(number, Mutation::Put(create_value(number, chunk_count).into()))
+    }
+
+    fn create_upload(&mut self) -> UploadId {
+        let mutation =
+            Mutation::CreateUpload { attributes: Default::default(), checksum_scheme: None };
+        match self.mutate_object(0, mutation) {
+            Ok(Receipt::UploadCreated(upload_id)) => upload_id,
+            outcome => panic!("unexpected outcome={outcome:?}"),
+        }
+    }
+
+    fn put_part(&mut self, number: u8, upload_id: UploadId, part_number: u16) -> Outcome {
+        self.append_chunks(number, 0..2);
+        let ObjectValue { digest, content, .. } = create_value(number, 2);
+        let part = NewPart { upload_id, part_number, digest, content };
+        self.mutate_object(number, Mutation::PutPart(part.into()))
+    }
+
+    /// Advances the log's time by `interval_ms` before each of `pass_count` passes.
+    fn run_cleanup(&mut self, pass_count: usize, interval_ms: u64) {
+        for _ in 0..pass_count {
+            self.elapsed_ms += interval_ms;
+            for kind in [CleanupKind::OpenBlob, CleanupKind::OpenUpload, CleanupKind::Unreferenced]
+            {
+                while let keys @ [_, ..] = &*self.run_query::<Vec<_>>(Query::ListCleanupTasks(kind))
+                {
+                    let command = Command::Clean { keys: keys.into(), min_age_ms: MIN_AGE_MS };
+                    if self.run_command(command) == Ok(Receipt::Done) {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn huge_object_is_removed_in_bounded_steps_after_the_grace_period() {
+    let mut shard = Shard::default();
+    shard.append_chunks(1, (0..3000).rev());
+    shard.put_blob(1, 3000).unwrap();
+    shard.run_command(Command::AbortBlob(BlobId([1; 16]))).unwrap();
+    shard.run_cleanup(3, MIN_AGE_MS);
+    shard.mutate_object(2, Mutation::Delete).unwrap();
+    shard.run_cleanup(1, MIN_AGE_MS - 1);
+    assert_eq!(shard.count_rows(b"c"), 3000);
+    shard.run_cleanup(1, 1);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+    assert!(shard.max_write_count < 600, "max_write_count={}", shard.max_write_count);
+}
+
+#[test]
+fn expired_blob_cannot_be_committed_after_its_gateway_resumes() {
+    let mut shard = Shard::default();
+    shard.append_chunks(1, 0..2);
+    shard.run_cleanup(1, MIN_AGE_MS);
+    assert_eq!(shard.put_blob(1, 2), Err(Rejection::BlobClosed));
+    shard.run_cleanup(1, MIN_AGE_MS);
+    shard.append_chunks(1, [2]);
+    assert_eq!(shard.put_blob(1, 3), Err(Rejection::BlobClosed));
+    shard.run_cleanup(2, MIN_AGE_MS);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}
+
+#[test]
+fn upload_expires_only_without_new_parts() {
+    let mut shard = Shard::default();
+    let upload_id = shard.create_upload();
+    for (number, part_number) in [(1, 1), (2, 10_000), (3, 1)] {
+        shard.run_cleanup(1, MIN_AGE_MS - 1);
+        shard.put_part(number, upload_id, part_number).unwrap();
+    }
+    shard.run_cleanup(1, MIN_AGE_MS);
+    assert_eq!(shard.put_part(4, upload_id, 2), Err(Rejection::NoSuchUpload));
+    shard.run_cleanup(2, MIN_AGE_MS);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}
+
+#[test]
+fn completion_keeps_exactly_the_current_blobs_of_its_parts() {
+    let mut shard = Shard::default();
+    let upload_id = shard.create_upload();
+    for (number, part_number) in [(1, 1), (2, 2), (3, 1)] {
+        shard.put_part(number, upload_id, part_number).unwrap();
+    }
+    let create_completion = |number, overwrite_count| {
+        let (part_numbers, value) = (vec![1], create_value(number, 2));
+        Mutation::CompleteUpload(
+            Completion { upload_id, overwrite_count, part_numbers, value }.into(),
+        )
+    };
+    assert_eq!(shard.mutate_object(4, create_completion(1, 0)), Err(Rejection::PartOverwritten));
+    shard.mutate_object(4, create_completion(3, 1)).unwrap();
+    assert_eq!(
+        shard.mutate_object(5, Mutation::AbortUpload(upload_id)),
+        Err(Rejection::NoSuchUpload)
+    );
+    shard.run_cleanup(3, MIN_AGE_MS);
+    let chunks: Vec<Chunk> =
+        shard.run_query(Query::GetChunks { blob_id: BlobId([3; 16]), chunk_indexes: 0..2 });
+    assert_eq!((chunks.len(), shard.count_rows(BLOB_ROW_TAGS)), (2, 3));
+}

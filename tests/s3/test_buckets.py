@@ -1,0 +1,75 @@
+import datetime
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from local_cluster import LocalCluster, wait_until
+from s3_clients import create_client, expect_error, list_keys, read_object, send_raw_request
+
+
+def test_gateway_with_a_stale_bucket_id_finds_the_new_bucket(writer, reader, bucket):
+    for check_object in [
+        lambda: read_object(reader, bucket, "photo") == b"photo",
+        lambda: list_keys(reader, bucket) == ["photo"],
+        lambda: reader.put_object(Bucket=bucket, Key="photo", IfMatch="*"),
+    ]:
+        assert list_keys(reader, bucket) == []
+        writer.delete_bucket(Bucket=bucket)
+        writer.create_bucket(Bucket=bucket)
+        writer.put_object(Bucket=bucket, Key="photo", Body=b"photo")
+        assert check_object()
+        with expect_error("BucketNotEmpty"):
+            writer.delete_bucket(Bucket=bucket)
+        writer.delete_object(Bucket=bucket, Key="photo")
+    writer.delete_bucket(Bucket=bucket)
+    with expect_error("NoSuchBucket"):
+        reader.put_object(Bucket=bucket, Key="photo")
+
+
+def test_put_and_bucket_deletion_never_both_succeed(cluster, writer, bucket):
+    with ThreadPoolExecutor(1) as pool:
+        for delay_ms in range(20):
+            writer.create_bucket(Bucket=bucket)
+            deletion = pool.submit(send_raw_request, cluster, "DELETE", f"/{bucket}")
+            time.sleep(delay_ms / 1000)
+            if send_raw_request(cluster, "PUT", f"/{bucket}/photo", b"photo")[0] == 200:
+                assert deletion.result()[0] != 204
+                assert read_object(writer, bucket, "photo") == b"photo"
+                writer.delete_object(Bucket=bucket, Key="photo")
+            deletion.result()
+
+
+def test_lifecycle_expires_only_what_its_rules_cover(writer, reader, bucket):
+    past = {"Date": datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC)}
+    rules = [
+        {"ID": name, "Filter": {"Prefix": f"{name}/"}, "Status": status, "Expiration": expiration}
+        for name, status, expiration in [
+            ("disabled", "Disabled", past),
+            ("recent", "Enabled", {"Days": 1}),
+            ("expired", "Enabled", past),
+        ]
+    ]
+    retained_keys = ["disabled/a", "expired", "recent/a"]
+    for key in [*retained_keys, "expired/a", "expired/b"]:
+        writer.put_object(Bucket=bucket, Key=key, Body=b"photo")
+    writer.put_bucket_lifecycle_configuration(
+        Bucket=bucket, LifecycleConfiguration={"Rules": rules}
+    )
+    assert reader.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"] == rules
+    assert 'rule-id="recent"' in reader.head_object(Bucket=bucket, Key="recent/a")["Expiration"]
+    wait_until(lambda: not list_keys(reader, bucket, Prefix="expired/"))
+    assert list_keys(reader, bucket) == retained_keys
+    by_tag = {"Rules": [rules[2] | {"Filter": {"Tag": {"Key": "a", "Value": "b"}}}]}
+    with expect_error("NotImplemented"):
+        writer.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration=by_tag)
+
+
+def test_abandoned_upload_expires(tmp_path, monkeypatch):
+    monkeypatch.setenv("GROUPSTORE_UPLOAD_TIMEOUT", "3s")
+    with LocalCluster(tmp_path) as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="videos")
+        upload = {"Bucket": "videos", "Key": "video"}
+        upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+        wait_until(lambda: "Uploads" not in client.list_multipart_uploads(Bucket="videos"))
+        with expect_error("NoSuchUpload"):
+            client.upload_part(**upload, PartNumber=1, Body=b"late")

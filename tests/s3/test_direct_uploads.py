@@ -1,0 +1,149 @@
+"""What phones and browsers send: presigned URLs, forms and CORS requests."""
+
+import contextlib
+import datetime
+from unittest import mock
+from urllib.parse import urlsplit
+
+import pytest
+
+from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
+
+
+@pytest.fixture(params=["s3", "s3v4"], scope="module")
+def signer(cluster, request):
+    return create_client(cluster, signature_version=request.param)
+
+
+@contextlib.contextmanager
+def sign_an_hour_ago():
+    signing_time = datetime.datetime.now(datetime.UTC) - datetime.timedelta(hours=1)
+    with (
+        mock.patch("botocore.auth.get_current_datetime", return_value=signing_time),
+        mock.patch("time.time", signing_time.timestamp),
+    ):
+        yield
+
+
+def test_presigned_put_and_get(signer, bucket):
+    target = {"Bucket": bucket, "Key": "a b+c"}
+    url = signer.generate_presigned_url("put_object", target | {"Metadata": {"album": "7"}})
+    headers = {"x-amz-meta-album": "7"}
+    assert send_unsigned_request("PUT", url, body=b"photo", headers=headers).status == 200
+    url = signer.generate_presigned_url("get_object", target | {"ResponseContentType": "image/png"})
+    response = send_unsigned_request("GET", url, headers={"Range": "bytes=0-0,2-3"})
+    assert (response.data, response.headers["Content-Type"]) == (b"photo", "image/png")
+    assert response.headers["x-amz-meta-album"] == "7"
+    with sign_an_hour_ago():
+        expired_url = signer.generate_presigned_url("get_object", target, ExpiresIn=3000)
+    assert send_unsigned_request("GET", expired_url).status == 403
+
+
+def test_presigned_url_permits_nothing_unsigned(signer, reader, bucket):
+    signer.put_object(Bucket=bucket, Key="private", Body=b"private")
+    url = signer.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "photo"})
+    headers = {"x-amz-copy-source": f"{bucket}/private"}
+    assert send_unsigned_request("PUT", url, headers=headers).status == 403
+    for parameter in (f"x-amz-copy-source={bucket}/private", "x-amz-meta-a=1", "Idempotency-Key=1"):
+        assert send_unsigned_request("PUT", f"{url}&{parameter}").status in (400, 403)
+    assert list_keys(reader, bucket) == ["private"]
+
+
+def test_presigned_part(signer, writer, bucket):
+    upload = {"Bucket": bucket, "Key": "video"}
+    upload["UploadId"] = writer.create_multipart_upload(**upload)["UploadId"]
+    url = signer.generate_presigned_url("upload_part", upload | {"PartNumber": 1})
+    part = {"PartNumber": 1, "ETag": send_unsigned_request("PUT", url, body=b"x").headers["ETag"]}
+    writer.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    assert read_object(writer, bucket, "video") == b"x"
+
+
+def test_old_sigv2_request_is_refused(cluster, bucket):
+    client = create_client(cluster, signature_version="s3")
+    client.put_object(Bucket=bucket, Key="photo")
+    with (
+        mock.patch("botocore.auth.formatdate", return_value="Sat, 01 Jan 2000 00:00:00 GMT"),
+        expect_error("RequestTimeTooSkewed"),
+    ):
+        client.put_object(Bucket=bucket, Key="photo")
+
+
+def post_form(form, body, **fields):
+    fields = form["fields"] | fields | {"file": ("cat.jpg", body), "submit": "Upload"}
+    return send_unsigned_request("POST", form["url"], fields=fields)
+
+
+def test_form_must_meet_its_policy(signer, reader, bucket):
+    fields = {"Content-Type": "image/jpeg", "success_action_status": "201"}
+    conditions = [
+        ["starts-with", "$Content-Type", "image/"],
+        {"success_action_status": "201"},
+        ["content-length-range", 2, 9],
+    ]
+    form = signer.generate_presigned_post(bucket, "album/${filename}", fields, conditions)
+    signature_name = "signature" if "signature" in form["fields"] else "x-amz-signature"
+    for body, changes, code in [
+        (b"x", {}, "EntityTooSmall"),
+        (b"0123456789", {}, "EntityTooLarge"),
+        (b"photo", {"key": "other/cat.jpg"}, "AccessDenied"),
+        (b"photo", {"Content-Type": "image/png, text/html"}, "AccessDenied"),
+        (b"photo", {"x-amz-meta-extra": "1"}, "AccessDenied"),
+        (b"photo", {signature_name: "abcd"}, "SignatureDoesNotMatch"),
+        (b"photo", {"x-ignore-padding": "x" * 30_000}, "MaxPostPreDataLengthExceededError"),
+    ]:
+        assert f"<Code>{code}</Code>" in post_form(form, body, **changes).data.decode()
+    expired_form = signer.generate_presigned_post(bucket, "late", ExpiresIn=-1)
+    assert post_form(expired_form, b"photo").status == 403
+    assert list_keys(reader, bucket) == []
+    assert post_form(form, b"photo").status == 201
+    stored = reader.get_object(Bucket=bucket, Key="album/cat.jpg")
+    assert (stored["Body"].read(), stored["ContentType"]) == (b"photo", "image/jpeg")
+
+
+def test_large_form_signed_an_hour_ago_is_accepted(signer, bucket):
+    with sign_an_hour_ago():
+        form = signer.generate_presigned_post(bucket, "video")
+    body = bytes(range(256)) * 80_000
+    assert post_form(form, body).status == 204
+    assert read_object(signer, bucket, "video") == body
+
+
+def test_cors_rules_decide_preflights_and_response_headers(writer, reader, bucket):
+    url = writer.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "photo"})
+    origin = {"Origin": "https://app.example.com"}
+
+    def send_preflight(**changes):
+        headers = origin | {"Access-Control-Request-Method": "PUT"} | changes
+        return send_unsigned_request("OPTIONS", url, headers=headers).status
+
+    assert send_preflight() == 403
+    rules = [
+        {
+            "AllowedOrigins": ["https://*.example.com"],
+            "AllowedMethods": ["PUT"],
+            "ExposeHeaders": ["ETag"],
+        }
+    ]
+    writer.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": rules})
+    assert reader.get_bucket_cors(Bucket=bucket)["CORSRules"] == rules
+    assert send_preflight() == 200
+    assert send_preflight(Origin="https://example.org") == 403
+    assert send_preflight(**{"Access-Control-Request-Method": "DELETE"}) == 403
+    assert send_preflight(**{"Access-Control-Request-Headers": "x-custom"}) == 403
+    headers = send_unsigned_request("PUT", url, body=b"photo", headers=origin).headers
+    assert headers["Access-Control-Allow-Origin"] == origin["Origin"]
+    assert headers["Access-Control-Expose-Headers"] == "ETag"
+
+
+def test_virtual_host_names_the_bucket(cluster, signer, bucket):
+    endpoint = cluster.manifest["endpoints"][0]
+    client = create_client(
+        cluster,
+        endpoint=f"http://localhost:{urlsplit(endpoint).port}",
+        signature_version=signer.meta.config.signature_version,
+        s3={"addressing_style": "virtual"},
+    )
+    url = urlsplit(client.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "a/b"}))
+    headers = {"Host": url.netloc}
+    send_unsigned_request("PUT", f"{endpoint}/a/b?{url.query}", body=b"photo", headers=headers)
+    assert read_object(signer, bucket, "a/b") == b"photo"
