@@ -1,0 +1,307 @@
+//! An in-memory disk with a page cache.
+//!
+//! Invariant: a change is certain to survive a power loss only if a sync that started after it
+//! succeeded. Any subset of the other sectors and directory changes may survive. A failed sync
+//! forgets its sectors but leaves them readable, as Linux does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use groupstore_commit_log::{Disk, DiskFile, DiskSpace};
+use parking_lot::Mutex;
+
+use crate::random::Random;
+
+const SECTOR_LENGTH: usize = 512;
+const CAPACITY_BYTES: u64 = 1 << 30;
+
+/// Faults that lose no synced data.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct DiskCondition {
+    pub error_probability: f64,
+    pub is_full: bool,
+    pub extra_latency: Duration,
+}
+
+trait Change<T> {
+    fn apply(&self, target: &mut T);
+}
+
+/// A value as processes see it, and as it is stored.
+struct Cached<T, C> {
+    current: T,
+    durable: T,
+    unsynced_changes: VecDeque<C>,
+    change_count: usize,
+}
+
+impl<T: Clone, C: Change<T>> Cached<T, C> {
+    fn new(value: T) -> Self {
+        let unsynced_changes = VecDeque::new();
+        Self { current: value.clone(), durable: value, unsynced_changes, change_count: 0 }
+    }
+
+    fn apply_change(&mut self, change: C) {
+        change.apply(&mut self.current);
+        self.unsynced_changes.push_back(change);
+        self.change_count += 1;
+    }
+
+    /// Stores each unsynced one of the first `change_count` changes with `probability`.
+    fn store_changes(&mut self, change_count: usize, probability: f64, random: &Random) {
+        let count = self.unsynced_changes.len().saturating_sub(self.change_count - change_count);
+        let stored = self.unsynced_changes.drain(..count).filter(|_| random.draw_bool(probability));
+        stored.for_each(|change| change.apply(&mut self.durable));
+    }
+
+    fn lose_power(&mut self, random: &Random) {
+        self.store_changes(self.change_count, random.choose_value(&[0.0, 0.0, 0.5, 0.9]), random);
+        self.current = self.durable.clone();
+    }
+}
+
+enum FileChange {
+    Write { offset: usize, bytes: Bytes },
+    SetLength(usize),
+}
+
+impl Change<Vec<u8>> for FileChange {
+    fn apply(&self, contents: &mut Vec<u8>) {
+        match self {
+            Self::Write { offset, bytes } => {
+                contents.resize(contents.len().max(offset + bytes.len()), 0);
+                contents[*offset..][..bytes.len()].copy_from_slice(bytes);
+            }
+            Self::SetLength(length) => contents.resize(*length, 0),
+        }
+    }
+}
+
+type Inode = Arc<Mutex<Cached<Vec<u8>, FileChange>>>;
+type Entries = BTreeMap<String, Inode>;
+
+/// A creation, a removal, or both as an atomic rename.
+struct DirectoryChange {
+    removed_name: Option<String>,
+    added_entry: Option<(String, Inode)>,
+}
+
+impl Change<Entries> for DirectoryChange {
+    fn apply(&self, entries: &mut Entries) {
+        if let Some(name) = &self.removed_name {
+            entries.remove(name);
+        }
+        entries.extend(self.added_entry.clone());
+    }
+}
+
+fn create_inode(contents: Vec<u8>) -> Inode {
+    Arc::new(Mutex::new(Cached::new(contents)))
+}
+
+#[derive(Clone)]
+pub struct SimulatedDisk {
+    random: Random,
+    directory: Arc<Mutex<Cached<Entries, DirectoryChange>>>,
+    condition: Arc<Mutex<DiskCondition>>,
+}
+
+impl SimulatedDisk {
+    pub fn new(random: Random) -> Self {
+        let directory = Arc::new(Mutex::new(Cached::new(Entries::new())));
+        Self { random, directory, condition: Arc::default() }
+    }
+
+    pub fn set_condition(&self, condition: DiskCondition) {
+        *self.condition.lock() = condition;
+    }
+
+    pub fn lose_power(&self) {
+        let mut directory = self.directory.lock();
+        directory.lose_power(&self.random);
+        directory.current.values().for_each(|inode| inode.lock().lose_power(&self.random));
+    }
+
+    /// Returns an independent disk with the synced contents of this one.
+    pub fn take_snapshot(&self) -> Self {
+        let entries = (self.directory.lock().durable.iter())
+            .map(|(name, inode)| (name.clone(), create_inode(inode.lock().durable.clone())))
+            .collect();
+        let directory = Arc::new(Mutex::new(Cached::new(entries)));
+        Self { directory, ..Self::new(self.random.clone()) }
+    }
+
+    pub fn flip_random_bit(&self) {
+        let directory = self.directory.lock();
+        let inodes = directory.current.values().filter(|inode| !inode.lock().durable.is_empty());
+        let Some(inode) = self.random.choose_item(inodes) else { return };
+        let Cached { current, durable, .. } = &mut *inode.lock();
+        let offset = self.random.draw_number(0..durable.len());
+        let mask = 1 << self.random.draw_number(0..8);
+        for byte in [current.get_mut(offset), durable.get_mut(offset)].into_iter().flatten() {
+            *byte ^= mask;
+        }
+    }
+
+    /// Sectors of zeros count as holes.
+    pub fn count_allocated_bytes(&self) -> u64 {
+        self.directory.lock().current.values().map(count_file_bytes).sum()
+    }
+
+    /// Waits for one operation, which may fail with EIO.
+    async fn perform_io(&self, max_latency_ms: u64) -> io::Result<()> {
+        let DiskCondition { error_probability, extra_latency, .. } = *self.condition.lock();
+        let latency = Duration::from_millis(self.random.draw_number(0..=max_latency_ms));
+        tokio::time::sleep(latency + extra_latency).await;
+        if self.random.draw_bool(error_probability) {
+            return Err(io::Error::other("simulated EIO"));
+        }
+        Ok(())
+    }
+
+    fn check_space(&self) -> io::Result<()> {
+        if self.condition.lock().is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn find_inode(&self, name: &str) -> io::Result<Inode> {
+        Ok(self.directory.lock().current.get(name).ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
+    fn change_directory(&self, removed_name: Option<&str>, added_entry: Option<(&str, Inode)>) {
+        self.directory.lock().apply_change(DirectoryChange {
+            removed_name: removed_name.map(Into::into),
+            added_entry: added_entry.map(|(name, inode)| (name.into(), inode)),
+        });
+    }
+}
+
+fn count_file_bytes(inode: &Inode) -> u64 {
+    let is_allocated = |sector: &&[u8]| sector.iter().any(|&byte| byte != 0);
+    (inode.lock().current.chunks(SECTOR_LENGTH).filter(is_allocated).count() * SECTOR_LENGTH) as u64
+}
+
+#[async_trait]
+impl Disk for SimulatedDisk {
+    async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.perform_io(1).await?;
+        self.check_space()?;
+        if self.find_inode(name).is_ok() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        let inode = create_inode(Vec::new());
+        self.change_directory(None, Some((name, inode.clone())));
+        Ok(Arc::new(SimulatedFile { disk: self.clone(), inode }))
+    }
+
+    async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.perform_io(1).await?;
+        Ok(Arc::new(SimulatedFile { disk: self.clone(), inode: self.find_inode(name)? }))
+    }
+
+    async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.perform_io(1).await?;
+        self.change_directory(Some(old_name), Some((new_name, self.find_inode(old_name)?)));
+        Ok(())
+    }
+
+    async fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.perform_io(1).await?;
+        self.find_inode(name)?;
+        self.change_directory(Some(name), None);
+        Ok(())
+    }
+
+    async fn list_files(&self) -> io::Result<Vec<String>> {
+        self.perform_io(1).await?;
+        Ok(self.directory.lock().current.keys().rev().cloned().collect())
+    }
+
+    /// A journaling filesystem keeps the changes of a failed directory sync for the next one.
+    async fn sync_directory(&self) -> io::Result<()> {
+        let change_count = self.directory.lock().change_count;
+        self.perform_io(20).await?;
+        self.directory.lock().store_changes(change_count, 1.0, &self.random);
+        Ok(())
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        self.perform_io(1).await?;
+        let available_bytes = self.check_space().map_or(0, |()| CAPACITY_BYTES / 2);
+        Ok(DiskSpace { total_bytes: CAPACITY_BYTES, available_bytes })
+    }
+}
+
+struct SimulatedFile {
+    disk: SimulatedDisk,
+    inode: Inode,
+}
+
+impl SimulatedFile {
+    fn write_sectors(&self, mut offset: usize, mut remaining: Bytes) {
+        let mut inode = self.inode.lock();
+        while !remaining.is_empty() {
+            let length = remaining.len().min(SECTOR_LENGTH - offset % SECTOR_LENGTH);
+            inode.apply_change(FileChange::Write { offset, bytes: remaining.split_to(length) });
+            offset += length;
+        }
+    }
+
+    fn clamp_range(&self, range: Range<u64>) -> Range<usize> {
+        let length = self.inode.lock().current.len();
+        length.min(range.start as usize)..length.min(range.end as usize)
+    }
+}
+
+#[async_trait]
+impl DiskFile for SimulatedFile {
+    /// A failed write leaves a prefix of its bytes.
+    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
+        let result = self.disk.perform_io(1).await.and_then(|()| self.disk.check_space());
+        let mut bytes = segments.concat();
+        if result.is_err() {
+            bytes.truncate(self.disk.random.draw_number(0..=bytes.len()));
+        }
+        self.write_sectors(offset as usize, bytes.into());
+        result
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.disk.perform_io(2).await?;
+        let range = self.clamp_range(offset..offset + length as u64);
+        Ok(Bytes::copy_from_slice(&self.inode.lock().current[range]))
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        let change_count = self.inode.lock().change_count;
+        let result = self.disk.perform_io(20).await;
+        let probability = if result.is_ok() { 1.0 } else { 0.3 };
+        self.inode.lock().store_changes(change_count, probability, &self.disk.random);
+        result
+    }
+
+    async fn get_length(&self) -> io::Result<u64> {
+        Ok(self.inode.lock().current.len() as u64)
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.disk.perform_io(1).await?;
+        self.inode.lock().apply_change(FileChange::SetLength(length as usize));
+        Ok(())
+    }
+
+    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.disk.perform_io(1).await?;
+        let range = self.clamp_range(range);
+        self.write_sectors(range.start, vec![0; range.len()].into());
+        Ok(())
+    }
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(count_file_bytes(&self.inode))
+    }
+}

@@ -1,0 +1,278 @@
+//! Draws faults and their ends.
+//!
+//! Invariant: any number of hosts may crash, pause or be cut off at once, but between two fully
+//! redundant states at most `parity_count` storage nodes and a minority of `index_replica_count`
+//! index nodes lose synced data. The promises cover exactly that.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use groupstore_consensus::store::Store;
+use groupstore_controller::Role;
+
+use crate::disk::DiskCondition;
+use crate::network::{Link, NetworkCondition};
+use crate::production::Operator;
+use crate::random::Random;
+use crate::world::{Directory, World};
+
+const MAX_CLOCK_JUMP_MS: u64 = 3 * 24 * 3_600_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Fault {
+    Crash,
+    PowerLoss,
+    Pause,
+    /// A pause during which the monotonic clock stops too.
+    Suspension,
+    Partition,
+    OneWayPartition,
+    ConnectionReset,
+    MessageDelay,
+    MessageDuplication,
+    IoErrors,
+    FullDisk,
+    SlowDisk,
+    BitRot,
+    Rollback,
+    /// Rolls an index node back while only it and an isolated node hold the latest entries.
+    RollbackOfLastCopy,
+    Wipe,
+    ClockJump,
+    /// The index store flushes by itself, and so gets ahead of the Raft log.
+    StoreFlush,
+    /// The operator starts to move a node's replicas or fragments away, and then cancels.
+    Drain,
+}
+
+type Action = Box<dyn FnOnce(&mut World)>;
+
+pub struct FaultInjector {
+    random: Random,
+    /// Each seed enables a subset, so that frequent faults do not mask the rare ones.
+    enabled_faults: Vec<Fault>,
+    pending_actions: Vec<(Duration, Action)>,
+    pub fault_counts: BTreeMap<Fault, u64>,
+    /// False after a fault that the late-commit rule does not cover.
+    pub forbids_late_commits: bool,
+}
+
+impl FaultInjector {
+    pub fn new(random: Random, excluded_faults: &[Fault]) -> Self {
+        let faults = <Fault as clap::ValueEnum>::value_variants();
+        let probability = random.choose_value(&[0.15, 0.4, 0.8]);
+        let mut enabled_faults = vec![random.choose_value(faults)];
+        enabled_faults.extend(faults.iter().filter(|_| random.draw_bool(probability)));
+        enabled_faults.retain(|fault| !excluded_faults.contains(fault));
+        let (pending_actions, fault_counts) = Default::default();
+        Self { random, enabled_faults, pending_actions, fault_counts, forbids_late_commits: true }
+    }
+
+    /// Injects faults for `duration`, and returns when the last one has ended.
+    pub fn run_faults(&mut self, world: &mut World, duration: Duration) -> anyhow::Result<()> {
+        let end = world.now + duration;
+        let max_gap_ms = self.random.choose_value(&[512, 2048, 4096]);
+        let mut next_fault_time = world.now + self.random.draw_duration(100..1000);
+        while world.now < end || !self.pending_actions.is_empty() {
+            if (next_fault_time..end).contains(&world.now)
+                && let Some(&fault) = self.random.choose_item(&self.enabled_faults)
+            {
+                self.inject_fault(world, fault);
+                next_fault_time = world.now + self.random.draw_duration(8..max_gap_ms);
+            }
+            let now = world.now;
+            for (_, action) in self.pending_actions.extract_if(.., |(time, _)| *time <= now) {
+                action(world);
+            }
+            world.run_step()?;
+        }
+        Ok(())
+    }
+
+    fn schedule_action(&mut self, time: Duration, action: impl FnOnce(&mut World) + 'static) {
+        self.pending_actions.push((time, Box::new(action)));
+    }
+
+    /// One host, all hosts of a role, a random subset, or all.
+    fn choose_hosts(&self, world: &World) -> Vec<usize> {
+        let role =
+            self.random.choose_value(&[Role::Index, Role::Index, Role::Storage, Role::Gateway]);
+        match self.random.draw_number(0..10) {
+            0..6 => vec![self.random.choose_value(&world.list_hosts(role))],
+            6 => world.list_hosts(role),
+            7..9 => (1..world.hosts.len()).filter(|_| self.random.draw_bool(0.4)).collect(),
+            _ => (1..world.hosts.len()).collect(),
+        }
+    }
+
+    fn inject_fault(&mut self, world: &mut World, fault: Fault) {
+        let duration = self.random.draw_duration(128..4096);
+        let hosts = self.choose_hosts(world);
+        let names: Vec<_> = hosts.iter().map(|&index| &world.hosts[index].name).collect();
+        tracing::warn!(?fault, ?duration, hosts = ?names, "injecting");
+        let is_injected = match fault {
+            Fault::Partition | Fault::OneWayPartition => {
+                let mut links = list_crossing_links(world, &hosts);
+                if fault == Fault::OneWayPartition {
+                    let is_outgoing = self.random.draw_bool(0.5);
+                    links.retain(|(source, _)| hosts.contains(source) == is_outgoing);
+                }
+                self.block_links(links.clone(), world.now, duration);
+                !links.is_empty()
+            }
+            Fault::MessageDelay | Fault::MessageDuplication => {
+                let condition = &mut world.fabric.lock().condition;
+                if fault == Fault::MessageDelay {
+                    condition.delay_probability = self.random.choose_value(&[0.005, 0.05]);
+                } else {
+                    condition.duplicate_probability = 0.3;
+                    self.forbids_late_commits = false;
+                }
+                self.schedule_action(world.now + duration, |world| {
+                    world.fabric.lock().condition = NetworkCondition::default();
+                });
+                true
+            }
+            Fault::RollbackOfLastCopy => self.roll_back_last_copy(world),
+            _ => {
+                let inject = |&index: &usize| self.inject_host_fault(world, fault, index, duration);
+                hosts.into_iter().filter(inject).count() > 0
+            }
+        };
+        *self.fault_counts.entry(fault).or_default() += u64::from(is_injected);
+    }
+
+    /// Returns false if the fault would exceed the failure budget.
+    fn inject_host_fault(
+        &mut self,
+        world: &mut World,
+        fault: Fault,
+        host_index: usize,
+        duration: Duration,
+    ) -> bool {
+        let loses_data = matches!(fault, Fault::BitRot | Fault::Rollback | Fault::Wipe);
+        if loses_data && !reserve_damage(world, host_index) {
+            return false;
+        }
+        let end = world.now + duration;
+        let host = &mut world.hosts[host_index];
+        let disk = host.directory.disk.clone();
+        match fault {
+            Fault::Crash => world.kill_process(host_index, self.random.draw_duration(4..4096)),
+            Fault::PowerLoss => {
+                let duration = self.random.draw_duration(64..4096);
+                world.kill_process(host_index, duration);
+                disk.lose_power();
+                world.fabric.lock().silent_hosts.insert(host_index);
+                self.schedule_action(world.now + duration, move |world| {
+                    world.fabric.lock().silent_hosts.remove(&host_index);
+                });
+            }
+            Fault::Pause => world.pause_process(host_index, duration, false),
+            Fault::Suspension => {
+                self.forbids_late_commits &= host.role != Some(Role::Index);
+                world.pause_process(host_index, 2 * duration, true);
+            }
+            Fault::ConnectionReset => world.fabric.lock().reset_connections(host_index),
+            Fault::IoErrors | Fault::FullDisk | Fault::SlowDisk => {
+                let mut condition = DiskCondition::default();
+                match fault {
+                    Fault::FullDisk => condition.is_full = true,
+                    Fault::SlowDisk => {
+                        condition.extra_latency = self.random.draw_duration(16..1024)
+                    }
+                    _ => condition.error_probability = self.random.choose_value(&[0.02, 0.2, 1.0]),
+                }
+                disk.set_condition(condition);
+                self.schedule_action(end, move |_| disk.set_condition(DiskCondition::default()));
+            }
+            Fault::BitRot => {
+                host.has_bit_rot = true;
+                (0..self.random.draw_number(1..8)).for_each(|_| disk.flip_random_bit());
+            }
+            Fault::Rollback => self.schedule_rollback(world, host_index, end),
+            Fault::Wipe => {
+                (host.directory, host.has_new_identity) = (Directory::new(&self.random), true);
+                world.kill_process(host_index, duration);
+            }
+            Fault::Drain if host.role == Some(Role::Gateway) => return false,
+            Fault::Drain => {
+                let name = host.name.clone();
+                world.spawn_client_task(Operator(world.create_node(0)).drain_node(name, duration));
+            }
+            Fault::ClockJump => {
+                let [forward_ms, backward_ms] =
+                    [(); 2].map(|()| self.random.draw_number(0..MAX_CLOCK_JUMP_MS));
+                let offset_ms = forward_ms.wrapping_sub(backward_ms);
+                host.system.unix_time_ms.fetch_add(offset_ms, Ordering::Relaxed);
+            }
+            Fault::StoreFlush => host.directory.store.flush().expect("a MemoryStore cannot fail"),
+            _ => unreachable!("fault={fault:?} is not a fault of one host"),
+        }
+        true
+    }
+
+    fn block_links(&mut self, links: Vec<Link>, start: Duration, duration: Duration) {
+        let blocked_links = links.clone();
+        self.schedule_action(start, |world| {
+            world.fabric.lock().blocked_links.extend(blocked_links)
+        });
+        self.schedule_action(start + duration, move |world| {
+            world.fabric.lock().blocked_links.retain(|link| !links.contains(link));
+        });
+    }
+
+    /// At `time`, restarts the host from what it has synced by now.
+    fn schedule_rollback(&mut self, world: &World, host_index: usize, time: Duration) {
+        let snapshot = world.hosts[host_index].directory.take_snapshot();
+        self.schedule_action(time, move |world| {
+            tracing::warn!(host = world.hosts[host_index].name, "rolling back");
+            world.kill_process(host_index, world.random.draw_duration(4..256));
+            world.hosts[host_index].directory = snapshot;
+        });
+    }
+
+    fn roll_back_last_copy(&mut self, world: &mut World) -> bool {
+        let mut hosts = world.list_hosts(Role::Index);
+        let [lagging, rolled_back, isolated] =
+            [(); 3].map(|()| hosts.swap_remove(self.random.draw_number(0..hosts.len())));
+        if !reserve_damage(world, rolled_back) {
+            return false;
+        }
+        let [lag, isolation] = [(); 2].map(|()| self.random.draw_duration(512..3000));
+        let names = [lagging, rolled_back, isolated].map(|index| &world.hosts[index].name);
+        tracing::warn!(?lag, ?isolation, "lagging, rolled back, isolated: {names:?}");
+        self.block_links(list_crossing_links(world, &[lagging]), world.now, lag);
+        self.schedule_rollback(world, rolled_back, world.now + lag);
+        self.schedule_action(world.now + lag, move |world| {
+            world.fabric.lock().reset_connections(lagging);
+        });
+        self.block_links(list_crossing_links(world, &[isolated]), world.now + lag, isolation);
+        true
+    }
+}
+
+/// The links, in both directions, between `hosts` and the other nodes.
+fn list_crossing_links(world: &World, hosts: &[usize]) -> Vec<Link> {
+    let others = (1..world.hosts.len()).filter(|index| !hosts.contains(index));
+    let pairs = others.flat_map(|other| hosts.iter().map(move |&host| (host, other)));
+    pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect()
+}
+
+fn reserve_damage(world: &mut World, host_index: usize) -> bool {
+    let role = world.hosts[host_index].role;
+    let budget = match role {
+        Some(Role::Storage) => world.parameters.parity_count,
+        Some(Role::Index) => world.parameters.index_replica_count / 2,
+        _ => 0,
+    };
+    let damaged_count =
+        world.hosts.iter().filter(|host| host.role == role && host.is_damaged).count();
+    let host = &mut world.hosts[host_index];
+    host.is_damaged |= damaged_count < budget.into();
+    if host.is_damaged {
+        tracing::warn!(host = host.name, "losing synced data");
+    }
+    host.is_damaged
+}

@@ -1,0 +1,22 @@
+//! A whole cluster of production nodes on simulated networks, disks and clocks.
+//!
+//! Invariant: a run is a pure function of its seed.
+//!
+//! A run alternates between faults under load and recovery. After each round of faults, every
+//! gateway must serve requests again and full redundancy must return. Then all hosts lose power,
+//! every key is read, and the clients' whole history is checked.
+
+pub mod disk;
+mod faults;
+pub mod network;
+mod parameters;
+pub mod process;
+mod production;
+pub mod random;
+mod scenario;
+mod workload;
+mod world;
+
+pub use faults::Fault;
+pub use scenario::{Counters, Summary, run_seed};
+pub use world::NOW;

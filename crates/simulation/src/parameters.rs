@@ -1,0 +1,52 @@
+//! The shape of one run. Limits are small, so that a few hundred kilobytes of objects roll files
+//! over, truncate logs, send snapshots and span several chunks.
+
+use std::time::Duration;
+
+use crate::random::Random;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Parameters {
+    pub gateway_count: usize,
+    pub storage_count: usize,
+    pub index_count: usize,
+    pub index_replica_count: u8,
+    pub parity_count: u8,
+    pub shard_count: u16,
+    pub chunk_length: u32,
+    pub erasure_coding_threshold: u32,
+    pub max_group_bytes: u64,
+    pub max_log_file_bytes: u64,
+    pub retained_log_file_count: u64,
+    pub hot_key_count: u32,
+    pub down_timeout: Duration,
+    /// How long a node is down before its fragments and replicas are rebuilt elsewhere.
+    pub repair_delay: Duration,
+    /// The delays before unreferenced bytes are freed, on which safety must not depend.
+    pub grace_period: Duration,
+}
+
+impl Parameters {
+    pub fn draw(random: &Random) -> Self {
+        let (index_count, index_replica_count) =
+            random.choose_value(&[(3, 3), (3, 3), (4, 3), (5, 3), (5, 5)]);
+        let (storage_count, parity_count) = random.choose_value(&[(3, 1), (5, 2), (7, 2)]);
+        Self {
+            gateway_count: random.draw_number(2..=3),
+            storage_count,
+            index_count,
+            index_replica_count,
+            parity_count,
+            shard_count: random.draw_number(1..=3),
+            chunk_length: 4096,
+            erasure_coding_threshold: 1024,
+            max_group_bytes: random.choose_value(&[8 << 10, 32 << 10]),
+            max_log_file_bytes: random.choose_value(&[2 << 10, 8 << 10, 64 << 10]),
+            retained_log_file_count: random.choose_value(&[1, 2, 8]),
+            down_timeout: random.draw_duration(512..2048),
+            repair_delay: random.draw_duration(128..8192),
+            grace_period: random.draw_duration(32..1024),
+            hot_key_count: random.choose_value(&[1, 3, 10]),
+        }
+    }
+}

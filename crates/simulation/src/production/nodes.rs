@@ -1,0 +1,163 @@
+//! Starts each role as the `groupstore` command does, on simulated resources.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use groupstore_commit_log::{read_state_file, write_state_file};
+use groupstore_consensus::protocol::Peer;
+use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions, NodeResources};
+use groupstore_controller::protocol::Rejection;
+use groupstore_controller::{
+    ControllerClient, ControllerService, DiskReport, NodeDescriptor, Role, ServiceOptions,
+    select_state_machine,
+};
+use groupstore_gateway::Catalog;
+use groupstore_gateway::objects::ObjectStore;
+use groupstore_gateway::operations::Housekeeper;
+use groupstore_rpc::{Client, Router};
+use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_types::NodeId;
+use tokio::runtime::Handle;
+
+use super::{Gateway, GatewaySlot};
+use crate::parameters::Parameters;
+use crate::world::Directory;
+
+const IDENTITY_FILE_NAME: &str = "identity";
+
+pub struct Node {
+    pub name: String,
+    pub client: Client,
+    pub index_addresses: Vec<String>,
+    pub directory: Directory,
+    pub gateway: GatewaySlot,
+    pub parameters: Parameters,
+}
+
+/// Whether a node that exited with `error` must start again from an empty directory.
+pub fn needs_empty_directory(error: &anyhow::Error) -> bool {
+    let is_corrupt = |error: &io::Error| {
+        CorruptionError::is_cause_of(error) || error.kind() == io::ErrorKind::InvalidData
+    };
+    error.downcast_ref().is_some_and(is_corrupt)
+        || matches!(error.downcast_ref(), Some(Rejection::NodeRemoved(_)))
+}
+
+impl Node {
+    pub async fn run_role(self, role: Role) -> anyhow::Result<()> {
+        let controller = ControllerClient::new(self.client.clone(), &self.index_addresses);
+        let descriptor = NodeDescriptor::new(role, &self.name, &self.name);
+        match role {
+            Role::Index => self.run_index(controller, descriptor).await,
+            Role::Storage => self.run_storage(controller, descriptor).await,
+            Role::Gateway => self.run_gateway(controller, descriptor).await,
+        }
+    }
+
+    fn generate_node_id(&self) -> NodeId {
+        NodeId(self.client.environment().generate_in_range(1..1 << 48))
+    }
+
+    async fn load_node_id(&self) -> io::Result<NodeId> {
+        let disk = &self.directory.disk;
+        if let Some(node_id) = read_state_file(disk, IDENTITY_FILE_NAME).await? {
+            return Ok(node_id);
+        }
+        let node_id = self.generate_node_id();
+        tracing::info!(%node_id, "created an identity");
+        write_state_file(disk, IDENTITY_FILE_NAME, &node_id).await.map(|()| node_id)
+    }
+
+    async fn start_server(&self, router: Router) -> io::Result<()> {
+        let environment = self.client.environment().clone();
+        let listener = environment.network.listen(&self.name).await?;
+        tokio::spawn(router.serve(listener, environment, self.client.secret().clone()));
+        Ok(())
+    }
+
+    async fn run_index(
+        self,
+        controller: ControllerClient,
+        descriptor: NodeDescriptor,
+    ) -> anyhow::Result<()> {
+        let node_id = self.load_node_id().await?;
+        let resources = NodeResources {
+            client: self.client.clone(),
+            local: Peer { node_id, address: self.name.clone() },
+            log_disk: Arc::new(self.directory.disk.clone()),
+            store: self.directory.store.clone(),
+            select_state_machine,
+        };
+        let options = NodeOptions {
+            max_log_file_bytes: self.parameters.max_log_file_bytes,
+            retained_log_file_count: self.parameters.retained_log_file_count,
+            ..NodeOptions::default()
+        };
+        let (consensus, failure) = ConsensusNode::start(resources, options).await?;
+        let Parameters { down_timeout, repair_delay, .. } = self.parameters;
+        let options = ServiceOptions { down_timeout, repair_delay, replace_delay: repair_delay };
+        let service =
+            ControllerService::new(controller, consensus.clone(), node_id, descriptor, options);
+        let mut router = Router::default();
+        consensus.add_handlers(&mut router);
+        service.add_handlers(&mut router);
+        self.start_server(router).await?;
+        tokio::select! {
+            biased;
+            error = failure => Err(error?.into()),
+            rejection = service.run() => Err(rejection.into()),
+        }
+    }
+
+    async fn run_storage(
+        self,
+        controller: ControllerClient,
+        descriptor: NodeDescriptor,
+    ) -> anyhow::Result<()> {
+        let node_id = self.load_node_id().await?;
+        let map = controller.register_node(node_id, descriptor, vec![node_id.0]).await?;
+        let (disk_id, entry) = map.find_disk(node_id.0).context("the disk was not registered")?;
+        let options = VolumeOptions {
+            max_group_bytes: self.parameters.max_group_bytes,
+            ..VolumeOptions::default()
+        };
+        let disk = Arc::new(self.directory.disk.clone());
+        let volume = Arc::new(Volume::open(disk, disk_id, entry.incarnation, options).await?);
+        let mut router = Router::default();
+        add_storage_handlers(&mut router, vec![volume.clone()]);
+        self.start_server(router).await?;
+        let _maps = controller.start_heartbeats(node_id, map, move || {
+            vec![DiskReport { disk_id, space: Default::default(), has_failed: volume.has_failed() }]
+        });
+        controller.wait_for_restart_request().await;
+        Ok(())
+    }
+
+    async fn run_gateway(
+        self,
+        controller: ControllerClient,
+        descriptor: NodeDescriptor,
+    ) -> anyhow::Result<()> {
+        let node_id = self.generate_node_id();
+        let map = controller.register_node(node_id, descriptor, Vec::new()).await?;
+        let maps = controller.start_heartbeats(node_id, map, Vec::new);
+        let objects = ObjectStore::start(&controller, maps.clone());
+        let housekeeper = Housekeeper {
+            objects: objects.clone(),
+            catalog: Catalog::new(controller.clone()),
+            interval: Duration::from_millis(500),
+            upload_timeout: Duration::from_secs(5),
+            download_grace: self.parameters.grace_period,
+        };
+        tokio::spawn(housekeeper.run_when_first(node_id, maps));
+        self.start_server(Router::default()).await?;
+        self.gateway.lock().running = Some((
+            Handle::current(),
+            Gateway { objects, catalog: Arc::new(Catalog::new(controller.clone())) },
+        ));
+        controller.wait_for_restart_request().await;
+        Ok(())
+    }
+}

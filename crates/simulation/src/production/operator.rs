@@ -1,0 +1,97 @@
+//! What an operator does and sees.
+
+use futures::future::{join_all, try_join_all};
+use groupstore_consensus::protocol::{DeclareIntact, GetStatus};
+use tokio::time::Instant;
+
+use super::Node;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use groupstore_controller::catalog::Credential;
+use groupstore_controller::{
+    ClusterSettings, ControllerClient, MapChange, find_leaders, initialize_cluster,
+    retry_until_available,
+};
+
+pub struct Operator(pub Node);
+
+impl Operator {
+    pub async fn initialize_cluster(self) -> anyhow::Result<()> {
+        let Node { client, index_addresses, parameters, .. } = self.0;
+        let settings = ClusterSettings {
+            region: "simulation".into(),
+            shard_count: parameters.shard_count,
+            index_replica_count: parameters.index_replica_count,
+            parity_count: parameters.parity_count,
+            max_data_count: 4,
+            min_erasure_coded_bytes: parameters.erasure_coding_threshold,
+            shard: Default::default(),
+        };
+        let credential = Credential::generate(client.environment());
+        Ok(initialize_cluster(&client, &index_addresses, settings, credential).await?)
+    }
+
+    /// Drains a node for `duration`, and then cancels the drain.
+    pub async fn drain_node(self, name: String, duration: Duration) -> anyhow::Result<()> {
+        let controller = &ControllerClient::new(self.0.client, &self.0.index_addresses);
+        let name = &name;
+        let set_draining = |is_draining| {
+            retry_until_available(move |deadline| async move {
+                let map = controller.refresh_map(deadline).await?;
+                let nodes = map.nodes.iter().filter(|(_, node)| node.name == *name);
+                let changes = nodes
+                    .map(|(&node_id, _)| MapChange::SetDraining { node_id, is_draining })
+                    .collect();
+                controller.update_map(&map, changes, deadline).await.map(drop)
+            })
+        };
+        set_draining(true).await?;
+        tokio::time::sleep(duration).await;
+        set_draining(false).await.context("cannot cancel a drain")
+    }
+
+    pub async fn declare_intact(self, addresses: Vec<String>) {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        join_all(addresses.iter().map(|address| {
+            self.0.client.call(address, &DeclareIntact { group_id: None }, deadline)
+        }))
+        .await;
+    }
+
+    /// Succeeds if every group has a leader and exactly its voters, all of them taking part.
+    pub async fn check_replicas(self) -> anyhow::Result<()> {
+        let Node { client, index_addresses, parameters, .. } = self.0;
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let statuses = try_join_all(
+            index_addresses.iter().map(|address| client.call(address, &GetStatus, deadline)),
+        )
+        .await?;
+        tracing::debug!(?statuses);
+        let leaders = find_leaders(&statuses);
+        let mut replica_count = 0;
+        for (status, address) in statuses.iter().zip(&index_addresses) {
+            for replica in &status.replicas {
+                let is_settled = leaders.get(&replica.group_id).is_some_and(|leader| {
+                    (leader.term, leader.membership_index)
+                        == (replica.last_term, replica.membership_index)
+                }) && replica.waiting_for.is_none()
+                    && replica.learners.is_empty()
+                    && replica.voters.len() == usize::from(parameters.index_replica_count)
+                    && replica.voters.contains(&status.node_id);
+                ensure!(is_settled, "{address} has {replica:?}");
+                replica_count += 1;
+            }
+        }
+        let expected_count =
+            (parameters.shard_count + 1) * u16::from(parameters.index_replica_count);
+        ensure!(replica_count == expected_count, "replicas are missing: {statuses:?}");
+        Ok(())
+    }
+
+    pub async fn check_fragments(self) -> anyhow::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,226 @@
+//! Client requests as calls of the gateway's HTTP-free operations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::{Stream, TryStreamExt, stream};
+use groupstore_checker::history::{Outcome, State, Version};
+use groupstore_gateway::objects::{ObjectStore, start_deadline};
+use groupstore_gateway::operations::{
+    self, BodySource, CompletedPart, CompletionRequest, PartTarget,
+};
+use groupstore_gateway::{Catalog, GatewayError};
+use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
+use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
+use groupstore_types::{BucketId, ObjectKey, RequestId};
+use md5::{Digest, Md5};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+const BUCKET_ID: BucketId = BucketId(u32::MAX);
+/// A bucket that is deleted and created again. It holds the keys that start with its name.
+pub const EPHEMERAL_BUCKET: &str = "ephemeral";
+
+#[derive(Clone)]
+pub struct Gateway {
+    pub objects: Arc<ObjectStore>,
+    pub catalog: Arc<Catalog>,
+}
+
+/// How clients reach the current process of a gateway host.
+pub type GatewaySlot = Arc<Mutex<GatewayStatus>>;
+
+#[derive(Default)]
+pub struct GatewayStatus {
+    pub running: Option<(Handle, Gateway)>,
+    pub paused_until: Duration,
+}
+
+#[derive(Clone)]
+pub struct WriteRequest {
+    pub key: String,
+    pub request_id: u128,
+    pub change: Change,
+    /// Requires the key to be in the state that this earlier change produced.
+    pub condition: Option<Change>,
+}
+
+#[derive(Clone)]
+pub enum Change {
+    Put(Bytes),
+    Delete,
+    CompleteUpload { upload_id: UploadId, parts: Vec<Bytes> },
+}
+
+fn create_version(etag: ETag, size: u64) -> Version {
+    Version { digest: (&etag.md5[..]).get_u64(), size }
+}
+
+impl Change {
+    pub fn list_segments(&self) -> &[Bytes] {
+        match self {
+            Self::Put(body) => std::slice::from_ref(body),
+            Self::Delete => &[],
+            Self::CompleteUpload { parts, .. } => parts,
+        }
+    }
+
+    pub fn compute_state(&self) -> State {
+        let size = self.list_segments().iter().map(|segment| segment.len() as u64).sum();
+        self.compute_etag().map_or(State::Absent, |etag| State::Present(create_version(etag, size)))
+    }
+
+    fn compute_etag(&self) -> Option<ETag> {
+        let (md5, part_count) = match self {
+            Self::Put(body) => (Md5::digest(body), 0),
+            Self::Delete => return None,
+            Self::CompleteUpload { parts, .. } => {
+                let part_md5s: Vec<_> = parts.iter().flat_map(Md5::digest).collect();
+                (Md5::digest(part_md5s), parts.len() as u16)
+            }
+        };
+        Some(ETag { md5: md5.into(), part_count })
+    }
+}
+
+fn create_source(body: Bytes) -> BodySource<impl Stream<Item = Result<Bytes, GatewayError>>> {
+    BodySource {
+        size: body.len() as u64,
+        stream: stream::iter([Ok(body)]),
+        checksum_algorithm: None,
+    }
+}
+
+impl Gateway {
+    pub async fn create_bucket(self) -> anyhow::Result<()> {
+        Ok(self.objects.create_bucket(&self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
+    }
+
+    pub async fn delete_bucket(self) -> anyhow::Result<()> {
+        Ok(self.objects.delete_bucket(&self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
+    }
+
+    async fn resolve_key(&self, key: &str, uses_cache: bool) -> Result<ObjectKey, GatewayError> {
+        let mut bucket_id = BUCKET_ID;
+        if key.starts_with(EPHEMERAL_BUCKET) {
+            let bucket = match uses_cache {
+                true => self.catalog.find_bucket(EPHEMERAL_BUCKET).await?,
+                false => self.catalog.fetch_bucket(EPHEMERAL_BUCKET).await?,
+            };
+            bucket_id = bucket.ok_or(Rejection::BucketDeleted)?.id;
+        }
+        Ok(ObjectKey { bucket_id, key: key.into() })
+    }
+
+    pub async fn write_object(self, write: WriteRequest) -> anyhow::Result<Outcome> {
+        let object = self.resolve_key(&write.key, write.request_id.is_multiple_of(4)).await?;
+        let mut request =
+            operations::WriteRequest::new(object, RequestId(write.request_id.to_le_bytes()));
+        request.conditions.extend(write.condition.map(|change| {
+            change
+                .compute_etag()
+                .map_or(Condition::Absent, |etag| Condition::ETag(etag.to_string()))
+        }));
+        let result = match write.change {
+            Change::Put(body) => {
+                let source = create_source(body);
+                self.objects
+                    .put_object(request, Attributes::default(), source, |_| Ok(()))
+                    .await
+                    .map(drop)
+            }
+            Change::Delete => self.objects.delete_object(request).await,
+            Change::CompleteUpload { upload_id, parts } => {
+                let describe_part = |(part_number, body)| CompletedPart {
+                    part_number,
+                    md5: Md5::digest(body).into(),
+                    checksum: None,
+                };
+                let parts = (1..).zip(parts).map(describe_part).collect();
+                let completion = CompletionRequest {
+                    upload_id,
+                    parts,
+                    expected_size: None,
+                    expected_checksum: None,
+                    min_part_size: 1,
+                };
+                self.objects.complete_upload(request, completion).await.map(drop)
+            }
+        };
+        match result {
+            Ok(()) => Ok(Outcome::Acknowledged),
+            Err(GatewayError::Rejected(Rejection::PreconditionFailed | Rejection::NoSuchKey)) => {
+                Ok(Outcome::ConditionFailed)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the change that completes the upload.
+    pub async fn upload_parts(self, key: String, parts: Vec<Bytes>) -> anyhow::Result<Change> {
+        let object = self.resolve_key(&key, true).await?;
+        let start_request = || {
+            operations::WriteRequest::new(
+                object.clone(),
+                RequestId(self.objects.environment().generate_bytes()),
+            )
+        };
+        let upload_id =
+            self.objects.create_upload(start_request(), Attributes::default(), None).await?;
+        for (part_number, body) in (1..).zip(parts.clone()) {
+            let target = PartTarget { upload_id, part_number };
+            self.objects
+                .upload_part(start_request(), target, create_source(body), |_| Ok(()))
+                .await?;
+        }
+        Ok(Change::CompleteUpload { upload_id, parts })
+    }
+
+    pub async fn read_object(
+        self,
+        key: String,
+        reads_body: bool,
+    ) -> anyhow::Result<(State, Option<Vec<u8>>)> {
+        let deadline = start_deadline();
+        let find_object = async |uses_cache| {
+            let object = self.resolve_key(&key, uses_cache).await?;
+            Ok((self.objects.get_row(&object, deadline).await?.value, object))
+        };
+        let mut result = find_object(true).await;
+        if matches!(result, Err(GatewayError::Rejected(Rejection::BucketDeleted))) {
+            result = find_object(false).await;
+        }
+        let (value, object) = match result {
+            Err(GatewayError::Rejected(Rejection::NoSuchKey | Rejection::BucketDeleted)) => {
+                return Ok((State::Absent, None));
+            }
+            result => result?,
+        };
+        let BodyDigest { etag, size, .. } = value.digest;
+        let mut body = None;
+        if reads_body {
+            let segments =
+                self.objects.read_content(object, value.content, 0..size, deadline).await?;
+            body = Some(segments.try_collect::<Vec<_>>().await?.concat());
+        }
+        Ok((State::Present(create_version(etag, size)), body))
+    }
+
+    /// Returns one page, and whether it is truncated.
+    pub async fn list_objects(
+        self,
+        start_after: String,
+        max_items: usize,
+    ) -> anyhow::Result<(Vec<(String, Version)>, bool)> {
+        let (prefix, delimiter, start) =
+            (String::new(), String::new(), (start_after + "\0").into());
+        let query = ListQuery { bucket_id: BUCKET_ID, prefix, delimiter, start, max_items };
+        let page: ListPage = self.objects.list_items(query).await?;
+        let items = page.items.into_iter().filter_map(|item| {
+            let BodyDigest { etag, size, .. } = item.summary?.digest;
+            Some((item.name, create_version(etag, size)))
+        });
+        Ok((items.collect(), page.is_truncated))
+    }
+}

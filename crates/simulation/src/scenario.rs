@@ -1,0 +1,176 @@
+//! The phases of one run, and its verdict.
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use groupstore_checker::{Rules, ViolationKind, check_history};
+use groupstore_controller::Role;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::faults::{Fault, FaultInjector};
+use crate::parameters::Parameters;
+use crate::production::Operator;
+use crate::random::Random;
+use crate::workload::Workload;
+use crate::world::{Host, World};
+
+const FAULT_ROUND_COUNT: usize = 2;
+const FAULT_ROUND_DURATION: Duration = Duration::from_secs(5);
+/// The simulated time that each step of a recovery may take.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long the operator watches a blocked group before declaring the surviving disks intact.
+const OPERATOR_DELAY: Duration = Duration::from_secs(4);
+
+pub type Counters = BTreeMap<String, u64>;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Covers every byte that crossed the network, and when.
+    pub traffic_hash: u64,
+    pub counters: Counters,
+}
+
+struct Scenario {
+    world: World,
+    injector: FaultInjector,
+    workload: Arc<Workload>,
+}
+
+/// Fails if a promise was broken, a node panicked, or the cluster did not recover.
+pub fn run_seed(seed: u64, excluded_faults: &[Fault]) -> anyhow::Result<Summary> {
+    let random = Random::new(seed);
+    let parameters = Parameters::draw(&random);
+    tracing::info!(seed, ?parameters);
+    let world = World::new(random.clone(), parameters);
+    let gateway_hosts = world.list_hosts(Role::Gateway).into_iter();
+    let workload = Arc::new(Workload {
+        random: random.clone(),
+        gateways: gateway_hosts.map(|index| world.hosts[index].gateway.clone()).collect(),
+        hot_key_count: parameters.hot_key_count,
+        chunk_length: parameters.chunk_length as usize,
+        records: Default::default(),
+    });
+    let mut scenario =
+        Scenario { world, injector: FaultInjector::new(random, excluded_faults), workload };
+    let result = scenario.run_phases();
+    // A wrong answer is reported in preference to the stall that it may have caused.
+    let summary = scenario.check_records(result.is_ok())?;
+    result.map(|()| summary)
+}
+
+impl Scenario {
+    fn run_phases(&mut self) -> anyhow::Result<()> {
+        let initialize = Operator(self.world.create_node(0)).initialize_cluster();
+        self.run_with_timeout(initialize).flatten().context("cannot initialize the cluster")?;
+        self.wait_for_service()?;
+        for _ in 0..FAULT_ROUND_COUNT {
+            let load = self.world.spawn_client_task(self.workload.clone().run_load());
+            self.injector.run_faults(&mut self.world, FAULT_ROUND_DURATION)?;
+            self.wait_for_service()?;
+            self.workload.records.lock().is_stopping = true;
+            self.world.run_client_task(load)??;
+            self.wait_for_redundancy()?;
+        }
+        tracing::warn!("cutting the power of all hosts");
+        for host_index in 1..self.world.hosts.len() {
+            self.world.kill_process(host_index, Duration::ZERO);
+            self.world.hosts[host_index].directory.disk.lose_power();
+        }
+        self.wait_for_service()?;
+        self.wait_until("a key is unreadable", |scenario| scenario.workload.clone().sweep_keys())?;
+        self.wait_for_redundancy()
+    }
+
+    /// Waits until every group has all its replicas and every gateway serves requests.
+    fn wait_for_service(&mut self) -> anyhow::Result<()> {
+        let intervention_time = self.world.now + OPERATOR_DELAY;
+        self.wait_until("the index did not recover", |Self { world, .. }| {
+            // A restarted replica waits for a peer that lost its replica, until told not to.
+            let hosts = world.hosts.iter().filter(|host| host.role == Some(Role::Index));
+            let can_move_replicas =
+                world.parameters.index_count > world.parameters.index_replica_count.into();
+            let may_lack_replica =
+                |host: &Host| host.has_new_identity || host.is_damaged && can_move_replicas;
+            if world.now > intervention_time && hosts.clone().any(may_lack_replica) {
+                let addresses = hosts.filter(|host| !host.is_damaged).map(|host| host.name.clone());
+                let operator = Operator(world.create_node(0));
+                world.spawn_client_task(operator.declare_intact(addresses.collect()));
+            }
+            Operator(world.create_node(0)).check_replicas()
+        })?;
+        self.wait_until("requests still fail", |scenario| {
+            scenario.workload.clone().probe_gateways()
+        })
+    }
+
+    /// Renews the failure budget, once nothing remains of the damage.
+    fn wait_for_redundancy(&mut self) -> anyhow::Result<()> {
+        // Only a restart finds bit rot in an identity file or an old part of a Raft log.
+        for host_index in 0..self.world.hosts.len() {
+            if std::mem::take(&mut self.world.hosts[host_index].has_bit_rot) {
+                self.world.kill_process(host_index, Duration::ZERO);
+                self.world.run_for(POLL_INTERVAL)?;
+                self.wait_for_service()?;
+            }
+        }
+        self.wait_until("full redundancy did not return", |scenario| {
+            Operator(scenario.world.create_node(0)).check_fragments()
+        })?;
+        for host in &mut self.world.hosts {
+            host.is_damaged &= host.role == Some(Role::Storage);
+            host.has_new_identity = false;
+        }
+        Ok(())
+    }
+
+    /// The outer error is a failure of the cluster, and the inner one of `task`.
+    fn run_with_timeout(
+        &mut self,
+        task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) -> anyhow::Result<anyhow::Result<()>> {
+        self.world.run_client_task(async { timeout(RECOVERY_TIMEOUT, task).await? })
+    }
+
+    fn wait_until<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
+        &mut self,
+        failure_message: &'static str,
+        check: impl Fn(&Self) -> F,
+    ) -> anyhow::Result<()> {
+        let deadline = self.world.now + RECOVERY_TIMEOUT;
+        while let Err(error) = self.run_with_timeout(check(self))? {
+            tracing::info!("waiting for recovery: {error:#}");
+            ensure!(self.world.now < deadline, error.context(failure_message));
+            self.world.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    fn check_records(&self, has_swept: bool) -> anyhow::Result<Summary> {
+        let records = self.workload.records.lock();
+        let rules = Rules {
+            forbids_late_commits: self.injector.forbids_late_commits,
+            max_answer_time: None,
+        };
+        let report = check_history(&records.history, rules);
+        if let Some(violation) = report.violations.first()
+            && (has_swept || violation.kind != ViolationKind::Unreadable)
+        {
+            bail!("{violation}");
+        }
+        ensure!(records.slow_answers.is_empty(), "SlowAnswer: {}", records.slow_answers[0]);
+
+        let mut counters = Counters::from([("simulated seconds".into(), self.world.now.as_secs())]);
+        for (name, summary) in report.requests {
+            counters.insert(format!("{name} succeeded"), summary.success_count);
+            counters.insert(format!("{name} failed"), summary.failure_count);
+        }
+        let fault_counts = self.injector.fault_counts.iter();
+        counters.extend(fault_counts.map(|(fault, count)| (format!("fault {fault:?}"), *count)));
+        Ok(Summary { traffic_hash: self.world.fabric.lock().traffic_hash.finish(), counters })
+    }
+}
