@@ -1,8 +1,9 @@
 DATA_DIR ?= data
 PYTHON_BIN := .venv/bin
+JAVASCRIPT_TESTS := tests/s3/javascript
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build run test lint package system-packages
+.PHONY: build run test lint package system-packages test-packages
 
 build: system-packages
 	cargo build --release --locked
@@ -10,7 +11,7 @@ build: system-packages
 run: build
 	target/release/groupstore cluster up --data-dir $(DATA_DIR)
 
-test: build .venv/installed
+test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules
 	cargo test --release --locked --workspace
 	$(PYTHON_BIN)/pytest
 
@@ -24,12 +25,22 @@ lint: system-packages .venv/installed
 package: build
 	packaging/build-deb.sh target/release/groupstore target/debian
 
+# Installs the Debian packages $(2) unless the command $(1) succeeds.
+ensure_packages = ($(1)) >/dev/null 2>&1 || ($(SUDO) apt-get update && $(SUDO) apt-get install -y $(2))
+
 # RocksDB needs a C++ compiler and libclang.
 system-packages:
-	@(command -v c++ && /sbin/ldconfig -p | grep 'libclang[-.0-9]*so' && python3 -c 'import ensurepip') >/dev/null || \
-		($(SUDO) apt-get update && $(SUDO) apt-get install -y g++ libclang-dev python3-venv)
+	@$(call ensure_packages,command -v c++ && /sbin/ldconfig -p | grep 'libclang[-.0-9]*so',g++ libclang-dev)
 
-.venv/installed: requirements-dev.txt | system-packages
+test-packages:
+	@$(call ensure_packages,python3 -c 'import ensurepip',python3-venv)
+	@$(call ensure_packages,command -v npm,nodejs npm)
+	@$(call ensure_packages,command -v chromium,chromium)
+
+$(JAVASCRIPT_TESTS)/node_modules: $(JAVASCRIPT_TESTS)/package-lock.json | test-packages
+	npm ci --prefix $(JAVASCRIPT_TESTS) --ignore-scripts --no-audit --no-fund
+
+.venv/installed: requirements-dev.txt | test-packages
 	python3 -m venv .venv
 	$(PYTHON_BIN)/pip install --quiet -r $<
 	touch $@
