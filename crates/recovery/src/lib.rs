@@ -1,0 +1,64 @@
+//! Recovery from failures that exceed the index's replication.
+//!
+//! Every procedure here can move the index back in time. Each therefore holds reclamation before
+//! the older index answers a query, and moves the controller's counters past every ID that the
+//! lost state may have issued.
+
+mod backup;
+mod quorum;
+mod restore;
+
+use std::time::Duration;
+
+pub use backup::{Backup, Manifest};
+use groupstore_consensus::RaftGroupId;
+use groupstore_controller::protocol::Rejection;
+use groupstore_controller::{BootstrapError, ControllerError};
+use groupstore_rpc::RpcError;
+pub use quorum::{LostQuorum, Survivors};
+use tokio::time::Instant;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_GROUPS: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the directory has no manifest file; it is not a backup, or the backup did not finish")]
+    MissingManifest,
+    #[error("cannot read backup file {file_name} at offset={offset}: {reason}")]
+    Damaged { file_name: String, offset: u64, reason: String },
+    #[error("the backup belongs to cluster_id={0}; use that cluster's --secret-file")]
+    ForeignCluster(String),
+    #[error(
+        "the secret is not prepared for a restore; run `groupstore admin prepare-restore`, \
+         and start the empty index nodes with the new secret"
+    )]
+    SecretNotPrepared,
+    #[error("the secret has restore_count={0}, and at most 255 restores are supported")]
+    TooManyRestores(u32),
+    #[error("the index node at address={0} holds replicas; restart it with an empty --data-dir")]
+    NodeNotEmpty(String),
+    #[error("no surviving node is a voter of {0}; list its nodes, or restore a backup")]
+    NoSurvivor(String),
+    #[error(transparent)]
+    Group(#[from] groupstore_consensus::recovery::RecoveryError),
+    #[error(transparent)]
+    Bootstrap(#[from] BootstrapError),
+    #[error(transparent)]
+    Controller(#[from] ControllerError),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+/// Names a group as operators know it.
+pub fn describe_group(group_id: RaftGroupId) -> String {
+    group_id.0.checked_sub(1).map_or("the controller".into(), |shard| format!("shard {shard}"))
+}
+
+fn compute_deadline() -> Instant {
+    Instant::now() + REQUEST_TIMEOUT
+}

@@ -1,0 +1,128 @@
+//! Returns groups to service from the replicas that survive.
+//!
+//! Invariant: a group that has a leader, or a majority of its voters among the survivors, is never
+//! reconfigured.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::{DeclareIntact, GetStatus, Peer, ReplicaStatus, WaitReason};
+use groupstore_consensus::recovery::force_membership;
+use groupstore_controller::protocol::Command;
+use groupstore_controller::{BootstrapError, CONTROLLER_GROUP_ID, ClusterMap, ControllerClient};
+use groupstore_rpc::Client;
+
+use crate::{Error, compute_deadline, describe_group};
+
+/// The index nodes that the operator listed, and their replicas.
+pub struct Survivors {
+    controller: ControllerClient,
+    pub(crate) nodes: Vec<(Peer, Vec<ReplicaStatus>)>,
+}
+
+pub struct LostQuorum {
+    pub group_id: RaftGroupId,
+    pub voter_count: usize,
+    pub surviving_voters: Vec<Peer>,
+}
+
+impl Survivors {
+    /// Fails unless every listed node answers.
+    pub async fn fetch(client: &Client, addresses: &[String]) -> Result<Self, Error> {
+        let nodes = try_join_all(addresses.iter().map(async |address| {
+            let status = client.call(address, &GetStatus, compute_deadline()).await?;
+            Ok::<_, Error>((
+                Peer { node_id: status.node_id, address: address.clone() },
+                status.replicas,
+            ))
+        }))
+        .await?;
+        if BTreeSet::from_iter(nodes.iter().map(|(peer, _)| peer.node_id)).len() < nodes.len() {
+            return Err(BootstrapError::DuplicateNode.into());
+        }
+        Ok(Self { controller: ControllerClient::new(client.clone(), addresses), nodes })
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = (&Peer, &ReplicaStatus)> {
+        self.nodes
+            .iter()
+            .flat_map(|(peer, replicas)| replicas.iter().map(move |replica| (peer, replica)))
+    }
+
+    /// Lists the restarted replicas that wait for a peer to confirm that their disk is current.
+    pub fn list_blocked_replicas(&self) -> Vec<(&Peer, RaftGroupId)> {
+        self.list_replicas()
+            .filter(|(_, replica)| {
+                matches!(replica.waiting_for, Some(WaitReason::PeerAnswers { .. }))
+            })
+            .map(|(peer, replica)| (peer, replica.group_id))
+            .collect()
+    }
+
+    pub async fn declare_intact(&self) -> Result<(), Error> {
+        for (peer, group_id) in self.list_blocked_replicas() {
+            let request = DeclareIntact { group_id: Some(group_id) };
+            self.controller.rpc_client().call(&peer.address, &request, compute_deadline()).await?;
+        }
+        Ok(())
+    }
+
+    /// Ordered by group ID, so the controller comes first.
+    pub fn list_lost_quorums(&self) -> Vec<LostQuorum> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (peer, replica) in self.list_replicas() {
+            groups.entry(replica.group_id).or_default().push((peer, replica));
+        }
+        groups
+            .retain(|_, replicas| replicas.iter().all(|(_, replica)| replica.leader_id.is_none()));
+        let assess_group = |(group_id, replicas): (_, Vec<(&Peer, &ReplicaStatus)>)| {
+            let voters =
+                &replicas.iter().max_by_key(|(_, replica)| replica.membership_index)?.1.voters;
+            let peers = replicas.iter().map(|(peer, _)| *peer);
+            let surviving_voters: Vec<_> =
+                peers.filter(|peer| voters.contains(&peer.node_id)).cloned().collect();
+            (1..=voters.len() / 2).contains(&surviving_voters.len()).then_some(LostQuorum {
+                group_id,
+                voter_count: voters.len(),
+                surviving_voters,
+            })
+        };
+        groups.into_iter().filter_map(assess_group).collect()
+    }
+
+    /// Makes the surviving voters of each lost quorum its only voters. Can be repeated after an
+    /// interruption.
+    pub async fn recover_quorums(&self) -> Result<(), Error> {
+        let force = async |quorum: &LostQuorum| {
+            force_membership(
+                self.controller.rpc_client(),
+                quorum.group_id,
+                &quorum.surviving_voters,
+            )
+            .await
+        };
+        let quorums = self.list_lost_quorums();
+        let mut quorums = quorums.iter().peekable();
+        if let Some(quorum) = quorums.next_if(|quorum| quorum.group_id == CONTROLLER_GROUP_ID) {
+            force(quorum).await?;
+        }
+        // Unconditional, because an interrupted run may have forced the controller already.
+        let recover = Command::Recover { id_floor: 0, index_nodes: None };
+        let map: ClusterMap = self.controller.run_command(&recover, compute_deadline()).await?;
+        for quorum in quorums {
+            force(quorum).await?;
+        }
+
+        let mut missing = BTreeSet::from_iter((0..).map(RaftGroupId).take(map.groups.len()));
+        for (peer, replica) in self.list_replicas() {
+            if replica.voters.contains(&peer.node_id) {
+                missing.remove(&replica.group_id);
+            }
+        }
+        if missing.is_empty() {
+            return Ok(());
+        }
+        Err(Error::NoSurvivor(Vec::from_iter(missing.into_iter().map(describe_group)).join(", ")))
+    }
+}

@@ -1,0 +1,118 @@
+//! Restores a backup onto empty index nodes.
+//!
+//! A restore needs a new secret, so no process that still has a map, a bucket ID or a reclamation
+//! pass from the lost cluster can reach the restored one. The secret also counts restores, and each
+//! restore issues IDs from its own range, even if one backup is restored twice. The controller's
+//! rows are rewritten before their import, so no node ever sees them without the reclamation hold.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_consensus::protocol::Peer;
+use groupstore_consensus::recovery::{GroupImport, Rows};
+use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
+use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowPrefix, Transaction};
+use groupstore_controller::protocol::{Command, Rejection};
+use groupstore_controller::{
+    BootstrapError, CONTROLLER_GROUP_ID, ClusterMap, select_state_machine,
+};
+use groupstore_rpc::{Client, ClusterSecret};
+use groupstore_types::codec;
+
+use crate::backup::ProgressCallback;
+use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
+
+/// The number of disk IDs, bucket IDs and incarnations that can be issued between two restores.
+const IDS_PER_RESTORE: u32 = 1 << 24;
+const CONTROLLER_ROWS_PER_PAGE: usize = 64;
+
+impl Backup {
+    /// Checks that `secret` permits a restore, and returns the lowest ID to issue after it.
+    fn compute_id_floor(&self, secret: &ClusterSecret) -> Result<u32, Error> {
+        let restore_count = secret.restore_count;
+        if secret.cluster_id != self.manifest.cluster_id {
+            Err(Error::ForeignCluster(hex::encode(self.manifest.cluster_id)))
+        } else if !secret.is_restore_pending || restore_count <= self.manifest.restore_count {
+            Err(Error::SecretNotPrepared)
+        } else {
+            restore_count.checked_mul(IDS_PER_RESTORE).ok_or(Error::TooManyRestores(restore_count))
+        }
+    }
+
+    /// The controller is imported last, so an interrupted restore serves nothing.
+    pub async fn restore_cluster(
+        &self,
+        client: &Client,
+        index_addresses: &[String],
+        report_progress: ProgressCallback<'_>,
+    ) -> Result<(), Error> {
+        let id_floor = self.compute_id_floor(client.secret())?;
+        let nodes = Survivors::fetch(client, index_addresses).await?.nodes;
+        if let Some((peer, _)) = nodes.iter().find(|(_, replicas)| !replicas.is_empty()) {
+            return Err(Error::NodeNotEmpty(peer.address.clone()));
+        }
+        let peers = nodes.into_iter().map(|(peer, _)| peer).collect();
+        let (map, controller_rows) = self.rewrite_controller_rows(id_floor, peers).await?;
+        let start_import = |group_id: RaftGroupId| {
+            let voters = map.groups[usize::from(group_id.0)].iter();
+            let voters = voters.filter_map(|node_id| map.find_peer(*node_id)).collect();
+            GroupImport::new(client.clone(), group_id, voters)
+        };
+
+        stream::iter((0..).map(RaftGroupId).zip(&self.manifest.groups).skip(1))
+            .map(Ok::<_, Error>)
+            .try_for_each_concurrent(MAX_CONCURRENT_GROUPS, async |(group_id, group)| {
+                let mut import = start_import(group_id);
+                for page in &group.pages {
+                    let rows = self.read_page(group_id, page).await?;
+                    report_progress(rows.len());
+                    import.write_rows(rows).await?;
+                }
+                Ok(import.finish(group.elapsed_ms).await?)
+            })
+            .await?;
+        let mut import = start_import(CONTROLLER_GROUP_ID);
+        for rows in controller_rows.chunks(CONTROLLER_ROWS_PER_PAGE) {
+            import.write_rows(rows.to_vec()).await?;
+        }
+        Ok(import.finish(self.manifest.groups[0].elapsed_ms).await?)
+    }
+
+    /// Applies [`Command::Recover`] to an in-memory copy of the controller's rows.
+    async fn rewrite_controller_rows(
+        &self,
+        id_floor: u32,
+        peers: Vec<Peer>,
+    ) -> Result<(ClusterMap, Rows), Error> {
+        let (store, group) = (MemoryStore::default(), &self.manifest.groups[0]);
+        let prefix = RowPrefix::new(CONTROLLER_GROUP_ID, 0);
+        for page in &group.pages {
+            let rows = self.read_page(CONTROLLER_GROUP_ID, page).await?.into_iter();
+            let puts =
+                rows.map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
+            store.write(puts.collect())?;
+        }
+
+        let node_count = peers.len();
+        let command = codec::encode(&Command::Recover { id_floor, index_nodes: Some(peers) });
+        let (elapsed_ms, unix_time_ms) = (group.elapsed_ms, self.manifest.started_unix_ms);
+        let time = LogTime { elapsed_ms, previous_elapsed_ms: elapsed_ms, unix_time_ms };
+        let create_reader = || Reader::new(&store, CONTROLLER_GROUP_ID, 0);
+        let mut transaction = Transaction::new(create_reader());
+        let responses =
+            select_state_machine(CONTROLLER_GROUP_ID).apply(&mut transaction, time, &[&command])?;
+        let response: Result<ClusterMap, Rejection> =
+            codec::decode(&responses[0]).map_err(std::io::Error::from)?;
+        let map = response?;
+        let replica_count = map.settings.index_replica_count.into();
+        if node_count < replica_count {
+            return Err(BootstrapError::TooFewNodes { replica_count, node_count }.into());
+        }
+        store.write(transaction.into_mutations().collect())?;
+
+        let mut rows = Rows::new();
+        create_reader().scan(&[], &[0xff], &mut |key, value| {
+            rows.push((key.to_vec().into(), value.to_vec().into()));
+            Ok(ScanStep::Next)
+        })?;
+        Ok((map, rows))
+    }
+}
