@@ -6,7 +6,7 @@ use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{
-    Attributes, BodyDigest, BucketState, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
+    Attributes, BodyDigest, BucketState, CannedAcl, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
     CleanupKind, Content, ObjectSummary, ObjectValue, PartRow, RequestIdentity, ShardSettings,
     Tags, UploadId, UploadRow,
 };
@@ -48,6 +48,7 @@ pub enum Mutation {
     Put(Box<ObjectValue>),
     Delete,
     SetTags(Tags),
+    SetAcl(CannedAcl),
     CreateUpload {
         attributes: Attributes,
         checksum_scheme: Option<ChecksumScheme>,
@@ -90,13 +91,14 @@ pub struct Completion {
     pub value: ObjectValue,
 }
 
-/// A requirement on the current object. All but `Absent` require that it exists.
+/// A requirement on the current object. All but `Absent` and `OtherETag` need it to exist.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     Absent,
     Exists,
     /// Without quotes.
     ETag(String),
+    OtherETag(String),
     Size(u64),
     ModifiedUnixSeconds(u64),
 }

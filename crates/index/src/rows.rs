@@ -115,6 +115,17 @@ pub struct Attributes {
     /// Content headers and user metadata, by lowercase name. Returned as they were received.
     pub headers: Vec<(String, Vec<u8>)>,
     pub tags: Tags,
+    pub acl: CannedAcl,
+}
+
+/// Who may use an object or a bucket without a grant.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CannedAcl {
+    #[default]
+    Private,
+    AuthenticatedRead,
+    PublicRead,
+    PublicReadWrite,
 }
 
 /// The upload that created an object. Each extent of the object's content is one part.

@@ -6,6 +6,7 @@
 use std::io;
 
 use groupstore_consensus::{LogTime, Transaction};
+use groupstore_index::rows::CannedAcl;
 use groupstore_types::BucketId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ pub struct Bucket {
     pub name: String,
     pub created_unix_ms: u64,
     pub deletion: Option<Deletion>,
+    pub acl: CannedAcl,
     pub cors_rules: Vec<CorsRule>,
     pub lifecycle_rules: Vec<LifecycleRule>,
 }
@@ -34,6 +36,7 @@ pub enum Deletion {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum BucketChange {
+    SetAcl(CannedAcl),
     SetCorsRules(Vec<CorsRule>),
     SetLifecycleRules(Vec<LifecycleRule>),
     /// Supersedes any tentative attempt.
@@ -117,6 +120,7 @@ pub(super) fn create_bucket(
         name,
         created_unix_ms: time.unix_time_ms,
         deletion: None,
+        acl: CannedAcl::Private,
         cors_rules: Vec::new(),
         lifecycle_rules: Vec::new(),
     };
@@ -137,6 +141,7 @@ pub(super) fn change_bucket(
     };
     let is_committed = bucket.deletion == Some(Deletion::Committed);
     match change {
+        BucketChange::SetAcl(acl) => bucket.acl = acl,
         BucketChange::SetCorsRules(rules) => bucket.cors_rules = rules,
         BucketChange::SetLifecycleRules(rules) => bucket.lifecycle_rules = rules,
         BucketChange::BeginDeletion if !is_committed => {

@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use groupstore_index::protocol::{Mutation, Rejection};
-use groupstore_index::rows::{Attributes, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
+use groupstore_index::rows::{
+    Attributes, CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags,
+};
 use groupstore_types::ObjectKey;
 use serde::Serialize;
 
@@ -31,6 +33,8 @@ pub struct CopyOptions {
     pub part: Option<PartTarget>,
     pub headers: Option<Vec<(String, Vec<u8>)>>,
     pub tags: Option<Tags>,
+    /// A copy never inherits its source's ACL.
+    pub acl: CannedAcl,
     pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
@@ -63,6 +67,7 @@ impl ObjectStore {
         let (body, digest) = self.store_source(&request.object, source).await?;
         let attributes = Attributes {
             headers: options.headers.unwrap_or(value.attributes.headers),
+            acl: options.acl,
             tags: options.tags.unwrap_or(value.attributes.tags),
         };
         let content = body.content;

@@ -1,9 +1,11 @@
-//! PUT, DELETE and tagging.
+//! PUT, DELETE, and changes of tags and ACLs.
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use groupstore_index::protocol::Mutation;
-use groupstore_index::rows::{Attributes, BodyDigest, ChecksumAlgorithm, ETag, ObjectValue, Tags};
+use groupstore_index::rows::{
+    Attributes, BodyDigest, CannedAcl, ChecksumAlgorithm, ETag, ObjectValue, Tags,
+};
 use groupstore_types::ObjectKey;
 
 use super::WriteRequest;
@@ -57,6 +59,10 @@ impl ObjectStore {
 
     pub async fn delete_object(&self, request: WriteRequest) -> Result<(), GatewayError> {
         self.commit_bodiless(request, Mutation::Delete).await.map(drop)
+    }
+
+    pub async fn set_acl(&self, request: WriteRequest, acl: CannedAcl) -> Result<(), GatewayError> {
+        self.commit_bodiless(request, Mutation::SetAcl(acl)).await.map(drop)
     }
 
     pub async fn set_tags(&self, request: WriteRequest, tags: Tags) -> Result<(), GatewayError> {

@@ -9,7 +9,9 @@ use s3s::dto::*;
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::request_id::derive_request_id;
-use super::{buckets, copy, cors, lifecycle, listing, multipart, read, tagging, write};
+use super::{
+    Settings, acl, buckets, copy, cors, lifecycle, listing, multipart, read, tagging, write,
+};
 use crate::Catalog;
 use crate::objects::ObjectStore;
 use crate::operations::WriteRequest;
@@ -20,7 +22,7 @@ pub type Reply<T> = S3Result<S3Response<T>>;
 pub struct Api {
     pub objects: Arc<ObjectStore>,
     pub catalog: Arc<Catalog>,
-    pub region: String,
+    pub settings: Settings,
 }
 
 pub fn require_bucket<T>(bucket: Option<T>) -> S3Result<T> {
@@ -101,12 +103,15 @@ implement_operations! {
         multipart::upload_part(UploadPartInput) -> UploadPartOutput,
     ],
     repeatable: [
+        acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput,
+        acl::put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput,
+        acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput,
+        acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput,
         buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput,
         buckets::delete_bucket(DeleteBucketInput) -> DeleteBucketOutput,
         buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput,
         buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
         buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
-        buckets::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput,
         copy::copy_object(CopyObjectInput) -> CopyObjectOutput,
         copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,
         cors::put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput,
@@ -131,7 +136,6 @@ implement_operations! {
         read::get_object(GetObjectInput) -> GetObjectOutput,
         read::head_object(HeadObjectInput) -> HeadObjectOutput,
         read::get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput,
-        read::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput,
         tagging::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput,
         tagging::put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput,
         tagging::delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput,

@@ -14,11 +14,14 @@ use s3s::path::S3Path;
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::MAX_XML_BODY_BYTES;
+use super::acl::{PublicCaller, reject_disabled_acl};
 use super::api::Api;
 use super::headers::{get_text, reject_unsupported};
 use super::signing::list_parameters;
 
-const SCOPED_BUCKET_OPERATIONS: [&str; 8] = [
+const SCOPED_BUCKET_OPERATIONS: [&str; 9] = [
+    // Tools create their destination before writing to it, which changes nothing if it exists.
+    "CreateBucket",
     "DeleteObjects",
     "GetBucketLocation",
     "GetBucketVersioning",
@@ -32,7 +35,7 @@ const SCOPED_BUCKET_OPERATIONS: [&str; 8] = [
 pub fn check_access(is_permitted: bool) -> S3Result {
     is_permitted
         .then_some(())
-        .ok_or_else(|| s3_error!(AccessDenied, "The access key does not permit this."))
+        .ok_or_else(|| s3_error!(AccessDenied, "The request needs an access key that permits it."))
 }
 
 pub fn is_caller<T>(request: &S3Request<T>, predicate: impl FnOnce(&AccessKey) -> bool) -> bool {
@@ -72,30 +75,41 @@ impl S3Auth for Api {
     }
 }
 
+fn is_granted(caller: &AccessKey, context: &S3AccessContext) -> bool {
+    let operation = context.s3_op().name();
+    match context.s3_path() {
+        _ if caller.is_admin => true,
+        S3Path::Root => operation == "ListBuckets",
+        S3Path::Bucket { bucket } => {
+            SCOPED_BUCKET_OPERATIONS.contains(&operation) && caller.is_bucket_visible(bucket)
+        }
+        S3Path::Object { bucket, key } => {
+            let is_read = context.method().is_safe() && operation != "ListParts";
+            caller.is_permitted(
+                if is_read { Permission::Read } else { Permission::Write },
+                bucket,
+                key,
+            )
+        }
+    }
+}
+
 #[async_trait]
 impl S3Access for Api {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result {
-        let Some(credentials) = context.credentials() else {
-            return Err(s3_error!(AccessDenied, "Anonymous access is not allowed."));
+        let key = match context.credentials() {
+            Some(credentials) => Some(self.resolve_key(&credentials.access_key).await?),
+            None => None,
         };
-        let caller = self.resolve_key(&credentials.access_key).await?;
-        let operation = context.s3_op().name();
-        check_access(match context.s3_path() {
-            _ if caller.is_admin => true,
-            S3Path::Root => operation == "ListBuckets",
-            // Tools create their destination before writing to it, which changes nothing if it exists.
-            S3Path::Bucket { bucket } => {
-                (operation == "CreateBucket" || SCOPED_BUCKET_OPERATIONS.contains(&operation))
-                    && caller.is_bucket_visible(bucket)
-            }
-            S3Path::Object { bucket, key }
-                if context.method().is_safe() && operation != "ListParts" =>
-            {
-                caller.is_permitted(Permission::Read, bucket, key)
-            }
-            S3Path::Object { bucket, key } => caller.is_permitted(Permission::Write, bucket, key),
-        })?;
-        context.extensions_mut().insert(caller);
+        let public_caller = PublicCaller { is_authenticated: key.is_some() };
+        if let Some(key) = key.filter(|key| is_granted(key, context)) {
+            context.extensions_mut().insert(key);
+        } else {
+            let bucket = context.s3_path().get_bucket_name().unwrap_or_default();
+            Box::pin(public_caller.check_operation(self, bucket, context.s3_op().name())).await?;
+            context.extensions_mut().insert(public_caller);
+        }
+        reject_disabled_acl(self, context.headers())?;
         let version_id = list_parameters(context.uri()).find(|(name, _)| name == "versionId");
         check_version_id(version_id.as_ref().map(|(_, value)| &**value))?;
         let length = get_text(context.headers(), CONTENT_LENGTH).and_then(|text| text.parse().ok());

@@ -1,10 +1,12 @@
 //! Bucket operations.
 
 use groupstore_controller::catalog::{BucketChange, Deletion};
+use groupstore_index::rows::CannedAcl;
 use groupstore_types::codec;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, s3_error};
 
+use super::acl::parse_acl;
 use super::api::{Api, Reply, require_bucket};
 use super::auth::{check_access, is_caller};
 use super::response::{convert_timestamp, create_owner};
@@ -21,19 +23,24 @@ pub async fn create_bucket(
     let input = &request.input;
     let configuration = input.create_bucket_configuration.as_ref();
     let region = configuration.and_then(|configuration| configuration.location_constraint.as_ref());
-    if region.is_some_and(|region| !["", &api.region].contains(&region.as_str())) {
+    if region.is_some_and(|region| !["", &api.settings.region].contains(&region.as_str())) {
         return Err(s3_error!(
             InvalidLocationConstraint,
             "The cluster's region is {}.",
-            api.region
+            api.settings.region
         ));
     }
+    let acl = parse_acl(&request.headers)?;
     let is_admin = is_caller(request, |key| key.is_admin);
     if is_admin {
-        api.objects.create_bucket(&api.catalog, &input.bucket).await?;
+        let id = api.objects.create_bucket(&api.catalog, &input.bucket).await?.id;
+        if acl != CannedAcl::Private {
+            api.catalog.change_bucket(&input.bucket, id, BucketChange::SetAcl(acl)).await?;
+        }
     }
     // The lookup also replaces a cached bucket of the same name.
-    check_access(api.catalog.fetch_bucket(&input.bucket).await?.is_some() || is_admin)?;
+    let exists = api.catalog.fetch_bucket(&input.bucket).await?.is_some();
+    check_access(is_admin || (exists && acl == CannedAcl::Private))?;
     Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{}", input.bucket)) }))
 }
 
@@ -52,7 +59,7 @@ pub async fn head_bucket(
     request: &S3Request<HeadBucketInput>,
 ) -> Reply<HeadBucketOutput> {
     api.fetch_bucket(&request.input.bucket).await?;
-    let bucket_region = Some(api.region.clone());
+    let bucket_region = Some(api.settings.region.clone());
     Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
 }
 
@@ -61,7 +68,8 @@ pub async fn get_bucket_location(
     request: &S3Request<GetBucketLocationInput>,
 ) -> Reply<GetBucketLocationOutput> {
     api.fetch_bucket(&request.input.bucket).await?;
-    let location_constraint = (api.region != "us-east-1").then(|| api.region.clone().into());
+    let location_constraint =
+        (api.settings.region != "us-east-1").then(|| api.settings.region.clone().into());
     Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
 }
 
@@ -74,26 +82,7 @@ pub async fn get_bucket_versioning(
     Ok(S3Response::new(Default::default()))
 }
 
-/// The ACL `private`, which is the only one.
-pub fn list_owner_grants() -> Vec<Grant> {
-    let (Owner { id, display_name }, type_) =
-        (create_owner(), Type::from_static(Type::CANONICAL_USER));
-    let grantee = Some(Grantee { id, display_name, type_, email_address: None, uri: None });
-    vec![Grant { grantee, permission: Some(Permission::from_static(Permission::FULL_CONTROL)) }]
-}
-
-pub async fn get_bucket_acl(
-    api: &Api,
-    request: &S3Request<GetBucketAclInput>,
-) -> Reply<GetBucketAclOutput> {
-    api.fetch_bucket(&request.input.bucket).await?;
-    Ok(S3Response::new(GetBucketAclOutput {
-        owner: Some(create_owner()),
-        grants: Some(list_owner_grants()),
-    }))
-}
-
-/// Replaces a bucket's rules. This gateway uses them at once.
+/// Replaces a bucket's ACL or rules. This gateway uses them at once.
 pub async fn configure_bucket<T: Default>(api: &Api, name: &str, change: BucketChange) -> Reply<T> {
     if codec::encode(&change).len() > MAX_RULE_BYTES {
         return Err(s3_error!(InvalidRequest, "The rules exceed {MAX_RULE_BYTES} bytes."));
@@ -119,13 +108,13 @@ pub async fn list_buckets(
             && is_caller(request, |key| key.is_bucket_visible(&bucket.name))
             && input.prefix.as_ref().is_none_or(|prefix| bucket.name.starts_with(prefix))
             && input.continuation_token.as_ref().is_none_or(|first_name| bucket.name >= *first_name)
-            && input.bucket_region.as_ref().is_none_or(|region| *region == api.region)
+            && input.bucket_region.as_ref().is_none_or(|region| *region == api.settings.region)
     });
     let continuation_token = buckets.get(max_buckets as usize).map(|bucket| bucket.name.clone());
     let buckets = buckets.into_iter().take(max_buckets as usize).map(|bucket| Bucket {
         name: Some(bucket.name),
         creation_date: Some(convert_timestamp(bucket.created_unix_ms)),
-        bucket_region: Some(api.region.clone()),
+        bucket_region: Some(api.settings.region.clone()),
     });
     Ok(S3Response::new(ListBucketsOutput {
         buckets: Some(buckets.collect()),

@@ -46,6 +46,9 @@ pub fn parse_write_conditions(headers: &HeaderMap) -> S3Result<Vec<Condition>> {
     conditions
         .map(|(name, value)| match value.to_str().unwrap_or_default() {
             "*" if name == header::IF_NONE_MATCH => Ok(Condition::Absent),
+            etag if name == header::IF_NONE_MATCH && !etag.contains(',') => {
+                Ok(Condition::OtherETag(etag.trim_start_matches("W/").trim_matches('"').into()))
+            }
             etag if name == header::IF_MATCH && !etag.contains(',') => {
                 Ok(create_etag_condition(etag))
             }

@@ -73,6 +73,7 @@ pub async fn copy_object(
     let algorithm = input.checksum_algorithm.as_ref().map(ChecksumAlgorithm::as_str);
     let options = CopyOptions {
         part: None,
+        acl: attributes.acl,
         headers: is_replacement(metadata_directive)?.then_some(attributes.headers),
         tags: is_replacement(tagging_directive)?.then_some(attributes.tags),
         checksum_algorithm: algorithm.map(parse_algorithm).transpose()?,

@@ -5,7 +5,7 @@ use http::{HeaderMap, HeaderValue, Request, Response, header};
 use s3s::dto::*;
 use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
 
-use super::Domains;
+use super::Settings;
 use super::api::{Api, Reply};
 use super::buckets::configure_bucket;
 use super::headers::{get_text, parse_header};
@@ -34,11 +34,11 @@ fn is_match(pattern: &str, text: &str) -> bool {
 }
 
 impl CorsRequest {
-    pub(super) fn parse(request: &Request<Body>, domains: &Domains) -> Option<Box<Self>> {
+    pub fn parse(request: &Request<Body>, settings: &Settings) -> Option<Box<Self>> {
         let get_header = |name| get_text(request.headers(), name);
         Some(Box::new(Self {
             origin: get_header("origin")?.into(),
-            bucket: domains.split_target(request).0.into(),
+            bucket: settings.split_target(request).0.into(),
             method: get_header("access-control-request-method")
                 .unwrap_or(request.method().as_str())
                 .into(),

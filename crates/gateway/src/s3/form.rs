@@ -15,6 +15,8 @@ use s3s::xml::{Deserialize, Deserializer, Serialize, Serializer};
 use s3s::{Body, S3Error, S3Result, s3_error};
 
 use super::Service;
+use super::acl::{PublicCaller, reject_disabled_acl};
+use super::api::Api;
 use super::auth::check_access;
 use super::body::UndecodedBytes;
 use super::checksums::ExpectedDigest;
@@ -83,7 +85,7 @@ async fn read_fields(form: &mut Multipart<'static>) -> S3Result<(FormFields, Fie
 }
 
 /// Interprets the fields as the headers of a PUT.
-fn parse_fields(fields: &FormFields) -> S3Result<(Attributes, ExpectedDigest)> {
+fn parse_fields(api: &Api, fields: &FormFields) -> S3Result<(Attributes, ExpectedDigest)> {
     let headers = (fields.0.iter())
         .map(|(name, value)| (if name == "acl" { "x-amz-acl" } else { name }, value))
         .filter(|(name, _)| {
@@ -94,6 +96,7 @@ fn parse_fields(fields: &FormFields) -> S3Result<(Attributes, ExpectedDigest)> {
         .map(|(name, value)| parse_header(name, value.as_bytes()))
         .collect::<S3Result<HeaderMap>>()?;
     reject_unsupported(&headers)?;
+    reject_disabled_acl(api, &headers)?;
     let mut attributes = extract_attributes(&headers)?;
     if let Some(xml) = fields.find_field("tagging") {
         let tagging = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()));
@@ -105,7 +108,7 @@ fn parse_fields(fields: &FormFields) -> S3Result<(Attributes, ExpectedDigest)> {
 
 pub async fn post_object(service: &Service, request: Request<Body>) -> S3Result<Response<Body>> {
     let api = &service.api;
-    let bucket = match service.domains.split_target(&request) {
+    let bucket = match api.settings.split_target(&request) {
         (bucket, "") if !bucket.is_empty() => bucket.to_owned(),
         _ => return Err(s3_error!(MethodNotAllowed, "A form must be posted to a bucket.")),
     };
@@ -119,11 +122,17 @@ pub async fn post_object(service: &Service, request: Request<Body>) -> S3Result<
 
     let (key, environment) = (fields.get_field("key")?, api.objects.environment());
     check_key(key)?;
-    let caller = fields.verify_signature(api).await?;
-    check_access(caller.is_permitted(Permission::Write, &bucket, key))?;
-    let (min_size, max_size) =
-        fields.check_policy(environment.system.get_unix_time_ms())?.into_inner();
-    let (attributes, expected) = parse_fields(&fields)?;
+    let (mut access_key, mut sizes) = (String::new(), 0..=u64::MAX);
+    if fields.find_field("policy").is_some() {
+        let caller = fields.verify_signature(api).await?;
+        check_access(caller.is_permitted(Permission::Write, &bucket, key))?;
+        sizes = fields.check_policy(environment.system.get_unix_time_ms())?;
+        access_key.clone_from(&caller.credential.access_key);
+    } else {
+        PublicCaller { is_authenticated: false }.check_operation(api, &bucket, "PutObject").await?;
+    }
+    let (min_size, max_size) = sizes.into_inner();
+    let (attributes, expected) = parse_fields(api, &fields)?;
     let object = api.resolve_object(&bucket, key).await?;
 
     let (mut data, max_size) = (Vec::new(), max_size.min(MAX_FILE_SIZE));
@@ -148,7 +157,7 @@ pub async fn post_object(service: &Service, request: Request<Body>) -> S3Result<
     }
 
     let token = fields.find_field("idempotency-key").map(str::as_bytes);
-    let request_id = scope_request_id(token, &caller.credential.access_key, &object, environment);
+    let request_id = scope_request_id(token, &access_key, &object, environment);
     let stream = stream::iter([Ok(Bytes::from(data))]);
     let source = BodySource { stream, size, checksum_algorithm: expected.algorithm };
     let write = WriteRequest::new(object, request_id);

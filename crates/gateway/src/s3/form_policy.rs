@@ -38,8 +38,7 @@ impl FormFields {
 
     /// Returns the key that signed the policy, with SigV4 or SigV2.
     pub async fn verify_signature(&self, api: &Api) -> S3Result<Arc<AccessKey>> {
-        let policy = (self.find_field("policy"))
-            .ok_or_else(|| s3_error!(AccessDenied, "Anonymous access is not allowed."))?;
+        let policy = self.get_field("policy")?;
         let (key, result);
         if let Some(credential) = self.find_field("x-amz-credential") {
             let signature = hex::decode(self.get_field("x-amz-signature")?).unwrap_or_default();
@@ -97,10 +96,9 @@ impl FormFields {
             }
             covered_names.push(name);
         }
-        match self
-            .0
-            .keys()
-            .find(|name| !name.starts_with("x-ignore-") && !covered_names.contains(&name.as_str()))
+        let is_exempt =
+            |name: &str| name.starts_with("x-ignore-") || name.starts_with("x-amz-checksum-");
+        match self.0.keys().find(|name| !is_exempt(name) && !covered_names.contains(&name.as_str()))
         {
             Some(name) => Err(s3_error!(AccessDenied, "The policy has no condition on {name}.")),
             None => Ok(sizes),

@@ -6,6 +6,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Uri, header};
 use s3s::header::X_AMZ_TAGGING;
 use s3s::{S3Result, s3_error};
 
+use super::acl::parse_acl;
 use super::response::OWNER_ID;
 use super::signing::list_parameters;
 use super::tagging::parse_tagging_header;
@@ -23,8 +24,7 @@ const CONTENT_HEADERS: [&str; 6] = [
 ];
 
 /// Prefixes of headers that change a request's meaning, with the values that are harmless.
-const UNSUPPORTED_HEADERS: [(&str, &[&str]); 14] = [
-    ("x-amz-acl", &["private", "bucket-owner-full-control"]),
+const UNSUPPORTED_HEADERS: [(&str, &[&str]); 13] = [
     ("x-amz-bucket-object-lock-enabled", &["false"]),
     ("x-amz-copy-source-server-side-encryption", &[]),
     ("x-amz-expected-bucket-owner", &[OWNER_ID]),
@@ -111,6 +111,7 @@ pub fn extract_attributes(headers: &HeaderMap) -> S3Result<Attributes> {
     let tags = headers.get(X_AMZ_TAGGING).map(|value| parse_tagging_header(value.as_bytes()));
     Ok(Attributes {
         headers: extract_stored_headers(headers)?,
+        acl: parse_acl(headers)?,
         tags: tags.transpose()?.unwrap_or_default(),
     })
 }

@@ -9,6 +9,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
+use super::acl::PublicCaller;
 use super::api::{Api, Reply};
 use super::auth::check_permission;
 use super::checksums::{format_algorithm, format_type};
@@ -45,7 +46,9 @@ async fn fetch_listing<I, T: Listable>(
 ) -> S3Result<Listing<T>> {
     let get_parameter = |name| find_parameter(&request.uri, name).unwrap_or_default().into_owned();
     let (prefix, delimiter) = (get_parameter("prefix"), get_parameter("delimiter"));
-    check_permission(request, permission, bucket, &prefix)?;
+    if request.extensions.get::<PublicCaller>().is_none() {
+        check_permission(request, permission, bucket, &prefix)?;
+    }
     let encode_name: fn(String) -> String = match get_parameter("encoding-type").as_str() {
         "" => |name| name,
         EncodingType::URL => |name| utf8_percent_encode(&name, URL_ENCODED_BYTES).collect(),

@@ -3,6 +3,7 @@
 //! `s3s` parses, authenticates and serializes. This module adds what it lacks around it: CORS,
 //! browser forms, limits on buffering, and corrections to requests and responses.
 
+mod acl;
 mod api;
 mod auth;
 mod body;
@@ -41,14 +42,21 @@ use crate::objects::ObjectStore;
 /// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
 const MAX_XML_BODY_BYTES: usize = 8 << 20;
 
-/// The domains under which `BUCKET.DOMAIN` names a bucket. Any other host uses the path style.
 #[derive(Clone)]
-struct Domains(Vec<String>);
+pub struct Settings {
+    pub region: String,
+    /// The domains under which `BUCKET.DOMAIN` names a bucket. Any other host uses the path style.
+    pub domains: Vec<String>,
+    /// Lets canned ACLs permit anonymous requests, for a CDN or an application that cannot sign.
+    /// Off by default, because any key that can write could then publish its objects. See
+    /// `journal/s3-protocol.md`.
+    pub allows_public_acls: bool,
+}
 
-impl Domains {
+impl Settings {
     fn find_bucket<'a>(&self, host: &'a str) -> Option<&'a str> {
         let name = host.split(':').next()?;
-        let prefixes = self.0.iter().filter_map(|domain| name.strip_suffix(domain));
+        let prefixes = self.domains.iter().filter_map(|domain| name.strip_suffix(domain));
         prefixes.min_by_key(|prefix| prefix.len())?.strip_suffix('.')
     }
 
@@ -62,7 +70,7 @@ impl Domains {
     }
 }
 
-impl S3Host for Domains {
+impl S3Host for Settings {
     fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
         Ok(self
             .find_bucket(host)
@@ -74,20 +82,22 @@ impl S3Host for Domains {
 pub struct Service {
     inner: S3Service,
     api: Api,
-    domains: Domains,
     form_memory: Semaphore,
 }
 
 impl Service {
-    /// Also keeps `catalog` current until the service is dropped.
     pub fn start(
         objects: Arc<ObjectStore>,
         catalog: Catalog,
         region: String,
         domains: Vec<String>,
     ) -> Arc<Self> {
-        let (api, domains) =
-            (Api { objects, catalog: Arc::new(catalog), region }, Domains(domains));
+        Self::new(objects, catalog, Settings { region, domains, allows_public_acls: false })
+    }
+
+    /// Also keeps `catalog` current until the service is dropped.
+    pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Arc<Self> {
+        let api = Api { objects, catalog: Arc::new(catalog), settings };
         tokio::spawn(api.catalog.clone().refresh_periodically());
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BODY_BYTES;
@@ -95,13 +105,13 @@ impl Service {
         builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         builder.set_auth(api.clone());
         builder.set_access(api.clone());
-        builder.set_host(domains.clone());
+        builder.set_host(api.settings.clone());
         let form_memory = Semaphore::new(form::MAX_BUFFERED_BYTES);
-        Arc::new(Self { inner: builder.build(), api, domains, form_memory })
+        Arc::new(Self { inner: builder.build(), api, form_memory })
     }
 
     pub async fn call(&self, request: Request<Body>) -> Result<Response<Body>, StdError> {
-        let cors_request = cors::CorsRequest::parse(&request, &self.domains);
+        let cors_request = cors::CorsRequest::parse(&request, &self.api.settings);
         if request.method() == Method::OPTIONS {
             let response = Box::pin(cors::answer_preflight(&self.api, cors_request)).await;
             return Ok(response.or_else(S3Error::to_http_response)?);

@@ -1,5 +1,6 @@
-//! GetObject, HeadObject, GetObjectAttributes and GetObjectAcl.
+//! GetObject, HeadObject and GetObjectAttributes.
 
+use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{Checksum, Content, ObjectRow, ObjectValue};
 use groupstore_types::ObjectKey;
 use http::{HeaderMap, StatusCode, header};
@@ -8,15 +9,18 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 use tokio::time::Instant;
 
+use super::acl::PublicCaller;
 use super::api::{Api, Reply};
-use super::buckets::list_owner_grants;
+use super::auth::check_access;
 use super::checksums::{ChecksumFields, format_type};
 use super::conditions::{parse_date, parse_read_conditions};
 use super::headers::{get_text, override_headers, parse_header, restore_headers};
 use super::lifecycle::format_expiration;
 use super::listing::parse_page_size;
 use super::multipart::parse_part_number;
-use super::response::{UnquotedETag, convert_timestamp, create_owner, format_etag};
+use super::response::{UnquotedETag, convert_timestamp, format_etag};
+use super::signing::list_parameters;
+use crate::GatewayError;
 use crate::objects::start_deadline;
 use crate::operations::ConditionFailure;
 
@@ -96,7 +100,22 @@ async fn describe_object<T>(
 ) -> S3Result<(Box<S3Response<GetObjectOutput>>, Option<Selection>)> {
     let bucket = api.resolve_bucket(target.bucket).await?;
     let object = ObjectKey { bucket_id: bucket.id, key: target.key.into() };
-    let row = api.objects.get_row(&object, deadline).await?;
+    let row = api.objects.get_row(&object, deadline).await;
+    if let Some(caller) = request.extensions.get::<PublicCaller>() {
+        check_access(match &row {
+            Ok(row) => caller.can_read(row.value.attributes.acl),
+            // Only a caller who may list the bucket learns which keys are absent.
+            Err(GatewayError::Rejected(Rejection::NoSuchKey)) => caller.can_read(bucket.acl),
+            Err(_) => true,
+        })?;
+        if list_parameters(&request.uri).any(|(name, _)| name.starts_with("response-")) {
+            return Err(s3_error!(
+                InvalidRequest,
+                "Public access cannot override response headers."
+            ));
+        }
+    }
+    let row = row?;
     let (attributes, size) = (&row.value.attributes, row.value.digest.size);
     let mut headers = restore_headers(&attributes.headers)?;
     override_headers(&mut headers, &request.uri)?;
@@ -247,14 +266,4 @@ pub async fn get_object_attributes(
     let mut response = S3Response::new(output);
     response.extensions.insert(UnquotedETag);
     Ok(response)
-}
-
-pub async fn get_object_acl(
-    api: &Api,
-    request: &S3Request<GetObjectAclInput>,
-) -> Reply<GetObjectAclOutput> {
-    let input = &request.input;
-    api.get_row(&input.bucket, &input.key).await?;
-    let (owner, grants) = (Some(create_owner()), Some(list_owner_grants()));
-    Ok(S3Response::new(GetObjectAclOutput { owner, grants, request_charged: None }))
 }

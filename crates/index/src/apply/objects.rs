@@ -11,7 +11,7 @@ use super::{Applier, ApplyError, ApplyResult};
 use crate::keys::encode_object_key;
 use crate::protocol::{Condition, Mutation, Receipt, Rejection};
 use crate::requests::{create_receipt, find_original_outcome};
-use crate::rows::{Content, ObjectRow, RequestIdentity};
+use crate::rows::{Attributes, Content, ObjectRow, RequestIdentity};
 
 impl Applier<'_, '_> {
     pub(super) fn mutate_object(
@@ -71,9 +71,10 @@ impl Applier<'_, '_> {
                 }
             }
             Mutation::SetTags(tags) => {
-                let mut row = current.clone().ok_or(Rejection::NoSuchKey)?;
-                row.value.attributes.tags = tags;
-                self.transaction.put(row_key.clone(), &row);
+                self.update_attributes(&row_key, &current, |attributes| attributes.tags = tags)?
+            }
+            Mutation::SetAcl(acl) => {
+                self.update_attributes(&row_key, &current, |attributes| attributes.acl = acl)?
             }
             Mutation::CreateUpload { attributes, checksum_scheme } => {
                 let upload_id = self.create_upload(object, request.id, attributes, checksum_scheme);
@@ -98,6 +99,18 @@ impl Applier<'_, '_> {
             None => self.requests.record_outcome(self.transaction, request, Ok(receipt.clone())),
         }
         Ok(receipt)
+    }
+
+    fn update_attributes(
+        &mut self,
+        row_key: &[u8],
+        current: &Option<ObjectRow>,
+        update: impl FnOnce(&mut Attributes),
+    ) -> ApplyResult {
+        let mut row = current.clone().ok_or(Rejection::NoSuchKey)?;
+        update(&mut row.value.attributes);
+        self.transaction.put(row_key.into(), &row);
+        Ok(())
     }
 
     pub(super) fn expire_objects(
@@ -130,12 +143,14 @@ impl Applier<'_, '_> {
 }
 
 fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -> ApplyResult {
+    let has_etag = |row: &ObjectRow, etag: &str| row.value.digest.etag.to_string() == etag;
     for condition in conditions {
         let is_met = match (condition, current) {
             (Condition::Absent, _) => current.is_none(),
+            (Condition::OtherETag(etag), _) => !current.is_some_and(|row| has_etag(row, etag)),
             (_, None) => return Err(Rejection::NoSuchKey.into()),
             (Condition::Exists, _) => true,
-            (Condition::ETag(etag), Some(row)) => row.value.digest.etag.to_string() == *etag,
+            (Condition::ETag(etag), Some(row)) => has_etag(row, etag),
             (Condition::Size(size), Some(row)) => row.value.digest.size == *size,
             (Condition::ModifiedUnixSeconds(seconds), Some(row)) => {
                 row.modified_unix_ms / 1000 == *seconds
