@@ -1,12 +1,14 @@
 //! Turns successive samples of every node's metrics into rates and latency quantiles.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_controller::ClusterMap;
 use groupstore_rpc::{Client, Lane, Method, Request, Router};
 use groupstore_types::NodeId;
 use prometheus::proto::MetricType;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -128,6 +130,9 @@ impl Sample {
                 }
             }
         }
+        // The exported counter has whole seconds only.
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        sample.counters.insert("process_cpu_seconds_total".into(), cpu_time.as_secs_f64());
         sample
     }
 

@@ -45,7 +45,7 @@ let isPaused = false;
 const formatCount = (value = 0) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
 const formatCompact = (value) => value.toLocaleString("en", { notation: "compact" });
 const formatSeconds = (value = 0) => (value >= 1 ? `${formatCount(value)} s` : `${formatCount(value * 1000)} ms`);
-const formatLabel = (key) => key[0].toUpperCase() + key.slice(1).replaceAll("_", " ");
+const formatLabel = (key) => key.replaceAll("_", " ").replace(/md5|^.|r(?=aft)/g, (text) => text.toUpperCase());
 const formatStage = (key) => STAGE_TITLES.get(key) ?? formatLabel(key);
 
 function formatBytes(value = 0) {
@@ -127,7 +127,7 @@ function drawTiles(cluster, { rates, stages }) {
     ["GET per second", formatCount(rates.get_succeeded), `${formatBytes(rates.get_bytes)}/s`],
     ["Request p99", formatSeconds(stages.gateway_request?.p99), `p50 ${formatSeconds(stages.gateway_request?.p50)}`],
     ["SlowDown per second", formatCount(rates.slow_down), `${formatCount(rates.server_error)} errors per second`, rates.slow_down > 0],
-    ["Failures survivable", `${cluster.tolerated_storage_failures} + ${cluster.tolerated_index_failures}`, "storage domains + index nodes"],
+    ["Failures survivable", `${cluster.tolerated_storage_failures} + ${cluster.tolerated_index_failures}`, "storage + index"],
     ["Free space", formatBytes(cluster.free_bytes), `of ${formatBytes(cluster.capacity_bytes)}`],
   ];
   const createTile = ([title, value, detail, isWarning]) =>
