@@ -131,7 +131,8 @@ impl Sample {
             }
         }
         // The exported counter has whole seconds only.
-        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let cpu_time =
+            Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         sample.counters.insert("process_cpu_seconds_total".into(), cpu_time.as_secs_f64());
         sample
     }
