@@ -4,7 +4,10 @@
 //! The answers give it a [`Floor`], which bounds every vote and acknowledgement that it may have
 //! forgotten. It then adopts the floor's term, counts as having voted in it, and acknowledges
 //! leaders again. Until its own log reaches the floor, it does not campaign and votes only for a
-//! log that does. `rejoin/model.rs` checks the rule exhaustively.
+//! log that does. `model.rs` checks the rule exhaustively.
+
+#[cfg(test)]
+mod model;
 
 use std::collections::BTreeSet;
 
