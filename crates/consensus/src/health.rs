@@ -18,8 +18,11 @@ const SLOW_LEADER_FACTOR: f32 = 3.0;
 /// Longer than a heartbeat interval, so that the followers' reports cover the same stall.
 const SLOW_LEADER_TICKS: u32 = 4;
 const MAX_REPORT_AGE_TICKS: u32 = 8;
-/// How long a follower must have been able to lead before it gets leadership for balance.
-const STABLE_FOLLOWER_TICKS: u32 = 120;
+/// A follower is stable while it can lead and reports at least this often. One that was stalled
+/// reports a delay from before the stall.
+const MAX_STABLE_REPORT_AGE_TICKS: u32 = 4;
+const STABLE_TICKS_TO_REPLACE_SLOW_LEADER: u32 = 8;
+const STABLE_TICKS_TO_BALANCE: u32 = 120;
 
 /// What a follower reports for each heartbeat.
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
@@ -69,8 +72,10 @@ impl HealthTracker {
         self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
         self.followers.retain(|_, follower| {
             follower.age_ticks += 1;
+            let is_stable =
+                follower.report.can_lead && follower.age_ticks <= MAX_STABLE_REPORT_AGE_TICKS;
             follower.stable_ticks =
-                if follower.report.can_lead { follower.stable_ticks.saturating_add(1) } else { 0 };
+                if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
             follower.age_ticks <= MAX_REPORT_AGE_TICKS
         });
     }
@@ -101,11 +106,13 @@ impl HealthTracker {
             |FollowerHealth { report, stable_ticks, .. }: &FollowerHealth| match reason {
                 TransferReason::SlowLeader => {
                     let limit_ms = SLOW_LEADER_FACTOR * report.peak_delay_ms.max(NORMAL_DELAY_MS);
-                    self.slow_ticks >= SLOW_LEADER_TICKS && self.average_delay_ms > limit_ms
+                    self.slow_ticks >= SLOW_LEADER_TICKS
+                        && self.average_delay_ms > limit_ms
+                        && *stable_ticks >= STABLE_TICKS_TO_REPLACE_SLOW_LEADER
                 }
                 TransferReason::Balance { leader_count } => {
                     report.leader_count + 2 <= leader_count
-                        && *stable_ticks >= STABLE_FOLLOWER_TICKS
+                        && *stable_ticks >= STABLE_TICKS_TO_BALANCE
                         && is_as_fast(report)
                 }
                 TransferReason::Departure => true,

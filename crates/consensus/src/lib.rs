@@ -32,6 +32,9 @@ pub use node::{ConsensusNode, NodeOptions, NodeResources};
 use serde::{Deserialize, Serialize};
 pub use throttle::ReplicaThrottle;
 
+pub(crate) fn knob(n: &str, d: u64) -> u64 {
+    std::env::var(n).map_or(d, |v| v.parse().unwrap())
+}
 /// Group IDs are below this bound.
 pub const MAX_GROUP_COUNT: usize = 1025;
 

@@ -44,7 +44,11 @@ pub struct NodeOptions {
 
 impl Default for NodeOptions {
     fn default() -> Self {
-        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 4 }
+        Self {
+            max_log_file_bytes: 128 << 20,
+            retained_log_file_count: 8,
+            apply_worker_count: crate::knob("RW", 2) as usize,
+        }
     }
 }
 
@@ -99,6 +103,7 @@ impl ConsensusNode {
             disk_delay: Duration::ZERO,
             leader_count: 0,
             is_stopping: false,
+            is_proposal_due: false,
         };
         let driver = Driver::new(
             context,

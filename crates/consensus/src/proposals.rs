@@ -14,7 +14,7 @@ use crate::protocol::{Execute, GroupError, Operation};
 use crate::wire::{CommandBatch, EntryId};
 
 /// While this many entries await commit, new commands accumulate into the next entry.
-const MAX_UNCOMMITTED_ENTRIES: usize = 4;
+const MAX_UNCOMMITTED_ENTRIES: usize = 16;
 const MAX_ENTRY_COMMANDS: usize = 4096;
 const MAX_ENTRY_BYTES: usize = 1 << 20;
 
@@ -61,13 +61,19 @@ impl ProposalQueue {
         self.queued.push_back(call);
     }
 
+    pub fn has_batch(&self) -> bool {
+        static W: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| crate::knob("RU", MAX_UNCOMMITTED_ENTRIES as u64));
+        !self.queued.is_empty() && self.uncommitted.len() < *W as usize
+    }
+
     /// Returns the data of the next entry and its callers. An expired command is never included,
     /// so it cannot be ordered after a write that started once its caller had given up.
     pub fn take_batch(
         &mut self,
         unix_time_ms: impl FnOnce() -> u64,
     ) -> Option<(Vec<u8>, Vec<Call>)> {
-        if self.queued.is_empty() || self.uncommitted.len() >= MAX_UNCOMMITTED_ENTRIES {
+        if !self.has_batch() {
             return None;
         }
         let now = Instant::now();

@@ -39,6 +39,10 @@ impl Method for Execute {
     const ID: u16 = 0x0201;
     const LANE: Lane = Lane::Data;
     type Response = Result<(), GroupError>;
+
+    fn find_failure(response: &Self::Response) -> Option<&dyn std::fmt::Display> {
+        Some(response.as_ref().err().filter(|error| **error != GroupError::NotLeader)?)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The in-memory view of one group's part of the shared log. Performs no I/O.
 //!
-//! Invariant: every unapplied entry is cached. Older entries keep only their term and file
+//! Invariant: every unreleased entry is cached. Older entries keep only their term and file
 //! position, and are fetched asynchronously for a lagging follower.
 
 use std::cell::RefCell;
@@ -38,6 +38,8 @@ pub struct ReplicaLog {
     /// The latest committed membership, which may not be applied yet.
     pub membership: Membership,
     pub applied: EntryId,
+    /// Entries up to this index are applied and synced, so `raft` needs them only for followers.
+    pub released_index: u64,
     /// The entry before `slots[0]`.
     base: EntryId,
     slots: VecDeque<Slot>,
@@ -57,7 +59,7 @@ impl ReplicaLog {
     /// A log without entries, to be replayed and then reconciled with the store.
     pub fn new(meta: &GroupMeta) -> Self {
         let GroupMeta { incarnation, applied, membership, .. } = meta.clone();
-        Self { incarnation, applied, membership, ..Self::default() }
+        Self { incarnation, applied, released_index: applied.index, membership, ..Self::default() }
     }
 
     /// Whether the replica still waits for its first snapshot.
@@ -65,12 +67,14 @@ impl ReplicaLog {
         self.applied.index == 0
     }
 
-    pub fn list_unapplied_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.cache.range(self.cache.partition_point(|entry| entry.index <= self.applied.index)..)
+    /// `index` must be at least `released_index`.
+    pub fn list_entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.cache.range(self.cache.partition_point(|entry| entry.index <= index)..)
     }
 
     pub fn list_memberships(&self) -> KnownMemberships {
-        let uncommitted = self.list_unapplied_entries().filter_map(Membership::from_entry);
+        let uncommitted =
+            self.list_entries_after(self.applied.index).filter_map(Membership::from_entry);
         KnownMemberships {
             committed: self.membership.clone(),
             uncommitted: uncommitted.filter(|later| later.index > self.membership.index).collect(),
@@ -123,8 +127,9 @@ impl ReplicaLog {
         }
     }
 
-    pub fn evict_applied_entries(&mut self) {
-        while self.cached_bytes > MAX_APPLIED_CACHE_BYTES && self.evict_oldest(self.applied.index) {
+    pub fn evict_released_entries(&mut self) {
+        while self.cached_bytes > MAX_APPLIED_CACHE_BYTES && self.evict_oldest(self.released_index)
+        {
         }
     }
 
@@ -154,15 +159,15 @@ impl ReplicaLog {
         let is_obsolete = |(slot, _): &(&Slot, u64)| {
             slot.position.is_some_and(|position| position.file_id < file_id)
         };
-        let applied_slots = self.slots.iter().zip(self.base.index + 1..=self.applied.index);
+        let applied_slots = self.slots.iter().zip(self.base.index + 1..=self.released_index);
         if let Some((slot, index)) = applied_slots.take_while(is_obsolete).last() {
             self.truncate_prefix(EntryId { index, term: slot.term });
         }
     }
 
-    /// The oldest file that holds an unapplied entry.
-    pub fn get_first_unapplied_file_id(&self) -> Option<u64> {
-        self.get_file_id(self.applied.index + 1)
+    /// The oldest file that holds an unreleased entry.
+    pub fn get_first_unreleased_file_id(&self) -> Option<u64> {
+        self.get_file_id(self.released_index.max(self.base.index) + 1)
     }
 
     pub fn get_file_id(&self, index: u64) -> Option<u64> {

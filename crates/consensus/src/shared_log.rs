@@ -222,11 +222,11 @@ fn replay_record(
         log.append_entry(entry);
         log.set_position(id, position);
     }
-    log.evict_applied_entries();
+    log.evict_released_entries();
 }
 
 /// Makes `log` agree with the store, which may be ahead of it: the commit index is not synced on
-/// its own, and a snapshot is flushed before its log record is written.
+/// its own, and an entry or a snapshot may be flushed before its log record is synced.
 pub fn reconcile_with_store(group_id: RaftGroupId, log: &mut ReplicaLog) -> io::Result<()> {
     let (base, applied) = (log.base(), log.applied);
     if base.index > applied.index || (base.index > 0 && base.term == 0) {

@@ -58,7 +58,7 @@ enum AttemptError {
 }
 
 struct Group {
-    route: Route,
+    route: Arc<Route>,
     backpressure: Backpressure,
 }
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use groupstore_rpc::Client;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::RaftGroupId;
 use crate::protocol::{FindLeader, LeaderAnswer};
@@ -32,28 +33,37 @@ struct State {
     is_searching: bool,
 }
 
-#[derive(Clone)]
 pub struct Route {
     client: Client,
     group_id: RaftGroupId,
-    state: watch::Sender<State>,
+    state: Mutex<State>,
+    search_ended: Notify,
+    addresses_changed: Notify,
 }
 
 impl Route {
-    pub fn new(client: Client, group_id: RaftGroupId) -> Self {
-        Self { client, group_id, state: watch::Sender::default() }
+    pub fn new(client: Client, group_id: RaftGroupId) -> Arc<Self> {
+        let [search_ended, addresses_changed] = Default::default();
+        Arc::new(Self {
+            client,
+            group_id,
+            state: Mutex::default(),
+            search_ended,
+            addresses_changed,
+        })
     }
 
     pub fn set_addresses(&self, addresses: Vec<String>) {
-        self.state.send_if_modified(|state| {
-            std::mem::replace(&mut state.addresses, addresses) != state.addresses
-        });
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.addresses, addresses) != state.addresses {
+            self.addresses_changed.notify_waiters();
+        }
     }
 
     /// Returns `None` at `deadline`, or at once if no replica is known.
-    pub async fn wait_for_leader(&self, deadline: Instant) -> Option<Arc<Leader>> {
+    pub async fn wait_for_leader(self: &Arc<Self>, deadline: Instant) -> Option<Arc<Leader>> {
         {
-            let state = self.state.borrow();
+            let state = self.state.lock();
             if state.leader.is_some() || state.addresses.is_empty() {
                 return state.leader.clone();
             }
@@ -62,57 +72,56 @@ impl Route {
     }
 
     /// Returns once another node is known to lead, even if `leader` itself never answers.
-    pub async fn wait_for_successor(&self, leader: &Leader) {
+    pub async fn wait_for_successor(self: &Arc<Self>, leader: &Leader) {
         self.search_until(|found| found.address != leader.address).await;
     }
 
     /// Forgets `failed`, unless another caller already has.
     pub fn invalidate_leader(&self, failed: &Arc<Leader>) {
-        self.state.send_if_modified(|state| {
-            state.leader.take_if(|leader| Arc::ptr_eq(leader, failed)).is_some()
-        });
+        self.state.lock().leader.take_if(|leader| Arc::ptr_eq(leader, failed));
     }
 
-    async fn search_until(&self, is_expected: impl Fn(&Leader) -> bool) -> Arc<Leader> {
-        let mut updates = self.state.subscribe();
+    async fn search_until(self: &Arc<Self>, is_expected: impl Fn(&Leader) -> bool) -> Arc<Leader> {
         loop {
-            let leader = updates.borrow_and_update().leader.clone();
-            if let Some(leader) = leader.filter(|leader| is_expected(leader)) {
-                return leader;
-            }
-            self.state.send_if_modified(|state| {
-                if !std::mem::replace(&mut state.is_searching, true) {
-                    tokio::spawn(self.clone().run_search(state.addresses.clone()));
+            let search_ended = self.search_ended.notified();
+            {
+                let mut state = self.state.lock();
+                if let Some(leader) = state.leader.as_ref().filter(|leader| is_expected(leader)) {
+                    return leader.clone();
                 }
-                false
-            });
-            updates.changed().await.expect("this route holds the sender");
+                if !std::mem::replace(&mut state.is_searching, true) {
+                    tokio::spawn(self.clone().run_search());
+                }
+            }
+            search_ended.await;
         }
     }
 
     /// Ends when it finds a new leader, when the addresses change, or after its timeout.
-    async fn run_search(self, addresses: Vec<String>) {
+    async fn run_search(self: Arc<Self>) {
         let deadline = Instant::now() + SEARCH_TIMEOUT;
+        let addresses_changed = self.addresses_changed.notified();
+        let addresses = self.state.lock().addresses.clone();
         let mut polls: FuturesUnordered<_> =
             addresses.iter().map(|address| self.poll_replica(address, deadline)).collect();
-        let mut updates = self.state.subscribe();
         let found = tokio::select! {
             biased;
             Some(leader) = polls.next() => Some(Arc::new(leader)),
-            _ = updates.wait_for(|state| state.addresses != addresses) => None,
-            _ = tokio::time::sleep_until(deadline) => None,
+            () = addresses_changed => None,
+            () = sleep_until(deadline) => None,
         };
-        self.state.send_modify(|state| {
-            state.is_searching = false;
-            state.leader = found.or(state.leader.take());
-        });
+        let mut state = self.state.lock();
+        state.is_searching = false;
+        state.leader = found.or(state.leader.take());
+        drop(state);
+        self.search_ended.notify_waiters();
     }
 
     async fn poll_replica(&self, address: &str, deadline: Instant) -> Leader {
         let mut interval = MIN_POLL_INTERVAL;
         loop {
             if let Some(found) = self.ask_for_leader(address.to_owned(), deadline).await
-                && self.state.borrow().leader.as_ref().is_none_or(|known| found.term > known.term)
+                && self.state.lock().leader.as_ref().is_none_or(|known| found.term > known.term)
             {
                 return found;
             }
@@ -129,7 +138,7 @@ impl Route {
                 LeaderAnswer::Leading { term } => return Some(Leader { address, term }),
                 LeaderAnswer::Following { leader_address } => address = leader_address,
             }
-            if self.state.borrow().addresses.contains(&address) {
+            if self.state.lock().addresses.contains(&address) {
                 break;
             }
         }

@@ -32,7 +32,7 @@ impl Driver {
         let unapplied = self
             .replicas
             .values()
-            .filter_map(|replica| replica.log().get_first_unapplied_file_id());
+            .filter_map(|replica| replica.log().get_first_unreleased_file_id());
         end_file_id = unapplied.fold(end_file_id, u64::min);
         if end_file_id > first_file_id {
             self.log_file_ids = end_file_id..=last_file_id;

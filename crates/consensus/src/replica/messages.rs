@@ -11,7 +11,7 @@ use crate::wire::{EntryId, GroupMessage};
 
 /// A follower beyond either limit discards appends, and asks its leader to send none.
 const MAX_CACHED_BYTES: usize = 8 << 20;
-const MAX_PENDING_WRITES: usize = 128;
+const MAX_PENDING_WRITES: usize = 256;
 
 impl Replica {
     pub fn receive_message(

@@ -47,7 +47,9 @@ pub struct Replica {
     barriers: BTreeMap<NodeId, ([u8; 16], EntryId)>,
     durable_term: u64,
     pending_writes: VecDeque<PendingWrite>,
-    /// An index that was ready to be applied at that time.
+    /// The last entry that was given to the apply worker.
+    submitted_index: u64,
+    /// An index that was submitted at that time.
     apply_probe: (u64, Instant),
     next_snapshot_chunk: Option<ChunkId>,
     /// Raft accepted a snapshot. No `Ready` is processed until the store has made it durable.
@@ -76,6 +78,7 @@ impl Replica {
         let nonce = context.environment.generate_bytes();
         Ok(Self {
             group_id,
+            submitted_index: log.applied.index,
             durable_term: log.hard_state.term,
             rejoin: Some(Rejoin::new(context.node_id, nonce, log.list_memberships())),
             node: RawNode::new(&config, log, &logger).map_err(io::Error::other)?,
@@ -119,8 +122,7 @@ impl Replica {
     pub fn tick(&mut self, context: &mut Context) {
         self.health.tick(self.measure_delay().max(context.disk_delay));
         if self.log().applied.index >= self.apply_probe.0 {
-            let log = &self.node.raft.raft_log;
-            self.apply_probe = (log.committed.min(log.persisted), Instant::now());
+            self.apply_probe = (self.submitted_index, Instant::now());
         }
         self.tick_rejoin(context);
         self.tick_leadership(context);
@@ -144,12 +146,7 @@ impl Replica {
         match event {
             GroupEvent::Synced(position) => self.complete_write(position),
             GroupEvent::ThrottleElapsed => {}
-            GroupEvent::Applied(applied) => {
-                self.log_mut().applied = applied;
-                // `raft` may read any entry that it considers unapplied, so it is told first.
-                self.report_applied_index();
-                self.log_mut().evict_applied_entries();
-            }
+            GroupEvent::Applied(applied) => self.log_mut().applied = applied,
             GroupEvent::EntriesFetched(request, result) => {
                 self.is_fetching = false;
                 // Otherwise the log was truncated meanwhile, and the file may have been removed.
@@ -170,21 +167,12 @@ impl Replica {
         Ok(())
     }
 
-    /// An installed snapshot counts as applied only once its log record is synced.
-    fn report_applied_index(&mut self) {
-        let applied_index = self.log().applied.index;
-        if applied_index <= self.node.raft.raft_log.persisted {
-            self.node.advance_apply_to(applied_index);
-        }
-    }
-
     /// Starts every effect that the preceding events made possible.
     pub fn advance(&mut self, context: &mut Context) -> io::Result<()> {
         self.release_synced_writes(context);
         if self.is_installing_snapshot {
             return Ok(());
         }
-        self.report_applied_index();
         loop {
             self.propose_commands(context);
             if !self.node.has_ready() {
@@ -192,6 +180,12 @@ impl Replica {
             }
             let ready = self.node.ready();
             self.process_ready(context, ready)?;
+        }
+        let released_index = self.log().applied.index.min(self.node.raft.raft_log.persisted);
+        if released_index > self.node.raft.raft_log.applied {
+            self.node.advance_apply_to(released_index);
+            self.log_mut().released_index = released_index;
+            self.log_mut().evict_released_entries();
         }
         self.advance_reads(context);
         if let Some(request) = self.log().fetch_request.take()
@@ -202,13 +196,18 @@ impl Replica {
         Ok(())
     }
 
+    pub fn has_proposable_commands(&self) -> bool {
+        self.can_propose() && self.proposals.has_batch() && !self.is_congested()
+    }
+
     /// During a leadership transfer, commands stay queued until it succeeds or times out.
     fn can_propose(&self) -> bool {
         self.leader_term.is_some() && self.node.raft.lead_transferee.is_none()
     }
 
     fn propose_commands(&mut self, context: &Context) {
-        while self.can_propose()
+        while context.is_proposal_due
+            && self.has_proposable_commands()
             && let Some((data, calls)) =
                 self.proposals.take_batch(|| context.environment.system.get_unix_time_ms())
         {

@@ -48,6 +48,7 @@ impl Replica {
     ) {
         tracing::info!(group_id = self.group_id.0, ?applied, "installed a snapshot");
         self.is_installing_snapshot = false;
+        self.submitted_index = applied.index;
         let log = self.log_mut();
         log.reset(applied);
         log.applied = applied;

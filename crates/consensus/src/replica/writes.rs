@@ -37,23 +37,13 @@ impl Replica {
         context: &mut Context,
         mut ready: Ready,
     ) -> io::Result<()> {
-        let mut memberships = Vec::new();
-        for entry in ready.take_committed_entries() {
-            memberships.extend(Membership::from_entry(&entry));
-            let calls = self.proposals.take_committed(EntryId::from(&entry));
-            context.apply_pool.submit_entry(
-                self.group_id,
-                entry,
-                calls,
-                self.leader_term.is_some(),
-            );
-        }
         if let Some(hard_state) = ready.hs() {
             self.log_mut().hard_state = hard_state.clone();
         }
+        ready.entries().iter().for_each(|entry| self.log_mut().append_entry(entry.clone()));
+        let memberships = self.submit_committed_entries(context);
         // A restarted replica that forgot a committed removal would wait for the removed node.
         if ready.must_sync() || !memberships.is_empty() {
-            ready.entries().iter().for_each(|entry| self.log_mut().append_entry(entry.clone()));
             self.start_write(context, ready.take_entries());
         }
         for message in ready.take_messages() {
@@ -71,6 +61,22 @@ impl Replica {
             None => self.node.on_persist_ready(ready_number),
         }
         memberships.into_iter().try_for_each(|membership| self.activate_membership(membership))
+    }
+
+    /// Returns the memberships among the entries. `Ready` would offer an entry only after the local
+    /// sync, but a committed entry is durable on a quorum, so a slow local disk need not delay it.
+    fn submit_committed_entries(&mut self, context: &mut Context) -> Vec<Membership> {
+        let commit_index = self.node.raft.raft_log.committed;
+        let submitted_index = std::mem::replace(&mut self.submitted_index, commit_index);
+        let entries = self.node.store().list_entries_after(submitted_index);
+        let mut memberships = Vec::new();
+        for entry in entries.take_while(|entry| entry.index <= commit_index) {
+            memberships.extend(Membership::from_entry(entry));
+            let calls = self.proposals.take_committed(EntryId::from(entry));
+            let is_urgent = self.leader_term.is_some();
+            context.apply_pool.submit_entry(self.group_id, entry.clone(), calls, is_urgent);
+        }
+        memberships
     }
 
     fn send_message(&mut self, context: &mut Context, message: Message, depends_on_log: bool) {
@@ -145,11 +151,13 @@ impl Replica {
     /// Copies uncommitted entries out of the files below `file_id`, so that a group without a
     /// quorum does not keep the node from truncating its log.
     pub fn rewrite_uncommitted_entries(&mut self, context: &mut Context, file_id: u64) {
-        if self.log().get_first_unapplied_file_id().is_some_and(|first| first < file_id)
-            && self.log().applied.index == self.node.raft.raft_log.committed
+        if self.log().get_first_unreleased_file_id().is_some_and(|first| first < file_id)
+            && self.log().released_index == self.node.raft.raft_log.committed
             && !self.has_running_effects()
         {
-            self.start_write(context, self.log().list_unapplied_entries().cloned().collect());
+            let entries =
+                self.log().list_entries_after(self.log().released_index).cloned().collect();
+            self.start_write(context, entries);
         }
     }
 

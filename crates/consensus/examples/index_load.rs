@@ -1,0 +1,243 @@
+//! Offers an open-loop insert rate to three index nodes in this process, and prints the result.
+//!
+//! The nodes are the production ones: TCP, RocksDB, the object state machine and synced logs.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Parser;
+use groupstore_bench::keys::{KeyDistribution, KeyGenerator};
+use groupstore_commit_log::{DelayedDisk, LocalDisk, SyncLatency};
+use groupstore_consensus::protocol::{CreateReplicas, Peer};
+use groupstore_consensus::store::RocksStore;
+use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources};
+use groupstore_index::protocol::{Command, Mutation};
+use groupstore_index::rows::{Content, ObjectValue, RequestIdentity};
+use groupstore_index::{IndexClient, ShardStateMachine, get_shard_group_id};
+use groupstore_rpc::{Client, ClusterSecret, Router};
+use groupstore_runtime::Environment;
+use groupstore_types::{
+    BlobId, BucketId, Chunk, DiskId, Layout, Location, NodeId, ObjectKey, RequestId, ShardId,
+};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Builder;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+const NODE_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const CLIENT_COUNT: u32 = 2;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Parser)]
+struct Options {
+    /// Inserts per second
+    #[arg(long, default_value_t = 120_000)]
+    rate: u32,
+    #[arg(long, default_value_t = 10)]
+    duration_seconds: u32,
+    #[arg(long, default_value_t = 1)]
+    shards: u16,
+    #[arg(long, default_value = "sequential")]
+    keys: KeyDistribution,
+    /// Follow every insert with a linearizable read, instead of one insert in 1,000
+    #[arg(long)]
+    read_back: bool,
+    #[arg(long, default_value = "2..10")]
+    sync_latency_ms: SyncLatency,
+    #[arg(long, default_value_t = 2)]
+    node_threads: usize,
+    #[arg(long, default_value = "/dev/shm")]
+    parent_directory: PathBuf,
+}
+
+#[derive(Default)]
+struct Report {
+    insert_latencies: Vec<Duration>,
+    read_latencies: Vec<Duration>,
+    errors: Vec<anyhow::Error>,
+    client_cpu_time: Duration,
+    duration: Duration,
+}
+
+async fn start_node(
+    options: &Options,
+    path: &Path,
+    secret: &ClusterSecret,
+    node_id: NodeId,
+) -> anyhow::Result<(Peer, Arc<ConsensusNode>)> {
+    let environment = Environment::new_production();
+    let listener = environment.network.listen("127.0.0.1:0").await?;
+    let peer = Peer { node_id, address: listener.get_local_address()? };
+    let disk = Arc::new(LocalDisk::open(path)?);
+    let resources = NodeResources {
+        client: Client::new(environment.clone(), secret.clone()),
+        local: peer.clone(),
+        log_disk: Arc::new(DelayedDisk::new(environment.clone(), disk, options.sync_latency_ms)),
+        store: Arc::new(RocksStore::open(&path.join("store"), 512 << 20)?),
+        select_state_machine: |_| &ShardStateMachine,
+    };
+    let (node, _) = ConsensusNode::start(resources, NodeOptions::default()).await?;
+    let mut router = Router::default();
+    node.add_handlers(&mut router);
+    tokio::spawn(router.serve(listener, environment, secret.clone()));
+    Ok((peer, node))
+}
+
+/// Returns once every shard accepts commands.
+async fn connect_client(
+    options: &Options,
+    secret: &ClusterSecret,
+    peers: &[Peer],
+) -> anyhow::Result<IndexClient> {
+    let groups = GroupClient::new(Client::new(Environment::new_production(), secret.clone()));
+    let index = IndexClient::new(groups.clone(), options.shards);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for shard_id in index.list_shards() {
+        groups.set_replicas(get_shard_group_id(shard_id), peers.to_vec());
+        index.run_command(shard_id, &Command::Configure(Default::default()), deadline).await??;
+    }
+    Ok(index)
+}
+
+/// Inserts the row of a 4+2 photo. Returns its latency, and that of the read that verified it.
+async fn insert_object(
+    index: IndexClient,
+    key: String,
+    start: Instant,
+    is_read_back: bool,
+    is_unique: bool,
+) -> anyhow::Result<(Duration, Option<Duration>)> {
+    let environment = index.groups().rpc_client().environment();
+    let create_location = |disk| Location {
+        disk_id: DiskId(disk),
+        group_id: 1.into(),
+        offset: environment.generate_in_range(0..1 << 30),
+    };
+    let layout = Layout { data_count: 4, parity_count: 2 };
+    let chunk =
+        Chunk { length: 200 << 10, layout, locations: (0..6).map(create_location).collect() };
+    let content = Content::Inline { blob_id: BlobId(environment.generate_bytes()), chunk };
+    let mut value = ObjectValue { content, ..ObjectValue::default() };
+    value.digest.etag.md5 = environment.generate_bytes();
+    let request = RequestIdentity {
+        id: RequestId(environment.generate_bytes()),
+        fingerprint: environment.generate_bytes(),
+        needs_summary: false,
+    };
+    let object = ObjectKey { bucket_id: BucketId(1), key };
+    let mutation = Mutation::Put(Box::new(value));
+    let command =
+        Command::Mutate { object: object.clone(), request, conditions: Vec::new(), mutation };
+    index.run_command(index.find_shard(&object), &command, start + REQUEST_TIMEOUT).await??;
+    let inserted_at = Instant::now();
+    if is_read_back {
+        let row = index.get_object(&object, inserted_at + REQUEST_TIMEOUT).await?;
+        let row = row.with_context(|| format!("{object:?} is missing"))?;
+        ensure!(!is_unique || row.request == request, "{object:?} has another version");
+    }
+    Ok((inserted_at - start, is_read_back.then(|| inserted_at.elapsed())))
+}
+
+async fn offer_load(
+    options: &Options,
+    keys: &KeyGenerator,
+    index: IndexClient,
+    report: &parking_lot::Mutex<Report>,
+) {
+    let (start, rate) = (Instant::now(), options.rate / CLIENT_COUNT);
+    let (mut tasks, mut results) = (JoinSet::new(), Vec::new());
+    for number in 0..rate * options.duration_seconds {
+        let scheduled = start + Duration::from_secs(number.into()) / rate;
+        if scheduled > Instant::now() {
+            sleep_until(scheduled).await;
+        }
+        let is_read_back = options.read_back || number % 1000 == 0;
+        let is_unique = options.keys != KeyDistribution::Zipf;
+        tasks.spawn(insert_object(
+            index.clone(),
+            keys.generate_key(),
+            scheduled,
+            is_read_back,
+            is_unique,
+        ));
+        results.extend(std::iter::from_fn(|| tasks.try_join_next()).map(Result::unwrap));
+    }
+    results.extend(tasks.join_all().await);
+    let mut report = report.lock();
+    report.duration = report.duration.max(start.elapsed());
+    for result in results {
+        match result {
+            Ok((insert_latency, read_latency)) => {
+                report.insert_latencies.push(insert_latency);
+                report.read_latencies.extend(read_latency);
+            }
+            Err(error) => report.errors.push(error),
+        }
+    }
+    report.client_cpu_time += read_clock(ClockId::ThreadCPUTime);
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
+}
+
+fn format_latencies(mut latencies: Vec<Duration>, duration: Duration) -> String {
+    latencies.sort_unstable();
+    let [p50, p99] = [50, 99]
+        .map(|percent| latencies.get(latencies.len() * percent / 100).copied().unwrap_or_default());
+    format!("{:.0}/s p50={p50:.1?} p99={p99:.1?}", latencies.len() as f64 / duration.as_secs_f64())
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = Options::parse();
+    let directory = tempfile::tempdir_in(&options.parent_directory)?;
+    let secret = ClusterSecret::generate(&Environment::new_production());
+    let (mut peers, mut nodes) = (Vec::new(), Vec::new());
+    for node_id in NODE_IDS {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(options.node_threads)
+            .enable_all()
+            .build()?;
+        let path = directory.path().join(node_id.to_string());
+        let (peer, node) = runtime.block_on(start_node(&options, &path, &secret, node_id))?;
+        peers.push(peer);
+        nodes.push((runtime, node));
+    }
+    for (runtime, node) in &nodes {
+        let groups =
+            (0..options.shards).map(|id| (get_shard_group_id(ShardId(id)), NODE_IDS.to_vec()));
+        runtime.block_on(
+            node.create_replicas(CreateReplicas { groups: groups.collect(), peers: peers.clone() }),
+        );
+    }
+    nodes[0].0.block_on(connect_client(&options, &secret, &peers))?;
+
+    let (keys, report) =
+        (KeyGenerator::new(options.keys, 1_000_000)?, parking_lot::Mutex::default());
+    let run_client = || {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let index = runtime.block_on(connect_client(&options, &secret, &peers))?;
+        runtime.block_on(offer_load(&options, &keys, index, &report));
+        anyhow::Ok(())
+    };
+    let start_cpu_time = read_clock(ClockId::ProcessCPUTime);
+    std::thread::scope(|scope| {
+        let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| scope.spawn(run_client)).collect();
+        clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))
+    })?;
+    let mut report = report.into_inner();
+    let cpu_time = read_clock(ClockId::ProcessCPUTime) - start_cpu_time - report.client_cpu_time;
+    println!(
+        "node_cpu_per_insert={:.1?} inserts: {} reads: {} error_count={}",
+        cpu_time / report.insert_latencies.len().max(1) as u32,
+        format_latencies(report.insert_latencies, report.duration),
+        format_latencies(report.read_latencies, report.duration),
+        report.errors.len()
+    );
+    report.errors.pop().map_or(Ok(()), Err)
+}
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,0 +1,9 @@
+//! Scripted faults against consensus nodes on a simulated network, disks and clock.
+
+mod failover;
+mod harness;
+mod log;
+mod membership;
+mod old_disks;
+mod recovery;
+mod table;

@@ -1,0 +1,96 @@
+//! A key-value state machine, and the requests that tests send to it.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use groupstore_consensus::protocol::Operation;
+use groupstore_consensus::{
+    ExecuteError, GroupClient, LogTime, RaftGroupId, Reader, StateMachine, Transaction,
+};
+use groupstore_types::codec;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Cluster, GROUP_ID, create_deadline};
+
+pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
+
+pub struct Table;
+
+impl StateMachine for Table {
+    fn apply(
+        &self,
+        transaction: &mut Transaction,
+        _: LogTime,
+        commands: &[&[u8]],
+    ) -> io::Result<Vec<Vec<u8>>> {
+        for command in commands {
+            let (key, value): (u32, &str) = codec::decode(command)?;
+            transaction.put(key.to_be_bytes().into(), &value);
+        }
+        Ok(vec![Vec::new(); commands.len()])
+    }
+
+    fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>> {
+        Ok(codec::encode(&reader.get::<String>(&codec::decode::<u32>(query)?.to_be_bytes())?))
+    }
+}
+
+pub fn create_value(key: u32) -> String {
+    format!("{key:01000}")
+}
+
+pub async fn write_row(
+    client: GroupClient,
+    group_id: RaftGroupId,
+    key: u32,
+    value: String,
+) -> Result<(), ExecuteError> {
+    client.execute(group_id, Operation::Command, &(key, value), create_deadline()).await
+}
+
+pub async fn read_row(
+    client: GroupClient,
+    group_id: RaftGroupId,
+    key: u32,
+) -> Result<Option<String>, ExecuteError> {
+    client.execute(group_id, Operation::Query, &key, create_deadline()).await
+}
+
+impl Cluster {
+    pub fn write_rows(&mut self, keys: Range<u32>) {
+        for key in keys {
+            self.run_task(write_row(self.client.clone(), GROUP_ID, key, create_value(key)))
+                .unwrap();
+        }
+    }
+
+    pub fn assert_rows(&mut self, keys: Range<u32>) {
+        for key in keys {
+            let value = self.run_task(read_row(self.client.clone(), GROUP_ID, key)).unwrap();
+            assert!(value == Some(create_value(key)), "key={key} has value={value:?}");
+        }
+    }
+
+    pub fn assert_unavailable(&mut self, client: GroupClient, key: u32) {
+        self.run_task(read_row(client, GROUP_ID, key)).unwrap_err();
+    }
+
+    /// Starts one write per [`WRITE_INTERVAL`]. The task returns their latencies in start order.
+    pub fn start_load(&self, group_id: RaftGroupId, write_count: u32) -> JoinHandle<Vec<Duration>> {
+        let client = self.client.clone();
+        self.spawn_task(async move {
+            let mut writes = JoinSet::new();
+            for key in 0..write_count {
+                let (start, write) =
+                    (Instant::now(), write_row(client.clone(), group_id, key, create_value(key)));
+                writes.spawn(async move { write.await.map(|()| (key, start.elapsed())).unwrap() });
+                sleep(WRITE_INTERVAL).await;
+            }
+            let mut latencies = writes.join_all().await;
+            latencies.sort_unstable();
+            latencies.into_iter().map(|(_, latency)| latency).collect()
+        })
+    }
+}
