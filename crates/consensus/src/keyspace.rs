@@ -72,11 +72,13 @@ impl GroupMeta {
         RowPrefix::new(group_id, self.generation ^ 1)
     }
 
+    pub fn find(store: &dyn StoreReader, group_id: RaftGroupId) -> io::Result<Option<Self>> {
+        decode_row(store.get(&encode_meta_key(group_id))?.as_deref())
+    }
+
     pub fn load(store: &dyn StoreReader, group_id: RaftGroupId) -> io::Result<Self> {
-        let value = store
-            .get(&encode_meta_key(group_id))?
-            .ok_or_else(|| io::Error::other(format!("{group_id:?} has no replica on this node")))?;
-        Ok(codec::decode(&value)?)
+        Self::find(store, group_id)?
+            .ok_or_else(|| io::Error::other(format!("{group_id:?} has no replica on this node")))
     }
 
     pub fn load_all(store: &dyn StoreReader) -> io::Result<BTreeMap<RaftGroupId, Self>> {

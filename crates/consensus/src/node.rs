@@ -100,6 +100,7 @@ impl ConsensusNode {
                 options.apply_worker_count,
             ),
             snapshot_sender: Arc::new(SnapshotSender::new(client, store.clone())),
+            runnable_queries: Vec::new(),
             disk_delay: Duration::ZERO,
             leader_count: 0,
             is_stopping: false,

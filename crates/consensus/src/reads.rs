@@ -15,7 +15,7 @@ use crate::keyspace::GroupMeta;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{GroupError, Operation};
 use crate::store::Store;
-use crate::{CorruptionError, RaftGroupId, Reader, StateMachine};
+use crate::{CorruptionError, RaftGroupId, Reader, StateMachineSelector};
 
 #[derive(Default)]
 pub struct ReadQueue {
@@ -99,36 +99,42 @@ impl ReadQueue {
     }
 }
 
+pub struct RunnableQuery {
+    pub group_id: RaftGroupId,
+    /// An index that the store has reached, unless the replica was destroyed meanwhile.
+    pub applied_index: u64,
+    pub call: Call,
+}
+
 /// Answers confirmed queries from one snapshot. Blocks. Fails only if the store is corrupt.
 pub fn run_queries(
     store: &dyn Store,
-    group_id: RaftGroupId,
-    state_machine: &dyn StateMachine,
-    min_applied_index: u64,
-    calls: Vec<Call>,
+    select_state_machine: StateMachineSelector,
+    queries: Vec<RunnableQuery>,
 ) -> io::Result<()> {
     let snapshot = store.create_snapshot();
-    let meta = match GroupMeta::load(&*snapshot, group_id) {
-        Ok(meta) if meta.applied.index >= min_applied_index => meta,
-        Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
-        // The replica was destroyed meanwhile.
-        _ => {
-            fail_calls(calls, &GroupError::NotLeader);
-            return Ok(());
+    let run_query = |RunnableQuery { group_id, applied_index, call }: &RunnableQuery| {
+        if call.deadline <= Instant::now() {
+            return Ok(Err(GroupError::Expired));
         }
-    };
-    let reader = Reader::new(&*snapshot, group_id, meta.generation);
-    for call in calls {
-        let result = match call.operation {
-            _ if call.deadline <= Instant::now() => Err(GroupError::Expired),
-            Operation::ReadIndex => Ok(codec::encode(&meta.applied.index)),
-            _ => match state_machine.query(&reader, &call.input) {
-                Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
-                result => result.map_err(|error| GroupError::QueryFailed(error.to_string())),
-            },
+        let meta = GroupMeta::find(&*snapshot, *group_id)?;
+        let Some(meta) = meta.filter(|meta| meta.applied.index >= *applied_index) else {
+            return Ok(Err(GroupError::NotLeader));
         };
-        observe_stage!("index_query", call.received_at);
-        call.complete(result);
+        if call.operation == Operation::ReadIndex {
+            return Ok(Ok(codec::encode(&meta.applied.index)));
+        }
+        let reader = Reader::new(&*snapshot, *group_id, meta.generation);
+        select_state_machine(*group_id).query(&reader, &call.input).map(Ok)
+    };
+    for query in queries {
+        let result = match run_query(&query) {
+            Ok(result) => result,
+            Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
+            Err(error) => Err(GroupError::QueryFailed(error.to_string())),
+        };
+        observe_stage!("index_query", query.call.received_at);
+        query.call.complete(result);
     }
     Ok(())
 }

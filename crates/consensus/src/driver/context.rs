@@ -11,9 +11,8 @@ use raft::eraftpb::Message;
 use super::{Event, EventSender, GroupEvent};
 use crate::apply::ApplyPool;
 use crate::keyspace::encode_peer;
-use crate::proposals::Call;
 use crate::protocol::Peer;
-use crate::reads::run_queries;
+use crate::reads::{RunnableQuery, run_queries};
 use crate::replica_log::FetchRequest;
 use crate::shared_log::SharedLog;
 use crate::snapshot::SnapshotSender;
@@ -21,8 +20,9 @@ use crate::store::Store;
 use crate::transport::Transport;
 use crate::{CorruptionError, RaftGroupId, StateMachineSelector};
 
-/// A larger round is split, so that its disk reads overlap.
-const MAX_QUERIES_PER_THREAD: usize = 64;
+/// Waking a thread costs more than a cached lookup, so queries of all groups share one. A larger
+/// batch is split, so that its disk reads overlap.
+const MAX_QUERIES_PER_THREAD: usize = 16;
 
 pub struct Context {
     pub environment: Environment,
@@ -33,6 +33,7 @@ pub struct Context {
     pub shared_log: SharedLog,
     pub transport: Transport,
     pub apply_pool: ApplyPool,
+    pub runnable_queries: Vec<RunnableQuery>,
     pub snapshot_sender: Arc<SnapshotSender>,
     /// The age of the node's oldest unsynced log write at the last tick.
     pub disk_delay: Duration,
@@ -45,13 +46,13 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn start_queries(&self, group_id: RaftGroupId, applied_index: u64, mut calls: Vec<Call>) {
-        while !calls.is_empty() {
-            let calls = calls.split_off(calls.len().saturating_sub(MAX_QUERIES_PER_THREAD));
-            let (store, state_machine) =
-                (self.store.clone(), (self.select_state_machine)(group_id));
+    pub fn dispatch_queries(&mut self) {
+        while !self.runnable_queries.is_empty() {
+            let kept_count = self.runnable_queries.len().saturating_sub(MAX_QUERIES_PER_THREAD);
+            let queries = self.runnable_queries.split_off(kept_count);
+            let (store, select_state_machine) = (self.store.clone(), self.select_state_machine);
             self.events.spawn_blocking(&self.environment, move || {
-                run_queries(&*store, group_id, state_machine, applied_index, calls).map(|()| None)
+                run_queries(&*store, select_state_machine, queries).map(|()| None)
             });
         }
     }

@@ -113,6 +113,7 @@ impl Driver {
             }
         }
         self.context.transport.send_frames();
+        self.context.dispatch_queries();
         self.context.apply_pool.dispatch_jobs(is_tick);
         for (group_id, request) in std::mem::take(&mut self.context.transport.snapshot_requests) {
             self.context.start_snapshot_transfer(group_id, request);

@@ -21,7 +21,7 @@ use crate::driver::{Context, GroupEvent};
 use crate::health::HealthTracker;
 use crate::proposals::{Call, ProposalQueue, fail_calls};
 use crate::protocol::{GroupError, Operation};
-use crate::reads::ReadQueue;
+use crate::reads::{ReadQueue, RunnableQuery};
 use crate::rejoin::Rejoin;
 use crate::replica_log::ReplicaLog;
 use crate::snapshot::ChunkId;
@@ -231,7 +231,9 @@ impl Replica {
         }
         let applied_index = self.log().applied.index;
         while let Some(calls) = self.reads.take_runnable(applied_index) {
-            context.start_queries(self.group_id, applied_index, calls);
+            let create_query =
+                |call| RunnableQuery { group_id: self.group_id, applied_index, call };
+            context.runnable_queries.extend(calls.into_iter().map(create_query));
         }
     }
 
