@@ -17,6 +17,8 @@ use crate::production::Operator;
 use crate::random::Random;
 use crate::world::{Directory, World};
 
+/// Enough for a new leader to be elected and to acknowledge writes.
+const ELECTION_TIME: Duration = Duration::from_millis(1500);
 const MAX_CLOCK_JUMP_MS: u64 = 3 * 24 * 3_600_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -28,6 +30,12 @@ pub enum Fault {
     Suspension,
     Partition,
     OneWayPartition,
+    /// Cuts one host off from the hosts of one role only.
+    PartialPartition,
+    /// Pauses an index node, and resumes it where only one gateway can reach it.
+    StaleLeader,
+    /// Slows all disks of a role, and cuts their power while syncs are running.
+    PowerLossDuringSync,
     ConnectionReset,
     MessageDelay,
     MessageDuplication,
@@ -134,6 +142,53 @@ impl FaultInjector {
                 });
                 true
             }
+            Fault::PartialPartition => {
+                let [role, other_role] = self.random.choose_value(&[
+                    [Role::Gateway, Role::Index],
+                    [Role::Gateway, Role::Index],
+                    [Role::Gateway, Role::Storage],
+                    [Role::Storage, Role::Index],
+                    [Role::Index, Role::Index],
+                ]);
+                let host = self.random.choose_value(&world.list_hosts(role));
+                let mut links = list_crossing_links(world, &[host]);
+                links.retain(|&(source, destination)| {
+                    world.hosts[if source == host { destination } else { source }].role
+                        == Some(other_role)
+                });
+                tracing::warn!(host = world.hosts[host].name, ?other_role, "cutting off");
+                self.block_links(links, world.now, duration + ELECTION_TIME);
+                true
+            }
+            Fault::StaleLeader => {
+                let hosts = [Role::Index, Role::Gateway]
+                    .map(|role| self.random.choose_value(&world.list_hosts(role)));
+                tracing::warn!(hosts = ?hosts.map(|index| &world.hosts[index].name), "isolating");
+                world.pause_process(hosts[0], ELECTION_TIME, false);
+                self.block_links(
+                    list_crossing_links(world, &hosts),
+                    world.now,
+                    ELECTION_TIME + duration,
+                );
+                true
+            }
+            Fault::PowerLossDuringSync => {
+                let role = self.random.choose_value(&[Role::Index, Role::Storage]);
+                tracing::warn!(?role, "slowing the disks before a power loss");
+                for host_index in world.list_hosts(role) {
+                    let condition = DiskCondition {
+                        extra_latency: self.random.draw_duration(32..128),
+                        ..DiskCondition::default()
+                    };
+                    let disk = world.hosts[host_index].directory.disk.clone();
+                    disk.set_condition(condition);
+                    self.schedule_action(world.now + duration, move |world| {
+                        disk.set_condition(DiskCondition::default());
+                        world.cut_power(host_index, Duration::ZERO);
+                    });
+                }
+                true
+            }
             Fault::RollbackOfLastCopy => self.roll_back_last_copy(world),
             _ => {
                 let inject = |&index: &usize| self.inject_host_fault(world, fault, index, duration);
@@ -162,8 +217,7 @@ impl FaultInjector {
             Fault::Crash => world.kill_process(host_index, self.random.draw_duration(4..4096)),
             Fault::PowerLoss => {
                 let duration = self.random.draw_duration(64..4096);
-                world.kill_process(host_index, duration);
-                disk.lose_power();
+                world.cut_power(host_index, duration);
                 world.fabric.lock().silent_hosts.insert(host_index);
                 self.schedule_action(world.now + duration, move |world| {
                     world.fabric.lock().silent_hosts.remove(&host_index);

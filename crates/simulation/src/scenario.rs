@@ -78,8 +78,7 @@ impl Scenario {
         }
         tracing::warn!("cutting the power of all hosts");
         for host_index in 1..self.world.hosts.len() {
-            self.world.kill_process(host_index, Duration::ZERO);
-            self.world.hosts[host_index].directory.disk.lose_power();
+            self.world.cut_power(host_index, Duration::ZERO);
         }
         self.wait_for_service()?;
         self.wait_until("a key is unreadable", |scenario| scenario.workload.clone().sweep_keys())?;

@@ -194,6 +194,11 @@ impl World {
         host.directory.store = Arc::new(host.directory.store.clone_flushed());
     }
 
+    pub fn cut_power(&mut self, host_index: usize, downtime: Duration) {
+        self.kill_process(host_index, downtime);
+        self.hosts[host_index].directory.disk.lose_power();
+    }
+
     /// Like SIGSTOP or, with `stops_clock`, a suspended virtual machine.
     pub fn pause_process(&mut self, host_index: usize, duration: Duration, stops_clock: bool) {
         let host = &mut self.hosts[host_index];
