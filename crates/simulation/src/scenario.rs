@@ -168,6 +168,7 @@ impl Scenario {
             counters.insert(format!("{name} succeeded"), summary.success_count);
             counters.insert(format!("{name} failed"), summary.failure_count);
         }
+        counters.retain(|_, count| *count > 0);
         let fault_counts = self.injector.fault_counts.iter();
         counters.extend(fault_counts.map(|(fault, count)| (format!("fault {fault:?}"), *count)));
         Ok(Summary { traffic_hash: self.world.fabric.lock().traffic_hash.finish(), counters })

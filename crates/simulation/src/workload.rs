@@ -107,10 +107,8 @@ impl Workload {
         let hot_key = format!("hot/{}", self.random.draw_number(0..self.hot_key_count));
         let route = self.choose_route();
         match self.random.draw_number(0..100) {
-            0..12 => {
-                self.write_key(&self.generate_new_key(), Change::Put(self.generate_body())).await
-            }
-            12..37 => self.write_key(&hot_key, Change::Put(self.generate_body())).await,
+            0..16 => self.write_new_key(route).await,
+            16..37 => self.write_key(&hot_key, Change::Put(self.generate_body())).await,
             37..42 => self.write_key(&hot_key, Change::Delete).await,
             42..44 => self.upload_parts(hot_key).await,
             44..46 => self.upload_parts(self.generate_new_key()).await,
@@ -248,6 +246,16 @@ impl Workload {
             sleep(self.random.draw_duration(4..512)).await;
         }
         self.attempt_write(self.choose_route(), &id, request).await
+    }
+
+    /// A second PUT follows a failed one. Nothing later hides a late commit of the first.
+    async fn write_new_key(&self, route: Route) -> anyhow::Result<()> {
+        let key = self.generate_new_key();
+        let (id, request) = self.add_write(&key, Change::Put(self.generate_body()), None);
+        if self.attempt_write(route, &id, request).await.is_err() {
+            self.write_key(&key, Change::Put(self.generate_body())).await?;
+        }
+        Ok(())
     }
 
     async fn upload_parts(&self, key: String) -> anyhow::Result<()> {
