@@ -5,6 +5,7 @@
 
 mod groups;
 pub mod protocol;
+mod recent;
 mod service;
 mod space;
 mod volume;

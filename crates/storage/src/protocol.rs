@@ -40,7 +40,7 @@ pub struct AppendReceipt {
 }
 
 /// Reads one fragment into the response payload. The response is the CRC from its append.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadFragment {
     pub location: Location,
     pub blob_id: BlobId,

@@ -110,6 +110,10 @@ impl Service {
             Ok(served) => served,
             Err(error) => return responder.respond(&Err(error)),
         };
+        let cached = served.volume.recent.lock().find_fragment(&message);
+        if let Some((payload_crc, payload)) = cached {
+            return responder.respond_with_payload(&Ok(payload_crc), payload.into());
+        }
         let cost = message.length.saturating_add(READ_OVERHEAD_BYTES);
         let Ok(permit) = served.read_budget.clone().try_acquire_many_owned(cost) else {
             return responder.respond(&Err(StorageError::Overloaded));

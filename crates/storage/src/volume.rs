@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::protocol::{AppendReceipt, FragmentHeader, ReadFragment, StorageError};
+use crate::recent::RecentFragments;
 use crate::space::SpaceBudget;
 
 pub const GROUP_FILE_EXTENSION: &str = "group";
@@ -30,6 +31,8 @@ pub struct VolumeOptions {
     pub max_batch_bytes: usize,
     /// The limit of the reads in progress.
     pub max_read_bytes: usize,
+    /// The limit of the cache of recently synced fragments.
+    pub max_cached_bytes: usize,
 }
 
 impl VolumeOptions {
@@ -43,6 +46,7 @@ impl VolumeOptions {
             max_queued_bytes: memory_bytes / 8,
             max_batch_bytes: (memory_bytes / 16).min(32 << 20),
             max_read_bytes: memory_bytes / 8,
+            max_cached_bytes: memory_bytes / 8,
         }
     }
 }
@@ -56,6 +60,7 @@ impl Default for VolumeOptions {
 pub struct Volume {
     disk_id: DiskId,
     space: SpaceBudget,
+    pub(crate) recent: Arc<Mutex<RecentFragments>>,
     pub(crate) max_read_bytes: usize,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) writer: LogWriter,
@@ -90,6 +95,7 @@ impl Volume {
         options: VolumeOptions,
     ) -> io::Result<Self> {
         let space = SpaceBudget::start(disk.clone(), 2 * options.max_group_bytes).await?;
+        let recent = Arc::new(Mutex::new(RecentFragments::new(options.max_cached_bytes)));
         let max_read_bytes = options.max_read_bytes;
         let options = WriterOptions {
             extension: GROUP_FILE_EXTENSION,
@@ -104,6 +110,7 @@ impl Volume {
         Ok(Self {
             disk_id,
             space,
+            recent,
             max_read_bytes,
             disk,
             writer,
@@ -137,7 +144,10 @@ impl Volume {
         if compute_crc(&payload) != payload_crc {
             return completion(Err(StorageError::PayloadCrcMismatch));
         }
-        let record = Record::new(header, payload.into(), payload_crc);
+        let record = Record::new(header, payload.clone().into(), payload_crc);
+        let (recent, fragment_index) = (self.recent.clone(), header.fragment_index);
+        let (blob_id, chunk_index, length) =
+            (header.owner.blob_id, header.owner.chunk_index, payload.len() as u32);
         let disk_id = self.disk_id;
         let writable_bytes = match self.space.consume_bytes(record.encoded_length() as u64) {
             Some(byte_count) => byte_count,
@@ -148,6 +158,9 @@ impl Volume {
             completion(result.map_err(StorageError::Append).map(|position| {
                 let group_id = position.file_id.into();
                 let location = Location { disk_id, group_id, offset: position.offset };
+                let fragment =
+                    ReadFragment { location, blob_id, chunk_index, fragment_index, length };
+                recent.lock().insert_fragment(fragment, payload, payload_crc);
                 AppendReceipt { location, writable_bytes }
             }));
         });
