@@ -13,8 +13,8 @@ const MEDIAN_MULTIPLE: u32 = 3;
 const INITIAL_MEDIAN_US: u64 = 10_000;
 /// Allows a large fragment its transfer time at 100 MB/s.
 const DELAY_NS_PER_BYTE: u64 = 10;
-/// Each chunk earns one token per fragment, so hedges are at most 5% of requests.
-const TOKENS_PER_HEDGE: u64 = 20;
+/// Each chunk earns one token per fragment, so hedges are at most 2% of requests.
+const TOKENS_PER_HEDGE: u64 = 50;
 /// Covers the requests that are in flight to a node when it stops.
 const MAX_TOKENS: u64 = 1024 * TOKENS_PER_HEDGE;
 
@@ -57,11 +57,13 @@ impl HedgePolicy {
         }
     }
 
-    /// Returns whether the budget allows `request_count` extra requests, and charges them.
-    pub fn try_charge(&self, request_count: usize) -> bool {
-        let charge = |count: u64| count.checked_sub(request_count as u64 * TOKENS_PER_HEDGE);
-        let is_allowed = self.token_count.fetch_update(Relaxed, Relaxed, charge).is_ok();
-        self.hedge_count.inc_by(if is_allowed { request_count as u64 } else { 0 });
-        is_allowed
+    /// Charges one hedge and returns whether to send it. A stalled disk needs no budget: it is
+    /// avoided from then on, so only the requests that it already has are repeated.
+    pub fn admit_hedge(&self, is_stalled: bool) -> bool {
+        let charge = |count: u64| count.checked_sub(TOKENS_PER_HEDGE);
+        let is_admitted =
+            self.token_count.fetch_update(Relaxed, Relaxed, charge).is_ok() || is_stalled;
+        self.hedge_count.inc_by(is_admitted.into());
+        is_admitted
     }
 }

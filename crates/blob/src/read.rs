@@ -20,6 +20,9 @@ use crate::{BlobClient, BlobError, DamageReport, FragmentError, PerFragment};
 /// Separates passes over the fragments. A new disk may be absent from this process's map at first.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// A disk that completes no read for this many hedge delays is stalled.
+const STALL_DELAY_MULTIPLE: u32 = 8;
+
 /// A read of some fragments of one chunk.
 pub struct ChunkRead<'a> {
     pub client: &'a BlobClient,
@@ -170,10 +173,12 @@ impl ChunkRead<'_> {
                 }
                 () = &mut hedge_timer => {
                     now = Instant::now();
-                    if policy.try_charge(in_flight.iter().filter(|(index, _)| is_expected[*index]).count()) {
-                        in_flight.iter().for_each(|(index, _)| is_expected[index] = false);
+                    let delay = policy.compute_delay(length);
+                    for (index, _) in in_flight.iter() {
+                        let is_stalled = in_flight.avoid_stalled_disks(index, STALL_DELAY_MULTIPLE * delay, now);
+                        is_expected[index] = is_expected[index] && !policy.admit_hedge(is_stalled);
                     }
-                    hedge_timer.as_mut().reset(now + policy.compute_delay(length));
+                    hedge_timer.as_mut().reset(now + delay);
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -14,6 +15,8 @@ use tokio::time::Instant;
 use crate::FragmentError;
 use crate::health::{DiskHealth, InFlightGuard};
 use crate::topology::{DiskObservations, DiskTarget, Topology};
+
+const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 
 struct PendingRequest<'a, M: Method> {
     /// The caller's name for the fragment.
@@ -108,10 +111,29 @@ impl<'a, T, M: Method<Response = Result<T, StorageError>>> RequestSet<'a, M> {
     /// Cancels the requests whose slot matches. One that a later request overtook counts as slow.
     pub fn cancel_requests(&mut self, topology: &Topology, is_match: impl Fn(usize) -> bool) {
         for request in self.requests.extract_if(.., |request| is_match(request.slot)) {
-            if Some(request.started_at) < self.latest_successful_start {
-                topology.record_slow_disk(request.disk, self.select_health);
+            let health = (self.select_health)(&request.disk.observed);
+            if Some(request.started_at) < self.latest_successful_start
+                && (health.is_suspect() || topology.can_avoid_another_disk(self.select_health))
+            {
+                health.record_failure(Instant::now());
             }
         }
+    }
+
+    /// Returns whether every disk that has a request for `slot` is stalled, and avoids those that
+    /// are. A stalled disk has had the request, and completed no other, for at least `min_duration`.
+    pub fn avoid_stalled_disks(&self, slot: usize, min_duration: Duration, now: Instant) -> bool {
+        let mut are_all_stalled = true;
+        for request in self.requests.iter().filter(|request| request.slot == slot) {
+            let health = (self.select_health)(&request.disk.observed);
+            let duration = health.get_time_since_success(now).min(now - request.started_at);
+            if duration >= min_duration.max(MIN_STALL_DURATION) {
+                health.record_failure(now);
+            } else {
+                are_all_stalled = false;
+            }
+        }
+        are_all_stalled
     }
 
     /// Cancels the newest request whose slot has an older one, if there is any.

@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use groupstore_controller::{ClusterMap, ClusterSettings, DiskState};
 use groupstore_types::{DiskId, NodeId};
@@ -12,7 +11,6 @@ use tokio::time::Instant;
 
 use crate::health::DiskHealth;
 
-const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 const MIN_NODES_PER_SET: usize = 16;
 /// A placement set has this many more failure domains than the widest layout needs, if they exist.
 const SPARE_DOMAINS_PER_SET: usize = 2;
@@ -142,21 +140,11 @@ impl Topology {
         Some(&self.disks[index])
     }
 
-    /// Avoids a disk whose request was overtaken by a hedge, unless a quarter of the disks are
-    /// suspect already: then the cause is load, and avoiding more disks would concentrate it.
-    /// A disk that completes nothing is always avoided.
-    pub fn record_slow_disk(
-        &self,
-        disk: &DiskTarget,
-        select: fn(&DiskObservations) -> &DiskHealth,
-    ) {
-        let is_suspect = |disk: &&DiskTarget| select(&disk.observed).is_suspect();
-        let suspects = self.iter_active_disks().filter(|disk| disk.is_up).filter(is_suspect);
-        let (health, now) = (select(&disk.observed), Instant::now());
-        let is_stalled = health.get_time_since_success(now) >= MIN_STALL_DURATION;
-        if is_stalled || health.is_suspect() || suspects.count() < self.ring.len().div_ceil(4) {
-            health.record_failure(now);
-        }
+    /// Whether under a quarter of the disks are suspect. Beyond that, lateness is probably caused
+    /// by load, and avoiding more disks would concentrate it.
+    pub fn can_avoid_another_disk(&self, select: fn(&DiskObservations) -> &DiskHealth) -> bool {
+        let is_suspect = |disk: &&DiskTarget| disk.is_up && select(&disk.observed).is_suspect();
+        self.iter_active_disks().filter(is_suspect).count() < self.ring.len().div_ceil(4)
     }
 }
 

@@ -106,7 +106,7 @@ impl ChunkWrite<'_> {
             appends.start_append(slot, appends.choose_disk(start)?, start);
         }
         let mut hedge_timer = pin!(sleep_until(start + hedge_delay));
-        let (mut synced_count, mut majority_latency) = (0, None);
+        let (mut synced_count, mut majority_latency) = (0, None::<Duration>);
         while synced_count < fragment_count {
             tokio::select! {
                 biased;
@@ -124,8 +124,8 @@ impl ChunkWrite<'_> {
                 () = &mut hedge_timer, if is_foreground => {
                     let elapsed = start.elapsed();
                     if synced_count > 0 || elapsed >= hedge_delay * UNIFORM_STALL_DELAY_MULTIPLE {
-                        let is_overdue = |latency: Duration| elapsed >= 2 * (latency + hedge_delay);
-                        appends.hedge_late_appends(majority_latency.is_some_and(is_overdue))?;
+                        let stall_duration = majority_latency.map_or(Duration::MAX, |latency| 2 * latency + hedge_delay);
+                        appends.hedge_late_appends(stall_duration)?;
                     }
                     hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
                 }
@@ -185,7 +185,7 @@ impl<'a> Appends<'a> {
         });
         // A narrower layout or an unbounded retry would add load to an overloaded cluster.
         let may_retry = !error.is_overload()
-            || replacement.is_ok() && self.write.client.append_hedging.try_charge(1);
+            || replacement.is_ok() && self.write.client.append_hedging.admit_hedge(false);
         if now >= self.write.deadline || !may_retry {
             return Err(BlobError::WriteFailed(error));
         }
@@ -193,25 +193,22 @@ impl<'a> Appends<'a> {
         Ok(())
     }
 
-    /// Fails if an overdue append has no spare domain, so that the caller narrows the layout.
-    fn hedge_late_appends(&mut self, is_overdue: bool) -> Result<(), BlobError> {
+    /// An append to a stalled disk is hedged outside the budget. If it has no spare domain, this
+    /// fails so that the caller narrows the layout.
+    fn hedge_late_appends(&mut self, stall_duration: Duration) -> Result<(), BlobError> {
         let (policy, now) = (&self.write.client.append_hedging, Instant::now());
         let fragment_count = self.synced.len();
         for slot in 0..fragment_count {
             if self.synced[slot].is_some() {
                 continue;
             }
+            let is_stalled = self.in_flight.avoid_stalled_disks(slot, stall_duration, now);
             match self.choose_disk(now).ok().filter(|disk| disk.accepts_appends(now)) {
-                Some(disk) if policy.try_charge(1) => self.start_append(slot, disk, now),
-                None if is_overdue && self.write.can_narrow => {
-                    for (_, disk) in self.in_flight.iter() {
-                        self.write.topology.record_slow_disk(disk, |disk| &disk.appends);
-                    }
-                    if policy.try_charge(fragment_count) {
-                        return Err(BlobError::TooFewDomains { fragment_count });
-                    }
+                Some(disk) if policy.admit_hedge(is_stalled) => self.start_append(slot, disk, now),
+                None if is_stalled && self.write.can_narrow => {
+                    return Err(BlobError::TooFewDomains { fragment_count });
                 }
-                _ => break,
+                _ => {}
             }
         }
         Ok(())

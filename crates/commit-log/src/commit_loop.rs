@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use groupstore_runtime::metrics::{self, Histogram, IntCounter};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -222,6 +222,8 @@ impl CommitLoop {
         let start = Instant::now();
         let previous_count = self.batch.len();
         let mut position = Position { file_id: open.file_id, offset: open.written_length };
+        let mut heads =
+            BytesMut::with_capacity(appends.iter().map(|append| append.record.head_length()).sum());
         let mut segments = Vec::with_capacity(2 + 2 * appends.len());
         if self.shared.options.stop_after_failure {
             segments.push(Marker { synced_offset: open.synced_length }.encode(position));
@@ -238,7 +240,7 @@ impl CommitLoop {
             self.batch.push((completion, position));
             let offset = position.offset;
             position.offset += record.encoded_length() as u64;
-            segments.extend(record.into_segments(offset));
+            segments.extend(record.into_segments(offset, &mut heads));
         }
         if self.batch.len() == previous_count {
             return Ok(());

@@ -8,9 +8,10 @@
 //! In a gapless log, each write starts with a [`Marker`]. In any other log, any number of zeros
 //! may lie between two records.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use groupstore_types::{Payload, codec, compute_crc};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::Position;
 use crate::disk::FORMAT_VERSION;
@@ -27,16 +28,15 @@ pub fn format_file_name(file_id: u64, extension: &str) -> String {
 
 /// An encoded record that is ready to append.
 pub struct Record {
-    head: Vec<u8>,
+    /// Inline for most keys: an allocation that outlives a sync misses the CPU cache twice.
+    head: SmallVec<[u8; 128]>,
     payload: Payload,
 }
 
 impl Record {
     /// `payload_crc` must be the CRC of `payload`, and `header` must encode to under 64 KiB.
     pub fn new(header: &impl Serialize, payload: Payload, payload_crc: u32) -> Self {
-        let mut head = Vec::with_capacity(160);
-        head.resize(RECORD_PREFIX_LENGTH, 0);
-        let mut head = codec::encode_after(head, header);
+        let mut head = codec::encode_after(SmallVec::from_elem(0, RECORD_PREFIX_LENGTH), header);
         let header_length = head.len() - RECORD_PREFIX_LENGTH;
         let mut prefix = &mut head[..RECORD_PREFIX_LENGTH];
         prefix.put_slice(&RECORD_TAG);
@@ -47,11 +47,20 @@ impl Record {
         Self { head, payload }
     }
 
-    /// Returns the bytes to write at `offset`.
-    pub(crate) fn into_segments(mut self, offset: u64) -> impl Iterator<Item = Bytes> {
+    /// Returns the bytes to write at `offset`. The head is stored in the spare capacity of `heads`.
+    pub(crate) fn into_segments(
+        mut self,
+        offset: u64,
+        heads: &mut BytesMut,
+    ) -> impl Iterator<Item = Bytes> {
         let head_crc = compute_head_crc(&self.head, offset);
         self.head[HEAD_CRC_RANGE].copy_from_slice(&head_crc.to_le_bytes());
-        std::iter::once(self.head.into()).chain(self.payload.into_segments())
+        heads.extend_from_slice(&self.head);
+        std::iter::once(heads.split().freeze()).chain(self.payload.into_segments())
+    }
+
+    pub(crate) fn head_length(&self) -> usize {
+        self.head.len()
     }
 
     pub fn encoded_length(&self) -> usize {

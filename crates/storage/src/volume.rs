@@ -46,7 +46,7 @@ impl VolumeOptions {
             max_queued_bytes: memory_bytes / 8,
             max_batch_bytes: (memory_bytes / 16).min(32 << 20),
             max_read_bytes: memory_bytes / 8,
-            max_cached_bytes: memory_bytes / 8,
+            max_cached_bytes: memory_bytes / 32,
         }
     }
 }

@@ -1,12 +1,14 @@
 use std::collections::BTreeSet;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use groupstore_commit_log::{LocalDisk, format_file_name};
+use groupstore_commit_log::{Disk, DiskFile, DiskSpace, LocalDisk, format_file_name};
 use groupstore_storage::protocol::{FragmentHeader, ReadFragment, StorageError};
-use groupstore_storage::{GroupEntry, ScanMode, Volume, VolumeOptions};
+use groupstore_storage::{GroupEntry, Priority, ScanMode, Volume, VolumeOptions};
 use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, GroupId, ObjectKey, compute_crc};
 use tokio::time::Instant;
 
@@ -17,12 +19,15 @@ async fn open_volume(path: &Path, max_group_bytes: u64) -> Volume {
     Volume::open(Arc::new(LocalDisk::open(path).unwrap()), DiskId(1), 1, options).await.unwrap()
 }
 
+fn create_header(blob_id: BlobId) -> FragmentHeader {
+    let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
+    FragmentHeader { owner: ChunkOwner { object, blob_id, chunk_index: 0 }, fragment_index: 0 }
+}
+
 /// Appends 1,000 bytes of `number`, and returns the request that reads them.
 async fn append_fragment(volume: &Volume, number: u8) -> ReadFragment {
     let blob_id = BlobId([number; 16]);
-    let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
-    let header =
-        FragmentHeader { owner: ChunkOwner { object, blob_id, chunk_index: 0 }, fragment_index: 0 };
+    let header = create_header(blob_id);
     let (payload, crc) = (vec![number; 1000].into(), compute_crc(&[number; 1000]));
     let deadline = Instant::now() + Duration::from_secs(60);
     ReadFragment {
@@ -138,4 +143,66 @@ async fn erased_records_free_space_and_leave_the_rest_scannable() {
     volume.read_fragment(kept).await.unwrap();
     volume.delete_group(FIRST_GROUP_ID).await.unwrap();
     assert_eq!(volume.read_fragment(kept).await.unwrap_err(), StorageError::Missing(kept.location));
+}
+
+/// Reports a capacity of 1,000,000 bytes, so its reserve is 20,000.
+struct SmallDisk {
+    inner: LocalDisk,
+    available_bytes: AtomicU64,
+}
+
+#[async_trait::async_trait]
+impl Disk for SmallDisk {
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        let available_bytes = self.available_bytes.load(Ordering::Relaxed);
+        Ok(DiskSpace { total_bytes: 1_000_000, available_bytes })
+    }
+    async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.inner.create_file(name).await
+    }
+    async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.inner.open_file(name).await
+    }
+    async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.inner.rename_file(old_name, new_name).await
+    }
+    async fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.inner.remove_file(name).await
+    }
+    async fn list_files(&self) -> io::Result<Vec<String>> {
+        self.inner.list_files().await
+    }
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.inner.sync_directory().await
+    }
+}
+
+async fn append_foreground_fragment(volume: &Volume) -> Result<(), StorageError> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let (header, crc) = (create_header(BlobId([9; 16])), compute_crc(b"photo"));
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let completion = |result| drop(sender.send(result));
+    volume.append_fragment(
+        &header,
+        "photo".into(),
+        crc,
+        Priority::Foreground,
+        deadline,
+        completion,
+    );
+    receiver.await.unwrap().map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_refuses_only_foreground_appends_until_space_is_freed() {
+    let directory = tempfile::tempdir().unwrap();
+    let inner = LocalDisk::open(directory.path()).unwrap();
+    let disk = Arc::new(SmallDisk { inner, available_bytes: 15_000.into() });
+    let volume = Volume::open(disk.clone(), DiskId(1), 1, VolumeOptions::default()).await.unwrap();
+    assert_eq!(append_foreground_fragment(&volume).await, Err(StorageError::DiskFull(DiskId(1))));
+    volume.read_fragment(&append_fragment(&volume, 1).await).await.unwrap();
+
+    disk.available_bytes.store(500_000, Ordering::Relaxed);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(append_foreground_fragment(&volume).await, Ok(()));
 }

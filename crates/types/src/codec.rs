@@ -22,7 +22,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Returns `prefix` followed by the encoding of `value`.
-pub fn encode_after<T: Serialize + ?Sized>(mut prefix: Vec<u8>, value: &T) -> Vec<u8> {
+pub fn encode_after<T: Serialize + ?Sized, B: Extend<u8>>(mut prefix: B, value: &T) -> B {
     postcard::to_extend(value, &mut prefix).expect("every encoded sequence has a known length");
     prefix
 }
