@@ -12,4 +12,4 @@ mod server;
 
 pub use catalog::Catalog;
 pub use error::GatewayError;
-pub use server::{serve_http, serve_s3};
+pub use server::serve_s3;

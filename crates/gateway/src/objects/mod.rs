@@ -1,48 +1,73 @@
 //! Object operations over the storage nodes and the index.
 
+mod admission;
 mod get;
 mod hashing;
+mod memory;
 mod put;
+mod receive;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::Admission;
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::IndexClient;
-use groupstore_index::protocol::{Command, Outcome};
+use groupstore_index::protocol::{Command, Receipt};
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::ShardId;
 use hashing::Md5Batcher;
+use memory::MemoryPools;
 pub use put::{BodyGuard, StoredBody};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::GatewayError;
-#[allow(unused_imports)]
-pub use crate::operations::*;
 
 /// The time that the cluster has for one request, or for one chunk of a large body.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
-const MAX_BUFFERED_BODY_BYTES: usize = 1 << 30;
 
 pub fn start_deadline() -> Instant {
     Instant::now() + REQUEST_TIMEOUT
 }
 
-/// The success type of [`Outcome`].
-type CommandResponse = <Outcome as IntoIterator>::Item;
+#[derive(Debug, Clone, Copy)]
+pub struct StoreOptions {
+    /// The memory for the bodies of all uploads and downloads.
+    pub body_memory_bytes: usize,
+    /// The PUT latency that admission control holds during an overload.
+    pub target_latency: Duration,
+    pub chunk_length: u32,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            body_memory_bytes: 1 << 30,
+            target_latency: Duration::from_millis(70),
+            chunk_length: 4 << 20,
+        }
+    }
+}
 
 pub struct ObjectStore {
     environment: Environment,
     blobs: BlobClient,
     index: IndexClient,
     md5_batcher: Md5Batcher,
-    body_budget: Arc<Semaphore>,
+    admission: Arc<Admission>,
+    upload_memory: MemoryPools,
+    download_memory: MemoryPools,
+    chunk_length: u32,
 }
 
 impl ObjectStore {
-    pub fn start(controller: &ControllerClient, maps: MapWatch) -> Arc<Self> {
+    pub fn start(
+        controller: &ControllerClient,
+        maps: MapWatch,
+        options: StoreOptions,
+    ) -> Arc<Self> {
+        let sixteenth = options.body_memory_bytes / 16;
         let client = controller.rpc_client();
         let index = controller.create_index_client(&maps.borrow());
         Arc::new(Self {
@@ -50,7 +75,10 @@ impl ObjectStore {
             blobs: BlobClient::start(client.clone(), maps),
             index,
             md5_batcher: Md5Batcher::new(client.environment().clone()),
-            body_budget: Arc::new(Semaphore::new(MAX_BUFFERED_BODY_BYTES)),
+            admission: Admission::new(options.target_latency),
+            upload_memory: MemoryPools::new(5 * sixteenth, 5 * sixteenth),
+            download_memory: MemoryPools::new(2 * sixteenth, 4 * sixteenth),
+            chunk_length: options.chunk_length,
         })
     }
 
@@ -62,13 +90,23 @@ impl ObjectStore {
         &self.index
     }
 
+    /// Whether admission control refuses every new body at present.
+    pub(crate) fn should_refuse_puts(&self) -> bool {
+        self.admission.should_refuse()
+    }
+
+    /// Whether a stalled download of `size` bytes holds memory that others need.
+    pub(crate) fn should_evict_download(&self, size: u64) -> bool {
+        self.download_memory.select_pool(size).is_nearly_full()
+    }
+
     /// Returns once `command` is committed on a durable quorum and applied.
     pub async fn commit_command(
         &self,
         shard_id: ShardId,
         command: &Command,
         deadline: Instant,
-    ) -> Result<CommandResponse, GatewayError> {
+    ) -> Result<Receipt, GatewayError> {
         let start = Instant::now();
         let outcome = self.index.run_command(shard_id, command, deadline).await;
         observe_stage!("gateway_index_commit", start);

@@ -3,23 +3,26 @@
 //! Invariant: a location is proposed only after its bytes are synced, and the object row only
 //! after the body has ended without an error.
 
-use std::pin::{Pin, pin};
+use std::pin::pin;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
-use groupstore_index::IndexClient;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt, TryStreamExt};
 use groupstore_index::protocol::Command;
 use groupstore_index::rows::{BlobExtent, Content};
-use groupstore_runtime::observe_stage;
+use groupstore_index::{IndexClient, get_shard_group_id};
+use groupstore_runtime::{observe_stage, warn_rate_limited};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, ShardId};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use super::hashing::{Md5Digest, Md5Stream};
+use super::admission::InFlightPut;
+use super::hashing::Md5Stream;
+use super::receive::ChunkReader;
 use super::{ObjectStore, start_deadline};
 use crate::GatewayError;
 
-const CHUNK_LENGTH: u32 = 4 << 20;
+/// Enough to hide the two syncs of each chunk behind the hashing of the others.
+const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 8;
 
 /// A body whose bytes are synced, ready to be referenced by a command to its object's shard.
 #[non_exhaustive]
@@ -33,7 +36,7 @@ pub struct StoredBody {
 }
 
 pub struct BodyGuard {
-    _memory: OwnedSemaphorePermit,
+    _in_flight: Option<InFlightPut>,
     _open_blob: Option<OpenBlob>,
 }
 
@@ -46,47 +49,70 @@ impl ObjectStore {
         size: u64,
         body: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<StoredBody, E> {
-        let buffered_length = size.min(2 * u64::from(CHUNK_LENGTH)) as u32;
-        let memory = self
-            .body_budget
-            .clone()
-            .try_acquire_many_owned(buffered_length)
-            .map_err(|_| GatewayError::Overloaded)?;
-        let mut reader = ChunkReader { body: pin!(body), remainder: Bytes::new() };
+        let pool = self.upload_memory.select_pool(size);
+        let body = pin!(body);
+        let mut reader = ChunkReader::new(body, size, self.chunk_length, pool);
         let shard_id = self.index.find_shard(object);
+        if self.should_refuse_puts()
+            || self.index.groups().is_overloaded(get_shard_group_id(shard_id))
+            || !pool.can_queue(reader.get_next_chunk_length())
+        {
+            return Err(GatewayError::Overloaded.into());
+        }
         let blob_id = BlobId(self.environment.generate_bytes());
-        let mut owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
-        let mut open_blob = None;
-
-        let (content, md5, deadline);
-        if size <= CHUNK_LENGTH.into() {
-            let data = reader.read_chunk(size as usize).await?;
-            reader.finish().await?;
-            let digest = self.md5_batcher.submit_body(data.clone());
-            deadline = start_deadline();
-            content = match size {
-                0 => Content::Empty,
-                _ => Content::Inline {
-                    blob_id,
-                    chunk: self.write_chunk(&owner, data, deadline).await?,
-                },
-            };
-            md5 = digest.wait_for_digest().await;
-        } else {
-            open_blob = Some(OpenBlob { index: self.index.clone(), shard_id, blob_id });
-            let extent = BlobExtent { blob_id, size, chunk_length: CHUNK_LENGTH };
-            md5 = self.write_blob(&mut owner, extent, &mut reader).await?;
-            reader.finish().await?;
-            deadline = start_deadline();
-            content = Content::Blobs(vec![extent]);
+        if size > self.chunk_length.into() {
+            let extent = BlobExtent { blob_id, size, chunk_length: self.chunk_length };
+            return Box::pin(self.store_blob(object, extent, reader)).await;
         }
 
-        Ok(StoredBody {
-            content,
-            md5,
-            deadline,
-            guard: BodyGuard { _memory: memory, _open_blob: open_blob },
-        })
+        let (data, deadline) = reader.read_chunk().await?;
+        let guard = BodyGuard { _in_flight: Some(self.admission.track_put()), _open_blob: None };
+        let digest = self.md5_batcher.submit_body(data.clone());
+        let content = if data.is_empty() {
+            Content::Empty
+        } else {
+            let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
+            Content::Inline { blob_id, chunk: self.write_chunk(&owner, data, deadline).await? }
+        };
+        Ok(StoredBody { content, md5: digest.wait_for_digest().await, deadline, guard })
+    }
+
+    /// Hashes, stores and indexes chunks while later ones are received.
+    async fn store_blob<E: From<GatewayError>>(
+        &self,
+        object: &ObjectKey,
+        extent: BlobExtent,
+        mut reader: ChunkReader<'_, impl Stream<Item = Result<Bytes, E>>>,
+    ) -> Result<StoredBody, E> {
+        let (blob_id, shard_id) = (extent.blob_id, self.index.find_shard(object));
+        let open_blob = OpenBlob { index: self.index.clone(), shard_id, blob_id };
+        let mut md5 = Md5Stream::new();
+        let mut deadline = start_deadline();
+        let mut stores = FuturesUnordered::new();
+        for chunk_index in 0..extent.chunk_count() {
+            let mut receive = pin!(reader.read_chunk());
+            let data;
+            (data, deadline) = loop {
+                tokio::select! {
+                    biased;
+                    Some(result) = stores.next() => result?,
+                    result = &mut receive, if stores.len() < MAX_IN_FLIGHT_CHUNK_COUNT => break result?,
+                }
+            };
+            let hash = md5.submit_chunk(data.clone(), self.environment.clone());
+            let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index };
+            stores.push(async move {
+                let chunk = self.write_chunk(&owner, data, deadline).await?;
+                self.commit_command(shard_id, &Command::AppendChunk { owner, chunk }, deadline)
+                    .await?;
+                hash.await;
+                Ok::<_, GatewayError>(())
+            });
+        }
+        while stores.try_next().await?.is_some() {}
+        let guard = BodyGuard { _in_flight: None, _open_blob: Some(open_blob) };
+        let content = Content::Blobs(vec![extent]);
+        Ok(StoredBody { content, md5: md5.wait_for_digest().await, deadline, guard })
     }
 
     async fn write_chunk(
@@ -99,34 +125,6 @@ impl ObjectStore {
         let result = self.blobs.write_chunk(owner, data.into(), deadline).await;
         observe_stage!("gateway_append", start);
         Ok(result?)
-    }
-
-    /// Stores and indexes each chunk while the next one is received.
-    async fn write_blob<E: From<GatewayError>>(
-        &self,
-        owner: &mut ChunkOwner,
-        extent: BlobExtent,
-        reader: &mut ChunkReader<'_, impl Stream<Item = Result<Bytes, E>>>,
-    ) -> Result<Md5Digest, E> {
-        let mut md5 = Md5Stream::new();
-        let shard_id = self.index.find_shard(&owner.object);
-        let mut unread_size = extent.size;
-        let mut data = reader.read_chunk(extent.chunk_length as usize).await?;
-        while !data.is_empty() {
-            unread_size -= data.len() as u64;
-            let hash = md5.submit_chunk(data.clone(), self.environment.clone());
-            let store = async {
-                let deadline = start_deadline();
-                let chunk = self.write_chunk(owner, data, deadline).await?;
-                let command = Command::AppendChunk { owner: owner.clone(), chunk };
-                Ok(self.commit_command(shard_id, &command, deadline).await?)
-            };
-            let receive = reader.read_chunk(unread_size.min(extent.chunk_length.into()) as usize);
-            (_, data) = futures::future::try_join(store, receive).await?;
-            hash.await;
-            owner.chunk_index += 1;
-        }
-        Ok(md5.wait_for_digest().await)
     }
 }
 
@@ -144,37 +142,8 @@ impl Drop for OpenBlob {
             (self.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
         tokio::spawn(async move {
             if let Err(error) = index.run_command(shard_id, &command, start_deadline()).await {
-                tracing::warn!(%error, "cannot abort an upload");
+                warn_rate_limited!(%error, "cannot abort an upload");
             }
         });
-    }
-}
-
-/// Cuts a body into chunks, and hashes it.
-struct ChunkReader<'a, S> {
-    body: Pin<&'a mut S>,
-    remainder: Bytes,
-}
-
-impl<E, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'_, S> {
-    async fn read_chunk(&mut self, length: usize) -> Result<Bytes, E> {
-        let start = Instant::now();
-        let mut data = Vec::with_capacity(length);
-        while data.len() < length {
-            if self.remainder.is_empty() {
-                self.remainder = self.body.try_next().await?.expect("a short body fails");
-            }
-            data.extend_from_slice(
-                &self.remainder.split_to(self.remainder.len().min(length - data.len())),
-            );
-        }
-        observe_stage!("gateway_receive", start);
-        Ok(data.into())
-    }
-
-    /// Reads to the end of the body, where its signature and checksums are verified.
-    async fn finish(mut self) -> Result<(), E> {
-        while self.body.try_next().await?.is_some() {}
-        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use groupstore_consensus::ExecuteError;
 use groupstore_controller::ControllerError;
 use groupstore_controller::protocol::Rejection as ControllerRejection;
 use groupstore_index::protocol::Rejection;
+use groupstore_runtime::TraceId;
 use http::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
 
@@ -48,7 +49,7 @@ impl From<GatewayError> for S3Error {
             GatewayError::Overloaded | GatewayError::ObjectReplaced => S3ErrorCode::SlowDown,
             // These messages name internal addresses, so they go only to the log.
             _ => {
-                tracing::warn!(%error, "request failed");
+                error.log_failure(TraceId::get_current());
                 return Self::with_message(
                     S3ErrorCode::SlowDown,
                     "The cluster is overloaded or unavailable. Retry with backoff.",

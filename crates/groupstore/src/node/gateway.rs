@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use groupstore_controller::Role;
-use groupstore_gateway::objects::ObjectStore;
+use groupstore_gateway::objects::{ObjectStore, StoreOptions};
 use groupstore_gateway::operations::Housekeeper;
 use groupstore_gateway::{Catalog, s3, serve_s3};
 use groupstore_rpc::Router;
@@ -14,6 +15,7 @@ use super::NodeOptions;
 use super::identity::generate_node_id;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -29,6 +31,12 @@ pub struct Options {
     /// How long a running download can outlast the deletion of its large object
     #[arg(long, value_name = "DURATION", default_value = "10m", env = "GROUPSTORE_DOWNLOAD_GRACE")]
     download_grace: humantime::Duration,
+    /// The memory for bodies (one half) and connections (about 5,900 per GiB of the budget)
+    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
+    memory_budget: ByteSize,
+    /// Refuse PUTs beyond 1,024 concurrent ones while most take longer; keep it above twice the idle latency
+    #[arg(long, value_name = "DURATION", default_value_t = StoreOptions::default().target_latency.into())]
+    target_latency: humantime::Duration,
     #[command(flatten)]
     tls: S3TlsOptions,
     #[command(flatten)]
@@ -37,13 +45,24 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.memory_budget >= MIN_MEMORY_BUDGET,
+            "--memory-budget is {}; the minimum is {MIN_MEMORY_BUDGET}",
+            self.memory_budget
+        );
+        let half_budget = self.memory_budget.as_u64() as usize / 2;
+        let options = StoreOptions {
+            body_memory_bytes: half_budget,
+            target_latency: *self.target_latency,
+            ..Default::default()
+        };
         let (node, rpc_listener) = self.node.bind_node(Role::Gateway).await?;
         let node_id = generate_node_id(node.client().environment());
         let map =
             node.controller.register_node(node_id, node.descriptor.clone(), Vec::new()).await?;
         let region = map.settings.region.clone();
         let maps = node.controller.start_heartbeats(node_id, map, Vec::new);
-        let objects = ObjectStore::start(&node.controller, maps.clone());
+        let objects = ObjectStore::start(&node.controller, maps.clone(), options);
         let housekeeper = Housekeeper {
             objects: objects.clone(),
             catalog: Catalog::new(node.controller.clone()),
@@ -53,9 +72,10 @@ impl Options {
         };
         tokio::spawn(housekeeper.run_when_first(node_id, maps));
         let catalog = Catalog::new(node.controller.clone());
-        let service = s3::Service::start(objects, catalog, region, self.s3_domain);
+        let service = s3::Service::start(objects.clone(), catalog, region, self.s3_domain);
         let s3_listener = self.tls.wrap_listener(TcpNetwork.listen(&self.s3_address).await?)?;
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
-        Ok(tokio::spawn(serve_s3(s3_listener, service)).await?)
+        let server = serve_s3(s3_listener, objects, service, half_budget, node.wait_for_shutdown());
+        Ok(tokio::spawn(server).await?)
     }
 }

@@ -1,0 +1,205 @@
+//! Limits the PUTs in the cluster while they queue.
+//!
+//! There is no limit until most PUTs have exceeded the target latency for several windows in a
+//! row, so a burst, a failover or one slow shard sheds nothing. Then the limit is the measured
+//! throughput times the target latency (Little's law), which keeps the bottleneck busy, wherever it
+//! is, and its queue at the target. Time spent waiting for a client is not counted.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// This many concurrent PUTs are admitted at any latency.
+const MIN_LIMIT: usize = 1024;
+const NO_LIMIT: usize = usize::MAX;
+const WINDOW_DURATION: Duration = Duration::from_millis(50);
+const MIN_CONGESTED_WINDOW_COUNT: u32 = 6;
+/// The limit is lifted after this long without congestion or a refusal.
+const RECOVERY_DURATION: Duration = Duration::from_millis(500);
+const THROUGHPUT_SMOOTHING_FACTOR: f64 = 0.25;
+
+pub struct Admission {
+    target_latency: Duration,
+    in_flight_count: AtomicUsize,
+    limit: AtomicUsize,
+    has_refused: AtomicBool,
+    state: Mutex<State>,
+}
+
+struct State {
+    window_start: Instant,
+    completed_count: u32,
+    late_count: u32,
+    congested_window_count: u32,
+    completions_per_second: f64,
+    limited_until: Instant,
+}
+
+impl Admission {
+    pub fn new(target_latency: Duration) -> Arc<Self> {
+        let now = Instant::now();
+        Arc::new(Self {
+            target_latency,
+            in_flight_count: 0.into(),
+            limit: NO_LIMIT.into(),
+            has_refused: false.into(),
+            state: Mutex::new(State {
+                window_start: now,
+                completed_count: 0,
+                late_count: 0,
+                congested_window_count: 0,
+                completions_per_second: 0.0,
+                limited_until: now,
+            }),
+        })
+    }
+
+    pub fn should_refuse(&self) -> bool {
+        let is_at_limit = self.in_flight_count.load(Relaxed) >= self.limit.load(Relaxed);
+        if is_at_limit {
+            self.has_refused.store(true, Relaxed);
+        }
+        is_at_limit
+    }
+
+    /// Counts a PUT whose body has arrived, until the result is dropped.
+    pub fn track_put(self: &Arc<Self>) -> InFlightPut {
+        self.in_flight_count.fetch_add(1, Relaxed);
+        InFlightPut { admission: self.clone(), start: Instant::now() }
+    }
+
+    fn record_completion(&self, start: Instant) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        state.completed_count += 1;
+        state.late_count += u32::from(now - start > self.target_latency);
+        if now >= state.window_start + WINDOW_DURATION {
+            self.finish_window(&mut state, now);
+        }
+    }
+
+    fn finish_window(&self, state: &mut State, now: Instant) {
+        let throughput =
+            f64::from(state.completed_count) / (now - state.window_start).as_secs_f64();
+        state.completions_per_second +=
+            (throughput - state.completions_per_second) * THROUGHPUT_SMOOTHING_FACTOR;
+        let is_congested = state.late_count * 4 > state.completed_count * 3;
+        state.congested_window_count =
+            if is_congested { state.congested_window_count + 1 } else { 0 };
+        if self.has_refused.swap(false, Relaxed)
+            || state.congested_window_count >= MIN_CONGESTED_WINDOW_COUNT
+        {
+            state.limited_until = now + RECOVERY_DURATION;
+        }
+        let limit = (state.completions_per_second * self.target_latency.as_secs_f64()) as usize;
+        self.limit.store(
+            if now < state.limited_until { limit.max(MIN_LIMIT) } else { NO_LIMIT },
+            Relaxed,
+        );
+        (state.window_start, state.completed_count, state.late_count) = (now, 0, 0);
+    }
+}
+
+pub struct InFlightPut {
+    admission: Arc<Admission>,
+    start: Instant,
+}
+
+impl Drop for InFlightPut {
+    fn drop(&mut self) {
+        self.admission.in_flight_count.fetch_sub(1, Relaxed);
+        self.admission.record_completion(self.start);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const UNLOADED_LATENCY: Duration = Duration::from_millis(25);
+
+    /// A first-in, first-out cluster that completes `capacity_per_ms` PUTs per millisecond.
+    struct Model {
+        admission: Arc<Admission>,
+        capacity_per_ms: usize,
+        queue: VecDeque<InFlightPut>,
+    }
+
+    #[derive(Debug, Default)]
+    struct Summary {
+        refused_count: usize,
+        completed_count: usize,
+        max_latency: Duration,
+    }
+
+    impl Model {
+        fn new(capacity_per_ms: usize) -> Self {
+            Self {
+                admission: Admission::new(Duration::from_millis(70)),
+                capacity_per_ms,
+                queue: VecDeque::new(),
+            }
+        }
+
+        /// `count_arrivals` maps the number of PUTs in flight to one millisecond's arrivals.
+        async fn run_load(
+            &mut self,
+            duration_ms: u32,
+            count_arrivals: fn(usize) -> usize,
+        ) -> Summary {
+            let mut summary = Summary::default();
+            for _ in 0..duration_ms {
+                for _ in 0..count_arrivals(self.queue.len()) {
+                    match self.admission.should_refuse() {
+                        true => summary.refused_count += 1,
+                        false => self.queue.push_back(self.admission.track_put()),
+                    }
+                }
+                tokio::time::advance(Duration::from_millis(1)).await;
+                for _ in 0..self.capacity_per_ms {
+                    if let Some(put) =
+                        self.queue.pop_front_if(|put| put.start.elapsed() >= UNLOADED_LATENCY)
+                    {
+                        summary.completed_count += 1;
+                        summary.max_latency = summary.max_latency.max(put.start.elapsed());
+                    }
+                }
+            }
+            summary
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_keeps_throughput_and_latency_and_ends_at_once() {
+        let mut model = Model::new(50);
+        model.run_load(2000, |_| 150).await;
+        let summary = model.run_load(2000, |_| 150).await;
+        assert!(
+            summary.completed_count >= 99_000 && summary.max_latency.as_millis() <= 80,
+            "{summary:?}"
+        );
+        assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
+        assert_eq!(model.admission.limit.load(Relaxed), NO_LIMIT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn step_below_capacity_and_stalled_shard_cause_no_refusal() {
+        let mut model = Model::new(50);
+        model.run_load(1000, |_| 13).await;
+        let stalled_puts: Vec<_> = (0..10_000).map(|_| model.admission.track_put()).collect();
+        assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
+        drop(stalled_puts);
+        assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn thousand_closed_loop_clients_of_a_slow_cluster_are_never_refused() {
+        let summary = Model::new(1).run_load(5000, |in_flight_count| 1000 - in_flight_count).await;
+        assert!(summary.refused_count == 0 && summary.max_latency.as_millis() > 900, "{summary:?}");
+    }
+}

@@ -1,0 +1,86 @@
+//! Cuts a request body into chunks, within the memory budget.
+//!
+//! A chunk is reserved only once its first bytes have arrived, and a slow client keeps its
+//! reservation only while other clients have memory left.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::{Stream, TryStreamExt};
+use groupstore_runtime::observe_stage;
+use tokio::time::{Instant, timeout};
+
+use super::memory::{MAX_UNRESERVED_LENGTH, MemoryPool};
+use super::start_deadline;
+use crate::GatewayError;
+
+/// The part of a request's timeout that may be spent waiting for memory.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A client is slow if it sends fewer bytes than this per [`PROGRESS_INTERVAL`].
+const MIN_PROGRESS_LENGTH: usize = 128 << 10;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+pub struct ChunkReader<'a, S> {
+    body: Pin<&'a mut S>,
+    pool: &'a MemoryPool,
+    chunk_length: u32,
+    unread_size: u64,
+    remainder: Bytes,
+}
+
+impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'a, S> {
+    pub fn new(body: Pin<&'a mut S>, size: u64, chunk_length: u32, pool: &'a MemoryPool) -> Self {
+        Self { body, pool, chunk_length, unread_size: size, remainder: Bytes::new() }
+    }
+
+    pub fn get_next_chunk_length(&self) -> usize {
+        self.unread_size.min(self.chunk_length.into()) as usize
+    }
+
+    /// Returns the next chunk and the deadline for storing it. The last chunk is returned only
+    /// after the end of the body, where its signature and checksums are verified.
+    pub async fn read_chunk(&mut self) -> Result<(Bytes, Instant), E> {
+        let (start, length) = (Instant::now(), self.get_next_chunk_length());
+        let unreserved_length = length.min(MAX_UNRESERVED_LENGTH);
+        let mut data = Vec::with_capacity(unreserved_length);
+        self.fill_buffer(&mut data, unreserved_length).await?;
+
+        let wait_start = Instant::now();
+        let reservation = self.pool.reserve_bytes(length, wait_start + RESERVATION_TIMEOUT).await?;
+        let wait_duration = wait_start.elapsed();
+        data.reserve_exact(length - data.len());
+        while data.len() < length {
+            let min_expected_length = length.min(data.len() + MIN_PROGRESS_LENGTH);
+            timeout(PROGRESS_INTERVAL, self.fill_buffer(&mut data, length))
+                .await
+                .unwrap_or(Ok(()))?;
+            if data.len() < min_expected_length && self.pool.is_nearly_full() {
+                return Err(GatewayError::Overloaded.into());
+            }
+        }
+
+        self.unread_size -= length as u64;
+        while self.unread_size == 0 && self.body.try_next().await?.is_some() {}
+        observe_stage!("gateway_receive", start);
+        Ok((reservation.attach_to(data.into()), start_deadline() - wait_duration))
+    }
+
+    /// Extends `data` to `length` bytes. Cancellation loses nothing.
+    async fn fill_buffer(&mut self, data: &mut Vec<u8>, length: usize) -> Result<(), E> {
+        while data.len() < length {
+            // Dropping each consumed buffer lets the HTTP connection reuse it.
+            let mut bytes = std::mem::take(&mut self.remainder);
+            if bytes.is_empty() {
+                bytes = self.body.try_next().await?.expect("a short body fails");
+            }
+            let copied_length = bytes.len().min(length - data.len());
+            data.extend_from_slice(&bytes[..copied_length]);
+            if copied_length < bytes.len() {
+                bytes.advance(copied_length);
+                self.remainder = bytes;
+            }
+        }
+        Ok(())
+    }
+}
