@@ -10,8 +10,15 @@ use prometheus::{
     register_histogram_vec, register_int_counter_vec, register_int_gauge_vec,
 };
 
-fn register_histogram(name: &str, help: &str, label: &str, first_bound: f64) -> HistogramVec {
-    exponential_buckets(first_bound, 2.0, 16)
+fn register_histogram(
+    name: &str,
+    help: &str,
+    label: &str,
+    first_bound: f64,
+    buckets_per_doubling: u8,
+) -> HistogramVec {
+    let factor = f64::from(buckets_per_doubling).recip().exp2();
+    exponential_buckets(first_bound, factor, 15 * usize::from(buckets_per_doubling) + 1)
         .and_then(|buckets| register_histogram_vec!(name, help, &[label], buckets))
         .expect("the metric definition is valid")
 }
@@ -19,7 +26,7 @@ fn register_histogram(name: &str, help: &str, label: &str, first_bound: f64) -> 
 /// `groupstore_stage_seconds{stage}`: the latency of one pipeline stage or queue.
 pub fn get_stage_histogram(stage: &str) -> Histogram {
     static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
-        register_histogram("groupstore_stage_seconds", "Latency per stage", "stage", 0.000_125)
+        register_histogram("groupstore_stage_seconds", "Latency per stage", "stage", 0.000_125, 2)
     });
     FAMILY.with_label_values(&[stage])
 }
@@ -27,7 +34,7 @@ pub fn get_stage_histogram(stage: &str) -> Histogram {
 /// `groupstore_batch_size{batch}`: items per batch.
 pub fn get_batch_histogram(batch: &str) -> Histogram {
     static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
-        register_histogram("groupstore_batch_size", "Items per batch", "batch", 1.0)
+        register_histogram("groupstore_batch_size", "Items per batch", "batch", 1.0, 1)
     });
     FAMILY.with_label_values(&[batch])
 }

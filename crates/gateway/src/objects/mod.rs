@@ -1,6 +1,7 @@
 //! Object operations over the storage nodes and the index.
 
 mod admission;
+mod deadline;
 mod get;
 mod hashing;
 mod memory;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
+pub use deadline::{deduct_from_timeout, share_timeout, start_deadline};
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::IndexClient;
@@ -23,13 +25,6 @@ pub use put::{BodyGuard, StoredBody};
 use tokio::time::Instant;
 
 use crate::GatewayError;
-
-/// The time that the cluster has for one request, or for one chunk of a large body.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
-
-pub fn start_deadline() -> Instant {
-    Instant::now() + REQUEST_TIMEOUT
-}
 
 #[derive(Debug, Clone, Copy)]
 pub struct StoreOptions {

@@ -11,7 +11,7 @@ use s3s::{Body, StdError};
 use tokio::time::Instant;
 
 use super::body::{RequestBody, is_body_discardable};
-use crate::objects::ObjectStore;
+use crate::objects::{ObjectStore, share_timeout};
 use crate::s3;
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-amz-request-id");
@@ -84,8 +84,11 @@ impl Handler {
         {
             create_refusal(request_id)?
         } else {
-            TraceId::enter_scope(Some(request_id), self.service.call(request.map(Body::http_body)))
-                .await?
+            TraceId::enter_scope(
+                Some(request_id),
+                share_timeout(self.service.call(request.map(Body::http_body))),
+            )
+            .await?
         };
 
         let (status, headers) = (response.status(), response.headers_mut());
