@@ -73,3 +73,27 @@ def test_abandoned_upload_expires(tmp_path, monkeypatch):
         wait_until(lambda: "Uploads" not in client.list_multipart_uploads(Bucket="videos"))
         with expect_error("NoSuchUpload"):
             client.upload_part(**upload, PartNumber=1, Body=b"late")
+
+
+def test_bucket_is_usable_after_a_gateway_dies_during_its_deletion(tmp_path):
+    with LocalCluster(tmp_path, "--sync-latency-ms=1") as cluster, ThreadPoolExecutor(1) as pool:
+
+        def delay_first_shard(latency_ms):
+            for node in cluster.list_nodes("index"):
+                arguments = [f"--node={node['address']}", f"--added-latency-ms={latency_ms}"]
+                cluster.run_admin("throttle", "--shard=0", *arguments).check_returncode()
+
+        def is_fenced():
+            _, error = send_raw_request(cluster, "DELETE", "/photos/photo", gateway_index=1)
+            return b"a deletion of the bucket is in progress" in error
+
+        client = create_client(cluster, gateway_index=1)
+        client.create_bucket(Bucket="photos")
+        delay_first_shard(1500)
+        pool.submit(send_raw_request, cluster, "DELETE", "/photos")
+        wait_until(is_fenced)
+        cluster.kill_nodes(cluster.list_nodes("gateway")[:1])
+        delay_first_shard(0)
+        wait_until(lambda: not is_fenced())
+        client.put_object(Bucket="photos", Key="photo", Body=b"photo")
+        assert read_object(client, "photos", "photo") == b"photo"

@@ -49,6 +49,12 @@ pub enum Mutation {
     Delete,
     SetTags(Tags),
     SetAcl(CannedAcl),
+    /// A copy onto itself: a new version with the same bytes. `None` keeps the current value.
+    ReplaceAttributes {
+        headers: Option<Vec<(String, Vec<u8>)>>,
+        tags: Option<Tags>,
+        acl: CannedAcl,
+    },
     CreateUpload {
         attributes: Attributes,
         checksum_scheme: Option<ChecksumScheme>,

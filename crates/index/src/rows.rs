@@ -118,6 +118,17 @@ pub struct Attributes {
     pub acl: CannedAcl,
 }
 
+impl Attributes {
+    pub fn replace_fields(
+        self,
+        headers: Option<Vec<(String, Vec<u8>)>>,
+        tags: Option<Tags>,
+        acl: CannedAcl,
+    ) -> Self {
+        Self { headers: headers.unwrap_or(self.headers), tags: tags.unwrap_or(self.tags), acl }
+    }
+}
+
 /// Who may use an object or a bucket without a grant.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CannedAcl {

@@ -1,4 +1,4 @@
-//! CopyObject and UploadPartCopy. Both copy bytes, so every record keeps one owner.
+//! CopyObject and UploadPartCopy. A copy to another key copies bytes, so a record has one owner.
 //!
 //! The fingerprint covers the request and not the source's content, so a retry gets the original
 //! response after the source has changed or is gone.
@@ -7,9 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use groupstore_index::protocol::{Mutation, Rejection};
-use groupstore_index::rows::{
-    Attributes, CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags,
-};
+use groupstore_index::rows::{CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
 use groupstore_types::ObjectKey;
 use serde::Serialize;
 
@@ -52,6 +50,15 @@ impl ObjectStore {
         options: CopyOptions,
     ) -> Result<ObjectSummary, GatewayError> {
         let identity = request.create_summary_identity(("copy", &source, &options));
+        if source.object == request.object
+            && source.conditions == ReadConditions::default()
+            && let CopyOptions { part: None, checksum_algorithm: None, headers, tags, acl } =
+                options
+        {
+            let mutation = Mutation::ReplaceAttributes { headers, tags, acl };
+            let receipt = self.commit_mutation(request, identity, mutation, start_deadline());
+            return extract_summary(receipt.await?);
+        }
         if let Some(outcome) = self.find_outcome(&request.object, identity).await? {
             return extract_summary(outcome?);
         }
@@ -65,11 +72,8 @@ impl ObjectStore {
         let stream = self.read_content(source.object, value.content, range, deadline).await?;
         let source = BodySource { stream, size, checksum_algorithm };
         let (body, digest) = self.store_source(&request.object, source).await?;
-        let attributes = Attributes {
-            headers: options.headers.unwrap_or(value.attributes.headers),
-            acl: options.acl,
-            tags: options.tags.unwrap_or(value.attributes.tags),
-        };
+        let attributes =
+            value.attributes.replace_fields(options.headers, options.tags, options.acl);
         let content = body.content;
         let mutation = match options.part {
             Some(part) => part.create_mutation(digest, content),

@@ -12,7 +12,7 @@ use crate::GatewayError;
 use crate::objects::{ObjectStore, start_deadline};
 
 /// An ETag is unquoted or `*`. Times are Unix seconds.
-#[derive(Default, Clone, Serialize)]
+#[derive(Default, Clone, PartialEq, Serialize)]
 pub struct ReadConditions {
     pub if_match: Option<Vec<String>>,
     pub if_none_match: Option<Vec<String>>,

@@ -11,7 +11,7 @@ use super::{Applier, ApplyError, ApplyResult};
 use crate::keys::encode_object_key;
 use crate::protocol::{Condition, Mutation, Receipt, Rejection};
 use crate::requests::{create_receipt, find_original_outcome};
-use crate::rows::{Attributes, Content, ObjectRow, RequestIdentity};
+use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity};
 
 impl Applier<'_, '_> {
     pub(super) fn mutate_object(
@@ -46,7 +46,7 @@ impl Applier<'_, '_> {
         &mut self,
         object: &ObjectKey,
         row_key: Vec<u8>,
-        current: Option<ObjectRow>,
+        mut current: Option<ObjectRow>,
         request: RequestIdentity,
         mutation: Mutation,
     ) -> ApplyResult<Receipt> {
@@ -75,6 +75,13 @@ impl Applier<'_, '_> {
             }
             Mutation::SetAcl(acl) => {
                 self.update_attributes(&row_key, &current, |attributes| attributes.acl = acl)?
+            }
+            Mutation::ReplaceAttributes { headers, tags, acl } => {
+                // Taking the row keeps its content from being released.
+                let row = current.take().ok_or(Rejection::NoSuchKey)?;
+                self.record_row_request(&row);
+                let attributes = row.value.attributes.replace_fields(headers, tags, acl);
+                new_value = Some(ObjectValue { attributes, ..row.value });
             }
             Mutation::CreateUpload { attributes, checksum_scheme } => {
                 let upload_id = self.create_upload(object, request.id, attributes, checksum_scheme);
@@ -130,10 +137,14 @@ impl Applier<'_, '_> {
         Ok(())
     }
 
-    /// Releases what an overwritten or deleted row referenced, and keeps its request's outcome.
-    fn retire_row(&mut self, row: &ObjectRow) {
+    fn record_row_request(&mut self, row: &ObjectRow) {
         let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
         self.requests.record_outcome(self.transaction, row.request, Ok(receipt));
+    }
+
+    /// Releases what an overwritten or deleted row referenced, and keeps its request's outcome.
+    fn retire_row(&mut self, row: &ObjectRow) {
+        self.record_row_request(row);
         match &row.value.content {
             Content::Empty => {}
             Content::Inline { chunk, .. } => self.locations.release_chunk(chunk),

@@ -74,6 +74,9 @@ fn huge_object_is_removed_in_bounded_steps_after_the_grace_period() {
     shard.append_chunks(1, (0..3000).rev());
     shard.put_blob(1, 3000).unwrap();
     shard.run_command(Command::AbortBlob(BlobId([1; 16]))).unwrap();
+    let in_place_copy =
+        Mutation::ReplaceAttributes { headers: None, tags: None, acl: Default::default() };
+    shard.mutate_object(3, in_place_copy).unwrap();
     shard.run_cleanup(3, MIN_AGE_MS);
     shard.mutate_object(2, Mutation::Delete).unwrap();
     shard.run_cleanup(1, MIN_AGE_MS - 1);
