@@ -80,7 +80,7 @@ def test_bucket_is_usable_after_a_gateway_dies_during_its_deletion(tmp_path):
 
         def delay_first_shard(latency_ms):
             for node in cluster.list_nodes("index"):
-                arguments = [f"--node={node['address']}", f"--added-latency-ms={latency_ms}"]
+                arguments = [f"--node={node['rpc_address']}", f"--added-latency-ms={latency_ms}"]
                 cluster.run_admin("throttle", "--shard=0", *arguments).check_returncode()
 
         def is_fenced():
