@@ -137,6 +137,10 @@ impl LogWriter {
         self.0.consecutive_failure_count.load(Ordering::Relaxed) >= MAX_CONSECUTIVE_FAILURES
     }
 
+    pub fn clear_failures(&self) {
+        self.0.consecutive_failure_count.store(0, Ordering::Relaxed);
+    }
+
     /// Returns once the open file is closed. An empty file stays open.
     pub async fn seal_file(&self) {
         let (request, answered) = oneshot::channel();

@@ -3,11 +3,12 @@
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_commit_log::{
     AppendError, Disk, DiskFile, DiskSpace, LogWriter, Priority, ReadError, Record, ScanMode,
-    SparseScanner, StoredRecord, WriterOptions, format_file_name, read_record,
+    SparseScanner, StoredRecord, WriterOptions, format_file_name, read_record, write_state_file,
 };
 use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
 use lru::LruCache;
@@ -20,6 +21,8 @@ use crate::recent::RecentFragments;
 use crate::space::SpaceBudget;
 
 pub const GROUP_FILE_EXTENSION: &str = "group";
+const PROBE_FILE_NAME: &str = "probe";
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Covers the record prefix and a header with a key of 1,024 bytes.
 const MAX_HEAD_LENGTH: usize = 1088;
@@ -106,6 +109,7 @@ impl Volume {
             stop_after_failure: false,
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
+        tokio::spawn(probe_failed_disk(disk.clone(), writer.clone()));
         let open_files = OpenFiles { files: LruCache::new(MAX_OPEN_FILES), deletion_count: 0 };
         Ok(Self {
             disk_id,
@@ -231,6 +235,16 @@ impl Volume {
             open_files.files.put(group_id, file.clone());
         }
         Ok(file)
+    }
+}
+
+/// A failed disk gets no appends, so only a probe can show that it works again.
+async fn probe_failed_disk(disk: Arc<dyn Disk>, writer: LogWriter) {
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        if writer.has_failed() && write_state_file(&*disk, PROBE_FILE_NAME, &()).await.is_ok() {
+            writer.clear_failures();
+        }
     }
 }
 
