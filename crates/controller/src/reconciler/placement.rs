@@ -17,6 +17,8 @@ const MAX_LEARNERS_PER_NODE: usize = 2;
 pub struct GroupMembers {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// Whether a learner has yet to receive its snapshot.
+    pub has_empty_learner: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -121,9 +123,14 @@ impl<'a> Planner<'a> {
         // An extra voter beside an unreachable one would make the quorum depend on the new node.
         let is_complete = members.iter().all(|node_id| self.reachable.contains(node_id));
         match (learner, surplus) {
-            (Some(_), Some(surplus)) if !is_complete => (self.is_leaving(surplus)
-                && !self.reachable.contains(&surplus))
-            .then_some(Step::Remove(surplus)),
+            (Some(_), Some(surplus)) if !is_complete => {
+                // A voter that may still return stays until its replacement has the data.
+                let may_return =
+                    self.map.nodes.contains_key(&surplus) && !self.map.is_superseded(surplus);
+                let is_needed =
+                    may_return && group.has_empty_learner || self.reachable.contains(&surplus);
+                (self.is_leaving(surplus) && !is_needed).then_some(Step::Remove(surplus))
+            }
             _ => learner.map(Step::Promote).or(surplus.map(Step::Remove)),
         }
     }

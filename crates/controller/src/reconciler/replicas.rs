@@ -66,7 +66,12 @@ impl ControllerService {
             if voters != *recorded {
                 changes.push(MapChange::SetReplicas(group_id, voters.clone()));
             }
-            groups.insert(group_id, GroupMembers { voters, learners: leader.learners.clone() });
+            let learners = leader.learners.clone();
+            let has_empty_learner = leader
+                .followers
+                .iter()
+                .any(|follower| follower.match_index == 0 && learners.contains(&follower.node_id));
+            groups.insert(group_id, GroupMembers { voters, learners, has_empty_learner });
         }
         self.publish_changes(&map, changes).await?;
 
