@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::{TraceId, observe_stage};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
@@ -82,7 +83,7 @@ impl Handler {
             && self.objects.should_refuse_puts()
             && !request.headers().contains_key(header::ORIGIN)
         {
-            create_refusal(request_id)?
+            create_refusal()?
         } else {
             TraceId::enter_scope(
                 Some(request_id),
@@ -91,6 +92,9 @@ impl Handler {
             .await?
         };
 
+        if !response.status().is_success() {
+            add_request_id(response.body_mut(), request_id);
+        }
         let (status, headers) = (response.status(), response.headers_mut());
         tracing::debug!(%request_id, status = status.as_u16(), "request answered");
         headers.insert(REQUEST_ID_HEADER, request_id.to_string().try_into()?);
@@ -120,14 +124,19 @@ impl Handler {
 }
 
 /// A `SlowDown` that costs no parsing or authentication.
-fn create_refusal(request_id: TraceId) -> http::Result<Response<Body>> {
-    let document = format!(
-        "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>SlowDown</Code>\
-         <Message>The cluster is overloaded. Retry with backoff.</Message>\
-         <RequestId>{request_id}</RequestId></Error>"
-    );
+fn create_refusal() -> http::Result<Response<Body>> {
+    let document = b"<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>SlowDown</Code>\
+        <Message>The cluster is overloaded. Retry with backoff.</Message></Error>";
     Response::builder()
         .status(StatusCode::SERVICE_UNAVAILABLE)
         .header(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"))
-        .body(document.into())
+        .body(Bytes::from_static(document).into())
+}
+
+/// SDKs read the ID of a failed request from its error document.
+fn add_request_id(body: &mut Body, request_id: TraceId) {
+    if let Some(prefix) = body.bytes().unwrap_or_default().strip_suffix(b"</Error>") {
+        let suffix = format!("<RequestId>{request_id}</RequestId></Error>");
+        *body = [prefix, suffix.as_bytes()].concat().into();
+    }
 }

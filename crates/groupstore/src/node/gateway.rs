@@ -31,6 +31,9 @@ pub struct Options {
     /// How long a running download can outlast the deletion of its large object
     #[arg(long, value_name = "DURATION", default_value = "10m", env = "GROUPSTORE_DOWNLOAD_GRACE")]
     download_grace: humantime::Duration,
+    /// Accept ACLs such as public-read, and serve the anonymous requests that they permit
+    #[arg(long, env = "GROUPSTORE_ALLOW_PUBLIC_ACLS")]
+    allow_public_acls: bool,
     /// The memory for bodies (one half) and connections (about 5,900 per GiB of the budget)
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     memory_budget: ByteSize,
@@ -72,7 +75,12 @@ impl Options {
         };
         tokio::spawn(housekeeper.run_when_first(node_id, maps));
         let catalog = Catalog::new(node.controller.clone());
-        let service = s3::Service::start(objects.clone(), catalog, region, self.s3_domain);
+        let settings = s3::Settings {
+            region,
+            domains: self.s3_domain,
+            allows_public_acls: self.allow_public_acls,
+        };
+        let service = s3::Service::new(objects.clone(), catalog, settings);
         let s3_listener = self.tls.wrap_listener(TcpNetwork.listen(&self.s3_address).await?)?;
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
         let server = serve_s3(s3_listener, objects, service, half_budget, node.wait_for_shutdown());
