@@ -60,26 +60,6 @@ impl BlobClient {
         }
         Ok(data)
     }
-
-    pub async fn read_chunk(
-        &self,
-        blob_id: groupstore_types::BlobId,
-        chunk_index: u32,
-        chunk: &Chunk,
-        deadline: Instant,
-    ) -> Result<Bytes, BlobError> {
-        let object = groupstore_types::ObjectKey {
-            bucket_id: groupstore_types::BucketId(0),
-            key: String::new(),
-        };
-        let owner = ChunkOwner { object, blob_id, chunk_index };
-        Ok(self
-            .read_range(&owner, chunk, 0..chunk.length as usize, deadline)
-            .await?
-            .segments()
-            .concat()
-            .into())
-    }
 }
 
 impl ChunkRead<'_> {
