@@ -74,7 +74,18 @@ fn read_flags(role: &Command, matches: &ArgMatches, path: &Path) -> anyhow::Resu
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
         let prefix = text.bytes().take(error.span().map_or(0, |span| span.start));
         let line_number = 1 + prefix.filter(|byte| *byte == b'\n').count();
-        anyhow!("line {line_number} is not valid TOML: {}", error.message())
+        let line = text.lines().nth(line_number - 1).unwrap_or_default();
+        let hint = line.chars().find(|character| !character.is_ascii()).map(|character| {
+            format!(
+                "; replace its non-ASCII character {} if it is a space or a quote",
+                character.escape_unicode()
+            )
+        });
+        anyhow!(
+            "line {line_number} is not valid TOML: {}{}",
+            error.message(),
+            hint.unwrap_or_default()
+        )
     })?;
 
     let keys = list_keys(role);

@@ -1,10 +1,208 @@
-//! Backs up and recovers the index.
+//! Backs up and recovers the index. A command that can lose data first states what it would do
+//! and lose, and changes nothing without `--accept-data-loss`.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use groupstore_commit_log::LocalDisk;
+use groupstore_recovery::{Backup, Survivors, describe_group};
+use groupstore_rpc::ClusterSecret;
+use groupstore_runtime::Environment;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::ClusterOptions;
+use crate::secret_file::{read_secret_file, write_secret_file};
+use crate::security::SecretOptions;
+
+const RESTORE_WARNING: &str = "\
+A restore undoes everything after the backup:
+  - Newer objects, buckets and access keys disappear. Deleted access keys work again.
+  - Objects that were deleted, overwritten or relocated since then return, but a GET of one fails
+    if its old bytes were reclaimed.
+  - A retry of a newer request is applied again.";
+const QUORUM_WARNING: &str = "\
+The surviving voters become the only voters. Acknowledged changes that only the other replicas
+held are lost: PUTs, DELETEs, relocations, buckets and access keys. The other index nodes must
+never start again with their old directories. If any of them can be started, do that instead.";
+const INTACT_WARNING: &str = "\
+These replicas will vote without confirmation from their unreachable peers. Nothing is lost if their
+disks hold everything that they ever synced. If a disk was restored from a snapshot or a copy,
+acknowledged writes can be lost.";
+const HOLD_NOTICE: &str = "\
+Reclamation is on hold, so no bytes are freed. Run `groupstore admin fsck`, and then
+`groupstore admin release-reclamation`.";
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Back up the index, buckets and access keys of a running cluster, but no object bytes
+    Backup {
+        #[command(flatten)]
+        cluster: ClusterOptions,
+        /// The directory to create; it will hold secret keys
+        directory: PathBuf,
+    },
+    /// Check that a backup is complete and undamaged
+    VerifyBackup { directory: PathBuf },
+    /// Replace the key in a secret file, so that a restore excludes all earlier processes
+    PrepareRestore {
+        /// The cluster's current secret, which is rewritten in place
+        #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
+        secret_file: PathBuf,
+    },
+    /// Restore a backup onto empty index nodes, undoing every later change
+    Restore {
+        directory: PathBuf,
+        #[command(flatten)]
+        options: RecoveryOptions,
+    },
+    /// Reconfigure the shards, and the controller, that permanently lost a majority of replicas
+    RecoverQuorum(RecoveryOptions),
+    /// Let restarted index nodes vote although a peer is unreachable
+    DeclareIntact(RecoveryOptions),
+}
+
+#[derive(clap::Args)]
+pub struct RecoveryOptions {
+    #[command(flatten)]
+    secret: SecretOptions,
+    /// The RPC addresses of all running index nodes
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    index_nodes: Vec<String>,
+    /// Proceed; without this flag, the command only prints what can be lost
+    #[arg(long)]
+    accept_data_loss: bool,
+}
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Self::Backup { cluster, directory } => create_backup(&cluster, &directory).await,
+            Self::VerifyBackup { directory } => open_verified_backup(&directory).await.map(drop),
+            Self::PrepareRestore { secret_file } => prepare_restore(&secret_file),
+            Self::Restore { directory, options } => options.restore_backup(&directory).await,
+            Self::RecoverQuorum(options) => options.recover_quorums().await,
+            Self::DeclareIntact(options) => options.declare_intact().await,
+        }
+    }
+}
+
+fn create_row_counter(verb: &'static str) -> impl Fn(usize) {
+    let style = ProgressStyle::with_template("{spinner} {msg} {human_pos} rows in {elapsed}");
+    let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+    bar.set_message(verb);
+    move |row_count| bar.inc(row_count as u64)
+}
+
+fn print_summary(backup: &Backup, directory: &Path) {
+    let started_at = UNIX_EPOCH + Duration::from_millis(backup.manifest.started_unix_ms);
+    println!(
+        "{} is a complete backup of cluster_id={}: {} rows, with every write acknowledged before {}.",
+        directory.display(),
+        hex::encode(backup.manifest.cluster_id),
+        backup.manifest.count_rows(),
+        humantime::format_rfc3339_seconds(started_at)
+    );
+}
+
+async fn create_backup(cluster: &ClusterOptions, directory: &Path) -> anyhow::Result<()> {
+    let (controller, _) = cluster.connect().await?;
+    let create = async {
+        std::fs::DirBuilder::new().mode(0o700).create(directory)?;
+        let disk = Arc::new(LocalDisk::open(directory)?);
+        anyhow::Ok(Backup::create(&controller, disk, &create_row_counter("exported")).await?)
+    };
+    let describe_failure = || format!("cannot create the backup {}", directory.display());
+    print_summary(&create.await.with_context(describe_failure)?, directory);
+    Ok(())
+}
+
+async fn open_verified_backup(directory: &Path) -> anyhow::Result<Backup> {
+    let open = async {
+        ensure!(directory.is_dir(), "it is not a directory");
+        let backup = Backup::open(Arc::new(LocalDisk::open(directory)?)).await?;
+        backup.verify_pages(&create_row_counter("verified")).await?;
+        Ok(backup)
+    };
+    let backup =
+        open.await.with_context(|| format!("cannot use the backup {}", directory.display()))?;
+    print_summary(&backup, directory);
+    Ok(backup)
+}
+
+fn prepare_restore(secret_file: &Path) -> anyhow::Result<()> {
+    let mut secret: ClusterSecret = read_secret_file(secret_file)?;
+    secret.rotate_key(&Environment::new_production());
+    secret.restore_count += 1;
+    secret.is_restore_pending = true;
+    write_secret_file(secret_file, &secret)?;
+    println!(
+        "{} has a new key. Stop every node, copy the file to every machine, start the index nodes \
+         with empty directories, and run `groupstore admin restore`.",
+        secret_file.display()
+    );
+    Ok(())
+}
+
+impl RecoveryOptions {
+    fn require_confirmation(&self, warning: &str) -> anyhow::Result<()> {
+        println!("{warning}");
+        ensure!(self.accept_data_loss, "nothing was changed; add --accept-data-loss to proceed");
+        Ok(())
+    }
+
+    async fn fetch_survivors(&self) -> anyhow::Result<Survivors> {
+        Ok(Survivors::fetch(&self.secret.create_client()?, &self.index_nodes).await?)
+    }
+
+    async fn restore_backup(self, directory: &Path) -> anyhow::Result<()> {
+        let client = self.secret.create_client()?;
+        let backup = open_verified_backup(directory).await?;
+        self.require_confirmation(RESTORE_WARNING)?;
+        backup.restore_cluster(&client, &self.index_nodes, &create_row_counter("imported")).await?;
+        println!("Restored. Start the storage nodes and gateways.\n{HOLD_NOTICE}");
+        let mut secret = client.secret().clone();
+        secret.is_restore_pending = false;
+        write_secret_file(&self.secret.secret_file, &secret)
+    }
+
+    async fn recover_quorums(self) -> anyhow::Result<()> {
+        let survivors = self.fetch_survivors().await?;
+        let quorums = survivors.list_lost_quorums();
+        ensure!(
+            !quorums.is_empty(),
+            "nothing was changed: every group on --index-nodes has a leader or a majority there"
+        );
+        for quorum in &quorums {
+            let (name, survivor_count) =
+                (describe_group(quorum.group_id), quorum.surviving_voters.len());
+            println!("{name}: {survivor_count} of {} voters survive", quorum.voter_count);
+        }
+        self.require_confirmation(QUORUM_WARNING)?;
+        survivors.recover_quorums().await?;
+        println!("Recovered {} groups. Add empty index nodes.\n{HOLD_NOTICE}", quorums.len());
+        Ok(())
+    }
+
+    async fn declare_intact(self) -> anyhow::Result<()> {
+        let survivors = self.fetch_survivors().await?;
+        let mut blocked_counts = BTreeMap::<_, usize>::new();
+        for (peer, _) in survivors.list_blocked_replicas() {
+            *blocked_counts.entry(&peer.address).or_default() += 1;
+        }
+        ensure!(
+            !blocked_counts.is_empty(),
+            "nothing was changed: no replica on --index-nodes waits for a peer"
+        );
+        for (address, count) in blocked_counts {
+            println!("{address}: {count} replicas wait for a peer");
+        }
+        self.require_confirmation(INTACT_WARNING)?;
+        survivors.declare_intact().await?;
+        println!("The replicas vote again.");
+        Ok(())
     }
 }
