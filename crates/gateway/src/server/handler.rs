@@ -9,9 +9,11 @@ use groupstore_runtime::{TraceId, observe_stage};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
 use hyper::body::{Body as _, Incoming};
 use s3s::{Body, StdError};
-use tokio::time::Instant;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until};
 
 use super::body::{RequestBody, is_body_discardable};
+use super::pacing::RefusalPacer;
 use crate::objects::{ObjectStore, share_timeout};
 use crate::s3;
 
@@ -47,6 +49,7 @@ impl TransferCounters {
 pub struct Handler {
     pub objects: Arc<ObjectStore>,
     service: Arc<s3::Service>,
+    refusal_pacer: RefusalPacer,
     puts: TransferCounters,
     gets: TransferCounters,
     slow_downs: IntCounter,
@@ -58,6 +61,7 @@ impl Handler {
         Self {
             objects,
             service,
+            refusal_pacer: RefusalPacer::new(Handle::current().metrics().num_workers()),
             puts: TransferCounters::new("put"),
             gets: TransferCounters::new("get"),
             slow_downs: get_event_counter("slow_down"),
@@ -113,6 +117,9 @@ impl Handler {
                     RETRY_AFTER_MS_HEADER,
                     environment.generate_in_range(RETRY_AFTER_MS).into(),
                 );
+                if let Some(time) = self.refusal_pacer.schedule_refusal(start, request_size) {
+                    sleep_until(time).await;
+                }
                 return Ok(response);
             }
             _ if status == StatusCode::INTERNAL_SERVER_ERROR => self.server_errors.inc(),

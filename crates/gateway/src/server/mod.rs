@@ -2,6 +2,7 @@
 
 mod body;
 mod handler;
+mod pacing;
 mod stall;
 mod stream;
 
