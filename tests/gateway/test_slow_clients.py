@@ -1,0 +1,144 @@
+"""Slow, refused and disconnected clients, and shutdown, on gateways with little memory."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+from http.client import HTTPResponse
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from local_cluster import LocalCluster, is_running, wait_until
+from s3_clients import create_client, list_keys, read_object
+
+MEMORY_BUDGET_MIB = 256
+ARGUMENTS = (f"--gateway-args=--memory-budget {MEMORY_BUDGET_MIB}MiB --threads 2",)
+PHOTO = random.Random(0).randbytes(900_000)
+VIDEO = random.Random(1).randbytes(21_000_000)
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), *ARGUMENTS) as running:
+        create_client(running).create_bucket(Bucket="photos")
+        yield running
+
+
+@pytest.fixture
+def client(small_cluster):
+    return create_client(small_cluster, retries={"total_max_attempts": 1})
+
+
+def open_connection(client):
+    target = urlsplit(client.meta.endpoint_url)
+    return socket.create_connection((target.hostname, target.port), timeout=20)
+
+
+def send_head(connection, client, method, key, size=0, headers="", bucket="photos"):
+    parameters = {"Bucket": bucket, "Key": key}
+    url = urlsplit(client.generate_presigned_url(f"{method.lower()}_object", parameters))
+    head = f"{method} {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
+    connection.sendall(f"{head}Content-Length: {size}\r\n{headers}\r\n".encode())
+
+
+def receive_response(connection):
+    response = HTTPResponse(connection)
+    response.begin()
+    return response
+
+
+def read_peak_memory_mib(cluster):
+    status = Path(f"/proc/{cluster.list_nodes('gateway')[0]['pid']}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) // 1024
+
+
+@pytest.mark.parametrize("body", [PHOTO, VIDEO], ids=["photo", "video"])
+def test_stalled_uploaders_lose_their_memory_to_others(small_cluster, client, body):
+    # Twice the pool of either size class.
+    stalled_count = 90 if body is PHOTO else 20
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(client)) for _ in range(500)]
+        for index, connection in enumerate(connections):
+            send_head(connection, client, "PUT", "stalled", len(body))
+            connection.sendall(body[: 20_000 if index < stalled_count else 100])
+        client.put_object(Bucket="photos", Key="fast", Body=body)
+        assert read_object(client, "photos", "fast") == body
+
+        refusal = receive_response(connections[0])
+        assert (refusal.status, refusal.headers["Retry-After"]) == (503, "1")
+        assert int(refusal.headers["x-amz-retry-after"]) > 0
+        document = refusal.read().decode()
+        assert "<Code>SlowDown</Code>" in document
+        assert f"<RequestId>{refusal.headers['x-amz-request-id']}</RequestId>" in document
+
+        connections[-1].sendall(body[100:])
+        assert receive_response(connections[-1]).status == 200
+    assert read_peak_memory_mib(small_cluster) <= MEMORY_BUDGET_MIB
+
+
+def test_stalled_downloaders_lose_their_memory_to_others(small_cluster, client):
+    client.put_object(Bucket="photos", Key="video", Body=VIDEO)
+    with contextlib.ExitStack() as stack:
+        for _ in range(80):
+            connection = stack.enter_context(open_connection(client))
+            send_head(connection, client, "GET", "video")
+            assert connection.recv(12) == b"HTTP/1.1 200"
+        assert read_object(client, "photos", "video") == VIDEO
+    assert read_peak_memory_mib(small_cluster) <= MEMORY_BUDGET_MIB
+
+
+@pytest.mark.parametrize(
+    ("body", "is_reusable"), [(b"x", True), (PHOTO, True), (VIDEO, False)], ids=range(3)
+)
+def test_refusal_reaches_a_client_that_first_sends_its_whole_body(client, body, is_reusable):
+    with open_connection(client) as connection:
+        for _ in range(3 if is_reusable else 1):
+            send_head(connection, client, "PUT", "key", len(body), bucket="missing")
+            connection.sendall(body)
+            response = receive_response(connection)
+            assert b"NoSuchBucket" in response.read()
+            assert response.will_close != is_reusable
+
+
+def test_refusal_precedes_100_continue(client):
+    with open_connection(client) as connection:
+        send_head(connection, client, "PUT", "key", 10, "Expect: 100-continue\r\n", "missing")
+        assert connection.recv(12) == b"HTTP/1.1 404"
+
+
+def test_disconnected_client_is_not_committed(tmp_path):
+    with LocalCluster(tmp_path, "--sync-latency-ms=100..100") as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        client.put_object(Bucket="photos", Key="kept", Body=b"x")
+        with open_connection(client) as connection:
+            send_head(connection, client, "PUT", "abandoned", 1)
+            connection.sendall(b"x")
+        for _ in range(2):
+            client.put_object(Bucket="photos", Key="kept", Body=b"x")
+        assert list_keys(client, "photos") == ["kept"]
+
+
+def test_sigterm_lets_a_running_upload_finish(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        pid = cluster.list_nodes("gateway")[0]["pid"]
+
+        def is_port_closed():
+            with contextlib.suppress(ConnectionError), open_connection(client):
+                return False
+            return True
+
+        with open_connection(client) as connection, open_connection(client):
+            send_head(connection, client, "PUT", "key", len(PHOTO))
+            connection.sendall(PHOTO[:1000])
+            os.kill(pid, signal.SIGTERM)
+            wait_until(is_port_closed)
+            connection.sendall(PHOTO[1000:])
+            assert receive_response(connection).status == 200
+            wait_until(lambda: not is_running(pid), timeout_seconds=10)
+        assert read_object(create_client(cluster, 1), "photos", "key") == PHOTO
