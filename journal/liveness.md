@@ -1,0 +1,38 @@
+# Liveness and lost disks
+
+**Problem.** Repair needs a decision that a disk is gone. A wrong decision copies terabytes, and the
+disk may come back afterwards. Every node also downloads the map whenever it changes.
+
+## Heartbeats
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| A Raft command per heartbeat | 600 entries a second at 600 nodes, in the log that PUTs share. |
+| The leader probes the nodes | Nodes would still poll for the map, which doubles the messages. |
+| Heartbeats to every voter | Three to five times the messages, to save one timeout after an election. |
+| One request to the leader, kept in memory, whose response carries a newer map | Chosen. Any index node answers it from its cache, which also gives seed discovery and `status` without a quorum. |
+
+Silence is counted in reconciliation passes, not seconds: a leader that resumes from a pause would
+otherwise mark every node down. Free space is republished for all disks at once when any has moved
+by 2%. In a unit test with 600 disks, the fastest filling by 10%, that makes 5 map versions.
+
+## A lost disk that returns
+
+Lifting its fence is unsafe, because a paused gateway may hold a location that repair has passed.
+Retiring the disk for good would rebuild a whole node after a 16-minute outage. Instead a fence covers
+incarnations, and a disk becomes active only with a new one. A node that was only partitioned gets it
+by executing itself again, which reuses the ordinary start-up path.
+
+That needs the map's incarnation to equal the process's. The first `RegisterNode` raised it on every
+application, so a retried or late command would have put a running node's groups below the fence. It
+now carries a per-process ID and the map version that the process read.
+
+## Partitions
+
+No disk is marked lost while more than max(parity, 10%) of the storage nodes await that decision.
+
+**Wrong first attempt.** The repair timers kept running during the suspension. In a test with 7 of 60
+nodes cut off, the first node to return ended the suspension and the other 6 were lost at once. The
+timers now restart when a suspension ends.

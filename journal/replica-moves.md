@@ -1,0 +1,21 @@
+# Moving index replicas
+
+**Problem.** Replicas must follow additions, drains and failures, while the controller's own leader
+can change or be moved in the middle of a move.
+
+Recording each move in the map would make two sources of truth, which forced recovery can set apart.
+So the planner is a pure function of the members that Raft reports, and each step is a
+compare-and-swap. The risk of a stateless planner is oscillation. Unit tests run a random half of its
+steps per pass: going from 3 to 6 nodes takes 48 to 50 moves over 20 seeds (48 is the minimum), and
+100 seeds of random racks, additions and drains all converge on the widest possible spread.
+
+## The order of steps when voter D is dead
+
+| Order | Result |
+|---|---|
+| Add learner N, promote N, remove D | {A, B, D, N} needs all three live nodes. When N failed in that window, the quorum was lost for good although A and B were intact: about 1% of simulation seeds. |
+| Add N, remove D, promote N | Fixed that, but left two voters for the whole snapshot. One seed wiped A in that window, and D's return could no longer help. |
+| Add N, wait for its snapshot, remove D, promote N | Chosen. The window with two voters is about one pass. A wiped D cannot return, so it is removed at once. |
+
+Joint consensus was not tried: its joint phase also needs A and B. For a reachable voter the order
+stays promote, then remove. A rebalancing move pauses while any voter of its group is unreachable.
