@@ -1,12 +1,13 @@
 //! `groupstore storage`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::Context;
+use bytesize::ByteSize;
 use groupstore_controller::Role;
+use groupstore_maintenance::{MaintenanceOptions, ReclaimMethod, start_storage_node};
 use groupstore_rpc::Router;
-use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_storage::VolumeOptions;
 
 use super::NodeOptions;
 use super::faults::{FaultInjector, FaultOptions};
@@ -16,35 +17,100 @@ pub struct Options {
     /// A directory for group files; repeat it for each disk
     #[arg(long = "data-dir", value_name = "DIR", required = true)]
     data_directories: Vec<PathBuf>,
+    /// Memory for queues and buffers, divided among the disks [default: 1GiB per disk]
+    #[arg(long, value_name = "SIZE")]
+    memory_budget: Option<ByteSize>,
+    /// The size at which a group file is sealed
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
+    group_size: u64,
+    /// Deleted bytes are physically erased within this time
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_period)]
+    erasure_period: Duration,
+    /// Every stored byte and index entry is verified once in this time
+    #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = parse_period)]
+    scrub_period: Duration,
+    /// A disk is reclaimed while more than this share of its used space is deleted data
+    #[arg(long, value_name = "PERCENT", default_value_t = 20)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=50))]
+    max_dead_percent: u8,
+    /// The bytes per second that this node reads to repair, drain and rebalance
+    #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = parse_size)]
+    repair_rate: u64,
+    /// The bytes per second that each disk reads to scrub and to erase
+    #[arg(long, value_name = "SIZE", default_value = "50MiB", value_parser = parse_size)]
+    scrub_rate: u64,
+    /// How dead records are freed
+    #[arg(long, default_value = "automatic", value_parser = ["automatic", "copy", "punch"])]
+    reclaim_method: String,
     #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
     faults: FaultOptions,
 }
 
+fn parse_size(text: &str) -> Result<u64, String> {
+    let size: ByteSize = text.parse()?;
+    (size >= ByteSize::kib(64)).then_some(size.0).ok_or("expected at least 64KiB".into())
+}
+
+fn parse_period(text: &str) -> Result<Duration, String> {
+    let period = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    (period.as_secs() >= 10).then_some(period).ok_or("expected at least 10s".into())
+}
+
 impl Options {
+    fn create_volume_options(&self) -> anyhow::Result<VolumeOptions> {
+        let mut options = VolumeOptions::default();
+        if let Some(budget) = self.memory_budget {
+            let disk_count = self.data_directories.len();
+            let minimum = ByteSize((VolumeOptions::MIN_MEMORY_BYTES * disk_count) as u64);
+            anyhow::ensure!(
+                budget >= minimum,
+                "--memory-budget={budget} is too small for disk_count={disk_count}; \
+                 set at least {minimum}"
+            );
+            options = VolumeOptions::with_memory_budget(budget.0 as usize / disk_count);
+        }
+        Ok(VolumeOptions { max_group_bytes: self.group_size, ..options })
+    }
+
     pub async fn run(self) -> anyhow::Result<()> {
+        let volume_options = self.create_volume_options()?;
+        let maintenance_options = MaintenanceOptions {
+            erasure_period: self.erasure_period,
+            scrub_period: self.scrub_period,
+            max_dead_fraction: f64::from(self.max_dead_percent) / 100.0,
+            repair_bytes_per_second: self.repair_rate,
+            scrub_bytes_per_second: self.scrub_rate,
+            reclaim_method: match &*self.reclaim_method {
+                "copy" => ReclaimMethod::Copy,
+                "punch" => ReclaimMethod::Punch,
+                _ => ReclaimMethod::Automatic,
+            },
+            ..MaintenanceOptions::default()
+        };
         let (node, listener) = self.node.bind_node(Role::Storage).await?;
         let directories = node.open_directories(&self.data_directories).await?;
-        let directory_ids = directories.iter().map(|(_, identity)| identity.directory_id).collect();
-        let map = node
-            .controller
-            .register_node(directories[0].1.node_id, node.descriptor.clone(), directory_ids)
-            .await?;
-
+        let node_id = directories[0].1.node_id;
         let mut injector = FaultInjector::new(self.faults);
-        let mut volumes = Vec::new();
-        for (disk, identity) in directories {
-            let (disk_id, entry) =
-                map.find_disk(identity.directory_id).context("the disk was not registered")?;
-            let disk = injector.wrap_disk(node.client().environment(), disk);
-            volumes.push(Arc::new(
-                Volume::open(disk, disk_id, entry.incarnation, VolumeOptions::default()).await?,
-            ));
-        }
+        let disks = directories.into_iter().map(|(disk, identity)| {
+            (identity.directory_id, injector.wrap_disk(node.client().environment(), disk))
+        });
         let mut router = Router::default();
-        add_storage_handlers(&mut router, volumes);
+        start_storage_node(
+            &node.controller,
+            node_id,
+            node.descriptor.clone(),
+            disks.collect(),
+            volume_options,
+            maintenance_options,
+            &mut router,
+        )
+        .await?;
         injector.add_handler(&mut router);
-        Ok(tokio::spawn(node.serve_rpc(router, listener)).await?)
+        let shutdown = node.wait_for_shutdown();
+        tokio::spawn(node.serve_rpc(router, listener));
+        shutdown.await;
+        Ok(())
     }
 }

@@ -1,0 +1,373 @@
+//! Collects one group: seal, fence, classify the records, then erase or move.
+//!
+//! Invariant: a record is freed only after one snapshot of its shard showed both that the group is
+//! fenced and that nothing references the record. Nothing else is remembered between the steps, so
+//! after an error or a crash the collection simply starts again.
+
+use std::ops::Range;
+
+use futures::future::{join_all, try_join_all};
+use groupstore_controller::{ClusterMap, DiskState};
+use groupstore_index::maintenance::{Command, Query, References, Relocation};
+use groupstore_runtime::metrics::get_event_counter;
+use groupstore_runtime::warn_rate_limited;
+use groupstore_storage::{GroupEntry, GroupScanner, GroupStatus, ScanMode, ScannedFragment};
+use groupstore_types::{Chunk, DiskId, GroupId, ShardId};
+use tokio::time::{Instant, sleep_until};
+
+use super::table::{Job, Purpose};
+use super::{DiskWorker, rebalance};
+use crate::context::{Context, Result, start_deadline};
+use crate::pacer::Pacer;
+use crate::shard::ShardProgress;
+use crate::{MaintenanceError, ReclaimMethod};
+
+/// The unit in which a hole frees space, and what a read of one head counts toward the scrub rate.
+const BLOCK_LENGTH: u64 = 4096;
+const MAX_BATCH_RECORDS: usize = 4096;
+/// The part of the file whose payloads one batch holds in memory.
+const MAX_BATCH_BYTES: u64 = 8 << 20;
+
+type Extent = Range<u64>;
+
+/// Returns the group's status afterward, or `None` if it no longer exists.
+pub async fn collect_group(
+    context: &Context,
+    worker: &DiskWorker,
+    job: Job,
+) -> Result<Option<GroupStatus>> {
+    let (Job { group_id, purpose, .. }, volume) = (job, &worker.volume);
+    if group_id >= volume.get_min_open_group_id() {
+        volume.seal_open_group().await;
+    }
+    let is_sealed = group_id < volume.get_min_open_group_id();
+    let before = worker.find_group_status(group_id).await?;
+    let Some(status) = before.filter(|_| is_sealed) else { return Ok(before) };
+    sleep_until(job.sealed_at.unwrap_or_else(Instant::now) + context.options.fence_delay).await;
+
+    let pacer = matches!(purpose, Purpose::Audit(_))
+        .then(|| Pacer::new(context.options.scrub_bytes_per_second));
+    let collection =
+        Collection { context, worker, disk_id: volume.disk_id(), group_id, purpose, pacer };
+    collection.run(status).await?;
+    let after = worker.find_group_status(group_id).await?;
+    let remaining_bytes = after.map_or(0, |after| after.allocated_bytes);
+    get_event_counter("collected_groups").inc();
+    get_event_counter("freed_bytes").inc_by(status.allocated_bytes.saturating_sub(remaining_bytes));
+    Ok(after)
+}
+
+struct Collection<'a> {
+    context: &'a Context,
+    worker: &'a DiskWorker,
+    disk_id: DiskId,
+    group_id: GroupId,
+    purpose: Purpose,
+    pacer: Option<Pacer>,
+}
+
+/// A record, with the chunk that references it. Without a chunk, the record may be freed.
+type Verdict = (ScannedFragment, Option<Chunk>);
+
+#[derive(Default)]
+struct Survey {
+    /// Ascending.
+    dead_extents: Vec<Extent>,
+    live_bytes: u64,
+    /// The size of the blocks that hold a live byte, which holes cannot free.
+    pinned_bytes: u64,
+    /// Whether the index may reference bytes that cannot be read.
+    has_damage: bool,
+}
+
+impl Survey {
+    /// Holes cost no write and no index update, but free nothing between small live records, and
+    /// keep a file for however few remain. See `journal/reclamation-method.md`.
+    fn should_copy(&self, file_length: u64) -> bool {
+        self.pinned_bytes > self.live_bytes + self.live_bytes / 8 + 2 * BLOCK_LENGTH
+            || self.live_bytes < file_length / 16
+    }
+}
+
+impl Collection<'_> {
+    async fn run(&self, status: GroupStatus) -> Result {
+        let survey = self.survey_records().await?;
+        if survey.has_damage {
+            self.erase_extents(&survey.dead_extents).await?;
+            return Err(MaintenanceError::DamageNotRepaired);
+        }
+        let state = self.context.get_map().disks.get(&self.disk_id).map(|disk| disk.state);
+        let should_copy = match self.context.options.reclaim_method {
+            ReclaimMethod::Automatic => survey.should_copy(status.length),
+            ReclaimMethod::Copy => !survey.dead_extents.is_empty(),
+            ReclaimMethod::Punch => false,
+        };
+        if survey.live_bytes > 0 {
+            // A disk in any other state is fenced against its own copies.
+            if state != Some(DiskState::Active)
+                || !(should_copy || self.purpose == Purpose::Rebalance)
+            {
+                return self.erase_extents(&survey.dead_extents).await;
+            }
+            if let Err(error) = self.move_live_records(&survey).await {
+                self.erase_extents(&survey.dead_extents).await?;
+                return Err(error);
+            }
+        }
+        self.check_hold().await?;
+        Ok(self.worker.volume.delete_group(self.group_id).await?)
+    }
+
+    /// Classifies every record, and repairs the corrupt ones.
+    async fn survey_records(&self) -> Result<Survey> {
+        let mode = match self.purpose {
+            Purpose::Audit(mode) => mode,
+            _ => ScanMode::Headers,
+        };
+        let mut reader = self.open_reader(mode, &[]).await?;
+        let max_batch_bytes = if mode == ScanMode::Payloads { MAX_BATCH_BYTES } else { u64::MAX };
+        let (mut survey, mut pinned_end) = (Survey::default(), 0);
+        while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
+            for (record, chunk) in self.classify_records(batch).await? {
+                let Range { start, end } = record.extent;
+                match chunk {
+                    None => survey.dead_extents.push(start..end),
+                    Some(chunk) if record.is_corrupt => {
+                        warn_rate_limited!(?record.location, "repairing a corrupt record");
+                        get_event_counter("corrupt_records").inc();
+                        match self.move_records(vec![(record, Some(chunk))]).await {
+                            Ok(()) => survey.dead_extents.push(start..end),
+                            Err(error) => {
+                                warn_rate_limited!(%error, "cannot repair a corrupt record");
+                                survey.has_damage = true;
+                            }
+                        }
+                    }
+                    Some(_) => {
+                        let pinned_start = (start - start % BLOCK_LENGTH).max(pinned_end);
+                        pinned_end = end.next_multiple_of(BLOCK_LENGTH);
+                        survey.pinned_bytes += pinned_end - pinned_start;
+                        survey.live_bytes += end - start;
+                    }
+                }
+            }
+        }
+        if self.is_damage_unreferenced(&reader.damage).await? {
+            survey.dead_extents.extend(reader.damage);
+            survey.dead_extents.sort_by_key(|extent| extent.start);
+        } else {
+            survey.has_damage = true;
+        }
+        Ok(survey)
+    }
+
+    /// Damaged bytes name no owner, so only a scan of every shard can find references to them.
+    async fn is_damage_unreferenced(&self, damage: &Vec<Extent>) -> Result<bool> {
+        let (index, reported) = (&self.context.index, &self.worker.reported_damage);
+        if damage.is_empty() {
+            return Ok(true);
+        }
+        if reported.lock().get(&self.group_id) != Some(damage) {
+            tracing::warn!(%self.disk_id, ?self.group_id, first_range = ?damage[0], "torn or corrupt bytes");
+            index.report_suspects(self.disk_id, self.group_id..self.get_fence()).await?;
+            reported.lock().insert(self.group_id, damage.clone());
+        }
+        let shards = ShardProgress::fetch_all(index).await?;
+        let is_verified =
+            shards.iter().flat_map(ShardProgress::list_suspect_disks).all(|id| *id != self.disk_id);
+        if is_verified {
+            reported.lock().remove(&self.group_id);
+        }
+        Ok(is_verified)
+    }
+
+    /// The lowest fence that covers the group.
+    fn get_fence(&self) -> GroupId {
+        (u64::from(self.group_id) + 1).into()
+    }
+
+    /// Returns the verdicts in file order.
+    async fn classify_records(&self, records: Vec<ScannedFragment>) -> Result<Vec<Verdict>> {
+        let shards = self.context.index.group_by_shard(records, |record| &record.header.owner);
+        let queries =
+            shards.into_iter().map(|(shard_id, records)| self.classify_in_shard(shard_id, records));
+        let mut verdicts: Vec<_> = try_join_all(queries).await?.into_iter().flatten().collect();
+        verdicts.sort_by_cached_key(|(record, _)| record.extent.start);
+        Ok(verdicts)
+    }
+
+    async fn classify_in_shard(
+        &self,
+        shard_id: ShardId,
+        records: Vec<ScannedFragment>,
+    ) -> Result<Vec<Verdict>> {
+        let (index, disk_id, min_group_id) = (&self.context.index, self.disk_id, self.get_fence());
+        loop {
+            if self.worker.fences.lock().get(&shard_id) < Some(&min_group_id) {
+                index.run_command(shard_id, Command::RaiseFence { disk_id, min_group_id }).await?;
+            }
+            let owners = records.iter().map(|record| record.header.owner.clone()).collect();
+            let References { fence, chunks } =
+                index.run_query(shard_id, Query::FindReferences { disk_id, owners }).await?;
+            self.worker.fences.lock().insert(shard_id, fence);
+            if fence >= min_group_id {
+                assert_eq!(chunks.len(), records.len(), "one chunk per owner");
+                let verdicts = records.into_iter().zip(chunks).map(|(record, chunk)| {
+                    let chunk = chunk.filter(|chunk| chunk.locations.contains(&record.location));
+                    (record, chunk)
+                });
+                return Ok(verdicts.collect());
+            }
+        }
+    }
+
+    /// Success means that no record of the group is referenced.
+    async fn move_live_records(&self, survey: &Survey) -> Result {
+        let is_local = self.purpose != Purpose::Rebalance;
+        let mode = if is_local { ScanMode::Payloads } else { ScanMode::Headers };
+        // Other collections and the writer share the free space.
+        let usable_bytes = self.worker.volume.get_space().await?.available_bytes / 8;
+        // Without room for all copies, each batch is erased before the next one is copied.
+        let is_incremental = is_local && usable_bytes < survey.live_bytes;
+        let (skipped_extents, max_batch_bytes) = match is_incremental {
+            true => (&[][..], usable_bytes.min(MAX_BATCH_BYTES)),
+            false => (&survey.dead_extents[..], MAX_BATCH_BYTES),
+        };
+        let mut reader = self.open_reader(mode, skipped_extents).await?;
+        while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
+            let extents: Vec<_> = batch.iter().map(|record| record.extent.clone()).collect();
+            self.move_records(self.classify_records(batch).await?).await?;
+            if is_incremental {
+                self.erase_extents(&extents).await?;
+            }
+        }
+        match reader.damage.iter().all(|range| survey.dead_extents.contains(range)) {
+            true => Ok(()),
+            false => Err(MaintenanceError::DamageNotRepaired),
+        }
+    }
+
+    /// Relocates the live records among `verdicts`, and confirms that all of them are now dead.
+    async fn move_records(&self, verdicts: Vec<Verdict>) -> Result {
+        let index = &self.context.index;
+        let excluded_disks = match self.purpose {
+            Purpose::Rebalance => {
+                rebalance::list_excluded_disks(&self.context.get_map(), self.disk_id)
+            }
+            _ => Vec::new(),
+        };
+        let (records, chunks): (Vec<_>, Vec<_>) =
+            verdicts.into_iter().filter_map(|(record, chunk)| Some((record, chunk?))).unzip();
+        let moves = records
+            .iter()
+            .zip(chunks)
+            .map(|(record, chunk)| self.move_record(record, chunk, &excluded_disks));
+        // Copies that are synced are committed even if others failed, so that a retry has less to do.
+        let (mut relocations, mut result) = (Vec::new(), Ok(()));
+        for outcome in join_all(moves).await {
+            result = result.and(outcome.map(|relocation| relocations.extend(relocation)));
+        }
+        let shards = index.group_by_shard(relocations, |relocation| &relocation.owner);
+        let commit = |(shard_id, batch)| index.run_command(shard_id, Command::Relocate(batch));
+        try_join_all(shards.into_iter().map(commit)).await?;
+        result?;
+        match self.classify_records(records).await?.iter().all(|(_, chunk)| chunk.is_none()) {
+            true => Ok(()),
+            false => Err(MaintenanceError::StillReferenced),
+        }
+    }
+
+    /// Copies a record whose payload was read within this disk, and returns the relocation to
+    /// commit. Rebuilds any other record on a disk outside `excluded_disks`, and commits that.
+    async fn move_record(
+        &self,
+        record: &ScannedFragment,
+        expected: Chunk,
+        excluded_disks: &[DiskId],
+    ) -> Result<Option<Relocation>> {
+        let (header, volume) = (&record.header, &self.worker.volume);
+        let Some(payload) = record.payload.clone() else {
+            let indexes = [header.fragment_index];
+            self.context
+                .rebuild_fragments(&header.owner, &expected, &indexes, excluded_disks)
+                .await?;
+            return Ok(None);
+        };
+        self.worker.copied_bytes.inc_by(payload.len() as u64);
+        let mut relocated = expected.clone();
+        relocated.locations[usize::from(header.fragment_index)] = volume
+            .append_background_fragment(header, payload, record.payload_crc, start_deadline())
+            .await?;
+        Ok(Some(Relocation { owner: header.owner.clone(), expected, relocated }))
+    }
+
+    async fn erase_extents(&self, extents: &[Extent]) -> Result {
+        if !extents.is_empty() {
+            self.check_hold().await?;
+            self.worker.volume.erase_records(self.group_id, extents).await?;
+        }
+        Ok(())
+    }
+
+    /// A restore sets the hold before its index answers, so this linearizable read, which follows
+    /// the verdicts, sees the hold of any restored index that gave them.
+    async fn check_hold(&self) -> Result {
+        let cached = self.context.get_map();
+        let query =
+            groupstore_controller::protocol::Query::GetMap { known_version: cached.version };
+        let newer: Option<ClusterMap> =
+            self.context.controller.run_query(&query, start_deadline()).await?;
+        let hold = newer.as_ref().unwrap_or(&cached).reclamation_hold.clone();
+        hold.map_or(Ok(()), |reason| Err(MaintenanceError::ReclamationHeld(reason)))
+    }
+
+    async fn open_reader<'a>(
+        &'a self,
+        mode: ScanMode,
+        skipped_extents: &'a [Extent],
+    ) -> Result<BatchReader<'a>> {
+        let scanner = self.worker.volume.scan_group(self.group_id, mode).await?;
+        Ok(BatchReader { scanner, skipped_extents, pacer: self.pacer.as_ref(), damage: Vec::new() })
+    }
+}
+
+struct BatchReader<'a> {
+    scanner: GroupScanner,
+    /// Ascending.
+    skipped_extents: &'a [Extent],
+    pacer: Option<&'a Pacer>,
+    damage: Vec<Extent>,
+}
+
+impl BatchReader<'_> {
+    /// Returns the next records, which span about `max_bytes` of the file at most.
+    async fn read_batch(&mut self, max_bytes: u64) -> Result<Option<Vec<ScannedFragment>>> {
+        let (mut batch, mut read_bytes) = (Vec::<ScannedFragment>::new(), 0);
+        while let Some(entry) = self.scanner.read_next().await? {
+            match entry {
+                GroupEntry::Damage(range) => self.damage.push(range),
+                GroupEntry::Fragment(record) => {
+                    let Range { start, end } = record.extent;
+                    read_bytes += (end - start)
+                        .min(record.payload.as_ref().map_or(BLOCK_LENGTH, |_| u64::MAX));
+                    if self
+                        .skipped_extents
+                        .binary_search_by_key(&start, |extent| extent.start)
+                        .is_err()
+                    {
+                        batch.push(record);
+                        if batch.len() == MAX_BATCH_RECORDS
+                            || end - batch[0].extent.start >= max_bytes
+                        {
+                            break;
+                        }
+                    }
+                }
+            }
+        }
+        if let Some(pacer) = self.pacer {
+            pacer.consume_units(read_bytes).await;
+        }
+        Ok((!batch.is_empty()).then_some(batch))
+    }
+}

@@ -1,0 +1,263 @@
+//! What a disk's worker knows about each group, and which group it takes next. Performs no I/O.
+//!
+//! Everything here only schedules work: losing it costs scans, not data.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use groupstore_storage::{GroupStatus, ScanMode};
+use groupstore_types::GroupId;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::MaintenanceOptions;
+use crate::protocol::DiskProgress;
+
+/// A group with no new hint for this many poll intervals is reclaimed once half of it is dead.
+/// While hints keep coming, waiting may let the whole file be deleted.
+const SETTLED_POLL_COUNT: u32 = 2;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Group {
+    /// The sum of the hints since the last collection began.
+    dead_bytes: u64,
+    /// No record that lost its reference before this time remains.
+    collected_unix_ms: u64,
+    scrubbed_unix_ms: u64,
+    /// Until then it may hold records of failed PUTs, for which there are no hints.
+    was_collected: bool,
+    requested_mode: Option<ScanMode>,
+    #[serde(skip)]
+    allocated_bytes: u64,
+    #[serde(skip)]
+    sealed_at: Option<Instant>,
+    #[serde(skip)]
+    hinted_at: Option<Instant>,
+    #[serde(skip)]
+    retry_at: Option<Instant>,
+    #[serde(skip)]
+    failure_count: u32,
+    #[serde(skip)]
+    is_running: bool,
+}
+
+impl Group {
+    fn get_dead_bytes(&self) -> u64 {
+        self.dead_bytes.min(self.allocated_bytes)
+    }
+
+    fn get_dead_permille(&self) -> u64 {
+        self.get_dead_bytes() * 1000 / self.allocated_bytes.max(1)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Frees space, as fast as deletes require.
+    Reclaim,
+    /// A periodic or requested collection, at the scrub rate.
+    Audit(ScanMode),
+    /// Moves the live records to emptier disks.
+    Rebalance,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Job {
+    pub group_id: GroupId,
+    pub purpose: Purpose,
+    /// `None` if the group may still be open.
+    pub sealed_at: Option<Instant>,
+    start_unix_ms: u64,
+    hinted_bytes: u64,
+    request_count: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct GroupTable {
+    groups: BTreeMap<GroupId, Group>,
+    /// The latest incarnation whose start was reported to the index.
+    pub reported_incarnation: u32,
+    pub saved_unix_ms: u64,
+    /// Tells a job whether a pass was requested after it began.
+    #[serde(skip)]
+    request_count: u64,
+    /// Every existing group below this one is in the table, with its final size.
+    #[serde(skip)]
+    pub min_open_group_id: GroupId,
+}
+
+impl GroupTable {
+    /// Keeps the groups that survived a restart. One that was not saved is newer than the table.
+    pub fn restore_groups(
+        &mut self,
+        statuses: &[GroupStatus],
+        open_group_id: GroupId,
+        unix_time_ms: u64,
+    ) {
+        let mut saved = std::mem::take(&mut self.groups);
+        self.min_open_group_id = open_group_id;
+        for status in statuses {
+            let unsaved = Group {
+                scrubbed_unix_ms: unix_time_ms,
+                collected_unix_ms: self.saved_unix_ms,
+                ..Group::default()
+            };
+            self.groups.insert(status.group_id, saved.remove(&status.group_id).unwrap_or(unsaved));
+            self.update_group(*status, unix_time_ms);
+        }
+    }
+
+    pub fn update_group(&mut self, status: GroupStatus, unix_time_ms: u64) {
+        let is_sealed = status.group_id < self.min_open_group_id;
+        let group = self.insert_group(status.group_id, unix_time_ms);
+        group.allocated_bytes = status.allocated_bytes;
+        group.sealed_at = group.sealed_at.or(is_sealed.then(Instant::now));
+    }
+
+    fn insert_group(&mut self, group_id: GroupId, unix_time_ms: u64) -> &mut Group {
+        let (collected_unix_ms, scrubbed_unix_ms) = (unix_time_ms, unix_time_ms);
+        let group = Group { collected_unix_ms, scrubbed_unix_ms, ..Group::default() };
+        self.groups.entry(group_id).or_insert(group)
+    }
+
+    /// `open_group_id` is the volume's current one, which the table may not have seen yet.
+    pub fn add_new_groups(&mut self, open_group_id: GroupId, unix_time_ms: u64) {
+        for file_id in u64::from(self.min_open_group_id)..=open_group_id.into() {
+            self.insert_group(file_id.into(), unix_time_ms);
+        }
+    }
+
+    pub fn add_dead_bytes(&mut self, group_id: GroupId, byte_count: u64) {
+        if let Some(group) = self.groups.get_mut(&group_id) {
+            group.dead_bytes = group.dead_bytes.saturating_add(byte_count);
+            group.hinted_at = Some(Instant::now());
+        }
+    }
+
+    pub fn request_pass(&mut self, mode: ScanMode) {
+        self.request_count += 1;
+        for group in self.groups.values_mut() {
+            group.retry_at = None;
+            if group.requested_mode != Some(ScanMode::Payloads) {
+                group.requested_mode = Some(mode);
+            }
+        }
+    }
+
+    pub fn get_progress(&self) -> DiskProgress {
+        let mut progress = DiskProgress::default();
+        for group in self.groups.values() {
+            progress.allocated_bytes += group.allocated_bytes;
+            progress.dead_bytes += group.get_dead_bytes();
+            progress.group_count += 1;
+            progress.requested_group_count += u64::from(group.requested_mode.is_some());
+        }
+        progress
+    }
+
+    fn list_idle_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
+        let now = Some(Instant::now());
+        let groups = self.groups.iter().map(|(group_id, group)| (*group_id, group));
+        groups.filter(move |(_, group)| !group.is_running && group.retry_at <= now)
+    }
+
+    /// Returns the group with the highest dead fraction, among those worth a collection.
+    pub fn find_reclaimable(
+        &self,
+        options: &MaintenanceOptions,
+        min_open_dead_bytes: u64,
+        is_nearly_full: bool,
+    ) -> Option<GroupId> {
+        let dead_bytes: u64 =
+            self.list_idle_groups().map(|(_, group)| group.get_dead_bytes()).sum();
+        let allocated_bytes: u64 = self.groups.values().map(|group| group.allocated_bytes).sum();
+        let max_dead_fraction = options.max_dead_fraction / if is_nearly_full { 8.0 } else { 1.0 };
+        let is_over_limit = dead_bytes as f64 > allocated_bytes as f64 * max_dead_fraction;
+        let settled_age = options.poll_interval * SETTLED_POLL_COUNT;
+        let candidates = self.list_idle_groups().filter(|(_, group)| {
+            let min_permille =
+                match group.hinted_at.is_none_or(|time| time.elapsed() >= settled_age) {
+                    _ if is_over_limit || is_nearly_full => (max_dead_fraction * 1000.0) as u64,
+                    true => 500,
+                    false => return false,
+                };
+            // Sealing for every few deletes would make many small files.
+            let can_seal = is_nearly_full || group.dead_bytes >= min_open_dead_bytes;
+            group.get_dead_permille() >= min_permille.max(1)
+                && (group.sealed_at.is_some() || can_seal)
+        });
+        candidates.max_by_key(|(_, group)| group.get_dead_permille()).map(|(group_id, _)| group_id)
+    }
+
+    /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing.
+    pub fn find_audit(
+        &self,
+        options: &MaintenanceOptions,
+        unix_time_ms: u64,
+        is_nearly_full: bool,
+    ) -> Option<(GroupId, Purpose)> {
+        let is_older = |time_ms: u64, age: Duration| {
+            u128::from(unix_time_ms.abs_diff(time_ms)) >= age.as_millis()
+        };
+        let due_groups = self.list_idle_groups().filter_map(|(group_id, group)| {
+            // The other half of the period is for the wait behind other groups, and for retries.
+            let needs_erasure = is_older(group.collected_unix_ms, options.erasure_period / 2)
+                || (is_nearly_full && !group.was_collected && group.sealed_at.is_some());
+            let needs_scrub = is_older(group.scrubbed_unix_ms, options.scrub_period)
+                || group.requested_mode == Some(ScanMode::Payloads);
+            let mode = if needs_scrub { ScanMode::Payloads } else { ScanMode::Headers };
+            (needs_erasure || needs_scrub || group.requested_mode.is_some()).then_some((
+                (!needs_erasure, group.collected_unix_ms),
+                (group_id, Purpose::Audit(mode)),
+            ))
+        });
+        due_groups.min_by_key(|(rank, _)| *rank).map(|(_, audit)| audit)
+    }
+
+    /// Old groups are the least likely to die soon by themselves.
+    pub fn find_oldest_sealed(&self) -> Option<GroupId> {
+        self.list_idle_groups()
+            .find(|(_, group)| group.sealed_at.is_some())
+            .map(|(group_id, _)| group_id)
+    }
+
+    pub fn start_job(&mut self, group_id: GroupId, purpose: Purpose, start_unix_ms: u64) -> Job {
+        let request_count = self.request_count;
+        let group = self.insert_group(group_id, start_unix_ms);
+        group.is_running = true;
+        let (sealed_at, hinted_bytes) = (group.sealed_at, group.dead_bytes);
+        Job { group_id, purpose, sealed_at, start_unix_ms, hinted_bytes, request_count }
+    }
+
+    /// `status` is `None` if the group no longer exists.
+    pub fn complete_job(&mut self, job: Job, status: Option<GroupStatus>) {
+        let Some(status) = status else {
+            self.groups.remove(&job.group_id);
+            return;
+        };
+        let covers_request = job.request_count == self.request_count;
+        let is_scrub = job.purpose == Purpose::Audit(ScanMode::Payloads);
+        let group = self.insert_group(job.group_id, job.start_unix_ms);
+        *group = Group {
+            dead_bytes: group.dead_bytes - job.hinted_bytes,
+            collected_unix_ms: job.start_unix_ms,
+            scrubbed_unix_ms: if is_scrub { job.start_unix_ms } else { group.scrubbed_unix_ms },
+            // An empty group stays open.
+            was_collected: status.length > 0,
+            requested_mode: group
+                .requested_mode
+                .filter(|mode| !covers_request || (*mode == ScanMode::Payloads && !is_scrub)),
+            allocated_bytes: status.allocated_bytes,
+            sealed_at: group.sealed_at,
+            hinted_at: group.hinted_at,
+            ..Group::default()
+        };
+    }
+
+    pub fn fail_job(&mut self, job: Job, options: &MaintenanceOptions) {
+        let group = self.insert_group(job.group_id, job.start_unix_ms);
+        group.is_running = false;
+        group.retry_at = Some(Instant::now() + options.compute_retry_delay(group.failure_count));
+        group.failure_count += 1;
+    }
+}

@@ -1,0 +1,121 @@
+//! Confirms that every fragment that the index references exists. Changes nothing.
+//!
+//! It runs beside writes and compaction: a defect counts only if the index still references the
+//! fragment after the disk has answered.
+
+use futures::future::try_join_all;
+use groupstore_controller::{ClusterMap, ControllerClient};
+use groupstore_storage::ScanMode;
+use groupstore_types::{Chunk, ChunkOwner, ObjectKey, ShardId};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use crate::MaintenanceOptions;
+use crate::context::{Context, Result};
+use crate::verify::Defect;
+
+const MAX_CONCURRENT_SHARDS: usize = 8;
+const MAX_LISTED_OBJECTS: usize = 1000;
+
+#[derive(Debug, Default, Clone, Serialize)]
+pub struct FsckReport {
+    pub finished_shard_count: u64,
+    pub chunk_count: u64,
+    pub fragment_count: u64,
+    /// The payload bytes of all referenced fragments.
+    pub fragment_bytes: u64,
+    pub missing_fragment_count: u64,
+    pub corrupt_fragment_count: u64,
+    /// The fragments on nodes that are down or did not answer.
+    pub unreachable_fragment_count: u64,
+    /// The chunks that have a defect and can still be read.
+    pub degraded_chunk_count: u64,
+    /// The chunks with too few intact fragments, and the objects that lack chunk rows.
+    pub unreadable_chunk_count: u64,
+    /// The first 1,000 objects with an unreadable chunk.
+    pub unreadable_objects: Vec<ObjectKey>,
+}
+
+impl FsckReport {
+    pub fn is_clean(&self) -> bool {
+        self.degraded_chunk_count == 0 && self.unreadable_chunk_count == 0
+    }
+
+    fn add_chunk(&mut self, object: &ObjectKey, chunk: &Chunk, defects: &[Defect]) {
+        let count_defects = |kind| defects.iter().filter(|defect| **defect == kind).count() as u64;
+        self.chunk_count += 1;
+        self.fragment_count += chunk.locations.len() as u64;
+        self.fragment_bytes +=
+            chunk.locations.len() as u64 * u64::from(chunk.get_fragment_length());
+        self.missing_fragment_count += count_defects(Defect::Missing);
+        self.corrupt_fragment_count += count_defects(Defect::Corrupt);
+        self.unreachable_fragment_count += count_defects(Defect::Unreachable);
+        if defects.len() > chunk.layout.parity_count.into() {
+            self.add_unreadable(object);
+        } else if !defects.is_empty() {
+            self.degraded_chunk_count += 1;
+        }
+    }
+
+    fn add_unreadable(&mut self, object: &ObjectKey) {
+        self.unreadable_chunk_count += 1;
+        if self.unreadable_objects.len() < MAX_LISTED_OBJECTS
+            && !self.unreadable_objects.contains(object)
+        {
+            self.unreadable_objects.push(object.clone());
+        }
+    }
+}
+
+/// [`ScanMode::Payloads`] also verifies every CRC. Fails if a shard does not answer.
+pub async fn run_fsck(
+    controller: &ControllerClient,
+    map: ClusterMap,
+    mode: ScanMode,
+    report_progress: impl Fn(&FsckReport),
+) -> Result<FsckReport> {
+    let context =
+        &Context::new(controller, controller.watch_map(map), MaintenanceOptions::default());
+    let (report, permits) =
+        (&Mutex::new(FsckReport::default()), &Semaphore::new(MAX_CONCURRENT_SHARDS));
+    let report_progress = &report_progress;
+    let check_shard = |shard_id: ShardId| async move {
+        let _permit = permits.acquire().await;
+        let mut next_cursor = Some(Vec::new());
+        while let Some(cursor) = next_cursor {
+            let page = context.index.scan_page(shard_id, cursor, None).await?;
+            check_chunks(context, &page.chunks, mode, report).await?;
+            next_cursor = page.next_cursor;
+            let mut report = report.lock();
+            page.incomplete_objects.iter().for_each(|object| report.add_unreadable(object));
+            report.finished_shard_count += u64::from(next_cursor.is_none());
+            report_progress(&report);
+        }
+        Result::<()>::Ok(())
+    };
+    try_join_all(context.index.0.list_shards().map(check_shard)).await?;
+    Ok(report.lock().clone())
+}
+
+async fn check_chunks(
+    context: &Context,
+    chunks: &[(ChunkOwner, Chunk)],
+    mode: ScanMode,
+    report: &Mutex<FsckReport>,
+) -> Result {
+    let defects = &context.find_defects(chunks, mode, |_| true).await;
+    let list_defects = |chunk: &Chunk| -> Vec<_> {
+        chunk.locations.iter().filter_map(|location| defects.get(location).copied()).collect()
+    };
+    let checks = chunks.iter().map(|(owner, chunk)| async move {
+        let mut defects = list_defects(chunk);
+        if defects.iter().any(|defect| *defect != Defect::Unreachable) {
+            let current = context.index.find_chunk(owner).await?;
+            defects = current.as_ref().map(list_defects).unwrap_or_default();
+        }
+        report.lock().add_chunk(&owner.object, chunk, &defects);
+        Ok(())
+    });
+    try_join_all(checks).await.map(drop)
+}

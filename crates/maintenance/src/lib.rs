@@ -1,0 +1,23 @@
+//! The background work of storage nodes: reclamation, repair, scrubbing and rebalancing.
+//!
+//! Each disk has a worker that goes from records to the index, and each shard has a worker that
+//! goes from the index to records. Neither needs exclusion or a clock for safety: bytes are freed
+//! only behind a fence, and a fragment moves only by compare-and-swap, after its copy is synced.
+
+mod context;
+mod disk;
+pub mod fsck;
+mod node;
+mod options;
+mod pacer;
+pub mod protocol;
+mod rebuild;
+mod shard;
+mod status;
+mod verify;
+
+pub use context::MaintenanceError;
+pub use node::start_storage_node;
+pub use options::{MaintenanceOptions, ReclaimMethod};
+pub use rebuild::create_damage_handler;
+pub use status::{MaintenanceStatus, Progress, fetch_status, request_pass};

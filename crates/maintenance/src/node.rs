@@ -1,0 +1,97 @@
+//! Assembles a storage node: its volumes, heartbeats, request handlers and workers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use groupstore_commit_log::Disk;
+use groupstore_controller::{ControllerClient, ControllerError, NodeDescriptor};
+use groupstore_rpc::{Request, Router};
+use groupstore_runtime::warn_rate_limited;
+use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_types::{DiskId, NodeId};
+
+use crate::MaintenanceOptions;
+use crate::context::{Context, Result};
+use crate::disk::DiskWorker;
+use crate::protocol::{GetDiskProgress, ReportDamage, ReportDeadBytes, RequestPass};
+use crate::shard::supervise_shard;
+
+type Workers = Arc<BTreeMap<DiskId, Arc<DiskWorker>>>;
+
+/// Registers the node, opens `disks` (each with its directory ID), adds every storage and
+/// maintenance handler to `router`, and spawns the heartbeats and the workers.
+///
+/// The caller serves `router`, and restarts the node when the controller client requests it.
+pub async fn start_storage_node(
+    controller: &ControllerClient,
+    node_id: NodeId,
+    descriptor: NodeDescriptor,
+    disks: Vec<(u64, Arc<dyn Disk>)>,
+    volume_options: VolumeOptions,
+    options: MaintenanceOptions,
+    router: &mut Router,
+) -> Result<Vec<Arc<Volume>>> {
+    let directory_ids = disks.iter().map(|(directory_id, _)| *directory_id).collect();
+    let registration = controller.register_node(node_id, descriptor, directory_ids);
+    let map = registration.await.map_err(ControllerError::from)?;
+    let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
+    let mut workers = BTreeMap::new();
+    for (directory_id, disk) in disks {
+        let (disk_id, entry) = map.find_disk(directory_id).ok_or_else(|| {
+            io::Error::other(format!("directory_id={directory_id} was not registered"))
+        })?;
+        let worker = DiskWorker::open(disk, disk_id, entry.incarnation, volume_options, now_ms);
+        workers.insert(disk_id, Arc::new(worker.await?));
+    }
+
+    let workers = Workers::new(workers);
+    let reporters = workers.clone();
+    let report_disks = move || reporters.values().map(|worker| worker.create_report()).collect();
+    let maps = controller.start_heartbeats(node_id, map, report_disks);
+    let context = Arc::new(Context::new(controller, maps, options));
+    for worker in workers.values() {
+        tokio::spawn(worker.clone().report_restart(context.clone()));
+        tokio::spawn(worker.clone().run(context.clone()));
+    }
+    for shard_id in context.index.0.list_shards() {
+        tokio::spawn(supervise_shard(context.clone(), node_id, shard_id));
+    }
+    let volumes: Vec<_> = workers.values().map(|worker| worker.volume.clone()).collect();
+    add_storage_handlers(router, volumes.clone());
+    add_maintenance_handlers(router, &(context, workers));
+    Ok(volumes)
+}
+
+fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)) {
+    router.add_async_handler(
+        state,
+        |(context, workers), request: Request<ReportDeadBytes>| async move {
+            for ((disk_id, group_id), byte_count) in request.message.0 {
+                if let Some(worker) = workers.get(&disk_id) {
+                    worker.lock_table(&context).add_dead_bytes(group_id, byte_count);
+                }
+            }
+        },
+    );
+    router.add_async_handler(
+        state,
+        |(context, workers), request: Request<RequestPass>| async move {
+            for worker in workers.values() {
+                worker.lock_table(&context).request_pass(request.message.0);
+                worker.schedule_save();
+            }
+        },
+    );
+    router.add_async_handler(state, |(context, workers), _: Request<GetDiskProgress>| async move {
+        workers
+            .iter()
+            .map(|(id, worker)| (*id, worker.lock_table(&context).get_progress()))
+            .collect()
+    });
+    router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {
+        if let Err(error) = context.repair_damage(request.message).await {
+            warn_rate_limited!(%error, "cannot repair a damaged fragment");
+        }
+    });
+}

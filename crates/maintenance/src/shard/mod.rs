@@ -1,0 +1,218 @@
+//! The worker of one shard: it evacuates disks, verifies suspect groups and scrubs the index.
+//!
+//! Shards are divided among the storage nodes that are up. A worker keeps its progress in the
+//! shard, so any node can resume it. Two workers for one shard only repeat work.
+
+mod pass;
+mod releases;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::{join, try_join_all};
+use groupstore_controller::protocol::Command as ControllerCommand;
+use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
+use groupstore_index::maintenance::{Command, GroupRanges, Query, RepairState};
+use groupstore_runtime::warn_rate_limited;
+use groupstore_types::{DiskId, NodeId, ShardId, codec};
+pub use pass::Urgency;
+use pass::{Goal, Pass};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::context::{Context, MaintenanceIndex, Result, select_disk_ranges, start_deadline};
+use crate::status::list_up_storage_nodes;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub evacuation: Pass,
+    /// Verifies the groups that were reported as suspect.
+    pub verification: Pass,
+    pub scrub: Pass,
+    /// The shard has no reference to these disks up to these incarnations.
+    evacuated_incarnations: BTreeMap<DiskId, u32>,
+    scrub_start_unix_ms: Option<u64>,
+}
+
+/// A shard's [`RepairState`], decoded.
+#[derive(Default)]
+pub struct ShardProgress {
+    pub checkpoint: Checkpoint,
+    stored: RepairState,
+}
+
+impl ShardProgress {
+    pub async fn fetch(index: &MaintenanceIndex, shard_id: ShardId) -> Result<Self> {
+        let stored: RepairState = index.run_query(shard_id, Query::GetRepairState).await?;
+        let checkpoint = match stored.version {
+            0 => Checkpoint::default(),
+            _ => codec::decode(&stored.checkpoint).map_err(std::io::Error::from)?,
+        };
+        Ok(Self { checkpoint, stored })
+    }
+
+    pub async fn fetch_all(index: &MaintenanceIndex) -> Result<Vec<Self>> {
+        try_join_all(index.0.list_shards().map(|shard_id| Self::fetch(index, shard_id))).await
+    }
+
+    /// The disks with suspect groups whose verification has not finished.
+    pub fn list_suspect_disks(&self) -> impl Iterator<Item = &DiskId> {
+        self.stored.suspects.0.keys().chain(self.checkpoint.verification.ranges.0.keys())
+    }
+
+    fn is_evacuated(&self, disk_id: DiskId, disk: &DiskEntry) -> bool {
+        self.checkpoint.evacuated_incarnations.get(&disk_id) >= Some(&disk.incarnation)
+    }
+}
+
+pub fn needs_evacuation(disk: &DiskEntry) -> bool {
+    matches!(disk.state, DiskState::Draining | DiskState::Lost)
+}
+
+/// Runs the shard's worker whenever the cluster map assigns it to `node_id`.
+pub async fn supervise_shard(context: Arc<Context>, node_id: NodeId, shard_id: ShardId) {
+    let is_assigned = |map: &Arc<ClusterMap>| {
+        let nodes = list_up_storage_nodes(map);
+        nodes.cycle().nth(shard_id.0.into()).is_some_and(|(assigned_id, _)| *assigned_id == node_id)
+    };
+    let mut maps = context.maps.clone();
+    while maps.wait_for(is_assigned).await.is_ok() {
+        let worker = Worker { context: &context, shard_id, progress: ShardProgress::default() };
+        tokio::select! {
+            biased;
+            result = maps.wait_for(|map| !is_assigned(map)) => if result.is_err() { return },
+            _ = join(worker.run(), releases::forward_releases(&context, shard_id)) => {}
+        }
+    }
+}
+
+struct Worker<'a> {
+    context: &'a Context,
+    shard_id: ShardId,
+    progress: ShardProgress,
+}
+
+impl Worker<'_> {
+    async fn run(mut self) {
+        loop {
+            let round_end = Instant::now() + self.context.options.poll_interval * 2;
+            if let Err(error) = self.run_round().await {
+                warn_rate_limited!(shard_id = self.shard_id.0, %error, "repair is delayed");
+            }
+            sleep_until(round_end).await;
+        }
+    }
+
+    /// Loads the state, works for about two poll intervals, and saves the progress.
+    async fn run_round(&mut self) -> Result {
+        let (context, shard_id) = (self.context, self.shard_id);
+        let latest = ShardProgress::fetch(&context.index, shard_id).await?;
+        if latest.stored.version == self.progress.stored.version {
+            self.progress.stored = latest.stored;
+        } else {
+            self.progress = latest;
+        }
+        self.plan_evacuation().await?;
+        self.plan_verification().await?;
+
+        let end = Instant::now() + context.options.poll_interval * 2;
+        while self.run_pages().await? && Instant::now() < end {}
+        self.save_checkpoint(GroupRanges::default()).await?;
+        if shard_id == ShardId(0) {
+            self.report_evacuated_disks().await?;
+        }
+        Ok(())
+    }
+
+    /// Starts over whenever the set of disks changes, because that changes which chunks are urgent.
+    async fn plan_evacuation(&mut self) -> Result {
+        let map = self.context.get_map();
+        let ranges = select_disk_ranges(&map, |disk_id, disk| {
+            needs_evacuation(disk) && !self.progress.is_evacuated(disk_id, disk)
+        });
+        let checkpoint = &mut self.progress.checkpoint;
+        if ranges != checkpoint.evacuation.ranges {
+            sleep(self.context.options.fence_delay).await;
+            try_join_all(ranges.0.iter().map(|(&disk_id, range)| {
+                let command = Command::RaiseFence { disk_id, min_group_id: range.end };
+                self.context.index.run_command(self.shard_id, command)
+            }))
+            .await?;
+            checkpoint.evacuation = Pass::new(ranges);
+            checkpoint.evacuated_incarnations.retain(|disk_id, _| map.disks.contains_key(disk_id));
+        }
+        Ok(())
+    }
+
+    async fn plan_verification(&mut self) -> Result {
+        let (checkpoint, now_ms) = (&mut self.progress.checkpoint, self.context.get_unix_time_ms());
+        let scrub_start_ms = checkpoint.scrub_start_unix_ms.get_or_insert(now_ms);
+        if checkpoint.scrub.is_between_scans()
+            && u128::from(now_ms.abs_diff(*scrub_start_ms))
+                >= self.context.options.scrub_period.as_millis()
+        {
+            *scrub_start_ms = now_ms;
+            checkpoint.scrub = Pass::new(select_disk_ranges(&self.context.get_map(), |_, _| true));
+        }
+        let suspects = self.progress.stored.suspects.clone();
+        if checkpoint.verification.is_between_scans() && !suspects.0.is_empty() {
+            let mut ranges = suspects.clone();
+            ranges.merge_ranges(checkpoint.verification.ranges.clone());
+            checkpoint.verification = Pass::new(ranges);
+            // Before the scan starts, so that a suspect that is reported again during it is kept.
+            self.save_checkpoint(suspects).await?;
+        }
+        Ok(())
+    }
+
+    /// Advances each runnable pass by a page, and returns whether there was one.
+    async fn run_pages(&mut self) -> Result<bool> {
+        let (context, shard_id, map) = (self.context, self.shard_id, self.context.get_map());
+        let Checkpoint { evacuation, verification, scrub, evacuated_incarnations, .. } =
+            &mut self.progress.checkpoint;
+        let is_evacuating = evacuation.is_runnable(&map);
+        if is_evacuating {
+            for (disk_id, range) in evacuation.run_page(context, shard_id, Goal::Evacuate).await?.0
+            {
+                evacuated_incarnations.insert(disk_id, range.end.incarnation - 1);
+            }
+        }
+        let pass =
+            if is_evacuating || verification.is_runnable(&map) { verification } else { scrub };
+        let is_verifying = pass.is_runnable(&map);
+        if is_verifying {
+            pass.run_page(context, shard_id, Goal::Verify).await?;
+        }
+        Ok(is_evacuating || is_verifying)
+    }
+
+    async fn save_checkpoint(&mut self, taken_suspects: GroupRanges) -> Result {
+        let (stored, encoded) =
+            (&mut self.progress.stored, codec::encode(&self.progress.checkpoint));
+        if encoded != stored.checkpoint || !taken_suspects.0.is_empty() {
+            let (expected_version, checkpoint) = (stored.version, encoded.clone());
+            let command = Command::SaveCheckpoint { expected_version, checkpoint, taken_suspects };
+            self.context.index.run_command(self.shard_id, command).await?;
+            (stored.version, stored.checkpoint) = (expected_version + 1, encoded);
+        }
+        Ok(())
+    }
+
+    async fn report_evacuated_disks(&self) -> Result {
+        let map = self.context.get_map();
+        let mut disks: Vec<_> = map.disks.iter().collect();
+        disks.retain(|(id, disk)| needs_evacuation(disk) && self.progress.is_evacuated(**id, disk));
+        if disks.is_empty() {
+            return Ok(());
+        }
+        let shards = ShardProgress::fetch_all(&self.context.index).await?;
+        for (&disk_id, disk) in disks {
+            if shards.iter().all(|shard| shard.is_evacuated(disk_id, disk)) {
+                let command =
+                    ControllerCommand::ReportEvacuated { disk_id, incarnation: disk.incarnation };
+                self.context.controller.run_command::<()>(&command, start_deadline()).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! What operators see and start.
+
+use std::collections::BTreeMap;
+
+use futures::future::{join, join_all, try_join_all};
+use groupstore_controller::{ClusterMap, ControllerClient, NodeEntry, Role};
+use groupstore_index::maintenance::Command;
+use groupstore_storage::ScanMode;
+use groupstore_types::{DiskId, NodeId};
+use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
+
+use crate::MaintenanceError;
+use crate::context::{MaintenanceIndex, Result, select_disk_ranges, start_deadline};
+use crate::protocol::{DiskProgress, GetDiskProgress, RequestPass};
+use crate::shard::{ShardProgress, Urgency, needs_evacuation};
+
+#[derive(Debug, Default, Clone, Copy, Serialize)]
+pub struct Progress {
+    pub done_count: u64,
+    pub remaining_count: u64,
+}
+
+/// Counts are of chunks, and cover what the repair scans have seen so far. They do not include the
+/// fragments of a node that is down but not yet lost.
+#[derive(Debug, Default, Clone, Serialize)]
+pub struct MaintenanceStatus {
+    /// The chunks below full redundancy, unreadable ones included.
+    pub degraded_chunk_count: u64,
+    /// How many more fragments the worst degraded chunk can lose. Negative if it is unreadable.
+    pub min_spare_fragment_count: Option<i8>,
+    /// The evacuation of lost and draining disks, while there is one.
+    pub repair: Option<Progress>,
+    /// The shards that are verifying references after a restart, damage or a requested scrub.
+    pub verifying_shard_count: u64,
+    pub unreachable_shard_count: u64,
+    /// The disks whose nodes answered.
+    pub disks: BTreeMap<DiskId, DiskProgress>,
+}
+
+impl MaintenanceStatus {
+    fn add_shard(&mut self, shard: &ShardProgress, repair: &mut Progress) {
+        let checkpoint = &shard.checkpoint;
+        self.verifying_shard_count += u64::from(shard.list_suspect_disks().next().is_some());
+        repair.done_count += checkpoint.evacuation.repaired_count;
+        repair.remaining_count += checkpoint.evacuation.list_pending().values().sum::<u64>();
+        let passes = [&checkpoint.evacuation, &checkpoint.verification, &checkpoint.scrub];
+        for (urgency, count) in passes.iter().flat_map(|pass| pass.list_pending()) {
+            let spare_count = match urgency {
+                Urgency::Degraded { spare_fragment_count } => spare_fragment_count as i8,
+                Urgency::Unreadable => -1,
+                Urgency::Draining => continue,
+            };
+            self.degraded_chunk_count += count;
+            let minimum = self.min_spare_fragment_count.get_or_insert(spare_count);
+            *minimum = spare_count.min(*minimum);
+        }
+    }
+}
+
+pub fn list_up_storage_nodes(
+    map: &ClusterMap,
+) -> impl Iterator<Item = (&NodeId, &NodeEntry)> + Clone {
+    map.nodes.iter().filter(|(_, node)| node.role == Role::Storage && node.is_up)
+}
+
+/// Sends one small request to each shard and each storage node.
+pub async fn fetch_status(
+    controller: &ControllerClient,
+    map: &ClusterMap,
+    deadline: Instant,
+) -> MaintenanceStatus {
+    let (index, client) =
+        (MaintenanceIndex(controller.create_index_client(map)), controller.rpc_client());
+    let shards = index
+        .0
+        .list_shards()
+        .map(|shard_id| timeout_at(deadline, ShardProgress::fetch(&index, shard_id)));
+    let nodes = list_up_storage_nodes(map)
+        .map(|(_, node)| client.call(&node.address, &GetDiskProgress, deadline));
+    let (shards, nodes) = join(join_all(shards), join_all(nodes)).await;
+
+    let disks = nodes.into_iter().flatten().flatten().collect();
+    let (mut status, mut repair) =
+        (MaintenanceStatus { disks, ..Default::default() }, Progress::default());
+    for shard in shards {
+        match shard {
+            Ok(Ok(shard)) => status.add_shard(&shard, &mut repair),
+            _ => status.unreachable_shard_count += 1,
+        }
+    }
+    status.repair = map.disks.values().any(needs_evacuation).then_some(repair);
+    status
+}
+
+/// Has every storage node that is up collect all its groups. [`ScanMode::Payloads`] makes that a
+/// scrub, in which the shards also verify their references to those nodes.
+pub async fn request_pass(
+    controller: &ControllerClient,
+    map: &ClusterMap,
+    mode: ScanMode,
+) -> Result {
+    if let Some(reason) = &map.reclamation_hold {
+        return Err(MaintenanceError::ReclamationHeld(reason.clone()));
+    }
+    let (client, request) = (controller.rpc_client(), RequestPass(mode));
+    let calls = list_up_storage_nodes(map)
+        .map(|(_, node)| client.call(&node.address, &request, start_deadline()));
+    try_join_all(calls).await?;
+    if mode == ScanMode::Payloads {
+        let ranges = select_disk_ranges(map, |_, disk| map.nodes[&disk.node_id].is_up);
+        let index = MaintenanceIndex(controller.create_index_client(map));
+        index.broadcast_command(Command::AddSuspects(ranges)).await?;
+    }
+    Ok(())
+}
