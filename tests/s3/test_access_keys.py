@@ -1,6 +1,6 @@
 import json
 
-from local_cluster import wait_until
+from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
 
 
@@ -66,3 +66,27 @@ def test_rotation_and_revocation_reach_every_gateway(cluster, writer, bucket):
     listed = [key for key in run_key_command(cluster, "list-keys") if key["name"] == "cdn"]
     del third["secret_key"]
     assert [key for key in listed if key["is_active"]] == [third]
+
+
+def test_public_acls_permit_only_what_they_name_and_only_while_enabled(tmp_path, monkeypatch):
+    def get_statuses(cluster):
+        requests = [("GET", "/public"), ("GET", "/copy"), ("GET", "/absent"), ("GET", "")]
+        requests += [("PUT", "/new"), ("GET", "/public?tagging"), ("DELETE", "")]
+        url = cluster.manifest["endpoints"][0] + "/photos"
+        return [send_unsigned_request(method, url + path).status for method, path in requests]
+
+    monkeypatch.setenv("GROUPSTORE_ALLOW_PUBLIC_ACLS", "true")
+    with LocalCluster(tmp_path) as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        client.put_object(Bucket="photos", Key="public", ACL="public-read")
+        client.copy_object(Bucket="photos", Key="copy", CopySource="photos/public")
+        assert get_statuses(cluster) == [200, 403, 403, 403, 403, 403, 403]
+        client.put_bucket_acl(Bucket="photos", ACL="public-read")
+        assert get_statuses(cluster) == [200, 403, 404, 200, 403, 403, 403]
+        client.put_bucket_acl(Bucket="photos", ACL="public-read-write")
+        client.put_object_acl(Bucket="photos", Key="copy", ACL="public-read")
+        assert get_statuses(cluster) == [200, 200, 404, 200, 200, 403, 403]
+    monkeypatch.delenv("GROUPSTORE_ALLOW_PUBLIC_ACLS")
+    with LocalCluster(tmp_path) as cluster:
+        assert set(get_statuses(cluster)) == {403}

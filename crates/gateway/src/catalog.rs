@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use crate::GatewayError;
-use crate::objects::start_deadline;
+use crate::objects::{deduct_from_timeout, start_deadline};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REFRESHES: usize = 64;
@@ -140,6 +140,7 @@ impl Catalog {
     }
 
     async fn run_query<R: DeserializeOwned>(&self, query: Query) -> Result<R, GatewayError> {
-        Ok(self.controller.run_query(&protocol::Query::Catalog(query), start_deadline()).await?)
+        let query = protocol::Query::Catalog(query);
+        Ok(deduct_from_timeout(self.controller.run_query(&query, start_deadline())).await?)
     }
 }

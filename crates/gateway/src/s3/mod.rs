@@ -86,15 +86,6 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn start(
-        objects: Arc<ObjectStore>,
-        catalog: Catalog,
-        region: String,
-        domains: Vec<String>,
-    ) -> Arc<Self> {
-        Self::new(objects, catalog, Settings { region, domains, allows_public_acls: false })
-    }
-
     /// Also keeps `catalog` current until the service is dropped.
     pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Arc<Self> {
         let api = Api { objects, catalog: Arc::new(catalog), settings };
