@@ -51,12 +51,9 @@ impl<'a> DiskChooser<'a> {
         let sets = &topology.placement_sets;
         let start = environment.generate_in_range(0..sets.len().max(1) as u64) as usize;
         let mut rotated_sets = sets[start..].iter().chain(&sets[..start]).cloned();
-        let is_kept =
-            |disk: &&DiskTarget| kept_disks.iter().any(|kept| kept.disk_id == disk.disk_id);
         let set = match kept_disks {
             [] => rotated_sets.next(),
-            _ => rotated_sets
-                .max_by_key(|set| topology.iter_disks(set.clone()).filter(is_kept).count()),
+            _ => rotated_sets.max_by_key(|set| topology.count_members(set, kept_disks)),
         };
         Self { topology, environment, set: set.unwrap_or_default(), default_latency_us }
     }

@@ -32,6 +32,8 @@ pub struct DiskTarget {
     /// Whether the controller considers the disk reachable.
     pub is_up: bool,
     pub observed: Arc<DiskObservations>,
+    /// `None` unless the disk is active.
+    ring_position: Option<usize>,
     node_id: NodeId,
     reported_free_bytes: u64,
 }
@@ -84,11 +86,15 @@ impl Topology {
                     .or_insert(next_index),
                 is_up: node.is_up && matches!(disk.state, DiskState::Active | DiskState::Draining),
                 observed,
+                ring_position: None,
                 node_id: disk.node_id,
                 reported_free_bytes: disk.space.free_bytes,
             });
         }
         ring.sort_by_key(|index| disks[*index].node_id);
+        for (position, index) in ring.iter().enumerate() {
+            disks[*index].ring_position = Some(position);
+        }
         let settings = map.settings.clone();
         let mut topology =
             Self { settings, active_domain_count: 0, placement_sets: Vec::new(), disks, ring };
@@ -125,6 +131,13 @@ impl Topology {
     pub fn iter_disks(&self, set: PlacementSet) -> impl Iterator<Item = &DiskTarget> {
         let indexes = self.ring[set.start..].iter().chain(&self.ring).take(set.len());
         indexes.map(|index| &self.disks[*index])
+    }
+
+    pub fn count_members(&self, set: &PlacementSet, disks: &[&DiskTarget]) -> usize {
+        let is_member = |position: &usize| {
+            set.contains(position) || set.contains(&(position + self.ring.len()))
+        };
+        disks.iter().filter_map(|disk| disk.ring_position).filter(is_member).count()
     }
 
     pub fn get_full_set(&self) -> PlacementSet {

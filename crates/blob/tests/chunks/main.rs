@@ -217,7 +217,14 @@ async fn fragments_go_to_distinct_racks_and_active_disks_of_live_nodes() {
 #[tokio::test(start_paused = true)]
 async fn in_a_large_cluster_load_is_even_and_a_node_shares_chunks_with_few_others() {
     let cluster = TestCluster::start(200).await;
-    let (chunks, _) = run_load(&cluster.blobs, 5000).await;
+    let (mut chunks, _) = run_load(&cluster.blobs, 5000).await;
+    for chunk in &mut chunks[..500] {
+        *chunk = cluster
+            .blobs
+            .relocate_fragments(&OWNER, chunk, &[0], &[], start_deadline())
+            .await
+            .unwrap();
+    }
     let with_first_node = chunks.iter().map(list_disks).filter(|disks| disks.contains(&0));
     assert!((20..=31).contains(&BTreeSet::from_iter(with_first_node.flatten()).len()));
     let counts = cluster.take_append_counts();
