@@ -26,6 +26,8 @@ pub struct DiskCondition {
     pub error_probability: f64,
     pub is_full: bool,
     pub extra_latency: Duration,
+    /// File syncs that start now never finish.
+    pub stalls_syncs: bool,
 }
 
 trait Change<T> {
@@ -277,6 +279,9 @@ impl DiskFile for SimulatedFile {
     }
 
     async fn sync_data(&self) -> io::Result<()> {
+        if self.disk.condition.lock().stalls_syncs {
+            return std::future::pending().await;
+        }
         let change_count = self.inode.lock().change_count;
         let result = self.disk.perform_io(20).await;
         let probability = if result.is_ok() { 1.0 } else { 0.3 };

@@ -19,6 +19,7 @@ use crate::world::{Directory, World};
 
 /// Enough for a new leader to be elected and to acknowledge writes.
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
+const COLLECTION_TIME: Duration = Duration::from_secs(2);
 const MAX_CLOCK_JUMP_MS: u64 = 3 * 24 * 3_600_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -34,8 +35,10 @@ pub enum Fault {
     PartialPartition,
     /// Pauses an index node, and resumes it where only one gateway can reach it.
     StaleLeader,
-    /// Slows all disks of a role, and cuts their power while syncs are running.
+    /// Stalls the syncs of all hosts of a role, and then cuts their power.
     PowerLossDuringSync,
+    /// Suspends a gateway, with its uncommitted locations, while every group is collected.
+    SuspensionAcrossCollection,
     ConnectionReset,
     MessageDelay,
     MessageDuplication,
@@ -174,19 +177,24 @@ impl FaultInjector {
             }
             Fault::PowerLossDuringSync => {
                 let role = self.random.choose_value(&[Role::Index, Role::Storage]);
-                tracing::warn!(?role, "slowing the disks before a power loss");
+                tracing::warn!(?role, "stalling syncs before a power loss");
                 for host_index in world.list_hosts(role) {
-                    let condition = DiskCondition {
-                        extra_latency: self.random.draw_duration(32..128),
-                        ..DiskCondition::default()
-                    };
+                    let condition =
+                        DiskCondition { stalls_syncs: true, ..DiskCondition::default() };
                     let disk = world.hosts[host_index].directory.disk.clone();
                     disk.set_condition(condition);
-                    self.schedule_action(world.now + duration, move |world| {
+                    self.schedule_action(world.now + duration / 4, move |world| {
                         disk.set_condition(DiskCondition::default());
                         world.cut_power(host_index, Duration::ZERO);
                     });
                 }
+                true
+            }
+            Fault::SuspensionAcrossCollection => {
+                let gateway = self.random.choose_value(&world.list_hosts(Role::Gateway));
+                tracing::warn!(host = world.hosts[gateway].name, "suspending");
+                world.pause_process(gateway, COLLECTION_TIME + duration, true);
+                world.spawn_client_task(Operator(world.create_node(0)).request_collection());
                 true
             }
             Fault::RollbackOfLastCopy => self.roll_back_last_copy(world),

@@ -16,6 +16,7 @@ pub struct Parameters {
     pub chunk_length: u32,
     pub erasure_coding_threshold: u32,
     pub max_group_bytes: u64,
+    pub max_cached_bytes: usize,
     pub max_log_file_bytes: u64,
     pub retained_log_file_count: u64,
     pub hot_key_count: u32,
@@ -41,11 +42,13 @@ impl Parameters {
             chunk_length: 4096,
             erasure_coding_threshold: 1024,
             max_group_bytes: random.choose_value(&[8 << 10, 32 << 10]),
+            max_cached_bytes: random.choose_value(&[0, 1 << 20]),
             max_log_file_bytes: random.choose_value(&[2 << 10, 8 << 10, 64 << 10]),
             retained_log_file_count: random.choose_value(&[1, 2, 8]),
             down_timeout: random.draw_duration(512..2048),
             repair_delay: random.draw_duration(128..8192),
             grace_period: random.draw_duration(32..1024),
+
             hot_key_count: random.choose_value(&[1, 3, 10]),
         }
     }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::faults::{Fault, FaultInjector};
 use crate::parameters::Parameters;
-use crate::production::Operator;
+use crate::production::{Operator, list_event_counts};
 use crate::random::Random;
 use crate::workload::Workload;
 use crate::world::{Host, World};
@@ -121,8 +121,7 @@ impl Scenario {
             Operator(scenario.world.create_node(0)).check_fragments()
         })?;
         for host in &mut self.world.hosts {
-            host.is_damaged &= host.role == Some(Role::Storage);
-            host.has_new_identity = false;
+            (host.is_damaged, host.has_new_identity) = (false, false);
         }
         Ok(())
     }
@@ -168,6 +167,7 @@ impl Scenario {
             counters.insert(format!("{name} succeeded"), summary.success_count);
             counters.insert(format!("{name} failed"), summary.failure_count);
         }
+        counters.extend(list_event_counts());
         counters.retain(|_, count| *count > 0);
         let fault_counts = self.injector.fault_counts.iter();
         counters.extend(fault_counts.map(|(fault, count)| (format!("fault {fault:?}"), *count)));

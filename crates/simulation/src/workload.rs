@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use groupstore_checker::history::{
     History, Interval, Observation, Outcome, Read, ReadMethod, State, Version, WriteId,
 };
+use groupstore_gateway::objects::share_timeout;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -195,7 +196,7 @@ impl Workload {
         let running = slot.lock().running.clone();
         let mut result = None;
         if let Some((runtime, gateway)) = running {
-            let mut task = runtime.spawn(operation(gateway));
+            let mut task = runtime.spawn(share_timeout(operation(gateway)));
             result = timeout(route.timeout, &mut task).await.ok().and_then(Result::ok);
             // A gateway may or may not notice that its client has gone.
             if self.random.draw_bool(0.5) {
@@ -274,9 +275,8 @@ impl Workload {
         id: &WriteId,
         request: WriteRequest,
     ) -> anyhow::Result<()> {
-        // Each chunk of a longer body has its own deadline, and so has a bucket lookup.
+        // Each chunk of a longer body has its own deadline.
         let has_time_limit = match &request.change {
-            _ if id.key.starts_with(EPHEMERAL_BUCKET) => false,
             Change::Put(body) => body.len() <= self.chunk_length,
             Change::Delete => true,
             Change::CompleteUpload { .. } => false,
@@ -300,8 +300,7 @@ impl Workload {
     async fn read_key(&self, route: Route, key: &str, method: ReadMethod) -> anyhow::Result<()> {
         let is_head = method == ReadMethod::Head;
         let read = |gateway: Gateway| gateway.read_object(key.into(), !is_head);
-        let (interval, result) =
-            self.call_gateway(route, is_head && !key.starts_with(EPHEMERAL_BUCKET), read).await;
+        let (interval, result) = self.call_gateway(route, is_head, read).await;
         let result = result.context("no answer").flatten();
         let mut records = self.records.lock();
         let observation = match &result {

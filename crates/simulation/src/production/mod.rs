@@ -5,5 +5,5 @@ mod operator;
 mod requests;
 
 pub use nodes::{Node, needs_empty_directory};
-pub use operator::Operator;
+pub use operator::{Operator, list_event_counts};
 pub use requests::{Change, EPHEMERAL_BUCKET, Gateway, GatewaySlot, WriteRequest};

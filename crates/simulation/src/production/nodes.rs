@@ -4,20 +4,19 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions, NodeResources};
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
-    ControllerClient, ControllerService, DiskReport, NodeDescriptor, Role, ServiceOptions,
-    select_state_machine,
+    ControllerClient, ControllerService, NodeDescriptor, Role, ServiceOptions, select_state_machine,
 };
 use groupstore_gateway::Catalog;
-use groupstore_gateway::objects::ObjectStore;
+use groupstore_gateway::objects::{ObjectStore, StoreOptions};
 use groupstore_gateway::operations::Housekeeper;
+use groupstore_maintenance::{MaintenanceOptions, start_storage_node};
 use groupstore_rpc::{Client, Router};
-use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_storage::VolumeOptions;
 use groupstore_types::NodeId;
 use tokio::runtime::Handle;
 
@@ -117,20 +116,30 @@ impl Node {
         descriptor: NodeDescriptor,
     ) -> anyhow::Result<()> {
         let node_id = self.load_node_id().await?;
-        let map = controller.register_node(node_id, descriptor, vec![node_id.0]).await?;
-        let (disk_id, entry) = map.find_disk(node_id.0).context("the disk was not registered")?;
-        let options = VolumeOptions {
-            max_group_bytes: self.parameters.max_group_bytes,
-            ..VolumeOptions::default()
+        let Parameters { max_group_bytes, max_cached_bytes, grace_period, .. } = self.parameters;
+        let volume_options =
+            VolumeOptions { max_group_bytes, max_cached_bytes, ..VolumeOptions::default() };
+        let options = MaintenanceOptions {
+            poll_interval: Duration::from_millis(100),
+            fence_delay: grace_period,
+            erasure_period: Duration::from_secs(10),
+            scrub_period: Duration::from_secs(15),
+
+            ..MaintenanceOptions::default()
         };
-        let disk = Arc::new(self.directory.disk.clone());
-        let volume = Arc::new(Volume::open(disk, disk_id, entry.incarnation, options).await?);
+        let disks = vec![(node_id.0, Arc::new(self.directory.disk.clone()) as _)];
         let mut router = Router::default();
-        add_storage_handlers(&mut router, vec![volume.clone()]);
+        start_storage_node(
+            &controller,
+            node_id,
+            descriptor,
+            disks,
+            volume_options,
+            options,
+            &mut router,
+        )
+        .await?;
         self.start_server(router).await?;
-        let _maps = controller.start_heartbeats(node_id, map, move || {
-            vec![DiskReport { disk_id, space: Default::default(), has_failed: volume.has_failed() }]
-        });
         controller.wait_for_restart_request().await;
         Ok(())
     }
@@ -143,7 +152,9 @@ impl Node {
         let node_id = self.generate_node_id();
         let map = controller.register_node(node_id, descriptor, Vec::new()).await?;
         let maps = controller.start_heartbeats(node_id, map, Vec::new);
-        let objects = ObjectStore::start(&controller, maps.clone());
+        let options =
+            StoreOptions { chunk_length: self.parameters.chunk_length, ..StoreOptions::default() };
+        let objects = ObjectStore::start(&controller, maps.clone(), options);
         let housekeeper = Housekeeper {
             objects: objects.clone(),
             catalog: Catalog::new(controller.clone()),

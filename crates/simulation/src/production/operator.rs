@@ -2,6 +2,9 @@
 
 use futures::future::{join_all, try_join_all};
 use groupstore_consensus::protocol::{DeclareIntact, GetStatus};
+use groupstore_maintenance::fsck::run_fsck;
+use groupstore_maintenance::request_pass;
+use groupstore_storage::ScanMode;
 use tokio::time::Instant;
 
 use super::Node;
@@ -12,9 +15,18 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use groupstore_controller::catalog::Credential;
 use groupstore_controller::{
-    ClusterSettings, ControllerClient, MapChange, find_leaders, initialize_cluster,
+    ClusterSettings, ControllerClient, DiskState, MapChange, find_leaders, initialize_cluster,
     retry_until_available,
 };
+
+/// The event counters of all nodes together, which show the code paths that a run reached.
+pub fn list_event_counts() -> Vec<(String, u64)> {
+    let parse_line = |line: &str| {
+        let (name, count) = line.split_once("{event=\"")?.1.split_once("\"} ")?;
+        Some((format!("event {name}"), count.parse().ok()?))
+    };
+    groupstore_runtime::metrics::render_metrics().lines().filter_map(parse_line).collect()
+}
 
 pub struct Operator(pub Node);
 
@@ -51,6 +63,12 @@ impl Operator {
         set_draining(true).await?;
         tokio::time::sleep(duration).await;
         set_draining(false).await.context("cannot cancel a drain")
+    }
+
+    pub async fn request_collection(self) -> anyhow::Result<()> {
+        let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
+        let map = controller.fetch_map(Instant::now() + REQUEST_TIMEOUT).await?;
+        Ok(request_pass(&controller, &map, ScanMode::Headers).await?)
     }
 
     pub async fn declare_intact(self, addresses: Vec<String>) {
@@ -91,7 +109,18 @@ impl Operator {
         Ok(())
     }
 
+    /// Succeeds if every referenced fragment exists and passes its CRC, and every disk is active.
     pub async fn check_fragments(self) -> anyhow::Result<()> {
+        let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
+        let map = controller.fetch_map(Instant::now() + REQUEST_TIMEOUT).await?;
+        ensure!(
+            map.disks.len() == self.0.parameters.storage_count
+                && map.disks.values().all(|disk| disk.state == DiskState::Active),
+            "the disks are {:?}",
+            map.disks
+        );
+        let report = run_fsck(&controller, map, ScanMode::Payloads, |_| ()).await?;
+        ensure!(report.is_clean() && report.chunk_count > 0, "{report:?}");
         Ok(())
     }
 }
