@@ -10,6 +10,7 @@ use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
     ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskState, MapChange, Role,
 };
+use groupstore_maintenance::fetch_status;
 use groupstore_types::{DiskId, NodeId};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep};
@@ -220,18 +221,23 @@ impl DrainScope {
         )?;
         let progress = ProgressBar::new(0).with_style(style);
         loop {
-            let map = controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
-            let disks = map.disks.iter().filter(|(id, disk)| {
+            let deadline = Instant::now() + REQUEST_TIMEOUT;
+            let map = controller.refresh_map(deadline).await?;
+            let pending_disk = map.disks.iter().find(|(id, disk)| {
                 self.contains_disk(**id, disk) && disk.state != DiskState::Evacuated
             });
-            let disk_ids: Vec<_> = disks.map(|(disk_id, _)| *disk_id).collect();
-            let (remaining_count, unit) = match self {
-                _ if !disk_ids.is_empty() => (disk_ids.len() as u64, "disks"),
-                Self::Node(node_id) if !map.is_node_empty(node_id) => {
-                    (map.count_replicas(node_id) as u64, "replicas")
+            let (is_draining, remaining_count, unit) = match (self, pending_disk) {
+                (_, Some((_, disk))) => {
+                    let repair = fetch_status(controller, &map, deadline).await.repair;
+                    (disk.is_draining, repair.unwrap_or_default().remaining_count, "chunks")
+                }
+                (Self::Node(node_id), _) if !map.is_node_empty(node_id) => {
+                    let is_draining = map.nodes.get(&node_id).is_none_or(|node| node.is_draining);
+                    (is_draining, map.count_replicas(node_id) as u64, "replicas")
                 }
                 _ => break,
             };
+            ensure!(is_draining, "the drain was cancelled");
             let total_count = progress.length().unwrap_or(0).max(remaining_count);
             progress.set_length(total_count);
             progress.set_position(total_count - remaining_count);

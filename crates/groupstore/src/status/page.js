@@ -209,8 +209,10 @@ function drawStatus({ cluster, activity }) {
   const describeStage = ({ key, mean, median }) => `${formatStage(key)} ${formatSeconds(mean)} (median node ${formatSeconds(median)})`;
   const slowNodes = [...Map.groupBy(slowEntries, (entry) => entry.node.name)];
   const waitReasons = new Set(cluster.groups.flatMap((group) => (group.leader === null ? group.waiting_for : [])));
+  const { repair } = cluster.maintenance;
   drawHealth(cluster.health, [
     ...cluster.problems,
+    ...(repair ? [createBar(repair.done_count / (repair.done_count + repair.remaining_count || 1), `repair and drain: ${formatCount(repair.remaining_count)} chunks to go`)] : []),
     ...waitReasons,
     ...slowNodes.map(([name, entries]) => `${name} is slow: ${entries.map(describeStage).join(", ")}`),
   ]);

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use groupstore_consensus::protocol::{GetStatus, NodeStatus};
 use groupstore_controller::{
     ClusterMap, ControllerClient, DiskSpace, DiskState, NodeDescriptor, Role, find_leaders,
 };
+use groupstore_maintenance::{MaintenanceStatus, fetch_status};
 use groupstore_types::{DiskId, NodeId};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -40,6 +41,7 @@ pub struct ClusterReport {
     pub tolerated_index_failures: usize,
     #[serde(flatten)]
     pub space: DiskSpace,
+    pub maintenance: MaintenanceStatus,
     pub nodes: Vec<NodeReport>,
     pub groups: Vec<GroupReport>,
 }
@@ -78,7 +80,10 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
         addresses.iter().map(|address| controller.rpc_client().call(address, &GetStatus, deadline)),
     );
     let (mut statuses, mut names, mut last_error) = (Vec::new(), BTreeMap::new(), None);
-    for (result, address) in join_all(calls).await.into_iter().zip(&addresses) {
+    let maintenance =
+        OptionFuture::from(map.as_ref().map(|map| fetch_status(controller, map, deadline)));
+    let (results, maintenance) = tokio::join!(join_all(calls), maintenance);
+    for (result, address) in results.into_iter().zip(&addresses) {
         match result {
             Ok(status) => {
                 names.insert(status.node_id, address.to_string());
@@ -101,6 +106,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     if let Some(map) = &map {
         report.add_nodes(map, &statuses);
         report.add_storage(map);
+        report.add_maintenance(maintenance.unwrap_or_default());
     } else {
         report.add_problem(
             Health::Unavailable,
@@ -188,6 +194,23 @@ impl ClusterReport {
             "nodes down",
             down_nodes.map(|node| node.descriptor.name.clone()).collect(),
         );
+    }
+
+    fn add_maintenance(&mut self, maintenance: MaintenanceStatus) {
+        if let Some(spare_count) = maintenance.min_spare_fragment_count {
+            let (health, detail) = match spare_count {
+                ..0 => (Health::Unavailable, "some are unreadable".into()),
+                _ => (Health::Degraded, format!("the worst can lose {spare_count} more fragments")),
+            };
+            let count = maintenance.degraded_chunk_count;
+            self.add_problem(
+                health,
+                format!("{count} object chunks are below full redundancy; {detail}"),
+            );
+            self.tolerated_storage_failures =
+                self.tolerated_storage_failures.min(spare_count.max(0) as usize);
+        }
+        self.maintenance = maintenance;
     }
 
     fn add_storage(&mut self, map: &ClusterMap) {

@@ -9,7 +9,7 @@ use super::report::{ClusterReport, NodeReport};
 
 /// Lists only the disks and groups that need attention, unless `lists_all` is set.
 pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
-    let ClusterReport { health, groups, nodes, space, .. } = report;
+    let ClusterReport { health, groups, nodes, space, maintenance, .. } = report;
     let mut lines = vec![format!("Health:    {health:?}")];
     lines.extend(report.problems.iter().map(|problem| format!("           - {problem}")));
     lines.extend([
@@ -25,6 +25,18 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
             groups.iter().map(|group| group.lag_entries).max().unwrap_or(0)
         ),
     ]);
+    let bound = if maintenance.unreachable_shard_count > 0 || report.map_version.is_none() {
+        "at least "
+    } else {
+        ""
+    };
+    lines.push(format!(
+        "Objects:   {bound}{} chunks below full redundancy",
+        maintenance.degraded_chunk_count
+    ));
+    lines.extend(maintenance.repair.map(|repair| {
+        format!("Repair:    {} chunks moved, {} to go", repair.done_count, repair.remaining_count)
+    }));
     let tables = [
         build_node_table(nodes),
         build_disk_table(nodes, lists_all),
