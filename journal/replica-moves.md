@@ -15,7 +15,8 @@ steps per pass: going from 3 to 6 nodes takes 48 to 50 moves over 20 seeds (48 i
 |---|---|
 | Add learner N, promote N, remove D | {A, B, D, N} needs all three live nodes. When N failed in that window, the quorum was lost for good although A and B were intact: about 1% of simulation seeds. |
 | Add N, remove D, promote N | Fixed that, but left two voters for the whole snapshot. One seed wiped A in that window, and D's return could no longer help. |
-| Add N, wait for its snapshot, remove D, promote N | Chosen. The window with two voters is about one pass. A wiped D cannot return, so it is removed at once. |
+| Add N, wait for its snapshot, remove D, promote N (`bc31bb6`) | Shortens the window with two voters to about one pass, but does not close it. |
+| Remove D first only if it was wiped or removed, and otherwise promote first | Chosen. If D is only cut off, {A, B, D, N} survives one lost disk once D returns. If D cannot return, removing it costs nothing. |
 
 Joint consensus was not tried: its joint phase also needs A and B. For a reachable voter the order
 stays promote, then remove. A rebalancing move pauses while any voter of its group is unreachable.

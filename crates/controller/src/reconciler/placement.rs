@@ -17,8 +17,6 @@ const MAX_LEARNERS_PER_NODE: usize = 2;
 pub struct GroupMembers {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// Whether a learner has yet to receive its snapshot.
-    pub has_empty_learner: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -120,17 +118,13 @@ impl<'a> Planner<'a> {
             .max_by_key(rank_voter)
             .filter(|_| members.len() > replica_count);
         surplus.inspect(|node_id| self.add_replica_count(*node_id, -1));
-        // An extra voter beside an unreachable one would make the quorum depend on the new node.
+        // The order ensures that one more lost disk cannot end the quorum for good; see
+        // `journal/replica-moves.md`.
         let is_complete = members.iter().all(|node_id| self.reachable.contains(node_id));
+        let cannot_return = |id| !self.map.nodes.contains_key(&id) || self.map.is_superseded(id);
         match (learner, surplus) {
-            (Some(_), Some(surplus)) if !is_complete => {
-                // A voter that may still return stays until its replacement has the data.
-                let may_return =
-                    self.map.nodes.contains_key(&surplus) && !self.map.is_superseded(surplus);
-                let is_needed =
-                    may_return && group.has_empty_learner || self.reachable.contains(&surplus);
-                (self.is_leaving(surplus) && !is_needed).then_some(Step::Remove(surplus))
-            }
+            (Some(_), Some(surplus)) if cannot_return(surplus) => Some(Step::Remove(surplus)),
+            (Some(_), Some(surplus)) if !is_complete && !self.is_leaving(surplus) => None,
             _ => learner.map(Step::Promote).or(surplus.map(Step::Remove)),
         }
     }

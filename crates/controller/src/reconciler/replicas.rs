@@ -66,12 +66,7 @@ impl ControllerService {
             if voters != *recorded {
                 changes.push(MapChange::SetReplicas(group_id, voters.clone()));
             }
-            let learners = leader.learners.clone();
-            let has_empty_learner = leader
-                .followers
-                .iter()
-                .any(|follower| follower.match_index == 0 && learners.contains(&follower.node_id));
-            groups.insert(group_id, GroupMembers { voters, learners, has_empty_learner });
+            groups.insert(group_id, GroupMembers { voters, learners: leader.learners.clone() });
         }
         self.publish_changes(&map, changes).await?;
 

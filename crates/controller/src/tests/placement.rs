@@ -45,7 +45,7 @@ fn run_until_stable(map: &mut ClusterMap, random: &mut StdRng) -> usize {
             return move_count;
         }
         for (group_id, step) in steps.into_iter().filter(|_| random.random()) {
-            let GroupMembers { voters, learners, .. } = groups.get_mut(&group_id).unwrap();
+            let GroupMembers { voters, learners } = groups.get_mut(&group_id).unwrap();
             match step {
                 Step::AddLearner(node_id) => {
                     assert!(!voters.contains(&node_id) && learners.is_empty());
@@ -118,21 +118,23 @@ fn briefly_down_node_keeps_its_replicas_and_a_short_group_grows() {
 }
 
 #[test]
-fn learner_is_not_promoted_beside_an_unreachable_voter() {
+fn unreachable_voter_is_removed_before_the_promotion_only_if_it_cannot_return() {
     let mut map = create_map(3, (1..=3).map(|id| describe_node(id, None)));
+    map.nodes.get_mut(&NodeId(3)).unwrap().is_up = false;
     add_node(&mut map, 4, None);
-    let plan_step = |voters: &[u64], dead_ids: &[u64], has_empty_learner| {
+    let plan_step = |map: &ClusterMap, voters: &[u64], dead_ids: &[u64]| {
         let members = GroupMembers {
             voters: voters.iter().copied().map(NodeId).collect(),
             learners: vec![NodeId(4)],
-            has_empty_learner,
         };
         let dead_nodes = dead_ids.iter().copied().map(NodeId).collect();
-        let planner = Planner::new(&map, [1, 2, 4].map(NodeId).into(), dead_nodes);
+        let planner = Planner::new(map, [1, 2, 4].map(NodeId).into(), dead_nodes);
         planner.plan_steps(&[(RaftGroupId(0), members)].into()).into_values().next()
     };
-    assert_eq!(plan_step(&[1, 2, 3], &[], false), None);
-    assert_eq!(plan_step(&[1, 2, 3], &[3], true), None);
-    assert_eq!(plan_step(&[1, 2, 3], &[3], false), Some(Step::Remove(NodeId(3))));
-    assert_eq!(plan_step(&[1, 2], &[3], false), Some(Step::Promote(NodeId(4))));
+    assert_eq!(plan_step(&map, &[1, 2, 3], &[]), None);
+    assert_eq!(plan_step(&map, &[1, 2, 3], &[3]), Some(Step::Promote(NodeId(4))));
+    // Node 4 now supersedes node 3.
+    map.nodes.insert(NodeId(4), describe_node(3, None).1.into());
+    assert_eq!(plan_step(&map, &[1, 2, 3], &[3]), Some(Step::Remove(NodeId(3))));
+    assert_eq!(plan_step(&map, &[1, 2], &[3]), Some(Step::Promote(NodeId(4))));
 }

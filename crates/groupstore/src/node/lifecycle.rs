@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use groupstore_controller::ControllerError;
 use groupstore_controller::protocol::Rejection;
+use groupstore_maintenance::MaintenanceError;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::Node;
@@ -68,10 +70,17 @@ pub fn finish_process(result: anyhow::Result<()>, program: &Path) -> anyhow::Res
         Ok(()) if IS_RESTARTING.load(Relaxed) && !IS_STOPPING.load(Relaxed) => {
             Err(std::process::Command::new(program).args(std::env::args_os().skip(1)).exec().into())
         }
-        Err(error) if matches!(error.downcast_ref(), Some(Rejection::NodeRemoved(_))) => {
+        Err(error) if matches!(find_rejection(&error), Some(Rejection::NodeRemoved(_))) => {
             tracing::error!("{error}");
             std::process::exit(REMOVED_EXIT_CODE)
         }
         result => result,
+    }
+}
+
+fn find_rejection(error: &anyhow::Error) -> Option<&Rejection> {
+    match error.downcast_ref() {
+        Some(MaintenanceError::Controller(ControllerError::Rejected(rejection))) => Some(rejection),
+        _ => error.downcast_ref(),
     }
 }
