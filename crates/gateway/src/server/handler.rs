@@ -9,8 +9,7 @@ use groupstore_runtime::{TraceId, observe_stage};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
 use hyper::body::{Body as _, Incoming};
 use s3s::{Body, StdError};
-use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::body::{RequestBody, is_body_discardable};
 use super::pacing::RefusalPacer;
@@ -61,7 +60,7 @@ impl Handler {
         Self {
             objects,
             service,
-            refusal_pacer: RefusalPacer::new(Handle::current().metrics().num_workers()),
+            refusal_pacer: RefusalPacer::new(),
             puts: TransferCounters::new("put"),
             gets: TransferCounters::new("get"),
             slow_downs: get_event_counter("slow_down"),
@@ -117,9 +116,7 @@ impl Handler {
                     RETRY_AFTER_MS_HEADER,
                     environment.generate_in_range(RETRY_AFTER_MS).into(),
                 );
-                if let Some(time) = self.refusal_pacer.schedule_refusal(start, request_size) {
-                    sleep_until(time).await;
-                }
+                self.refusal_pacer.delay_refusal(start).await;
                 return Ok(response);
             }
             _ if status == StatusCode::INTERNAL_SERVER_ERROR => self.server_errors.inc(),
