@@ -17,6 +17,7 @@ use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::IndexClient;
 use groupstore_index::protocol::{Command, Receipt};
+use groupstore_maintenance::create_damage_handler;
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::ShardId;
 use hashing::Md5Batcher;
@@ -67,7 +68,8 @@ impl ObjectStore {
         let index = controller.create_index_client(&maps.borrow());
         Arc::new(Self {
             environment: client.environment().clone(),
-            blobs: BlobClient::start(client.clone(), maps),
+            blobs: BlobClient::start(client.clone(), maps.clone())
+                .with_damage_handler(create_damage_handler(client.clone(), maps)),
             index,
             md5_batcher: Md5Batcher::new(client.environment().clone()),
             admission: Admission::new(options.target_latency),
