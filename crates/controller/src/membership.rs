@@ -59,6 +59,11 @@ pub fn raise_identifier(id: u32, id_floor: u32) -> u32 {
     id.saturating_add(RECOVERY_ID_MARGIN).max(id_floor)
 }
 
+fn issue_identifier(last_id: &mut u32) -> Result<u32, Rejection> {
+    *last_id = last_id.checked_add(1).ok_or(Rejection::IdentifiersExhausted)?;
+    Ok(*last_id)
+}
+
 impl Counters {
     pub fn raise_identifiers(&mut self, map: &mut ClusterMap, id_floor: u32) {
         let incarnations = map.disks.values_mut().map(|disk| &mut disk.incarnation);
@@ -122,16 +127,15 @@ impl Registration {
             }
         }
         for &directory_id in &directory_ids {
-            let disk_id =
-                map.find_disk(directory_id).map(|(disk_id, _)| disk_id).unwrap_or_else(|| {
-                    counters.last_disk_id += 1;
-                    DiskId(counters.last_disk_id)
-                });
+            let disk_id = match map.find_disk(directory_id) {
+                Some((disk_id, _)) => disk_id,
+                None => DiskId(issue_identifier(&mut counters.last_disk_id)?),
+            };
             let disk = map.disks.entry(disk_id).or_insert(DiskEntry {
                 incarnation: counters.incarnation_floor,
                 ..DiskEntry::new(directory_id, node_id)
             });
-            disk.incarnation += 1;
+            issue_identifier(&mut disk.incarnation)?;
             disk.has_failed = false;
             disk.is_draining |= is_draining;
             // No fence covers the new incarnation, so an evacuated disk must be checked again.

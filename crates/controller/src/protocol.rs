@@ -55,6 +55,8 @@ pub enum Rejection {
     StaleMap,
     #[error("the node or disk still holds fragments or index replicas; drain it first")]
     NotEmpty,
+    #[error("the next disk ID or incarnation exceeds 32 bits")]
+    IdentifiersExhausted,
     #[error("node_id={0} was removed from the cluster; to rejoin, start it with empty directories")]
     NodeRemoved(NodeId),
     #[error(transparent)]

@@ -18,7 +18,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const STORAGE_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
-const INDEX_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
+const INDEX_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(1);
 
 #[derive(Parser)]
 #[command(version, about, args_override_self = true)]

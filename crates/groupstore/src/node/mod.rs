@@ -51,7 +51,7 @@ pub struct NodeOptions {
     /// The machine's rack; if set, the rack is the node's failure domain instead of the host
     #[arg(long, value_parser = parse_label)]
     rack: Option<String>,
-    /// Network and protocol threads [default: one per core for a gateway, otherwise 2]
+    /// Network and protocol threads [default: gateway one per core, storage 2, index 1]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// The format of the log on standard error; GROUPSTORE_LOG sets its level
