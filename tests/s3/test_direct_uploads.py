@@ -58,6 +58,13 @@ def test_presigned_part(signer, writer, bucket):
     assert read_object(writer, bucket, "video") == b"x"
 
 
+@pytest.mark.parametrize(("lifetime_seconds", "status"), [(604_800, 200), (604_801, 403)])
+def test_sigv4_url_lasts_at_most_a_week(cluster, bucket, lifetime_seconds, status):
+    client = create_client(cluster, signature_version="s3v4")
+    url = client.generate_presigned_url("list_objects_v2", {"Bucket": bucket}, lifetime_seconds)
+    assert send_unsigned_request("GET", url).status == status
+
+
 def test_old_sigv2_request_is_refused(cluster, bucket):
     client = create_client(cluster, signature_version="s3")
     client.put_object(Bucket=bucket, Key="photo")

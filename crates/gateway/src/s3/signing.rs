@@ -12,6 +12,7 @@ use time::format_description::well_known::Rfc2822;
 
 use super::headers::get_text;
 
+const MAX_URL_LIFETIME_SECONDS: u32 = 7 * 24 * 3600;
 const MAX_CLOCK_SKEW: Duration = Duration::from_mins(15);
 /// The `x-amz-` query parameters that stand for no header.
 const SIGNATURE_PARAMETERS: [&str; 7] =
@@ -34,6 +35,13 @@ pub fn prepare_request(request: &mut Request<Body>) -> S3Result {
     let header_count = headers.get_all(header::AUTHORIZATION).iter().count();
     if header_count + usize::from(is_presigned_v2) + usize::from(is_presigned_v4) > 1 {
         return Err(s3_error!(InvalidArgument, "Only one authentication mechanism is allowed."));
+    }
+    let get_lifetime = || find_parameter(uri, "X-Amz-Expires")?.parse::<u32>().ok();
+    if is_presigned_v4 && get_lifetime().is_none_or(|seconds| seconds > MAX_URL_LIFETIME_SECONDS) {
+        return Err(s3_error!(
+            AccessDenied,
+            "X-Amz-Expires must be 1 to {MAX_URL_LIFETIME_SECONDS}."
+        ));
     }
     let mut signed_names = "".into();
     if is_presigned_v2 || authorization.starts_with("AWS ") {

@@ -1,0 +1,54 @@
+# What to take from `s3s`, and what to add around it
+
+`s3s` 0.14.1 parses, authenticates and serializes S3. Reading its request path and running
+ceph/s3-tests showed these gaps. Each is closed outside the library, which avoids a fork.
+
+| Gap | Consequence | Where it is closed |
+|---|---|---|
+| Unsigned `x-amz-` headers are accepted | A presigned PUT plus `x-amz-copy-source` copies any object that the signer can read | `signing.rs` |
+| SigV2 headers have no date check | A captured request is valid forever | `signing.rs` |
+| `X-Amz-Expires` has no limit | Found by ceph/s3-tests | `signing.rs` |
+| `x-amz-` query parameters are ignored | Presigned uploads lose metadata and tags | `signing.rs` |
+| Oversized XML gets a 500, after it is read | Clients retry it | `auth.rs` |
+| The checksum of DeleteObjects is not verified | A corrupt body deletes other keys | `body.rs` |
+| Control characters are written raw into XML; HEAD never answers 206 | Unparsable listings | `response.rs` |
+
+Still open: `s3s` compares SigV2 header and URL signatures in variable time.
+
+## Browser forms
+
+`s3s` buffers up to 5 GiB before the access check, also for anonymous forms. It refuses a SigV4
+form 15 minutes after signing, whatever its policy says, and does not expand `${filename}`. Lowering
+its size limit fixes only the first, so forms use `multer` and the policy parser of `s3s`.
+
+Streaming the file was not built: the PUT pipeline needs the size first. The file is buffered after
+authorization, up to 128 MiB, which holds any photo.
+
+`multer` reads for as long as its source is ready, so the source yields after each read. The first
+version of that broke every short form: `multer` saw the data and the end in one poll and reported a
+missing boundary. One more yield before the end fixed it.
+
+## Public ACLs
+
+The first run of ceph/s3-tests passed 242 of 589, and most failures were features that are refused
+on purpose. But most of the suite's CORS and presigned URL tests first make their bucket public, so
+they checked nothing. Three options:
+
+1. Accept and ignore ACLs. More tests pass, but a client is told that an object is public when it is not.
+2. Refuse them. CORS stays without an independent test.
+3. Enforce canned ACLs, at one byte per row.
+
+The third is built, behind `--allow-public-acls`, because otherwise any key that can write could
+publish objects. At that commit, 262 tests passed without the flag and 305 with it. The tests that
+it unblocked found the missing limit on `X-Amz-Expires`.
+
+## Cost on the PUT path
+
+With 4 KiB PUTs at 15,000/s on 8 cores, `perf` attributes 4% of the gateway's samples to the S3,
+operations and catalog modules, and 7% to `s3s`, without their allocations. CPU per PUT in three
+alternating runs, which include the other changes made since `baseline`:
+
+| | Gateway | Index |
+|---|---|---|
+| `baseline` | 208, 215, 211 us | 152, 166, 165 us |
+| All S3 operations | 215, 208, 205 us | 139, 145, 138 us |
