@@ -25,6 +25,8 @@ const CAPACITY_BYTES: u64 = 1 << 30;
 pub struct DiskCondition {
     pub error_probability: f64,
     pub is_full: bool,
+    /// Without it, the disk is half empty whatever it holds.
+    pub capacity_bytes: Option<u64>,
     pub extra_latency: Duration,
     /// File syncs that start now never finish.
     pub stalls_syncs: bool,
@@ -166,8 +168,22 @@ impl SimulatedDisk {
         Ok(())
     }
 
+    fn measure_space(&self) -> DiskSpace {
+        let DiskCondition { is_full, capacity_bytes, .. } = *self.condition.lock();
+        let available_bytes = match capacity_bytes {
+            _ if is_full => 0,
+            Some(capacity) => capacity.saturating_sub(self.count_allocated_bytes()),
+            None => CAPACITY_BYTES / 2,
+        };
+        DiskSpace { total_bytes: capacity_bytes.unwrap_or(CAPACITY_BYTES), available_bytes }
+    }
+
     fn check_space(&self) -> io::Result<()> {
-        if self.condition.lock().is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if self.measure_space().available_bytes == 0 {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn find_inode(&self, name: &str) -> io::Result<Inode> {
@@ -233,8 +249,7 @@ impl Disk for SimulatedDisk {
 
     async fn get_space(&self) -> io::Result<DiskSpace> {
         self.perform_io(1).await?;
-        let available_bytes = self.check_space().map_or(0, |()| CAPACITY_BYTES / 2);
-        Ok(DiskSpace { total_bytes: CAPACITY_BYTES, available_bytes })
+        Ok(self.measure_space())
     }
 }
 

@@ -9,12 +9,13 @@ use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions, NodeResources};
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
-    ControllerClient, ControllerService, NodeDescriptor, Role, ServiceOptions, select_state_machine,
+    ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
+    select_state_machine,
 };
 use groupstore_gateway::Catalog;
 use groupstore_gateway::objects::{ObjectStore, StoreOptions};
 use groupstore_gateway::operations::Housekeeper;
-use groupstore_maintenance::{MaintenanceOptions, start_storage_node};
+use groupstore_maintenance::{MaintenanceError, MaintenanceOptions, start_storage_node};
 use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
 use groupstore_types::NodeId;
@@ -42,6 +43,12 @@ pub fn needs_empty_directory(error: &anyhow::Error) -> bool {
     };
     error.downcast_ref().is_some_and(is_corrupt)
         || matches!(error.downcast_ref(), Some(Rejection::NodeRemoved(_)))
+        || matches!(
+            error.downcast_ref(),
+            Some(MaintenanceError::Controller(ControllerError::Rejected(Rejection::NodeRemoved(
+                _
+            ))))
+        )
 }
 
 impl Node {
