@@ -14,7 +14,7 @@ use groupstore_index::maintenance::{ChunkPage, Command, GroupRanges, Query, Refe
 use groupstore_index::{IndexClient, protocol};
 use groupstore_rpc::RpcError;
 use groupstore_storage::protocol::StorageError;
-use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, ShardId};
+use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, ShardId};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -50,6 +50,8 @@ pub enum MaintenanceError {
     TooFewFragments { data_count: u8 },
     #[error("the group has damaged bytes that the index may still reference")]
     DamageNotRepaired,
+    #[error("the corrupt record at {0:?} cannot be rebuilt: {1}")]
+    CorruptRecord(Location, Box<MaintenanceError>),
     #[error("a record is still referenced after its relocation")]
     StillReferenced,
 }

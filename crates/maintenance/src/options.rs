@@ -46,8 +46,8 @@ impl Default for MaintenanceOptions {
 }
 
 impl MaintenanceOptions {
-    /// Doubles with each consecutive failure, up to 256 poll intervals.
+    /// Doubles with each consecutive failure, up to 4,096 poll intervals.
     pub(crate) fn compute_retry_delay(&self, failure_count: u32) -> Duration {
-        self.poll_interval * (1 << failure_count.min(8))
+        self.poll_interval * (1 << failure_count.min(12))
     }
 }

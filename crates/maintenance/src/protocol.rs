@@ -57,4 +57,6 @@ pub struct DiskProgress {
     pub group_count: u64,
     /// The groups that a [`RequestPass`] has yet to finish.
     pub requested_group_count: u64,
+    /// The requested groups whose collection keeps failing. The node's log has the errors.
+    pub failing_group_count: u64,
 }

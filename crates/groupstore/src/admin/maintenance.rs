@@ -138,14 +138,19 @@ fn sum_allocated_bytes(status: &MaintenanceStatus) -> ByteSize {
     ByteSize(status.disks.values().map(|disk| disk.allocated_bytes).sum())
 }
 
-/// Fails unless every disk in service reported its progress.
-fn check_all_answered(map: &ClusterMap, status: &MaintenanceStatus) -> anyhow::Result<()> {
+/// Fails unless every disk in service has reported success.
+fn check_all_finished(map: &ClusterMap, status: &MaintenanceStatus) -> anyhow::Result<()> {
     for (disk_id, disk) in &map.disks {
+        let name = &map.nodes[&disk.node_id].name;
+        anyhow::ensure!(
+            status.disks.get(disk_id).is_none_or(|progress| progress.failing_group_count == 0),
+            "the pass keeps failing on disk {disk_id} of node {name}; see that node's log and \
+             `groupstore admin fsck --read-data`"
+        );
         anyhow::ensure!(
             status.disks.contains_key(disk_id)
                 || !matches!(disk.state, DiskState::Active | DiskState::Draining),
-            "the pass is incomplete: node {} did not answer; repeat it when the node is up",
-            map.nodes[&disk.node_id].name
+            "the pass is incomplete: node {name} did not answer; repeat it when the node is up"
         );
     }
     Ok(())
@@ -167,8 +172,12 @@ impl PassOptions {
             let group_count: u64 =
                 status.disks.values().map(|disk| disk.requested_group_count).sum();
             let shard_count = status.verifying_shard_count + status.unreachable_shard_count;
-            if group_count == 0 {
-                check_all_answered(&map, &status)?;
+            if status
+                .disks
+                .values()
+                .all(|disk| disk.requested_group_count == disk.failing_group_count)
+            {
+                check_all_finished(&map, &status)?;
                 if mode == ScanMode::Headers || shard_count == 0 {
                     break status;
                 }

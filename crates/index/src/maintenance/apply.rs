@@ -44,7 +44,9 @@ impl LocationTracker {
     }
 
     fn release_fragment(&mut self, chunk: &Chunk, location: Location) {
-        let (Location { disk_id, group_id, .. }, length) = (location, chunk.get_fragment_length());
+        let Location { disk_id, group_id, .. } = location;
+        // Apply must not panic, even on an invalid layout.
+        let length = chunk.length.checked_div(chunk.layout.data_count.into()).unwrap_or(0);
         self.released.push(ReleasedFragment { disk_id, group_id, length });
         self.last_released = Some(location);
     }

@@ -76,8 +76,8 @@ struct Survey {
     live_bytes: u64,
     /// The size of the blocks that hold a live byte, which holes cannot free.
     pinned_bytes: u64,
-    /// Whether the index may reference bytes that cannot be read.
-    has_damage: bool,
+    /// Present if the index may reference bytes that cannot be read.
+    damage_error: Option<MaintenanceError>,
 }
 
 impl Survey {
@@ -92,9 +92,9 @@ impl Survey {
 impl Collection<'_> {
     async fn run(&self, status: GroupStatus) -> Result {
         let survey = self.survey_records().await?;
-        if survey.has_damage {
+        if let Some(error) = survey.damage_error {
             self.erase_extents(&survey.dead_extents).await?;
-            return Err(MaintenanceError::DamageNotRepaired);
+            return Err(error);
         }
         let state = self.context.get_map().disks.get(&self.disk_id).map(|disk| disk.state);
         let should_copy = match self.context.options.reclaim_method {
@@ -133,13 +133,14 @@ impl Collection<'_> {
                 match chunk {
                     None => survey.dead_extents.push(start..end),
                     Some(chunk) if record.is_corrupt => {
-                        warn_rate_limited!(?record.location, "repairing a corrupt record");
+                        let location = record.location;
+                        warn_rate_limited!(?location, "repairing a corrupt record");
                         get_event_counter("corrupt_records").inc();
                         match self.move_records(vec![(record, Some(chunk))]).await {
                             Ok(()) => survey.dead_extents.push(start..end),
                             Err(error) => {
-                                warn_rate_limited!(%error, "cannot repair a corrupt record");
-                                survey.has_damage = true;
+                                survey.damage_error =
+                                    Some(MaintenanceError::CorruptRecord(location, error.into()));
                             }
                         }
                     }
@@ -156,7 +157,7 @@ impl Collection<'_> {
             survey.dead_extents.extend(reader.damage);
             survey.dead_extents.sort_by_key(|extent| extent.start);
         } else {
-            survey.has_damage = true;
+            survey.damage_error.get_or_insert(MaintenanceError::DamageNotRepaired);
         }
         Ok(survey)
     }

@@ -242,7 +242,7 @@ impl Scheduler {
             Err(error) => {
                 let disk_id = self.worker.volume.disk_id();
                 warn_rate_limited!(%disk_id, ?job.group_id, ?job.purpose, %error, "collection is delayed");
-                self.worker.table.lock().fail_job(job, options);
+                self.worker.table.lock().fail_job(job, &error, options);
                 if job.purpose == Purpose::Rebalance {
                     self.rebalance_at = Instant::now() + options.compute_retry_delay(6);
                 }

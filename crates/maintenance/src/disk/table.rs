@@ -10,12 +10,13 @@ use groupstore_types::GroupId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::MaintenanceOptions;
 use crate::protocol::DiskProgress;
+use crate::{MaintenanceError, MaintenanceOptions};
 
 /// A group with no new hint for this many poll intervals is reclaimed once half of it is dead.
 /// While hints keep coming, waiting may let the whole file be deleted.
 const SETTLED_POLL_COUNT: u32 = 2;
+const MIN_REPORTED_FAILURE_COUNT: u32 = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Group {
@@ -37,6 +38,8 @@ pub struct Group {
     retry_at: Option<Instant>,
     #[serde(skip)]
     failure_count: u32,
+    #[serde(skip)]
+    is_failing: bool,
     #[serde(skip)]
     is_running: bool,
 }
@@ -137,7 +140,7 @@ impl GroupTable {
     pub fn request_pass(&mut self, mode: ScanMode) {
         self.request_count += 1;
         for group in self.groups.values_mut() {
-            group.retry_at = None;
+            (group.retry_at, group.failure_count, group.is_failing) = (None, 0, false);
             if group.requested_mode != Some(ScanMode::Payloads) {
                 group.requested_mode = Some(mode);
             }
@@ -150,7 +153,10 @@ impl GroupTable {
             progress.allocated_bytes += group.allocated_bytes;
             progress.dead_bytes += group.get_dead_bytes();
             progress.group_count += 1;
-            progress.requested_group_count += u64::from(group.requested_mode.is_some());
+            if group.requested_mode.is_some() {
+                progress.requested_group_count += 1;
+                progress.failing_group_count += u64::from(group.is_failing);
+            }
         }
         progress
     }
@@ -254,10 +260,12 @@ impl GroupTable {
         };
     }
 
-    pub fn fail_job(&mut self, job: Job, options: &MaintenanceOptions) {
+    pub fn fail_job(&mut self, job: Job, error: &MaintenanceError, options: &MaintenanceOptions) {
         let group = self.insert_group(job.group_id, job.start_unix_ms);
         group.is_running = false;
         group.retry_at = Some(Instant::now() + options.compute_retry_delay(group.failure_count));
         group.failure_count += 1;
+        let is_waiting = matches!(error, MaintenanceError::DamageNotRepaired);
+        group.is_failing = group.failure_count >= MIN_REPORTED_FAILURE_COUNT && !is_waiting;
     }
 }

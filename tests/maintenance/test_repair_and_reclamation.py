@@ -1,0 +1,157 @@
+import contextlib
+import json
+import random
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, wait_until
+from s3_clients import create_client, read_object
+
+BUCKET = "photos"
+# Replicated, erasure-coded, and several chunks.
+SIZES = [3000, 200 << 10] * 20 + [9 << 20]
+
+
+class PopulatedCluster(LocalCluster):
+    def __init__(self, directory, storage_node_count, storage_arguments="", repair_delay="1h"):
+        super().__init__(
+            directory,
+            f"--storage-nodes={storage_node_count}",
+            "--gateways=1",
+            "--shards=4",
+            f"--index-args=--down-timeout=2s --repair-delay={repair_delay}",
+            f"--storage-args=--group-size=1MiB {storage_arguments}",
+            "--gateway-args=--download-grace=0s",
+        )
+
+    def __enter__(self):
+        super().__enter__()
+        self.client, self.bodies = create_client(self), {}
+        self.client.create_bucket(Bucket=BUCKET)
+        self.put_objects("first")
+        return self
+
+    def put_objects(self, prefix):
+        def put_object(index, size):
+            key = f"{prefix}/{index}"
+            self.bodies[key] = random.Random(key).randbytes(size)
+            self.client.put_object(Bucket=BUCKET, Key=key, Body=self.bodies[key])
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(put_object, range(len(SIZES)), SIZES))
+
+    def verify_objects(self):
+        for key, body in self.bodies.items():
+            assert read_object(self.client, BUCKET, key) == body, key
+
+    def run_admin(self, *arguments):
+        return super().run_admin(*arguments, f"--cluster={self.directory}")
+
+    def check_admin(self, *arguments):
+        result = self.run_admin(*arguments)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return result.stdout
+
+    def run_fsck(self):
+        return json.loads(self.run_admin("fsck", "--read-data", "--json").stdout)
+
+    def is_fully_redundant(self):
+        return self.run_admin("fsck", "--read-data", "--strict").returncode == 0
+
+    def find_on_disk(self, pattern):
+        """Returns the path and offset of `pattern` in each group file that contains it."""
+        matches = []
+        for path in self.directory.rglob("*.group"):
+            with contextlib.suppress(FileNotFoundError, ValueError):
+                matches.append((path, path.read_bytes().index(pattern)))
+        return matches
+
+    def corrupt_fragments(self, key, copy_count=1, relative_offset=0):
+        for path, offset in self.find_on_disk(self.bodies[key][:32])[:copy_count]:
+            with path.open("r+b") as file:
+                file.seek(offset + relative_offset)
+                file.write(b"corrupt")
+
+
+def test_two_lost_nodes_are_repaired_and_two_more_lose_nothing(tmp_path):
+    with PopulatedCluster(tmp_path, 8, repair_delay="1s") as cluster:
+        nodes = cluster.list_nodes("storage")
+        # Four nodes cannot hold six fragments, so the second repair also narrows the layout.
+        for lost_nodes in nodes[:2], nodes[2:4]:
+            cluster.kill_nodes(lost_nodes)
+            report = cluster.run_fsck()
+            assert report["degraded_chunk_count"] > 0 == report["unreadable_chunk_count"]
+            cluster.verify_objects()
+            wait_until(cluster.is_fully_redundant)
+        cluster.kill_nodes(nodes[4:6])
+        cluster.verify_objects()
+
+
+def test_drain_moves_every_fragment(tmp_path):
+    with PopulatedCluster(tmp_path, 7) as cluster:
+        node = cluster.list_nodes("storage")[0]
+        cluster.check_admin("drain", node["name"])
+        cluster.kill_nodes([node])
+        assert cluster.is_fully_redundant()
+        cluster.verify_objects()
+
+
+def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_path):
+    with PopulatedCluster(tmp_path, 7) as cluster:
+        cluster.corrupt_fragments("first/1")
+        assert cluster.run_fsck()["corrupt_fragment_count"] == 1
+        wait_until(lambda: cluster.verify_objects() or cluster.is_fully_redundant())
+
+        cluster.corrupt_fragments("first/2", copy_count=2)
+        # The record's head, without which the disk cannot tell whose fragment it was.
+        cluster.corrupt_fragments("first/3", relative_offset=-10)
+        assert cluster.run_fsck()["degraded_chunk_count"] == 2
+        cluster.check_admin("scrub")
+        assert cluster.is_fully_redundant()
+
+        cluster.corrupt_fragments("first/4", copy_count=None)
+        result = cluster.run_admin("fsck", "--read-data")
+        assert result.returncode != 0
+        assert 'bucket=photos key="first/4"' in result.stdout
+        assert cluster.run_fsck()["unreadable_objects"] == [{"bucket": BUCKET, "key": "first/4"}]
+        assert "fsck" in cluster.run_admin("scrub").stderr
+
+
+def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
+    with PopulatedCluster(tmp_path / "cluster", 3) as cluster:
+        node = cluster.list_nodes("storage")[0]
+        directory = Path(node["data_directory"])
+        shutil.copytree(directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.tmp"))
+        cluster.put_objects("second")
+        cluster.kill_nodes([node])
+        shutil.rmtree(directory)
+        (tmp_path / "snapshot").rename(directory)
+        cluster.restart_node(node)
+        wait_until(cluster.is_fully_redundant)
+        metric = 'groupstore_events_total{event="rebuilt_fragments"}'
+        assert 0 < cluster.sum_metrics("storage")[metric] < cluster.run_fsck()["chunk_count"]
+        cluster.kill_nodes(cluster.list_nodes("storage")[1:])
+        cluster.verify_objects()
+
+
+@pytest.mark.parametrize("erasure_period", ["7d", "10s"])
+def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(tmp_path, erasure_period):
+    with PopulatedCluster(tmp_path, 5, f"--erasure-period={erasure_period}") as cluster:
+        cluster.bodies["last"] = random.Random(0).randbytes(100)
+        cluster.client.put_object(Bucket=BUCKET, Key="last", Body=cluster.bodies["last"])
+        is_periodic = erasure_period == "10s"
+        keys = ["first/0", "first/1", "last"] + ["first/40"] * is_periodic
+        patterns = [cluster.bodies.pop(key)[:32] for key in keys]
+        assert all(map(cluster.find_on_disk, patterns))
+        for key in keys:
+            cluster.client.delete_object(Bucket=BUCKET, Key=key)
+        if is_periodic:
+            wait_until(lambda: not any(map(cluster.find_on_disk, patterns)))
+        else:
+            cluster.check_admin("reclaim")
+            assert not any(map(cluster.find_on_disk, patterns))
+        assert cluster.is_fully_redundant()
+        cluster.verify_objects()
