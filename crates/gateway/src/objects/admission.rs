@@ -66,6 +66,11 @@ impl Admission {
         is_at_limit
     }
 
+    /// Whether the cluster has enough work that queuing more would only add latency.
+    pub fn is_cluster_busy(&self) -> bool {
+        self.in_flight_count.load(Relaxed) >= MIN_LIMIT
+    }
+
     /// Counts a PUT whose body has arrived, until the result is dropped.
     pub fn track_put(self: &Arc<Self>) -> InFlightPut {
         self.in_flight_count.fetch_add(1, Relaxed);

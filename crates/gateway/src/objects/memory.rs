@@ -39,6 +39,10 @@ impl MemoryPool {
         self.free_bytes.available_permits() > self.capacity / 4 * 3
     }
 
+    pub fn can_reserve(&self, length: usize) -> bool {
+        length <= self.free_bytes.available_permits().max(MAX_UNRESERVED_LENGTH)
+    }
+
     pub fn can_queue(&self, length: usize) -> bool {
         self.free_queue_bytes.available_permits() >= length
     }

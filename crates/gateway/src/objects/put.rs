@@ -53,9 +53,11 @@ impl ObjectStore {
         let body = pin!(body);
         let mut reader = ChunkReader::new(body, size, self.chunk_length, pool);
         let shard_id = self.index.find_shard(object);
+        let length = reader.get_next_chunk_length();
         if self.should_refuse_puts()
             || self.index.groups().is_overloaded(get_shard_group_id(shard_id))
-            || !pool.can_queue(reader.get_next_chunk_length())
+            || !pool.can_reserve(length)
+                && (self.admission.is_cluster_busy() || !pool.can_queue(length))
         {
             return Err(GatewayError::Overloaded.into());
         }
