@@ -46,7 +46,7 @@ struct Options {
     read_back: bool,
     #[arg(long, default_value = "2..10")]
     sync_latency_ms: SyncLatency,
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = 1)]
     node_threads: usize,
     #[arg(long, default_value = "/dev/shm")]
     parent_directory: PathBuf,

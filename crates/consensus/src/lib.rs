@@ -6,6 +6,7 @@
 
 mod apply;
 mod client;
+mod deferred_write;
 mod driver;
 mod health;
 mod keyspace;
@@ -32,9 +33,6 @@ pub use node::{ConsensusNode, NodeOptions, NodeResources};
 use serde::{Deserialize, Serialize};
 pub use throttle::ReplicaThrottle;
 
-pub(crate) fn knob(n: &str, d: u64) -> u64 {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-}
 /// Group IDs are below this bound.
 pub const MAX_GROUP_COUNT: usize = 1025;
 

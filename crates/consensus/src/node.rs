@@ -44,11 +44,7 @@ pub struct NodeOptions {
 
 impl Default for NodeOptions {
     fn default() -> Self {
-        Self {
-            max_log_file_bytes: 128 << 20,
-            retained_log_file_count: 8,
-            apply_worker_count: crate::knob("RW", 2) as usize,
-        }
+        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 2 }
     }
 }
 
@@ -104,7 +100,6 @@ impl ConsensusNode {
             disk_delay: Duration::ZERO,
             leader_count: 0,
             is_stopping: false,
-            is_proposal_due: false,
         };
         let driver = Driver::new(
             context,

@@ -61,19 +61,13 @@ impl ProposalQueue {
         self.queued.push_back(call);
     }
 
-    pub fn has_batch(&self) -> bool {
-        static W: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| crate::knob("RU", MAX_UNCOMMITTED_ENTRIES as u64));
-        !self.queued.is_empty() && self.uncommitted.len() < *W as usize
-    }
-
     /// Returns the data of the next entry and its callers. An expired command is never included,
     /// so it cannot be ordered after a write that started once its caller had given up.
     pub fn take_batch(
         &mut self,
         unix_time_ms: impl FnOnce() -> u64,
     ) -> Option<(Vec<u8>, Vec<Call>)> {
-        if !self.has_batch() {
+        if self.queued.is_empty() || self.uncommitted.len() >= MAX_UNCOMMITTED_ENTRIES {
             return None;
         }
         let now = Instant::now();

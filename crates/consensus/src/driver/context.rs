@@ -41,8 +41,6 @@ pub struct Context {
     pub leader_count: usize,
     /// The node gives up every leadership and accepts none.
     pub is_stopping: bool,
-    /// Whether queued commands become entries in this iteration.
-    pub is_proposal_due: bool,
 }
 
 impl Context {

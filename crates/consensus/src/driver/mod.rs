@@ -13,12 +13,12 @@ use std::time::Duration;
 pub use context::Context;
 pub use events::{Event, EventSender, GroupEvent};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, MissedTickBehavior, sleep_until};
+use tokio::time::MissedTickBehavior;
 
 use self::lifecycle::Transition;
 use crate::RaftGroupId;
 use crate::health::TransferReason;
-use crate::protocol::{GroupError, LeaderAnswer, NodeStatus, Operation};
+use crate::protocol::{GroupError, LeaderAnswer, NodeStatus};
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::transport::MessageBatch;
@@ -35,11 +35,6 @@ pub struct Driver {
     transitions: BTreeMap<RaftGroupId, Transition>,
     /// The groups that had an event in this iteration.
     active_groups: BTreeSet<RaftGroupId>,
-    /// The groups whose commands wait for `next_proposal_time`.
-    proposing_groups: BTreeSet<RaftGroupId>,
-    next_proposal_time: Instant,
-    gate: u64,
-    synced: bool,
     /// The log files whose removal has not started.
     log_file_ids: RangeInclusive<u64>,
     retained_log_file_count: u64,
@@ -59,10 +54,6 @@ impl Driver {
             context,
             transitions: BTreeMap::new(),
             active_groups: BTreeSet::new(),
-            proposing_groups: BTreeSet::new(),
-            next_proposal_time: Instant::now(),
-            synced: false,
-            gate: crate::knob("RG", 1000),
             log_file_ids,
             retained_log_file_count,
             tick_count: 0,
@@ -77,11 +68,10 @@ impl Driver {
         let mut events = Vec::new();
         loop {
             let is_tick = tokio::select! {
-                            biased;
-                            _ = ticker.tick() => true,
-                            _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => false,
-            _ = sleep_until(self.next_proposal_time), if self.gate != 1 && !self.proposing_groups.is_empty() => false,
-                        };
+                biased;
+                _ = ticker.tick() => true,
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => false,
+            };
             if let Err(error) = self.run_iteration(is_tick, &mut events) {
                 return error;
             }
@@ -93,23 +83,9 @@ impl Driver {
             self.tick();
         }
         events.drain(..).try_for_each(|event| self.handle_event(event))?;
-        let now = Instant::now();
-        self.context.is_proposal_due = !self.proposing_groups.is_empty()
-            && now >= self.next_proposal_time
-            && (self.gate != 1
-                || std::mem::take(&mut self.synced)
-                || self.replicas.values().all(|r| r.find_oldest_unsynced_write().is_none()));
-        self.synced = false;
-        if self.context.is_proposal_due {
-            self.next_proposal_time = now + Duration::from_micros(self.gate);
-            self.active_groups.append(&mut self.proposing_groups);
-        }
         while let Some(group_id) = self.active_groups.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&group_id) {
                 replica.advance(&mut self.context)?;
-                if replica.has_proposable_commands() {
-                    self.proposing_groups.insert(group_id);
-                }
             }
         }
         self.context.transport.send_frames();
@@ -139,10 +115,7 @@ impl Driver {
     fn handle_event(&mut self, event: Event) -> io::Result<()> {
         match event {
             Event::Call(group_id, call) => {
-                match call.operation {
-                    Operation::Command => self.proposing_groups.insert(group_id),
-                    _ => self.active_groups.insert(group_id),
-                };
+                self.active_groups.insert(group_id);
                 match self.replicas.get_mut(&group_id) {
                     Some(replica) => replica.accept_call(&mut self.context, call),
                     None => call.complete(Err(GroupError::NotLeader)),
@@ -151,7 +124,6 @@ impl Driver {
             Event::Messages(batch) => self.receive_messages(batch),
             Event::Group(group_id, event) => {
                 if let GroupEvent::Synced(position) = event {
-                    self.synced = true;
                     self.log_file_ids = *self.log_file_ids.start()..=position.file_id;
                 }
                 self.active_groups.insert(group_id);

@@ -9,7 +9,8 @@ use crate::driver::Context;
 use crate::health::HealthReport;
 use crate::wire::{EntryId, GroupMessage};
 
-/// A follower beyond either limit discards appends, and asks its leader to send none.
+/// Beyond either limit a leader proposes nothing, and a follower discards appends and asks its
+/// leader to send none.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 const MAX_PENDING_WRITES: usize = 256;
 

@@ -196,18 +196,14 @@ impl Replica {
         Ok(())
     }
 
-    pub fn has_proposable_commands(&self) -> bool {
-        self.can_propose() && self.proposals.has_batch() && !self.is_congested()
-    }
-
     /// During a leadership transfer, commands stay queued until it succeeds or times out.
     fn can_propose(&self) -> bool {
         self.leader_term.is_some() && self.node.raft.lead_transferee.is_none()
     }
 
     fn propose_commands(&mut self, context: &Context) {
-        while context.is_proposal_due
-            && self.has_proposable_commands()
+        while self.can_propose()
+            && !self.is_congested()
             && let Some((data, calls)) =
                 self.proposals.take_batch(|| context.environment.system.get_unix_time_ms())
         {
