@@ -14,17 +14,13 @@ use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
-use crate::deferred_write::DeferredWrite;
 use crate::driver::{Event, EventSender, GroupEvent};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::protocol::MembershipError;
-use crate::store::{Store, StoreReader};
+use crate::store::Store;
 use crate::wire::{CommandBatch, EntryId, Membership};
 use crate::{LogTime, RaftGroupId, Reader, StateMachineSelector, Transaction};
-
-/// A write of this many rows overlaps with the next batch, if one is waiting.
-const MIN_DEFERRED_MUTATIONS: usize = 256;
 
 type Batch = BTreeMap<RaftGroupId, Vec<(Entry, Vec<Call>)>>;
 type StoreTask = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send>;
@@ -56,20 +52,8 @@ struct Worker {
     events: EventSender,
     commands_per_entry: metrics::Histogram,
     queue: Mutex<Queue>,
-    /// Only the running job uses it.
-    state: Mutex<ApplyState>,
-}
-
-#[derive(Default)]
-struct ApplyState {
-    cached_metas: BTreeMap<RaftGroupId, GroupMeta>,
-    deferred_write: Option<Arc<DeferredWrite>>,
-}
-
-impl ApplyState {
-    fn finish_deferred_write(&mut self) -> io::Result<()> {
-        self.deferred_write.take().map_or(Ok(()), |write| write.finish_write())
-    }
+    /// A cache that only the running job uses.
+    metas: Mutex<BTreeMap<RaftGroupId, GroupMeta>>,
 }
 
 impl ApplyPool {
@@ -88,7 +72,7 @@ impl ApplyPool {
                 events: events.clone(),
                 commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
                 queue: Mutex::default(),
-                state: Mutex::default(),
+                metas: Mutex::default(),
             };
             WorkerHandle {
                 worker: Arc::new(worker),
@@ -168,7 +152,7 @@ impl Worker {
                 }
                 Job::Run(task) => {
                     self.apply_batch(std::mem::take(&mut batch))?;
-                    std::mem::take(&mut *self.state.lock()).finish_deferred_write()?;
+                    self.metas.lock().clear();
                     if let Some(event) = task(&*self.store)? {
                         let store = self.store.clone();
                         self.events.spawn_blocking(&self.environment, move || {
@@ -185,19 +169,17 @@ impl Worker {
         if batch.is_empty() {
             return Ok(());
         }
-        let (start, mut state) = (Instant::now(), self.state.lock());
-        let ApplyState { cached_metas, deferred_write } = &mut *state;
-        let rows: &dyn StoreReader = match deferred_write {
-            Some(write) => &**write,
-            None => &*self.store,
-        };
+        let (start, mut metas) = (Instant::now(), self.metas.lock());
         let (mut mutations, mut responses, mut events) = (Vec::new(), Vec::new(), Vec::new());
         for (group_id, entries) in batch {
-            let meta = match cached_metas.entry(group_id) {
+            let meta = match metas.entry(group_id) {
                 MapEntry::Occupied(cached) => cached.into_mut(),
-                MapEntry::Vacant(missing) => missing.insert(GroupMeta::load(rows, group_id)?),
+                MapEntry::Vacant(missing) => {
+                    missing.insert(GroupMeta::load(&*self.store, group_id)?)
+                }
             };
-            let mut transaction = Transaction::new(Reader::new(rows, group_id, meta.generation));
+            let mut transaction =
+                Transaction::new(Reader::new(&*self.store, group_id, meta.generation));
             for (entry, calls) in entries {
                 let outputs = self.apply_entry(group_id, meta, &mut transaction, &entry)?;
                 responses.extend(calls.into_iter().zip(outputs));
@@ -206,21 +188,10 @@ impl Worker {
             mutations.push(meta.to_mutation(group_id));
             events.push(Event::Group(group_id, GroupEvent::Applied(meta.applied)));
         }
-        let sender = self.events.clone();
-        let complete = move || {
-            observe_stage!("index_apply", start);
-            responses.into_iter().for_each(|(call, output)| call.complete(Ok(output)));
-            events.into_iter().for_each(|event| sender.send(event));
-        };
-        state.finish_deferred_write()?;
-        let has_backlog =
-            mutations.len() >= MIN_DEFERRED_MUTATIONS && !self.queue.lock().jobs.is_empty();
-        if !has_backlog || !DeferredWrite::can_defer(&mutations) {
-            return self.store.write(mutations).map(|()| complete());
-        }
-        let write = Arc::new(DeferredWrite::new(self.store.clone(), mutations, Box::new(complete)));
-        state.deferred_write = Some(write.clone());
-        self.events.spawn_blocking(&self.environment, move || write.finish_write().map(|()| None));
+        self.store.write(mutations)?;
+        observe_stage!("index_apply", start);
+        responses.into_iter().for_each(|(call, output)| call.complete(Ok(output)));
+        events.into_iter().for_each(|event| self.events.send(event));
         Ok(())
     }
 

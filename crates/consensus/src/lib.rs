@@ -6,7 +6,6 @@
 
 mod apply;
 mod client;
-mod deferred_write;
 mod driver;
 mod health;
 mod keyspace;
