@@ -101,9 +101,10 @@ fn delayed_confirmation_of_an_earlier_read_does_not_confirm_a_later_one() {
     let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
     let stale_client = cluster.create_client([0]);
     cluster.run_task(write_row(stale_client.clone(), GROUP_ID, 0, "old".into())).unwrap();
-    cluster.fabric.lock().blocked_links = [(1, 0), (2, 0)].into();
-    cluster.spawn_task(read_row(stale_client.clone(), GROUP_ID, 0));
+    cluster.fabric.lock().blocked_links = [(2, 0)].into();
+    cluster.run_task(read_row(stale_client.clone(), GROUP_ID, 0)).unwrap();
     cluster.run_for(SECOND / 20);
+    cluster.isolate_nodes(&[0]);
     cluster.hosts[0].is_paused = true;
     cluster.client = cluster.create_client([1, 2]);
     cluster.run_for(SECOND);
@@ -111,6 +112,8 @@ fn delayed_confirmation_of_an_earlier_read_does_not_confirm_a_later_one() {
 
     cluster.hosts[0].is_paused = false;
     let later_read = cluster.spawn_task(read_row(stale_client, GROUP_ID, 0));
+    cluster.run_for(SECOND / 20);
+    cluster.fabric.lock().blocked_links.remove(&(2, 0));
     cluster.run_for(SECOND / 20);
     cluster.isolate_nodes(&[]);
     assert_eq!(cluster.join_task(later_read).unwrap(), Some(create_value(0)));

@@ -67,7 +67,9 @@ fn idle_leader_repairs_a_follower_whose_log_regressed() {
     cluster.write_rows(0..20);
     for directory in [directory_without_rows, directory_without_replica] {
         cluster.wait_for_catch_up(1);
+        cluster.run_for(SECOND);
         cluster.restart_on_directory(1, directory);
+        cluster.wait_until(|cluster| cluster.get_status(0).followers[0].match_index == 0);
     }
     cluster.transfer_leadership(1);
     cluster.assert_rows(0..20);
