@@ -18,6 +18,14 @@ Silence is counted in reconciliation passes, not seconds: a leader that resumes 
 otherwise mark every node down. Free space is republished for all disks at once when any has moved
 by 2%. In a unit test with 600 disks, the fastest filling by 10%, that makes 5 map versions.
 
+Idle local clusters, sampled for 15 s on a busy shared VM, with two threads per index node. The figures
+include Raft heartbeats and maintenance polling, which were not separated out.
+
+| Storage nodes | Cores, 3 index nodes | Cores per storage node | Open files per index node | Map changes |
+|--:|--:|--:|--:|--:|
+| 8, one run | 0.40 | 0.017 | 64 | 0 |
+| 200, two runs | 0.56-0.60 | 0.008-0.009 | 445-451 | 0 |
+
 ## A lost disk that returns
 
 Lifting its fence is unsafe, because a paused gateway may hold a location that repair has passed.

@@ -20,3 +20,5 @@ steps per pass: going from 3 to 6 nodes takes 48 to 50 moves over 20 seeds (48 i
 
 Joint consensus was not tried: its joint phase also needs A and B. For a reachable voter the order
 stays promote, then remove. A rebalancing move pauses while any voter of its group is unreachable.
+Any move pauses while a member is unreachable but not yet marked down. Without that, a drain removed a
+healthy voter and kept a wiped one, which stalled 5 of about 2,000 seeds.

@@ -84,7 +84,11 @@ impl<'a> Planner<'a> {
         // Groups that lack a working voter get the limited learner slots first.
         let mut idle_groups: Vec<_> = groups
             .iter()
-            .filter(|(id, group)| group.learners.is_empty() && !steps.contains_key(id))
+            .filter(|(id, group)| {
+                group.learners.is_empty()
+                    && group.voters.len() <= replica_count
+                    && !steps.contains_key(id)
+            })
             .collect();
         idle_groups.sort_by_key(|(_, group)| {
             group.voters.iter().filter(|id| !self.is_leaving(**id)).count()
@@ -122,7 +126,11 @@ impl<'a> Planner<'a> {
         // `journal/replica-moves.md`.
         let is_complete = members.iter().all(|node_id| self.reachable.contains(node_id));
         let cannot_return = |id| !self.map.nodes.contains_key(&id) || self.map.is_superseded(id);
+        let is_undecided = |id: &NodeId| {
+            !self.reachable.contains(id) && self.map.nodes.get(id).is_some_and(|node| node.is_up)
+        };
         match (learner, surplus) {
+            (_, Some(_)) if members.iter().any(is_undecided) => None,
             (Some(_), Some(surplus)) if cannot_return(surplus) => Some(Step::Remove(surplus)),
             (Some(_), Some(surplus)) if !is_complete && !self.is_leaving(surplus) => None,
             _ => learner.map(Step::Promote).or(surplus.map(Step::Remove)),

@@ -133,6 +133,10 @@ fn unreachable_voter_is_removed_before_the_promotion_only_if_it_cannot_return() 
     };
     assert_eq!(plan_step(&map, &[1, 2, 3], &[]), None);
     assert_eq!(plan_step(&map, &[1, 2, 3], &[3]), Some(Step::Promote(NodeId(4))));
+    let mut undecided = map.clone();
+    undecided.nodes.get_mut(&NodeId(3)).unwrap().is_up = true;
+    undecided.nodes.get_mut(&NodeId(1)).unwrap().is_draining = true;
+    assert_eq!(plan_step(&undecided, &[1, 2, 3], &[]), None);
     // Node 4 now supersedes node 3.
     map.nodes.insert(NodeId(4), describe_node(3, None).1.into());
     assert_eq!(plan_step(&map, &[1, 2, 3], &[3]), Some(Step::Remove(NodeId(3))));
