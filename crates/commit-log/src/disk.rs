@@ -62,6 +62,14 @@ pub trait DiskFile: Send + Sync {
     /// Makes the nonempty `range` read as zeros and frees its whole blocks. Keeps the length.
     async fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
 
+    /// Like [`Self::punch_hole`] for each of `ranges`.
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        for range in ranges {
+            self.punch_hole(range).await?;
+        }
+        Ok(())
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64>;
 
     /// The offset and total length of each write must be multiples of this.

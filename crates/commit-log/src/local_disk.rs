@@ -189,9 +189,15 @@ impl DiskFile for LocalFile {
     }
 
     async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.punch_holes(vec![range]).await
+    }
+
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
         let file = self.file.clone();
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        run_blocking(move || Ok(fallocate(file, mode, range.start, range.end - range.start)?)).await
+        let punch =
+            move |range: Range<u64>| fallocate(&file, mode, range.start, range.end - range.start);
+        run_blocking(move || Ok(ranges.into_iter().try_for_each(punch)?)).await
     }
 
     async fn get_allocated_bytes(&self) -> io::Result<u64> {

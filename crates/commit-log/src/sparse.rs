@@ -130,6 +130,7 @@ impl SparseScanner {
 /// therefore belongs to a record that a scan still reports.
 pub async fn erase_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> io::Result<()> {
     let mut scanner = SparseScanner::open(file.clone(), ScanMode::Headers).await?;
+    let mut holes = Vec::new();
     for extent in extents {
         match scanner.read_at(extent.start).await {
             Ok(record) if record.extent != *extent => {
@@ -137,20 +138,22 @@ pub async fn erase_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> i
                 return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
             }
             Ok(record) if record.payload_length > 0 => {
-                file.punch_hole(extent.end - record.payload_length as u64..extent.end).await?;
+                holes.push(extent.end - record.payload_length as u64..extent.end);
             }
             Err(ReadError::Io(error)) => return Err(error),
             _ => {}
         }
     }
+    file.punch_holes(std::mem::take(&mut holes)).await?;
     file.sync_data().await?;
     for run in extents.chunk_by(|left, right| left.end == right.start).collect::<Vec<_>>() {
         let (start, end) = (run[0].start, run[run.len() - 1].end);
         // A block that is shared with an earlier hole is freed only if one call covers all of it.
         let start = extend_over_zeros(&*file, start, start - start % BLOCK_LENGTH).await?;
         let block_end = end.next_multiple_of(BLOCK_LENGTH).min(scanner.file_length.max(end));
-        file.punch_hole(start..extend_over_zeros(&*file, end, block_end).await?).await?;
+        holes.push(start..extend_over_zeros(&*file, end, block_end).await?);
     }
+    file.punch_holes(holes).await?;
     file.sync_data().await
 }
 

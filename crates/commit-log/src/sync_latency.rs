@@ -185,6 +185,10 @@ impl DiskFile for DelayedFile {
         self.inner.punch_hole(range).await
     }
 
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        self.inner.punch_holes(ranges).await
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.inner.get_allocated_bytes().await
     }

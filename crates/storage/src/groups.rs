@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use groupstore_commit_log::{
-    DiskFile, ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records, list_file_ids,
+    DiskFile, ReadError, ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records,
+    list_file_ids,
 };
 use groupstore_types::{DiskId, GroupId, Location, codec};
 
@@ -54,6 +55,15 @@ impl GroupScanner {
             SparseEntry::Record(record) => self.decode_record(record),
             SparseEntry::Damage(range) => GroupEntry::Damage(range),
         }))
+    }
+
+    /// Returns the record at `offset`, unless it is erased or its head is damaged.
+    pub async fn read_at(&mut self, offset: u64) -> io::Result<Option<GroupEntry>> {
+        match self.records.read_at(offset).await {
+            Ok(record) => Ok(Some(self.decode_record(record))),
+            Err(ReadError::Io(error)) => Err(error),
+            Err(_) => Ok(None),
+        }
     }
 
     fn decode_record(&self, record: ScannedRecord) -> GroupEntry {
