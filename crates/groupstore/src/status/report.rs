@@ -188,6 +188,14 @@ impl ClusterReport {
             (node.role as u8, node.name.len(), node.name.clone())
         });
         self.map_version = Some(map.version);
+        let replica_count = usize::from(map.settings.index_replica_count);
+        let short_groups = (self.groups.iter().zip(&map.groups))
+            .filter(|(group, recorded)| group.voters.len().min(recorded.len()) < replica_count);
+        self.add_problem_list(
+            Health::Degraded,
+            &format!("shards with fewer than {replica_count} voters"),
+            short_groups.map(|(group, _)| group.name.clone()).collect(),
+        );
         let down_nodes = self.nodes.iter().filter(|node| node.state == "down");
         self.add_problem_list(
             Health::Degraded,
