@@ -49,15 +49,12 @@ impl ObjectStore {
         size: u64,
         body: impl Stream<Item = Result<Bytes, E>>,
     ) -> Result<StoredBody, E> {
-        let pool = self.upload_memory.select_pool(size);
         let body = pin!(body);
-        let mut reader = ChunkReader::new(body, size, self.chunk_length, pool);
+        let mut reader = ChunkReader::new(body, size, self);
         let shard_id = self.index.find_shard(object);
-        let length = reader.get_next_chunk_length();
+        reader.check_memory()?;
         if self.should_refuse_puts()
             || self.index.groups().is_overloaded(get_shard_group_id(shard_id))
-            || !pool.can_reserve(length)
-                && (self.admission.is_cluster_busy() || !pool.can_queue(length))
         {
             return Err(GatewayError::Overloaded.into());
         }

@@ -12,7 +12,7 @@ use groupstore_runtime::observe_stage;
 use tokio::time::{Instant, timeout};
 
 use super::memory::{MAX_UNRESERVED_LENGTH, MemoryPool};
-use super::start_deadline;
+use super::{ObjectStore, start_deadline};
 use crate::GatewayError;
 
 /// The part of a request's timeout that may be spent waiting for memory.
@@ -24,18 +24,28 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ChunkReader<'a, S> {
     body: Pin<&'a mut S>,
     pool: &'a MemoryPool,
-    chunk_length: u32,
+    store: &'a ObjectStore,
+    size: u64,
     unread_size: u64,
     remainder: Bytes,
 }
 
 impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'a, S> {
-    pub fn new(body: Pin<&'a mut S>, size: u64, chunk_length: u32, pool: &'a MemoryPool) -> Self {
-        Self { body, pool, chunk_length, unread_size: size, remainder: Bytes::new() }
+    pub fn new(body: Pin<&'a mut S>, size: u64, store: &'a ObjectStore) -> Self {
+        let pool = store.upload_memory.select_pool(size);
+        Self { body, pool, store, size, unread_size: size, remainder: Bytes::new() }
     }
 
-    pub fn get_next_chunk_length(&self) -> usize {
-        self.unread_size.min(self.chunk_length.into()) as usize
+    /// Fails if the next chunk would wait for memory and should not.
+    pub fn check_memory(&self) -> Result<(), GatewayError> {
+        let length = self.get_next_chunk_length();
+        let is_admitted = self.pool.can_reserve(length)
+            || self.pool.can_queue(length) && !self.store.admission.is_cluster_busy();
+        is_admitted.then_some(()).ok_or(GatewayError::Overloaded)
+    }
+
+    fn get_next_chunk_length(&self) -> usize {
+        self.unread_size.min(self.store.chunk_length.into()) as usize
     }
 
     /// Returns the next chunk and the deadline for storing it. The last chunk is returned only
@@ -46,6 +56,9 @@ impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<
         let mut data = Vec::with_capacity(unreserved_length);
         self.fill_buffer(&mut data, unreserved_length).await?;
 
+        if self.unread_size == self.size {
+            self.check_memory()?;
+        }
         let wait_start = Instant::now();
         let reservation = self.pool.reserve_bytes(length, wait_start + RESERVATION_TIMEOUT).await?;
         let wait_duration = wait_start.elapsed();

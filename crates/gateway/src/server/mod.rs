@@ -3,6 +3,7 @@
 mod body;
 mod handler;
 mod pacing;
+mod repoll;
 mod stall;
 mod stream;
 
@@ -18,6 +19,7 @@ use handler::{CLOSE_CONNECTION, Handler, get_content_length};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use repoll::repoll_when_woken;
 use stall::STALL_TIMEOUT;
 use stream::ClientStream;
 use tokio::sync::{Semaphore, watch};
@@ -138,7 +140,7 @@ impl Server {
             let mut connection = pin!(connection);
             tokio::select! {
                 biased;
-                result = &mut connection => return result,
+                result = repoll_when_woken(&mut connection) => return result,
                 _ = shutdown.changed() => connection.as_mut().graceful_shutdown(),
             }
             connection.await
