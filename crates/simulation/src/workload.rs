@@ -109,7 +109,8 @@ impl Workload {
         let route = self.choose_route();
         match self.random.draw_number(0..100) {
             0..16 => self.write_new_key(route).await,
-            16..37 => self.write_key(&hot_key, Change::Put(self.generate_body())).await,
+            16..19 => self.copy_key(hot_key).await,
+            19..37 => self.write_key(&hot_key, Change::Put(self.generate_body())).await,
             37..42 => self.write_key(&hot_key, Change::Delete).await,
             42..44 => self.upload_parts(hot_key).await,
             44..46 => self.upload_parts(self.generate_new_key()).await,
@@ -259,6 +260,17 @@ impl Workload {
         Ok(())
     }
 
+    /// A retry must get the first attempt's outcome, although the source changes meanwhile.
+    async fn copy_key(&self, source_key: String) -> anyhow::Result<()> {
+        self.read_key(self.choose_route(), &source_key, ReadMethod::Head).await?;
+        let source = {
+            let records = self.records.lock();
+            records.find_change(records.known_states[&source_key]).cloned()
+        };
+        let Some(Change::Put(body)) = source else { return Ok(()) };
+        self.write_key(&self.generate_new_key(), Change::Copy { source_key, body }).await
+    }
+
     async fn upload_parts(&self, key: String) -> anyhow::Result<()> {
         let parts = (0..self.random.draw_number(1..=3)).map(|_| self.generate_body()).collect();
         let upload = |gateway: Gateway| gateway.upload_parts(key.clone(), parts);
@@ -279,7 +291,7 @@ impl Workload {
         let has_time_limit = match &request.change {
             Change::Put(body) => body.len() <= self.chunk_length,
             Change::Delete => true,
-            Change::CompleteUpload { .. } => false,
+            Change::Copy { .. } | Change::CompleteUpload { .. } => false,
         };
         let write = |gateway: Gateway| gateway.write_object(request);
         let (interval, result) = self.call_gateway(route, has_time_limit, write).await;

@@ -31,8 +31,10 @@ fn a_seed_replays_identically_with_and_without_a_log() {
 fn the_promises_hold_under_every_kind_of_fault() {
     let [totals, _] = run_simulation(&["run", "--seed-count=48"]);
     let operations = ["put", "delete", "get", "head", "list", "sweep"];
+    let events = ["collected_groups", "compaction_copied_bytes", "rebuilt_fragments"];
     let names = (Fault::value_variants().iter().map(|fault| format!("fault {fault:?}")))
-        .chain(operations.map(|operation| format!("{operation} succeeded")));
+        .chain(operations.map(|operation| format!("{operation} succeeded")))
+        .chain(events.map(|event| format!("event {event}")));
     for name in names {
         let count = totals.lines().find_map(|line| line.strip_suffix(&name)?.trim().parse().ok());
         assert!(count > Some(0_u64), "no seed covers {name}: {totals}");

@@ -8,7 +8,8 @@ use futures::{Stream, TryStreamExt, stream};
 use groupstore_checker::history::{Outcome, State, Version};
 use groupstore_gateway::objects::{ObjectStore, start_deadline};
 use groupstore_gateway::operations::{
-    self, BodySource, CompletedPart, CompletionRequest, PartTarget,
+    self, BodySource, CompletedPart, CompletionRequest, CopyOptions, CopySource, PartTarget,
+    ReadConditions,
 };
 use groupstore_gateway::{Catalog, GatewayError};
 use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
@@ -49,8 +50,16 @@ pub struct WriteRequest {
 #[derive(Clone)]
 pub enum Change {
     Put(Bytes),
+    /// Fails unless the source still has `body`.
+    Copy {
+        source_key: String,
+        body: Bytes,
+    },
     Delete,
-    CompleteUpload { upload_id: UploadId, parts: Vec<Bytes> },
+    CompleteUpload {
+        upload_id: UploadId,
+        parts: Vec<Bytes>,
+    },
 }
 
 fn create_version(etag: ETag, size: u64) -> Version {
@@ -60,7 +69,7 @@ fn create_version(etag: ETag, size: u64) -> Version {
 impl Change {
     pub fn list_segments(&self) -> &[Bytes] {
         match self {
-            Self::Put(body) => std::slice::from_ref(body),
+            Self::Put(body) | Self::Copy { body, .. } => std::slice::from_ref(body),
             Self::Delete => &[],
             Self::CompleteUpload { parts, .. } => parts,
         }
@@ -73,7 +82,7 @@ impl Change {
 
     fn compute_etag(&self) -> Option<ETag> {
         let (md5, part_count) = match self {
-            Self::Put(body) => (Md5::digest(body), 0),
+            Self::Put(body) | Self::Copy { body, .. } => (Md5::digest(body), 0),
             Self::Delete => return None,
             Self::CompleteUpload { parts, .. } => {
                 let part_md5s: Vec<_> = parts.iter().flat_map(Md5::digest).collect();
@@ -129,6 +138,16 @@ impl Gateway {
                     .put_object(request, Attributes::default(), source, |_| Ok(()))
                     .await
                     .map(drop)
+            }
+            Change::Copy { ref source_key, .. } => {
+                let if_match = write.change.compute_etag().map(|etag| vec![etag.to_string()]);
+                let conditions = ReadConditions { if_match, ..ReadConditions::default() };
+                let source = CopySource {
+                    object: self.resolve_key(source_key, true).await?,
+                    range: None,
+                    conditions,
+                };
+                self.objects.copy_object(request, source, CopyOptions::default()).await.map(drop)
             }
             Change::Delete => self.objects.delete_object(request).await,
             Change::CompleteUpload { upload_id, parts } => {
