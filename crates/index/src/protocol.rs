@@ -128,6 +128,8 @@ pub enum Rejection {
     RequestIdReused,
     #[error("the body's upload was aborted or has expired")]
     BlobClosed,
+    #[error("the command describes an impossible chunk or content")]
+    MalformedContent,
     #[error("the key does not exist")]
     NoSuchKey,
     #[error("at least one of the preconditions does not hold")]

@@ -110,7 +110,7 @@ pub(super) fn create_bucket(
     if let Some(bucket) = transaction.get(&key)? {
         return Ok(Ok(bucket));
     }
-    if counters.bucket_count == MAX_BUCKET_COUNT {
+    if counters.bucket_count == MAX_BUCKET_COUNT || counters.last_bucket_id == u32::MAX {
         return Ok(Err(Rejection::TooManyBuckets { max_bucket_count: MAX_BUCKET_COUNT }));
     }
     counters.bucket_count += 1;
@@ -144,7 +144,9 @@ pub(super) fn change_bucket(
         BucketChange::SetAcl(acl) => bucket.acl = acl,
         BucketChange::SetCorsRules(rules) => bucket.cors_rules = rules,
         BucketChange::SetLifecycleRules(rules) => bucket.lifecycle_rules = rules,
-        BucketChange::BeginDeletion if !is_committed => {
+        BucketChange::BeginDeletion
+            if !is_committed && counters.last_deletion_attempt < u32::MAX =>
+        {
             counters.last_deletion_attempt += 1;
             bucket.deletion = Some(Deletion::Tentative { attempt: counters.last_deletion_attempt });
         }

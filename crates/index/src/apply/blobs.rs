@@ -24,15 +24,16 @@ impl Applier<'_, '_> {
         if self.transaction.get::<Chunk>(&chunk_key)?.is_some() {
             return Ok(());
         }
-        self.locations.check_fences(self.transaction, &chunk.locations)?;
+        self.check_new_chunk(chunk)?;
+        let end_index = chunk_index.checked_add(1).ok_or(Rejection::MalformedContent)?;
         let (chunk_count, appended_count) = match self.get_blob(blob_id)? {
-            None => (chunk_index + 1, 1),
+            None => (end_index, 1),
             Some(blob) => {
                 let BlobState::Open { updated_elapsed_ms, appended_count } = blob.state else {
                     return Err(Rejection::BlobClosed.into());
                 };
                 self.cancel_task(CleanupKind::OpenBlob, updated_elapsed_ms, blob_id.0);
-                (blob.chunk_count.max(chunk_index + 1), appended_count + 1)
+                (blob.chunk_count.max(end_index), appended_count + 1)
             }
         };
         let state = BlobState::Open { updated_elapsed_ms: self.time.elapsed_ms, appended_count };
@@ -42,16 +43,23 @@ impl Applier<'_, '_> {
         Ok(())
     }
 
+    fn check_new_chunk(&mut self, chunk: &Chunk) -> ApplyResult {
+        if chunk.length == 0 || chunk.layout.data_count == 0 {
+            return Err(Rejection::MalformedContent.into());
+        }
+        self.locations.check_fences(self.transaction, &chunk.locations)
+    }
+
     /// Checks that every byte of `content` can be referenced.
     pub(super) fn check_new_content(&mut self, content: &Content) -> ApplyResult {
         if let Content::Inline { chunk, .. } = content {
-            return self.locations.check_fences(self.transaction, &chunk.locations);
+            return self.check_new_chunk(chunk);
         }
         let Content::Blobs(extents) = content else { return Ok(()) };
         for extent in extents {
             match self.get_blob(extent.blob_id)?.map(|blob| blob.state) {
                 Some(BlobState::Open { appended_count, .. })
-                    if appended_count == extent.chunk_count() => {}
+                    if extent.chunk_length > 0 && appended_count == extent.chunk_count() => {}
                 _ => return Err(Rejection::BlobClosed.into()),
             }
         }

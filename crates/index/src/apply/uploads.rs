@@ -10,8 +10,8 @@ use super::{Applier, ApplyResult};
 use crate::keys::{encode_part_key, encode_upload_key};
 use crate::protocol::{Completion, NewPart, Rejection};
 use crate::rows::{
-    Attributes, ChecksumScheme, CleanupKind, ObjectSummary, ObjectValue, PartRow, UploadId,
-    UploadRow, UploadSummary,
+    Attributes, ChecksumScheme, CleanupKind, Content, ObjectSummary, ObjectValue, PartRow,
+    UploadId, UploadRow, UploadSummary,
 };
 
 impl Applier<'_, '_> {
@@ -70,6 +70,9 @@ impl Applier<'_, '_> {
         completion: Completion,
     ) -> ApplyResult<ObjectValue> {
         let upload = self.get_upload(object, completion.upload_id)?;
+        if !matches!(completion.value.content, Content::Blobs(_)) {
+            return Err(Rejection::MalformedContent.into());
+        }
         if upload.overwrite_count != completion.overwrite_count {
             return Err(Rejection::PartOverwritten.into());
         }
