@@ -36,6 +36,7 @@ const CALL_OVERHEAD_BYTES: u32 = 256;
 
 #[derive(Debug, Clone, Copy)]
 pub struct NodeOptions {
+    /// At most 2 GiB.
     pub max_log_file_bytes: u64,
     /// A follower that lags by more than this many sealed log files needs a snapshot.
     pub retained_log_file_count: u64,

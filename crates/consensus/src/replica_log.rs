@@ -1,9 +1,10 @@
 //! The in-memory view of one group's part of the shared log. Performs no I/O.
 //!
 //! Invariant: every unreleased entry is cached. Older entries keep only their term and file
-//! position, and are fetched asynchronously for a lagging follower.
+//! position, in about four bytes, and are fetched asynchronously for a lagging follower.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use groupstore_commit_log::Position;
@@ -18,10 +19,30 @@ use crate::wire::{EntryId, Membership};
 const MAX_APPLIED_CACHE_BYTES: usize = 1 << 20;
 const MAX_ENTRIES_PER_FETCH: usize = 1024;
 
-struct Slot {
-    term: u64,
-    /// The record that holds the entry, once it is durable.
-    position: Option<Position>,
+/// A run-length encoded value per log index. Each run is its first index and its value.
+#[derive(Default)]
+struct Runs(VecDeque<(u64, u64)>);
+
+impl Runs {
+    fn find_run(&self, index: u64) -> Option<usize> {
+        self.0.partition_point(|(first_index, _)| *first_index <= index).checked_sub(1)
+    }
+
+    fn get_value(&self, index: u64) -> u64 {
+        self.0[self.find_run(index).expect("the index is in the log")].1
+    }
+
+    /// Sets the value of `index` and of all later indexes.
+    fn set_suffix(&mut self, index: u64, value: u64) {
+        while self.0.pop_back_if(|(first_index, _)| *first_index >= index).is_some() {}
+        if self.0.back().is_none_or(|(_, last_value)| *last_value != value) {
+            self.0.push_back((index, value));
+        }
+    }
+
+    fn remove_runs_before(&mut self, index: u64) {
+        self.0.drain(..self.find_run(index).unwrap_or(0));
+    }
 }
 
 /// Uncached entries that `raft` asked for.
@@ -40,9 +61,13 @@ pub struct ReplicaLog {
     pub applied: EntryId,
     /// Entries up to this index are applied and synced, so `raft` needs them only for followers.
     pub released_index: u64,
-    /// The entry before `slots[0]`.
+    /// The entry before the first one.
     base: EntryId,
-    slots: VecDeque<Slot>,
+    entry_count: usize,
+    terms: Runs,
+    /// The positions of the records that hold the durable entries, which are a prefix of the log.
+    file_ids: Runs,
+    offsets: VecDeque<u32>,
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
@@ -90,15 +115,16 @@ impl ReplicaLog {
     }
 
     pub fn get_last_index(&self) -> u64 {
-        self.base.index + self.slots.len() as u64
+        self.base.index + self.entry_count as u64
     }
 
     fn get_slot_index(&self, index: u64) -> Option<usize> {
         index.checked_sub(self.base.index + 1).map(|slot_index| slot_index as usize)
     }
 
-    fn get_slot(&self, index: u64) -> Option<&Slot> {
-        self.slots.get(self.get_slot_index(index)?)
+    fn get_position(&self, index: u64) -> Option<Position> {
+        let offset = *self.offsets.get(self.get_slot_index(index)?)?;
+        Some(Position { file_id: self.file_ids.get_value(index), offset: offset.into() })
     }
 
     /// Appends `entry` after removing all entries from its index on.
@@ -109,21 +135,25 @@ impl ReplicaLog {
             "index={} is outside {valid_range:?}",
             entry.index
         );
-        self.slots.truncate((entry.index - valid_range.start()) as usize);
+        self.entry_count = (entry.index - self.base.index) as usize;
+        self.offsets.truncate(self.entry_count - 1);
         while let Some(removed) = self.cache.pop_back_if(|last| last.index >= entry.index) {
             self.cached_bytes -= get_memory_size(&removed);
         }
-        self.slots.push_back(Slot { term: entry.term, position: None });
+        self.terms.set_suffix(entry.index, entry.term);
         self.cached_bytes += get_memory_size(&entry);
         self.cache.push_back(entry);
     }
 
     /// Records where an entry is durable, unless it was replaced meanwhile.
     pub fn set_position(&mut self, id: EntryId, position: Position) {
-        let slot =
-            self.get_slot_index(id.index).and_then(|slot_index| self.slots.get_mut(slot_index));
-        if let Some(slot) = slot.filter(|slot| slot.term == id.term) {
-            slot.position = Some(position);
+        if let Some(slot_index) = self.get_slot_index(id.index)
+            && slot_index <= self.offsets.len()
+            && self.term(id.index) == Ok(id.term)
+        {
+            self.offsets.truncate(slot_index);
+            self.offsets.push_back(position.offset.try_into().expect("a log file is below 4 GiB"));
+            self.file_ids.set_suffix(id.index, position.file_id);
         }
     }
 
@@ -140,7 +170,7 @@ impl ReplicaLog {
 
     /// Discards every entry, so that the log continues after `base`.
     pub fn reset(&mut self, base: EntryId) {
-        self.slots.clear();
+        (self.entry_count, self.terms, self.file_ids, self.offsets) = Default::default();
         self.cache.clear();
         self.cached_bytes = 0;
         self.base = base;
@@ -149,19 +179,22 @@ impl ReplicaLog {
     /// Discards the entries up to and including `base`.
     pub fn truncate_prefix(&mut self, base: EntryId) {
         let removed_count = (base.index - self.base.index) as usize;
-        self.slots.drain(..removed_count.min(self.slots.len()));
+        self.entry_count = self.entry_count.saturating_sub(removed_count);
+        self.offsets.drain(..removed_count.min(self.offsets.len()));
+        self.offsets.shrink_to(2 * self.offsets.len());
+        self.terms.remove_runs_before(base.index);
+        self.file_ids.remove_runs_before(base.index);
         while self.evict_oldest(base.index) {}
         self.base = base;
     }
 
     /// Discards the applied entries that are stored in files below `file_id`.
     pub fn truncate_files_below(&mut self, file_id: u64) {
-        let is_obsolete = |(slot, _): &(&Slot, u64)| {
-            slot.position.is_some_and(|position| position.file_id < file_id)
-        };
-        let applied_slots = self.slots.iter().zip(self.base.index + 1..=self.released_index);
-        if let Some((slot, index)) = applied_slots.take_while(is_obsolete).last() {
-            self.truncate_prefix(EntryId { index, term: slot.term });
+        let is_obsolete = |index: &u64| self.get_file_id(*index).is_some_and(|id| id < file_id);
+        if let Some(index) =
+            (self.base.index + 1..=self.released_index).take_while(is_obsolete).last()
+        {
+            self.truncate_prefix(EntryId { index, term: self.terms.get_value(index) });
         }
     }
 
@@ -171,7 +204,7 @@ impl ReplicaLog {
     }
 
     pub fn get_file_id(&self, index: u64) -> Option<u64> {
-        Some(self.get_slot(index)?.position?.file_id)
+        Some(self.get_position(index)?.file_id)
     }
 }
 
@@ -203,7 +236,7 @@ impl Storage for ReplicaLog {
     ) -> raft::Result<Vec<Entry>> {
         let slot_index = self.get_slot_index(low).ok_or(StorageError::Compacted)?;
         let max_size = max_size.into().unwrap_or(u64::MAX);
-        let uncached_count = self.slots.len() - self.cache.len();
+        let uncached_count = self.entry_count - self.cache.len();
         if let Some(cache_index) = slot_index.checked_sub(uncached_count) {
             return Ok(take_up_to_size(self.cache.range(cache_index..), high, max_size));
         }
@@ -211,18 +244,18 @@ impl Storage for ReplicaLog {
             return Ok(take_up_to_size(self.fetched[start..].iter(), high, max_size));
         }
         assert!(context.can_async(), "index={low} was evicted, but {context:?} cannot wait");
-        let slots = self.slots.range(slot_index..uncached_count).take(MAX_ENTRIES_PER_FETCH);
-        let positions = slots.map_while(|slot| slot.position).collect();
+        let indexes = (low..).take(MAX_ENTRIES_PER_FETCH.min(uncached_count - slot_index));
+        let positions = indexes.map_while(|index| self.get_position(index)).collect();
         self.fetch_request.replace(Some(FetchRequest { first_index: low, positions, context }));
         Err(StorageError::LogTemporarilyUnavailable.into())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        match self.get_slot(index) {
-            Some(slot) => Ok(slot.term),
-            None if index == self.base.index => Ok(self.base.term),
-            None if index < self.base.index => Err(StorageError::Compacted.into()),
-            None => Err(StorageError::Unavailable.into()),
+        match index.cmp(&self.base.index) {
+            Ordering::Less => Err(StorageError::Compacted.into()),
+            Ordering::Equal => Ok(self.base.term),
+            _ if index > self.get_last_index() => Err(StorageError::Unavailable.into()),
+            Ordering::Greater => Ok(self.terms.get_value(index)),
         }
     }
 
