@@ -1,0 +1,47 @@
+# Index failover, slow leaders and retries
+
+## Problem
+
+In the baseline, a leader with a slow disk kept sending heartbeats and stalled its shards. A request to
+a paused leader waited for a 700 ms attempt timeout. Every waiting request retried by itself every 40 ms,
+which at 100,000 PUT/s works out to about 300,000 requests per second during an election.
+
+## Decisions
+
+- **One leader search per shard and client.** Waiting requests share it. A request unanswered for 200 ms
+  starts the search without giving up its attempt, and is sent again only to a new leader. A shorter
+  attempt timeout was rejected: it multiplies the load on a leader that is merely busy.
+- **Ranked election timeouts** of 350, 425 and 500 ms, in an order that differs per shard. With random
+  ones of 300-600 ms, a single split vote can exceed a second. Ticks are not made up after a stall, so a
+  starved node does not campaign. Repeated failures double the timeout; otherwise syncs slower than the
+  timeout would never elect anybody.
+- **A slow leader is judged against its followers.** Its average delay (the age of its oldest unfinished
+  sync or apply) must be three times a follower's decaying peak. A fixed threshold would move every
+  leader under general overload. The first version failed the test that stalls all nodes in turn: a
+  follower that has just resumed reports its delay from before the stall. A successor must now have
+  reported without a gap for 200 ms.
+- **Nodes balance leaders themselves**, from the same reports, so no controller policy can move a leader
+  back to a slow node.
+- **Flow control is driven by the follower.** `raft` reopens a full window at every heartbeat response,
+  so a follower with a stuck disk would grow without bound. It now reports congestion, and the leader pauses.
+
+## Result
+
+Reference setup, 4 KiB PUTs at 30,000/s, `scripts/measure.py --fault leader:...`, three runs each. The
+victim leads a third of the shards and follows the rest. No PUT failed or was refused.
+
+| Fault | Slowest PUT, ms | p99 in the fault's second, ms | p99 in the next, ms (42 before) |
+|---|---|---|---|
+| SIGKILL | 566, 533, 544 | 504, 487, 494 | 47, 46, 48 |
+| SIGSTOP | 527, 562, 536 | 481, 512, 489 | 46, 46, 48 |
+| syncs 100 times slower | 91, 99, 94 | 48, 67, 62 | 65, 51, 47 |
+
+The slow disk is almost invisible because committed entries are applied without the leader's own sync
+(`index-batching.md`).
+
+## Log truncation
+
+A review found three faults in the first version. An uncommitted entry of a shard without a quorum pinned
+the node's whole log; such entries are now copied forward. A read for a lagging follower could race the
+file's removal and stop the node. A snapshot transfer longer than the retention (about 100 s at 40,000
+PUT/s) would have repeated forever; the retention now grows up to 16-fold while a follower catches up.
