@@ -29,7 +29,9 @@ impl RocksStore {
     pub fn open(path: &Path, cache_bytes: usize) -> io::Result<Self> {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&Cache::new_lru_cache(cache_bytes));
-        table.set_bloom_filter(10.0, false);
+        // Each insert probes about ten filters, and each false positive is a disk read. Above
+        // level 0, Ribbon filters give the rate of a 15-bit Bloom filter in about 11 bits.
+        table.set_hybrid_ribbon_filter(15.0, 1);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
         table.set_cache_index_and_filter_blocks(true);
