@@ -17,8 +17,8 @@ from typing import Any, Self
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 BINARY = os.environ.get("GROUPSTORE_BINARY", str(REPOSITORY / "target/release/groupstore"))
-# Below the ephemeral port range.
-BASE_PORTS = range(10_000, 32_000, 500)
+FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+BASE_PORTS = range(10_000, FIRST_EPHEMERAL_PORT - 500, 500)
 
 Node = dict[str, Any]
 
