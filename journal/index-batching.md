@@ -79,6 +79,13 @@ a shard. Commit b49ce69 wrote a large batch on a second thread while the first c
 an overlay. On a busy machine it completed 99,000, 67,000 and 92,000/s against 86,000, 70,000 and
 86,000, for 15% more CPU. That is within the noise, so it was removed. A quiet machine might differ.
 
+## Apply concurrency
+
+With an index larger than memory, two fixed apply workers waited on disk reads, and inserts fell from
+140,000/s to 75,000/s. Four fixed workers cost wakeups at low load. Shards now have their own queues. A
+worker takes shards up to 32 KiB of entries and starts another worker if any remain, up to 16. All tables
+above predate this change.
+
 ## Memory per log entry
 
 With 1 ms syncs, a gibibyte of retained log holds millions of entries, and each kept 32 bytes for its

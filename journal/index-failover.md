@@ -39,6 +39,9 @@ victim leads a third of the shards and follows the rest. No PUT failed or was re
 The slow disk is almost invisible because committed entries are applied without the leader's own sync
 (`index-batching.md`).
 
+A node that only follows (one shard, 8,000 PUT/s on 8 shared cores, one run per fault) cost less: no
+failed PUT, and p99 at most 52 ms in every second.
+
 ## Log truncation
 
 A review found three faults in the first version. An uncommitted entry of a shard without a quorum pinned

@@ -1,16 +1,16 @@
 //! Apply workers: the only writers of group state in the store.
 //!
-//! Each group is assigned to one worker, which keeps its jobs in order. A worker waits only for
-//! the local store, never for a peer, and turns everything that is queued into one store write.
+//! Invariant: at most one worker holds a group at a time, which keeps its jobs in order. A worker
+//! turns the jobs of several groups into one store write. More workers start only while a backlog
+//! remains, so a low load costs one wakeup, and under a high one the store's disk reads overlap.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry as MapEntry;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use groupstore_runtime::{Environment, metrics, observe_stage};
 use groupstore_types::codec;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
@@ -18,42 +18,96 @@ use crate::driver::{Event, EventSender, GroupEvent};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::protocol::MembershipError;
-use crate::store::Store;
+use crate::store::{Mutation, Store};
 use crate::wire::{CommandBatch, EntryId, Membership};
 use crate::{LogTime, RaftGroupId, Reader, StateMachineSelector, Transaction};
 
-type Batch = BTreeMap<RaftGroupId, Vec<(Entry, Vec<Call>)>>;
+/// A worker takes no further group once it has this many bytes of entries.
+const MAX_BATCH_BYTES: usize = 32 << 10;
+/// Urgent jobs start a worker only if fewer than this many are running.
+const MAX_EAGER_WORKER_COUNT: usize = 2;
+
 type StoreTask = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send>;
 
 enum Job {
-    Apply(RaftGroupId, Entry, Vec<Call>),
+    Apply(Entry, Vec<Call>),
     Run(StoreTask),
 }
 
-/// The queues are bounded by each replica's limit on unapplied bytes.
-pub struct ApplyPool(Vec<WorkerHandle>);
-
-struct WorkerHandle {
-    worker: Arc<Worker>,
-    undispatched: Vec<Job>,
-    has_urgent_job: bool,
+#[derive(Default)]
+struct GroupWork {
+    jobs: Vec<Job>,
+    entry_bytes: usize,
+    cached_meta: Option<GroupMeta>,
+    /// Whether the group is in `ready_groups` or held by a worker.
+    is_scheduled: bool,
 }
 
 #[derive(Default)]
 struct Queue {
-    jobs: Vec<Job>,
-    is_running: bool,
+    groups: BTreeMap<RaftGroupId, GroupWork>,
+    ready_groups: VecDeque<RaftGroupId>,
+    worker_count: usize,
 }
 
-struct Worker {
+impl Queue {
+    fn push_job(&mut self, group_id: RaftGroupId, job: Job) {
+        let group = self.groups.entry(group_id).or_default();
+        if let Job::Apply(entry, _) = &job {
+            group.entry_bytes += entry.data.len();
+        }
+        group.jobs.push(job);
+        if !std::mem::replace(&mut group.is_scheduled, true) {
+            self.ready_groups.push_back(group_id);
+        }
+    }
+
+    fn acquire_groups(&mut self) -> Vec<(RaftGroupId, GroupWork)> {
+        let (mut batch, mut entry_bytes) = (Vec::new(), 0);
+        while entry_bytes < MAX_BATCH_BYTES
+            && let Some(group_id) = self.ready_groups.pop_front()
+        {
+            let held = GroupWork { is_scheduled: true, ..GroupWork::default() };
+            let work = self.groups.insert(group_id, held).expect("a ready group has jobs");
+            entry_bytes += work.entry_bytes;
+            batch.push((group_id, work));
+        }
+        batch
+    }
+
+    fn release_groups(&mut self, batch: Vec<(RaftGroupId, GroupWork)>) {
+        for (group_id, finished) in batch {
+            let group = self.groups.entry(group_id).or_default();
+            group.cached_meta = finished.cached_meta;
+            group.is_scheduled = !group.jobs.is_empty();
+            self.ready_groups.extend(group.is_scheduled.then_some(group_id));
+        }
+    }
+}
+
+/// One store write, and what is reported after it.
+#[derive(Default)]
+struct Output {
+    mutations: Vec<Mutation>,
+    responses: Vec<(Call, Vec<u8>)>,
+    events: Vec<Event>,
+}
+
+/// The queues are bounded by each replica's limit on unapplied bytes.
+pub struct ApplyPool {
+    workers: Arc<Workers>,
+    undispatched: Vec<(RaftGroupId, Job)>,
+    has_urgent_job: bool,
+}
+
+struct Workers {
     environment: Environment,
     store: Arc<dyn Store>,
     select_state_machine: StateMachineSelector,
     events: EventSender,
     commands_per_entry: metrics::Histogram,
+    max_worker_count: usize,
     queue: Mutex<Queue>,
-    /// A cache that only the running job uses.
-    metas: Mutex<BTreeMap<RaftGroupId, GroupMeta>>,
 }
 
 impl ApplyPool {
@@ -62,25 +116,18 @@ impl ApplyPool {
         store: &Arc<dyn Store>,
         select_state_machine: StateMachineSelector,
         events: &EventSender,
-        worker_count: usize,
+        max_worker_count: usize,
     ) -> Self {
-        let create_worker = |_| {
-            let worker = Worker {
-                environment: environment.clone(),
-                store: store.clone(),
-                select_state_machine,
-                events: events.clone(),
-                commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
-                queue: Mutex::default(),
-                metas: Mutex::default(),
-            };
-            WorkerHandle {
-                worker: Arc::new(worker),
-                undispatched: Vec::new(),
-                has_urgent_job: false,
-            }
+        let workers = Workers {
+            environment: environment.clone(),
+            store: store.clone(),
+            select_state_machine,
+            events: events.clone(),
+            commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
+            max_worker_count,
+            queue: Mutex::default(),
         };
-        Self((0..worker_count).map(create_worker).collect())
+        Self { workers: Arc::new(workers), undispatched: Vec::new(), has_urgent_job: false }
     }
 
     /// An entry that is not urgent may wait for the next tick, to share a wakeup and a write.
@@ -91,7 +138,8 @@ impl ApplyPool {
         calls: Vec<Call>,
         is_urgent: bool,
     ) {
-        self.submit_job(group_id, Job::Apply(group_id, entry, calls), is_urgent);
+        self.undispatched.push((group_id, Job::Apply(entry, calls)));
+        self.has_urgent_job |= is_urgent;
     }
 
     /// Runs `task` after the group's earlier jobs. Its event is sent once its writes are durable.
@@ -100,59 +148,67 @@ impl ApplyPool {
         group_id: RaftGroupId,
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send + 'static,
     ) {
-        self.submit_job(group_id, Job::Run(Box::new(task)), true);
-    }
-
-    fn submit_job(&mut self, group_id: RaftGroupId, job: Job, is_urgent: bool) {
-        let worker_index = usize::from(group_id.0) % self.0.len();
-        self.0[worker_index].undispatched.push(job);
-        self.0[worker_index].has_urgent_job |= is_urgent;
+        self.undispatched.push((group_id, Job::Run(Box::new(task))));
+        self.has_urgent_job = true;
     }
 
     pub fn dispatch_jobs(&mut self, is_tick: bool) {
-        for WorkerHandle { worker, undispatched, has_urgent_job } in &mut self.0 {
-            if !(std::mem::take(has_urgent_job) || is_tick) || undispatched.is_empty() {
-                continue;
-            }
-            let mut queue = worker.queue.lock();
-            queue.jobs.append(undispatched);
-            let was_running = std::mem::replace(&mut queue.is_running, true);
-            drop(queue);
-            if !was_running {
-                let owner = worker.clone();
-                worker.events.spawn_blocking(&worker.environment, move || {
-                    owner.drain_queue().map(|()| None)
-                });
+        if std::mem::take(&mut self.has_urgent_job) || is_tick {
+            let mut queue = self.workers.queue.lock();
+            self.undispatched.drain(..).for_each(|(group_id, job)| queue.push_job(group_id, job));
+            if is_tick || queue.worker_count < MAX_EAGER_WORKER_COUNT {
+                self.workers.start_worker_for_backlog(queue);
             }
         }
     }
 }
 
-impl Worker {
-    /// After an error `is_running` stays set, so no later job runs.
-    fn drain_queue(&self) -> io::Result<()> {
-        loop {
-            let mut queue = self.queue.lock();
-            queue.is_running = !queue.jobs.is_empty();
-            if !queue.is_running {
-                return Ok(());
-            }
-            let jobs = std::mem::take(&mut queue.jobs);
+impl Workers {
+    fn start_worker_for_backlog(self: &Arc<Self>, mut queue: MutexGuard<Queue>) {
+        if !queue.ready_groups.is_empty() && queue.worker_count < self.max_worker_count {
+            queue.worker_count += 1;
             drop(queue);
-            self.run_jobs(jobs)?;
+            let workers = self.clone();
+            self.events
+                .spawn_blocking(&self.environment, move || workers.drain_queue().map(|()| None));
         }
     }
 
-    fn run_jobs(&self, jobs: Vec<Job>) -> io::Result<()> {
-        let mut batch = Batch::new();
-        for job in jobs {
+    /// After an error the worker's groups stay held, so none of their later jobs runs.
+    fn drain_queue(self: &Arc<Self>) -> io::Result<()> {
+        let mut batch = Vec::new();
+        loop {
+            let mut queue = self.queue.lock();
+            queue.release_groups(batch);
+            batch = queue.acquire_groups();
+            if batch.is_empty() {
+                queue.worker_count -= 1;
+                return Ok(());
+            }
+            self.start_worker_for_backlog(queue);
+            let (start, mut output) = (Instant::now(), Output::default());
+            for (group_id, work) in &mut batch {
+                self.run_jobs(*group_id, work, &mut output)?;
+            }
+            self.write_output(output)?;
+            observe_stage!("index_apply", start);
+        }
+    }
+
+    fn run_jobs(
+        &self,
+        group_id: RaftGroupId,
+        work: &mut GroupWork,
+        output: &mut Output,
+    ) -> io::Result<()> {
+        let mut entries = Vec::new();
+        for job in std::mem::take(&mut work.jobs) {
             match job {
-                Job::Apply(group_id, entry, calls) => {
-                    batch.entry(group_id).or_default().push((entry, calls))
-                }
+                Job::Apply(entry, calls) => entries.push((entry, calls)),
                 Job::Run(task) => {
-                    self.apply_batch(std::mem::take(&mut batch))?;
-                    self.metas.lock().clear();
+                    self.apply_entries(group_id, work, std::mem::take(&mut entries), output)?;
+                    self.write_output(std::mem::take(output))?;
+                    work.cached_meta = None;
                     if let Some(event) = task(&*self.store)? {
                         let store = self.store.clone();
                         self.events.spawn_blocking(&self.environment, move || {
@@ -162,35 +218,39 @@ impl Worker {
                 }
             }
         }
-        self.apply_batch(batch)
+        self.apply_entries(group_id, work, entries, output)
     }
 
-    fn apply_batch(&self, batch: Batch) -> io::Result<()> {
-        if batch.is_empty() {
+    fn apply_entries(
+        &self,
+        group_id: RaftGroupId,
+        work: &mut GroupWork,
+        entries: Vec<(Entry, Vec<Call>)>,
+        output: &mut Output,
+    ) -> io::Result<()> {
+        if entries.is_empty() {
             return Ok(());
         }
-        let (start, mut metas) = (Instant::now(), self.metas.lock());
-        let (mut mutations, mut responses, mut events) = (Vec::new(), Vec::new(), Vec::new());
-        for (group_id, entries) in batch {
-            let meta = match metas.entry(group_id) {
-                MapEntry::Occupied(cached) => cached.into_mut(),
-                MapEntry::Vacant(missing) => {
-                    missing.insert(GroupMeta::load(&*self.store, group_id)?)
-                }
-            };
-            let mut transaction =
-                Transaction::new(Reader::new(&*self.store, group_id, meta.generation));
-            for (entry, calls) in entries {
-                let outputs = self.apply_entry(group_id, meta, &mut transaction, &entry)?;
-                responses.extend(calls.into_iter().zip(outputs));
-            }
-            mutations.extend(transaction.into_mutations());
-            mutations.push(meta.to_mutation(group_id));
-            events.push(Event::Group(group_id, GroupEvent::Applied(meta.applied)));
+        let mut meta =
+            work.cached_meta.take().map_or_else(|| GroupMeta::load(&*self.store, group_id), Ok)?;
+        let mut transaction =
+            Transaction::new(Reader::new(&*self.store, group_id, meta.generation));
+        for (entry, calls) in entries {
+            let responses = self.apply_entry(group_id, &mut meta, &mut transaction, &entry)?;
+            output.responses.extend(calls.into_iter().zip(responses));
         }
-        self.store.write(mutations)?;
-        observe_stage!("index_apply", start);
-        responses.into_iter().for_each(|(call, output)| call.complete(Ok(output)));
+        output.mutations.extend(transaction.into_mutations());
+        output.mutations.push(meta.to_mutation(group_id));
+        output.events.push(Event::Group(group_id, GroupEvent::Applied(meta.applied)));
+        work.cached_meta = Some(meta);
+        Ok(())
+    }
+
+    fn write_output(&self, Output { mutations, responses, events }: Output) -> io::Result<()> {
+        if !mutations.is_empty() {
+            self.store.write(mutations)?;
+        }
+        responses.into_iter().for_each(|(call, response)| call.complete(Ok(response)));
         events.into_iter().for_each(|event| self.events.send(event));
         Ok(())
     }

@@ -40,12 +40,13 @@ pub struct NodeOptions {
     pub max_log_file_bytes: u64,
     /// A follower that lags by more than this many sealed log files needs a snapshot.
     pub retained_log_file_count: u64,
+    /// An upper bound. Workers start as the backlog grows.
     pub apply_worker_count: usize,
 }
 
 impl Default for NodeOptions {
     fn default() -> Self {
-        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 2 }
+        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 16 }
     }
 }
 

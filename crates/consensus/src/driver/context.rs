@@ -86,7 +86,7 @@ impl Context {
             return;
         }
         self.transport.addresses.insert(peer.node_id, peer.address.clone());
-        // One worker writes all addresses, which keeps them in order.
+        // All addresses go through one group's queue, which keeps them in order.
         self.apply_pool.submit_task(RaftGroupId(0), move |store| {
             store.write(vec![encode_peer(&peer)])?;
             Ok(Some(Event::from_task(move |_| tracing::debug!(?peer, "stored a peer's address"))))
