@@ -81,7 +81,7 @@ def main() -> None:
     for name, default in dataclasses.asdict(Setup()).items():
         parser.add_argument(f"--{name.replace('_', '-')}", default=default)
     parser.add_argument("--warm-gibibytes", type=int, default=16)
-    parser.add_argument("--preload-seconds", default="5", help="of the same load, before a repair")
+    parser.add_argument("--preload-arguments", default="--rate=3000 --duration-seconds=6")
     options, arguments = parser.parse_known_args()
     options.cluster_arguments += " '--index-args=--down-timeout=2s --repair-delay=1s'"
     setup = Setup(**{name: getattr(options, name) for name in dataclasses.asdict(Setup())})
@@ -91,8 +91,7 @@ def main() -> None:
         warm_memory(options.warm_gibibytes)
         if options.experiment == "repair":
             measure = measure_repair
-            preload = [flag for flag in arguments if not flag.startswith("--duration-seconds=")]
-            preload.append(f"--duration-seconds={options.preload_seconds}")
+            preload = options.preload_arguments.split()
             print(f"p99_ms_before={measure_run(system, setup, preload)['put']['p99_ms']}")
             victim = cluster.list_nodes("storage")[0]
             cluster.kill_nodes([victim])

@@ -18,6 +18,6 @@ mod verify;
 
 pub use context::MaintenanceError;
 pub use node::start_storage_node;
-pub use options::{MaintenanceOptions, ReclaimMethod};
+pub use options::MaintenanceOptions;
 pub use rebuild::create_damage_handler;
 pub use status::{MaintenanceStatus, Progress, fetch_status, request_pass};

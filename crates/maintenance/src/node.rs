@@ -67,9 +67,9 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
     router.add_async_handler(
         state,
         |(context, workers), request: Request<ReportDeadBytes>| async move {
-            for ((disk_id, group_id), byte_count) in request.message.0 {
+            for ((disk_id, group_id), hint) in request.message.0 {
                 if let Some(worker) = workers.get(&disk_id) {
-                    worker.lock_table(&context).add_dead_bytes(group_id, byte_count);
+                    worker.lock_table(&context).add_hint(group_id, hint);
                 }
             }
         },

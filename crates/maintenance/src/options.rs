@@ -4,13 +4,6 @@ use std::time::Duration;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum ReclaimMethod {
-    Automatic,
-    Copy,
-    Punch,
-}
-
 #[derive(Debug, Clone, Copy)]
 pub struct MaintenanceOptions {
     /// How often an idle worker looks for work, and the first delay after a failure.
@@ -27,7 +20,6 @@ pub struct MaintenanceOptions {
     pub repair_bytes_per_second: u64,
     /// The limit for one disk on the bytes read by periodic and requested passes. Must be positive.
     pub scrub_bytes_per_second: u64,
-    pub reclaim_method: ReclaimMethod,
 }
 
 impl Default for MaintenanceOptions {
@@ -40,7 +32,6 @@ impl Default for MaintenanceOptions {
             max_dead_fraction: 0.2,
             repair_bytes_per_second: 200 << 20,
             scrub_bytes_per_second: 50 << 20,
-            reclaim_method: ReclaimMethod::Automatic,
         }
     }
 }

@@ -9,7 +9,14 @@ use serde::{Deserialize, Serialize};
 
 /// Hints at which groups are worth reclaiming. They may be lost or repeated.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct ReportDeadBytes(pub BTreeMap<(DiskId, GroupId), u64>);
+pub struct ReportDeadBytes(pub BTreeMap<(DiskId, GroupId), DeadRecords>);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct DeadRecords {
+    pub byte_count: u64,
+    /// The offset and approximate length of those that are large enough for a hole of their own.
+    pub large_records: Vec<(u64, u64)>,
+}
 
 impl Method for ReportDeadBytes {
     const ID: u16 = 0x0501;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use groupstore_blob::{BlobError, DamageReport};
 use groupstore_controller::{ClusterMap, DiskState, MapWatch};
@@ -11,6 +12,7 @@ use groupstore_runtime::metrics::get_event_counter;
 use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ChunkOwner, DiskId};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::MaintenanceError;
 use crate::context::{
@@ -20,6 +22,9 @@ use crate::protocol::ReportDamage;
 
 /// What a small operation counts toward the repair rate, which thereby also limits CPU use.
 pub const MIN_OPERATION_BYTES: u32 = 64 << 10;
+/// A rebuild takes the path of a PUT, so when it is slower than this, PUTs are too, and repair yields.
+const TARGET_LATENCY: Duration = Duration::from_millis(50);
+const TARGET_LATENCY_PER_BYTE: Duration = Duration::from_nanos(20);
 const MAX_DAMAGE_REPORTS_IN_PROGRESS: usize = 32;
 
 impl Context {
@@ -46,7 +51,7 @@ impl Context {
         let _memory = self.rebuild_memory.acquire_many(cost).await;
         self.repair_pacer.consume_units(cost.into()).await;
 
-        let (blobs, deadline) = (&self.blobs, start_deadline());
+        let (blobs, start, deadline) = (&self.blobs, Instant::now(), start_deadline());
         let relocated = if domain_count < chunk.locations.len() {
             // The cluster has shrunk. A narrower layout keeps the fault tolerance.
             let data = blobs.read_range(owner, chunk, 0..chunk.length as usize, deadline).await?;
@@ -59,6 +64,8 @@ impl Context {
         let relocation = Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
         let shard_id = self.index.0.find_shard(&owner.object);
         self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await?;
+        let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
+        self.repair_pacer.record_operation(start.elapsed() > target_latency);
         let fragment_count = fragment_indexes.len() as u64;
         get_event_counter("rebuilt_fragments").inc_by(fragment_count);
         get_event_counter("rebuilt_bytes")

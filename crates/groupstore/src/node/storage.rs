@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use groupstore_controller::Role;
-use groupstore_maintenance::{MaintenanceOptions, ReclaimMethod, start_storage_node};
+use groupstore_maintenance::{MaintenanceOptions, start_storage_node};
 use groupstore_rpc::Router;
 use groupstore_storage::VolumeOptions;
 
@@ -29,19 +29,17 @@ pub struct Options {
     /// Every stored byte and index entry is verified once in this time
     #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = parse_period)]
     scrub_period: Duration,
-    /// A disk is reclaimed while more than this share of its used space is deleted data
+    /// A disk is reclaimed while more than this share of its used space is deleted data; small
+    /// objects, which must be copied, may reach 1.5 times it
     #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=50))]
     max_dead_percent: u8,
-    /// The bytes per second that this node reads to repair, drain and rebalance
+    /// The most bytes per second that this node reads to repair, drain and rebalance
     #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = parse_size)]
     repair_rate: u64,
     /// The bytes per second that each disk reads to scrub and to erase
     #[arg(long, value_name = "SIZE", default_value = "50MiB", value_parser = parse_size)]
     scrub_rate: u64,
-    /// How dead records are freed
-    #[arg(long, default_value = "automatic", value_parser = ["automatic", "copy", "punch"])]
-    reclaim_method: String,
     #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
@@ -82,11 +80,6 @@ impl Options {
             max_dead_fraction: f64::from(self.max_dead_percent) / 100.0,
             repair_bytes_per_second: self.repair_rate,
             scrub_bytes_per_second: self.scrub_rate,
-            reclaim_method: match &*self.reclaim_method {
-                "copy" => ReclaimMethod::Copy,
-                "punch" => ReclaimMethod::Punch,
-                _ => ReclaimMethod::Automatic,
-            },
             ..MaintenanceOptions::default()
         };
         let (node, listener) = self.node.bind_node(Role::Storage).await?;

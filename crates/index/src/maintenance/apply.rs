@@ -20,8 +20,6 @@ use crate::rows::Content;
 pub struct LocationTracker {
     fence_pages: BTreeMap<[u8; 5], Vec<GroupId>>,
     released: Vec<ReleasedFragment>,
-    /// Makes the key of the entry's release row unique.
-    last_released: Option<Location>,
 }
 
 impl LocationTracker {
@@ -44,18 +42,16 @@ impl LocationTracker {
     }
 
     fn release_fragment(&mut self, chunk: &Chunk, location: Location) {
-        let Location { disk_id, group_id, .. } = location;
         // Apply must not panic, even on an invalid layout.
         let length = chunk.length.checked_div(chunk.layout.data_count.into()).unwrap_or(0);
-        self.released.push(ReleasedFragment { disk_id, group_id, length });
-        self.last_released = Some(location);
+        self.released.push(ReleasedFragment { location, length });
     }
 
     /// Writes one row for all the fragments that the entry released.
     pub fn store_releases(self, transaction: &mut Transaction, time: LogTime) {
-        if let Some(location) = self.last_released {
+        if let Some(ReleasedFragment { location, .. }) = self.released.first() {
             let prefix = [&[RELEASE_TAG][..], &time.elapsed_ms.to_be_bytes()].concat();
-            transaction.put(codec::encode_after(prefix, &location), &self.released);
+            transaction.put(codec::encode_after(prefix, location), &self.released);
         }
     }
 

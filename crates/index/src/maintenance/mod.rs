@@ -110,8 +110,7 @@ pub struct ChunkPage {
 /// A hint that a fragment lost its reference.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleasedFragment {
-    pub disk_id: DiskId,
-    pub group_id: GroupId,
+    pub location: Location,
     pub length: u32,
 }
 

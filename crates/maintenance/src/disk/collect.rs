@@ -4,10 +4,11 @@
 //! fenced and that nothing references the record. Nothing else is remembered between the steps, so
 //! after an error or a crash the collection simply starts again.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use futures::future::{join_all, try_join_all};
-use groupstore_controller::{ClusterMap, DiskState};
+use groupstore_controller::{ClusterMap, DiskState, protocol};
 use groupstore_index::maintenance::{Command, Query, References, Relocation};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
@@ -17,10 +18,10 @@ use tokio::time::{Instant, sleep_until};
 
 use super::table::{Job, Purpose};
 use super::{DiskWorker, rebalance};
+use crate::MaintenanceError;
 use crate::context::{Context, Result, start_deadline};
 use crate::pacer::Pacer;
 use crate::shard::ShardProgress;
-use crate::{MaintenanceError, ReclaimMethod};
 
 /// The unit in which a hole frees space, and what a read of one head counts toward the scrub rate.
 const BLOCK_LENGTH: u64 = 4096;
@@ -34,27 +35,47 @@ type Extent = Range<u64>;
 pub async fn collect_group(
     context: &Context,
     worker: &DiskWorker,
-    job: Job,
+    job: &Job,
 ) -> Result<Option<GroupStatus>> {
-    let (Job { group_id, purpose, .. }, volume) = (job, &worker.volume);
+    let (&Job { group_id, purpose, .. }, volume) = (job, &worker.volume);
     if group_id >= volume.get_min_open_group_id() {
         volume.seal_open_group().await;
     }
     let is_sealed = group_id < volume.get_min_open_group_id();
     let before = worker.find_group_status(group_id).await?;
-    let Some(status) = before.filter(|_| is_sealed) else { return Ok(before) };
+    if !is_sealed {
+        return Ok(before);
+    }
     sleep_until(job.sealed_at.unwrap_or_else(Instant::now) + context.options.fence_delay).await;
+    let Some(status) = before else {
+        tracing::warn!(disk_id = volume.disk_id().0, ?group_id, "a group file has disappeared");
+        // Closes any cached descriptor, through which its records would still verify.
+        match volume.delete_group(group_id).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result?,
+        }
+        context.index.report_suspects(volume.disk_id(), group_id..compute_fence(group_id)).await?;
+        return Ok(None);
+    };
 
     let pacer = matches!(purpose, Purpose::Audit(_))
         .then(|| Pacer::new(context.options.scrub_bytes_per_second));
     let collection =
         Collection { context, worker, disk_id: volume.disk_id(), group_id, purpose, pacer };
-    collection.run(status).await?;
+    match job.offsets.is_empty() {
+        true => collection.collect_all_records(status).await?,
+        false => collection.punch_records(&job.offsets).await?,
+    }
     let after = worker.find_group_status(group_id).await?;
     let remaining_bytes = after.map_or(0, |after| after.allocated_bytes);
     get_event_counter("collected_groups").inc();
     get_event_counter("freed_bytes").inc_by(status.allocated_bytes.saturating_sub(remaining_bytes));
     Ok(after)
+}
+
+/// The lowest fence that covers the group.
+fn compute_fence(group_id: GroupId) -> GroupId {
+    (u64::from(group_id) + 1).into()
 }
 
 struct Collection<'a> {
@@ -90,23 +111,35 @@ impl Survey {
 }
 
 impl Collection<'_> {
-    async fn run(&self, status: GroupStatus) -> Result {
+    /// Costs one read and one lookup per offset, however many records of the group are live.
+    async fn punch_records(&self, offsets: &[u64]) -> Result {
+        let mut scanner = self.worker.volume.scan_group(self.group_id, ScanMode::Headers).await?;
+        let mut dead_extents = Vec::new();
+        for batch in offsets.chunks(MAX_BATCH_RECORDS) {
+            let mut records = Vec::new();
+            for offset in batch {
+                if let Some(GroupEntry::Fragment(record)) = scanner.read_at(*offset).await? {
+                    records.push(record);
+                }
+            }
+            for (record, chunk) in self.classify_records(records).await? {
+                dead_extents.extend(chunk.is_none().then_some(record.extent));
+            }
+        }
+        self.erase_extents(&dead_extents).await
+    }
+
+    async fn collect_all_records(&self, status: GroupStatus) -> Result {
         let survey = self.survey_records().await?;
         if let Some(error) = survey.damage_error {
             self.erase_extents(&survey.dead_extents).await?;
             return Err(error);
         }
         let state = self.context.get_map().disks.get(&self.disk_id).map(|disk| disk.state);
-        let should_copy = match self.context.options.reclaim_method {
-            ReclaimMethod::Automatic => survey.should_copy(status.length),
-            ReclaimMethod::Copy => !survey.dead_extents.is_empty(),
-            ReclaimMethod::Punch => false,
-        };
+        let should_move = survey.should_copy(status.length) || self.purpose == Purpose::Rebalance;
         if survey.live_bytes > 0 {
             // A disk in any other state is fenced against its own copies.
-            if state != Some(DiskState::Active)
-                || !(should_copy || self.purpose == Purpose::Rebalance)
-            {
+            if state != Some(DiskState::Active) || !should_move {
                 return self.erase_extents(&survey.dead_extents).await;
             }
             if let Err(error) = self.move_live_records(&survey).await {
@@ -170,7 +203,9 @@ impl Collection<'_> {
         }
         if reported.lock().get(&self.group_id) != Some(damage) {
             tracing::warn!(%self.disk_id, ?self.group_id, first_range = ?damage[0], "torn or corrupt bytes");
-            index.report_suspects(self.disk_id, self.group_id..self.get_fence()).await?;
+            index
+                .report_suspects(self.disk_id, self.group_id..compute_fence(self.group_id))
+                .await?;
             reported.lock().insert(self.group_id, damage.clone());
         }
         let shards = ShardProgress::fetch_all(index).await?;
@@ -180,11 +215,6 @@ impl Collection<'_> {
             reported.lock().remove(&self.group_id);
         }
         Ok(is_verified)
-    }
-
-    /// The lowest fence that covers the group.
-    fn get_fence(&self) -> GroupId {
-        (u64::from(self.group_id) + 1).into()
     }
 
     /// Returns the verdicts in file order.
@@ -202,7 +232,8 @@ impl Collection<'_> {
         shard_id: ShardId,
         records: Vec<ScannedFragment>,
     ) -> Result<Vec<Verdict>> {
-        let (index, disk_id, min_group_id) = (&self.context.index, self.disk_id, self.get_fence());
+        let (index, disk_id, min_group_id) =
+            (&self.context.index, self.disk_id, compute_fence(self.group_id));
         loop {
             if self.worker.fences.lock().get(&shard_id) < Some(&min_group_id) {
                 index.run_command(shard_id, Command::RaiseFence { disk_id, min_group_id }).await?;
@@ -304,6 +335,7 @@ impl Collection<'_> {
 
     async fn erase_extents(&self, extents: &[Extent]) -> Result {
         if !extents.is_empty() {
+            let _guard = self.worker.erasure_lock.lock().await;
             self.check_hold().await?;
             self.worker.volume.erase_records(self.group_id, extents).await?;
         }
@@ -314,8 +346,7 @@ impl Collection<'_> {
     /// the verdicts, sees the hold of any restored index that gave them.
     async fn check_hold(&self) -> Result {
         let cached = self.context.get_map();
-        let query =
-            groupstore_controller::protocol::Query::GetMap { known_version: cached.version };
+        let query = protocol::Query::GetMap { known_version: cached.version };
         let newer: Option<ClusterMap> =
             self.context.controller.run_query(&query, start_deadline()).await?;
         let hold = newer.as_ref().unwrap_or(&cached).reclamation_hold.clone();

@@ -40,6 +40,8 @@ pub struct DiskWorker {
     /// The last fence seen in each shard. It only spares commands: verdicts carry their own fence.
     fences: Mutex<BTreeMap<ShardId, GroupId>>,
     copied_bytes: IntCounter,
+    /// An erasure syncs twice, and PUTs wait behind those syncs, so only one runs at a time.
+    erasure_lock: tokio::sync::Mutex<()>,
     /// The damaged ranges of each group that the index was asked to verify.
     reported_damage: Mutex<BTreeMap<GroupId, Vec<Range<u64>>>>,
 }
@@ -75,6 +77,7 @@ impl DiskWorker {
             save_at: Mutex::new(Instant::now()),
             space: Mutex::default(),
             fences: Mutex::default(),
+            erasure_lock: Default::default(),
             copied_bytes: get_event_counter("compaction_copied_bytes"),
             reported_damage: Mutex::default(),
         };
@@ -186,7 +189,7 @@ fn find_restart_suspects(
 struct Scheduler {
     worker: Arc<DiskWorker>,
     context: Arc<Context>,
-    jobs: JoinSet<(Job, Result<Option<GroupStatus>>)>,
+    jobs: JoinSet<(Result<Option<GroupStatus>>, Job)>,
     is_auditing: bool,
     rebalance_at: Instant,
 }
@@ -221,14 +224,14 @@ impl Scheduler {
         }
         for job in started {
             let (worker, context) = (worker.clone(), context.clone());
-            jobs.spawn(async move { (job, collect::collect_group(&context, &worker, job).await) });
+            jobs.spawn(async move { (collect::collect_group(&context, &worker, &job).await, job) });
         }
     }
 
     /// Returns when a job has ended or a poll interval has passed.
     async fn wait_for_job(&mut self) {
         let options = &self.context.options;
-        let (job, result) = match timeout(options.poll_interval, self.jobs.join_next()).await {
+        let (result, job) = match timeout(options.poll_interval, self.jobs.join_next()).await {
             Ok(Some(Ok(output))) => output,
             Ok(Some(Err(error))) if error.is_panic() => {
                 std::panic::resume_unwind(error.into_panic())
@@ -242,7 +245,7 @@ impl Scheduler {
             Err(error) => {
                 let disk_id = self.worker.volume.disk_id();
                 warn_rate_limited!(%disk_id, ?job.group_id, ?job.purpose, %error, "collection is delayed");
-                self.worker.table.lock().fail_job(job, &error, options);
+                self.worker.table.lock().fail_job(&job, &error, options);
                 if job.purpose == Purpose::Rebalance {
                     self.rebalance_at = Instant::now() + options.compute_retry_delay(6);
                 }

@@ -10,13 +10,17 @@ use groupstore_types::GroupId;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::protocol::DiskProgress;
+use crate::protocol::{DeadRecords, DiskProgress};
 use crate::{MaintenanceError, MaintenanceOptions};
 
 /// A group with no new hint for this many poll intervals is reclaimed once half of it is dead.
 /// While hints keep coming, waiting may let the whole file be deleted.
 const SETTLED_POLL_COUNT: u32 = 2;
+/// Scanning and copying cost far more than punching, so they wait for this many times the limit.
+const SCAN_LIMIT_RATIO: f64 = 1.5;
 const MIN_REPORTED_FAILURE_COUNT: u32 = 4;
+/// A group is punched once it has its share of this many hinted records, which bounds memory.
+const MAX_LISTED_RECORDS: usize = 2 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Group {
@@ -30,6 +34,11 @@ pub struct Group {
     requested_mode: Option<ScanMode>,
     #[serde(skip)]
     allocated_bytes: u64,
+    #[serde(skip)]
+    length: u64,
+    /// The part of `dead_bytes` that can be freed without a scan.
+    #[serde(skip)]
+    large_dead_records: Vec<(u64, u64)>,
     #[serde(skip)]
     sealed_at: Option<Instant>,
     #[serde(skip)]
@@ -52,6 +61,13 @@ impl Group {
     fn get_dead_permille(&self) -> u64 {
         self.get_dead_bytes() * 1000 / self.allocated_bytes.max(1)
     }
+
+    /// Whether most dead bytes are listed, and too much stays live to remove the file.
+    fn is_punchable(&self) -> bool {
+        let listed_bytes: u64 = self.large_dead_records.iter().map(|(_, length)| length).sum();
+        listed_bytes * 2 > self.dead_bytes
+            && self.allocated_bytes - self.get_dead_bytes() > self.length / 8
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,12 +80,13 @@ pub enum Purpose {
     Rebalance,
 }
 
-#[derive(Debug, Clone, Copy)]
 pub struct Job {
     pub group_id: GroupId,
     pub purpose: Purpose,
     /// `None` if the group may still be open.
     pub sealed_at: Option<Instant>,
+    /// Ascending. If there are any, only these records are collected.
+    pub offsets: Vec<u64>,
     start_unix_ms: u64,
     hinted_bytes: u64,
     request_count: u64,
@@ -113,7 +130,7 @@ impl GroupTable {
     pub fn update_group(&mut self, status: GroupStatus, unix_time_ms: u64) {
         let is_sealed = status.group_id < self.min_open_group_id;
         let group = self.insert_group(status.group_id, unix_time_ms);
-        group.allocated_bytes = status.allocated_bytes;
+        (group.allocated_bytes, group.length) = (status.allocated_bytes, status.length);
         group.sealed_at = group.sealed_at.or(is_sealed.then(Instant::now));
     }
 
@@ -130,9 +147,13 @@ impl GroupTable {
         }
     }
 
-    pub fn add_dead_bytes(&mut self, group_id: GroupId, byte_count: u64) {
+    pub fn add_hint(&mut self, group_id: GroupId, hint: DeadRecords) {
+        let max_listed_count = 2 * MAX_LISTED_RECORDS / self.groups.len().max(1);
         if let Some(group) = self.groups.get_mut(&group_id) {
-            group.dead_bytes = group.dead_bytes.saturating_add(byte_count);
+            group.dead_bytes = group.dead_bytes.saturating_add(hint.byte_count);
+            if group.large_dead_records.len() <= max_listed_count {
+                group.large_dead_records.extend(hint.large_records);
+            }
             group.hinted_at = Some(Instant::now());
         }
     }
@@ -167,7 +188,7 @@ impl GroupTable {
         groups.filter(move |(_, group)| !group.is_running && group.retry_at <= now)
     }
 
-    /// Returns the group with the highest dead fraction, among those worth a collection.
+    /// Returns the group that frees the most for the least work, among those worth a collection.
     pub fn find_reclaimable(
         &self,
         options: &MaintenanceOptions,
@@ -178,21 +199,31 @@ impl GroupTable {
             self.list_idle_groups().map(|(_, group)| group.get_dead_bytes()).sum();
         let allocated_bytes: u64 = self.groups.values().map(|group| group.allocated_bytes).sum();
         let max_dead_fraction = options.max_dead_fraction / if is_nearly_full { 8.0 } else { 1.0 };
-        let is_over_limit = dead_bytes as f64 > allocated_bytes as f64 * max_dead_fraction;
+        let limit_ratio = dead_bytes as f64 / (allocated_bytes as f64 * max_dead_fraction);
         let settled_age = options.poll_interval * SETTLED_POLL_COUNT;
         let candidates = self.list_idle_groups().filter(|(_, group)| {
-            let min_permille =
-                match group.hinted_at.is_none_or(|time| time.elapsed() >= settled_age) {
-                    _ if is_over_limit || is_nearly_full => (max_dead_fraction * 1000.0) as u64,
-                    true => 500,
-                    false => return false,
-                };
+            let is_over_limit = limit_ratio > SCAN_LIMIT_RATIO
+                || (limit_ratio > 1.0
+                    && (group.is_punchable() || group.get_dead_permille() >= 500));
+            let min_permille = match group
+                .hinted_at
+                .is_none_or(|time| time.elapsed() >= settled_age)
+            {
+                _ if is_over_limit || is_nearly_full => (max_dead_fraction * 1000.0) as u64,
+                true if group.large_dead_records.len() > MAX_LISTED_RECORDS / self.groups.len() => {
+                    1
+                }
+                true => 500,
+                false => return false,
+            };
             // Sealing for every few deletes would make many small files.
             let can_seal = is_nearly_full || group.dead_bytes >= min_open_dead_bytes;
             group.get_dead_permille() >= min_permille.max(1)
                 && (group.sealed_at.is_some() || can_seal)
         });
-        candidates.max_by_key(|(_, group)| group.get_dead_permille()).map(|(group_id, _)| group_id)
+        candidates
+            .max_by_key(|(_, group)| group.get_dead_permille() * group.get_dead_bytes())
+            .map(|(group_id, _)| group_id)
     }
 
     /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing.
@@ -231,8 +262,15 @@ impl GroupTable {
         let request_count = self.request_count;
         let group = self.insert_group(group_id, start_unix_ms);
         group.is_running = true;
-        let (sealed_at, hinted_bytes) = (group.sealed_at, group.dead_bytes);
-        Job { group_id, purpose, sealed_at, start_unix_ms, hinted_bytes, request_count }
+        let is_partial = purpose == Purpose::Reclaim && group.is_punchable();
+        let (sealed_at, mut hinted_bytes, mut offsets) =
+            (group.sealed_at, group.dead_bytes, Vec::new());
+        let records = std::mem::take(&mut group.large_dead_records);
+        if is_partial {
+            hinted_bytes = records.iter().map(|(_, length)| length).sum();
+            offsets = BTreeMap::from_iter(records).into_keys().collect();
+        }
+        Job { group_id, purpose, sealed_at, offsets, start_unix_ms, hinted_bytes, request_count }
     }
 
     /// `status` is `None` if the group no longer exists.
@@ -244,23 +282,23 @@ impl GroupTable {
         let covers_request = job.request_count == self.request_count;
         let is_scrub = job.purpose == Purpose::Audit(ScanMode::Payloads);
         let group = self.insert_group(job.group_id, job.start_unix_ms);
-        *group = Group {
-            dead_bytes: group.dead_bytes - job.hinted_bytes,
-            collected_unix_ms: job.start_unix_ms,
-            scrubbed_unix_ms: if is_scrub { job.start_unix_ms } else { group.scrubbed_unix_ms },
+        group.dead_bytes = group.dead_bytes.saturating_sub(job.hinted_bytes);
+        group.allocated_bytes = status.allocated_bytes;
+        (group.is_running, group.is_failing, group.failure_count) = (false, false, 0);
+        if job.offsets.is_empty() {
+            group.collected_unix_ms = job.start_unix_ms;
             // An empty group stays open.
-            was_collected: status.length > 0,
-            requested_mode: group
+            group.was_collected = status.length > 0;
+            group
                 .requested_mode
-                .filter(|mode| !covers_request || (*mode == ScanMode::Payloads && !is_scrub)),
-            allocated_bytes: status.allocated_bytes,
-            sealed_at: group.sealed_at,
-            hinted_at: group.hinted_at,
-            ..Group::default()
-        };
+                .take_if(|mode| covers_request && (is_scrub || *mode == ScanMode::Headers));
+        }
+        if is_scrub {
+            group.scrubbed_unix_ms = job.start_unix_ms;
+        }
     }
 
-    pub fn fail_job(&mut self, job: Job, error: &MaintenanceError, options: &MaintenanceOptions) {
+    pub fn fail_job(&mut self, job: &Job, error: &MaintenanceError, options: &MaintenanceOptions) {
         let group = self.insert_group(job.group_id, job.start_unix_ms);
         group.is_running = false;
         group.retry_at = Some(Instant::now() + options.compute_retry_delay(group.failure_count));

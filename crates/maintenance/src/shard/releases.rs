@@ -8,14 +8,17 @@ use groupstore_types::ShardId;
 use tokio::time::sleep;
 
 use crate::context::{Context, Result, find_up_address, start_deadline};
-use crate::protocol::ReportDeadBytes;
+use crate::protocol::{DeadRecords, ReportDeadBytes};
 
 /// The record prefix and a header with a short key.
 const TYPICAL_HEAD_LENGTH: u64 = 64;
+/// A hole frees all but about one block of a record.
+const MIN_LARGE_RECORD_LENGTH: u64 = 16 << 10;
+const MAX_UNDELIVERED_GROUPS: usize = 32_768;
 
 pub async fn forward_releases(context: &Context, shard_id: ShardId) {
     let mut min_elapsed_ms = 0;
-    // Hints for nodes that did not answer. It has at most one entry per group.
+
     let mut undelivered = ReportDeadBytes::default();
     loop {
         let result = take_page(context, shard_id, min_elapsed_ms).await;
@@ -23,9 +26,13 @@ pub async fn forward_releases(context: &Context, shard_id: ShardId) {
             .inspect_err(|error| tracing::debug!(%shard_id, %error, "cannot read releases"))
             .unwrap_or_default();
         min_elapsed_ms = min_elapsed_ms.max(page.last_elapsed_ms);
-        for ReleasedFragment { disk_id, group_id, length } in page.fragments {
-            *undelivered.0.entry((disk_id, group_id)).or_default() +=
-                u64::from(length) + TYPICAL_HEAD_LENGTH;
+        for ReleasedFragment { location, length } in page.fragments {
+            let hint = undelivered.0.entry((location.disk_id, location.group_id)).or_default();
+            let length = u64::from(length) + TYPICAL_HEAD_LENGTH;
+            hint.byte_count += length;
+            if length >= MIN_LARGE_RECORD_LENGTH {
+                hint.large_records.push((location.offset, length));
+            }
         }
         undelivered = deliver_hints(context, undelivered).await;
         if !page.is_truncated {
@@ -48,13 +55,13 @@ async fn take_page(
     Ok(page)
 }
 
-/// Returns the hints that were not delivered and whose disks are still in the cluster.
+/// Returns the byte counts that were not delivered and whose disks are still in the cluster.
 async fn deliver_hints(context: &Context, hints: ReportDeadBytes) -> ReportDeadBytes {
     let (map, client) = (context.get_map(), context.controller.rpc_client());
     let mut reports = BTreeMap::<_, ReportDeadBytes>::new();
-    for (key @ (disk_id, _), byte_count) in hints.0 {
+    for (key @ (disk_id, _), hint) in hints.0 {
         if map.disks.contains_key(&disk_id) {
-            reports.entry(find_up_address(&map, disk_id)).or_default().0.insert(key, byte_count);
+            reports.entry(find_up_address(&map, disk_id)).or_default().0.insert(key, hint);
         }
     }
     let mut calls = Vec::new();
@@ -68,5 +75,8 @@ async fn deliver_hints(context: &Context, hints: ReportDeadBytes) -> ReportDeadB
             }
         });
     }
-    ReportDeadBytes(join_all(calls).await.into_iter().flatten().collect())
+    let hints = join_all(calls).await.into_iter().flatten().take(MAX_UNDELIVERED_GROUPS);
+    ReportDeadBytes(
+        hints.map(|(key, hint)| (key, DeadRecords { large_records: Vec::new(), ..hint })).collect(),
+    )
 }

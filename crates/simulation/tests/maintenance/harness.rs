@@ -1,0 +1,367 @@
+//! One index node, some storage nodes, and a client that performs the steps of a PUT separately.
+
+use std::pin::pin;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use groupstore_blob::BlobClient;
+use groupstore_commit_log::Disk;
+use groupstore_consensus::protocol::Peer;
+use groupstore_consensus::store::MemoryStore;
+use groupstore_consensus::{ConsensusNode, NodeResources};
+use groupstore_controller::catalog::Credential;
+use groupstore_controller::{
+    ClusterMap, ClusterSettings, ControllerClient, ControllerService, MapChange, NodeDescriptor,
+    Role, ServiceOptions, initialize_cluster, select_state_machine,
+};
+use groupstore_index::IndexClient;
+use groupstore_index::maintenance::{self, References};
+use groupstore_index::protocol::{Command, Mutation, Outcome, Query};
+use groupstore_index::rows::{Content, ObjectValue, RequestIdentity};
+use groupstore_maintenance::fsck::{FsckReport, run_fsck};
+use groupstore_maintenance::{
+    MaintenanceOptions, MaintenanceStatus, fetch_status, request_pass, start_storage_node,
+};
+use groupstore_rpc::{Client, ClusterSecret, Router};
+use groupstore_runtime::Environment;
+use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
+use groupstore_simulation::network::{Fabric, SimulatedNetwork};
+use groupstore_simulation::process::{Process, SimulatedSystem, check_for_panic};
+use groupstore_simulation::random::Random;
+use groupstore_storage::{ScanMode, VolumeOptions};
+use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, NodeId, ObjectKey, RequestId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+const STEP: Duration = Duration::from_millis(1);
+/// In simulated time.
+const TIMEOUT: Duration = Duration::from_secs(120);
+const INDEX_ADDRESS: &str = "index";
+const MAX_STORAGE_NODE_COUNT: usize = 8;
+
+pub fn start_deadline() -> Instant {
+    Instant::now() + Duration::from_secs(5)
+}
+
+/// A body whose fragments are synced.
+#[derive(Clone)]
+pub struct Body {
+    pub owner: ChunkOwner,
+    pub chunk: Chunk,
+    pub bytes: Vec<u8>,
+}
+
+impl Body {
+    pub fn to_content(&self) -> Content {
+        Content::Inline { blob_id: self.owner.blob_id, chunk: self.chunk.clone() }
+    }
+}
+
+/// The simulated processes. Storage node `i` has host index `i`, and node and directory ID `i + 1`.
+pub struct Hosts {
+    pub options: MaintenanceOptions,
+    pub disks: Vec<SimulatedDisk>,
+    storage_processes: Mutex<Vec<Option<Process>>>,
+    /// Runs the index node and the client's tasks.
+    main_process: Mutex<Process>,
+    fabric: Arc<Mutex<Fabric>>,
+    system: Arc<SimulatedSystem>,
+    secret: OnceLock<ClusterSecret>,
+}
+
+async fn serve_requests(client: Client, address: &str, router: Router) -> anyhow::Result<()> {
+    let listener = client.environment().network.listen(address).await?;
+    router.serve(listener, client.environment().clone(), client.secret().clone()).await;
+    Ok(())
+}
+
+impl Hosts {
+    fn new(seed: u64, options: MaintenanceOptions) -> Self {
+        let (random, mut fabric) = (Random::new(seed), Fabric::default());
+        fabric.host_names =
+            (0..MAX_STORAGE_NODE_COUNT).map(|index| format!("storage-{index}")).collect();
+        fabric.host_names.push(INDEX_ADDRESS.into());
+        Self {
+            options,
+            disks: (0..MAX_STORAGE_NODE_COUNT)
+                .map(|_| SimulatedDisk::new(random.clone()))
+                .collect(),
+            storage_processes: Mutex::new((0..MAX_STORAGE_NODE_COUNT).map(|_| None).collect()),
+            main_process: Mutex::new(Process::start(std::future::pending())),
+            secret: OnceLock::new(),
+            fabric: Arc::new(Mutex::new(fabric)),
+            system: Arc::new(SimulatedSystem { random, unix_time_ms: (1 << 40).into() }),
+        }
+    }
+
+    fn create_controller_client(&self, host_index: usize) -> ControllerClient {
+        let (fabric, random) = (self.fabric.clone(), self.system.random.clone());
+        let network = Arc::new(SimulatedNetwork { fabric, host_index, random });
+        let environment = Environment { network, system: self.system.clone() };
+        let secret = self.secret.get_or_init(|| ClusterSecret::generate(&environment)).clone();
+        ControllerClient::new(Client::new(environment, secret), &[INDEX_ADDRESS.into()])
+    }
+
+    async fn start_index_node(&self, max_data_count: u8) -> anyhow::Result<()> {
+        let controller = self.create_controller_client(MAX_STORAGE_NODE_COUNT);
+        let (client, node_id) = (controller.rpc_client().clone(), NodeId(100));
+        let resources = NodeResources {
+            client: client.clone(),
+            local: Peer { node_id, address: INDEX_ADDRESS.into() },
+            log_disk: Arc::new(SimulatedDisk::new(self.system.random.clone())),
+            store: Arc::new(MemoryStore::default()),
+            select_state_machine,
+        };
+        let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
+        let mut router = Router::default();
+        consensus.add_handlers(&mut router);
+        let down_timeout = Duration::from_secs(1);
+        let options =
+            ServiceOptions { down_timeout, repair_delay: TIMEOUT, replace_delay: TIMEOUT };
+        let descriptor = NodeDescriptor::new(Role::Index, INDEX_ADDRESS, INDEX_ADDRESS);
+        let service = ControllerService::new(controller, consensus, node_id, descriptor, options);
+        service.add_handlers(&mut router);
+        tokio::spawn(service.run());
+        tokio::spawn(serve_requests(client.clone(), INDEX_ADDRESS, router));
+        let settings = ClusterSettings {
+            region: "test".into(),
+            shard_count: 2,
+            index_replica_count: 1,
+            parity_count: 2,
+            max_data_count,
+            min_erasure_coded_bytes: 1,
+            shard: Default::default(),
+        };
+        let credential = Credential::generate(client.environment());
+        Ok(initialize_cluster(&client, &[INDEX_ADDRESS.into()], settings, credential).await?)
+    }
+
+    pub fn start_node(&self, index: usize) {
+        let (controller, options) = (self.create_controller_client(index), self.options);
+        let (id, name) = (index as u64 + 1, format!("storage-{index}"));
+        let disks = vec![(id, Arc::new(self.disks[index].clone()) as Arc<dyn Disk>)];
+        self.storage_processes.lock()[index] = Some(Process::start(async move {
+            let (node, mut router) =
+                (NodeDescriptor::new(Role::Storage, &name, &name), Router::default());
+            let sizes = VolumeOptions { max_group_bytes: 128 << 10, ..Default::default() };
+            start_storage_node(&controller, NodeId(id), node, disks, sizes, options, &mut router)
+                .await?;
+            serve_requests(controller.rpc_client().clone(), &name, router).await
+        }));
+    }
+
+    pub fn cut_power(&self, index: usize) {
+        self.storage_processes.lock()[index] = None;
+        self.disks[index].lose_power();
+    }
+
+    pub fn set_capacity(&self, index: usize, capacity_bytes: u64) {
+        let capacity_bytes = Some(capacity_bytes);
+        self.disks[index].set_condition(DiskCondition { capacity_bytes, ..Default::default() });
+    }
+
+    /// Advances simulated time until `future` is ready.
+    pub fn run<T>(&self, future: impl Future<Output = T>) -> T {
+        let (mut future, handle) =
+            (pin!(future), self.main_process.lock().runtime.handle().clone());
+        loop {
+            let guard = handle.enter();
+            if let Some(output) = future.as_mut().now_or_never() {
+                return output;
+            }
+            drop(guard);
+            let now = self.fabric.lock().now + STEP;
+            assert!(now < TIMEOUT, "the test exceeded {TIMEOUT:?} of simulated time");
+            Fabric::deliver_packets(&self.fabric, now);
+            self.system.unix_time_ms.fetch_add(1, Ordering::Relaxed);
+            self.main_process.lock().run_for(STEP);
+            for process in self.storage_processes.lock().iter_mut().flatten() {
+                process.run_for(STEP).transpose().unwrap();
+            }
+            check_for_panic().unwrap();
+        }
+    }
+
+    pub fn advance_time(&self, duration_ms: u64) {
+        self.run(async { sleep(Duration::from_millis(duration_ms)).await });
+    }
+}
+
+pub struct Cluster {
+    pub hosts: Hosts,
+    pub controller: ControllerClient,
+    pub index: IndexClient,
+    pub blobs: BlobClient,
+}
+
+pub fn create_options() -> MaintenanceOptions {
+    let (poll_interval, fence_delay) = (Duration::from_millis(50), Duration::from_millis(200));
+    MaintenanceOptions { poll_interval, fence_delay, ..Default::default() }
+}
+
+impl Cluster {
+    /// Stores three copies of each body.
+    pub fn start_replicated(seed: u64, node_count: usize) -> Self {
+        Self::start(seed, node_count, 1, create_options())
+    }
+
+    pub fn start(
+        seed: u64,
+        node_count: usize,
+        max_data_count: u8,
+        options: MaintenanceOptions,
+    ) -> Self {
+        let hosts = Hosts::new(seed, options);
+        hosts.run(hosts.start_index_node(max_data_count)).unwrap();
+        (0..node_count).for_each(|index| hosts.start_node(index));
+        hosts.advance_time(500);
+        let (controller, index, blobs) = hosts.run(async {
+            let controller = hosts.create_controller_client(MAX_STORAGE_NODE_COUNT);
+            let map = controller.fetch_map(start_deadline()).await.unwrap();
+            let index = controller.create_index_client(&map);
+            let blobs =
+                BlobClient::start(controller.rpc_client().clone(), controller.watch_map(map));
+            (controller, index, blobs)
+        });
+        Self { hosts, controller, index, blobs }
+    }
+
+    pub fn wait_until(&self, mut condition: impl FnMut() -> bool) {
+        while !condition() {
+            self.hosts.advance_time(50);
+        }
+    }
+
+    pub fn fetch_map(&self) -> ClusterMap {
+        self.hosts.run(async { self.controller.fetch_map(start_deadline()).await }).unwrap()
+    }
+
+    pub fn find_disk_id(&self, node_index: usize) -> DiskId {
+        self.fetch_map().find_disk(node_index as u64 + 1).unwrap().0
+    }
+
+    pub fn change_map(&self, changes: &[MapChange]) {
+        self.wait_until(|| {
+            let map = self.fetch_map();
+            let update =
+                async { self.controller.update_map(&map, changes.into(), start_deadline()).await };
+            self.hosts.run(update).is_ok()
+        });
+    }
+
+    /// Syncs random bodies under new keys, without committing them.
+    pub fn write_bodies(&self, count: usize, length: usize) -> Vec<Body> {
+        let environment = self.controller.rpc_client().environment();
+        self.hosts.run(join_all((0..count).map(|_| async {
+            let key = environment.generate_in_range(0..u64::MAX).to_string();
+            let object = ObjectKey { bucket_id: BucketId(1), key };
+            let owner = ChunkOwner {
+                object,
+                blob_id: BlobId(environment.generate_bytes()),
+                chunk_index: 0,
+            };
+            let mut bytes = vec![0; length];
+            environment.system.fill_random(&mut bytes);
+            let write = self.blobs.write_chunk(&owner, bytes.clone().into(), start_deadline());
+            Body { chunk: write.await.unwrap(), owner, bytes }
+        })))
+    }
+
+    pub async fn run_command(&self, object: &ObjectKey, command: Command) -> Outcome {
+        self.index
+            .run_command(self.index.find_shard(object), &command, start_deadline())
+            .await
+            .unwrap()
+    }
+
+    pub async fn mutate_object(&self, body: &Body, mutation: Mutation) -> Outcome {
+        let id = RequestId(self.controller.rpc_client().environment().generate_bytes());
+        let request = RequestIdentity { id, fingerprint: [0; 8], needs_summary: false };
+        let object = body.owner.object.clone();
+        self.run_command(
+            &body.owner.object,
+            Command::Mutate { object, request, conditions: Vec::new(), mutation },
+        )
+        .await
+    }
+
+    pub async fn commit_body(&self, body: &Body) -> Outcome {
+        let value = ObjectValue { content: body.to_content(), ..Default::default() };
+        self.mutate_object(body, Mutation::Put(Box::new(value))).await
+    }
+
+    pub fn put_objects(&self, count: usize, length: usize) -> Vec<Body> {
+        let bodies = self.write_bodies(count, length);
+        self.hosts
+            .run(join_all(bodies.iter().map(|body| self.commit_body(body).map(Result::unwrap))));
+        bodies
+    }
+
+    pub fn delete_objects<'a>(&self, bodies: impl IntoIterator<Item = &'a Body>) {
+        let delete = |body| self.mutate_object(body, Mutation::Delete).map(Result::unwrap);
+        self.hosts.run(join_all(bodies.into_iter().map(delete)));
+    }
+
+    pub async fn find_chunk(&self, owner: &ChunkOwner) -> Chunk {
+        let owners = vec![owner.clone()];
+        let query =
+            Query::Maintenance(maintenance::Query::FindReferences { disk_id: DiskId(1), owners });
+        let shard_id = self.index.find_shard(&owner.object);
+        let references: References =
+            self.index.run_query(shard_id, &query, start_deadline()).await.unwrap();
+        references.chunks[0].clone().expect("the chunk is referenced")
+    }
+
+    pub fn run_fsck(&self) -> FsckReport {
+        let map = self.fetch_map();
+        self.hosts.run(run_fsck(&self.controller, map, ScanMode::Payloads, |_| {})).unwrap()
+    }
+
+    /// Asserts that exactly `bodies` are stored, with full redundancy.
+    pub fn assert_intact(&self, bodies: &[Body]) {
+        let report = self.run_fsck();
+        assert!(report.is_clean() && report.chunk_count == bodies.len() as u64, "{report:?}");
+        self.hosts.run(join_all(bodies.iter().map(|Body { owner, bytes, .. }| async move {
+            let chunk = self.find_chunk(owner).await;
+            let data = self.blobs.read_range(owner, &chunk, 0..bytes.len(), start_deadline()).await;
+            assert!(data.unwrap().segments().concat() == *bytes, "wrong bytes for {owner:?}");
+        })));
+    }
+
+    /// Whether the synced contents of any disk include the end of any of `bodies`.
+    pub fn has_remains(&self, bodies: &[Body]) -> bool {
+        let suffixes: Vec<&[u8; 8]> =
+            bodies.iter().filter_map(|body| body.bytes.last_chunk()).collect();
+        let suffixes: rustc_hash::FxHashSet<_> = suffixes.into_iter().collect();
+        self.hosts.run(async {
+            let mut contents = Vec::new();
+            for disk in self.hosts.disks.iter().map(SimulatedDisk::take_snapshot) {
+                for name in disk.list_files().await.unwrap() {
+                    let file = disk.open_file(&name).await.unwrap();
+                    contents.extend_from_slice(&file.read_at(0, 1 << 30).await.unwrap());
+                }
+            }
+            contents.array_windows().any(|window| suffixes.contains(window))
+        })
+    }
+
+    pub fn fetch_status(&self) -> MaintenanceStatus {
+        let map = self.fetch_map();
+        self.hosts.run(async { fetch_status(&self.controller, &map, start_deadline()).await })
+    }
+
+    pub fn request_pass(&self, mode: ScanMode) {
+        let map = self.fetch_map();
+        self.hosts.run(request_pass(&self.controller, &map, mode)).unwrap();
+    }
+
+    pub fn collect_all_groups(&self) {
+        self.request_pass(ScanMode::Headers);
+        self.wait_until(|| {
+            self.fetch_status().disks.values().all(|disk| disk.requested_group_count == 0)
+        });
+    }
+}

@@ -1,0 +1,5 @@
+//! Scripted races and faults in reclamation and repair.
+
+mod harness;
+mod reclamation;
+mod repair;

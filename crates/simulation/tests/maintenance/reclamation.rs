@@ -1,0 +1,185 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use groupstore_controller::MapChange;
+use groupstore_index::protocol::{Command, Completion, Mutation, NewPart, Receipt, Rejection};
+use groupstore_index::rows::{BlobExtent, Content, ObjectValue};
+use groupstore_maintenance::MaintenanceOptions;
+use groupstore_storage::ScanMode;
+use tokio::time::sleep;
+
+use crate::harness::{Body, Cluster, create_options};
+
+/// Too small for a hole to free a block.
+const COPIED_LENGTH: usize = 1000;
+
+/// Deletes every second body, and returns the live and the deleted ones.
+fn delete_half(cluster: &Cluster, bodies: Vec<Body>) -> (Vec<Body>, Vec<Body>) {
+    let (live, deleted): (_, Vec<_>) =
+        bodies.chunks(2).map(|pair| (pair[0].clone(), pair[1].clone())).unzip();
+    cluster.delete_objects(&deleted);
+    (live, deleted)
+}
+
+fn create_blob_value(body: &Body) -> ObjectValue {
+    let (blob_id, chunk_length) = (body.owner.blob_id, body.chunk.length);
+    let extent = BlobExtent { blob_id, size: chunk_length.into(), chunk_length };
+    ObjectValue { content: Content::Blobs(vec![extent]), ..Default::default() }
+}
+
+#[test]
+fn put_paused_across_a_whole_collection_is_rejected() {
+    let cluster = Cluster::start_replicated(1, 3);
+    let (live, paused) = (cluster.put_objects(4, 5000), cluster.write_bodies(8, 5000));
+    assert!(cluster.has_remains(&paused));
+    cluster.collect_all_groups();
+    assert!(!cluster.has_remains(&paused));
+    for body @ Body { owner, chunk, .. } in &paused {
+        assert_eq!(cluster.hosts.run(cluster.commit_body(body)), Err(Rejection::LocationFenced));
+        let append = Command::AppendChunk { owner: owner.clone(), chunk: chunk.clone() };
+        assert_eq!(
+            cluster.hosts.run(cluster.run_command(&owner.object, append)),
+            Err(Rejection::LocationFenced)
+        );
+    }
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn put_that_commits_at_any_moment_of_a_collection_is_intact_or_rejected() {
+    let cluster = Cluster::start_replicated(2, 3);
+    let bodies = cluster.write_bodies(100, COPIED_LENGTH);
+    cluster.request_pass(ScanMode::Headers);
+    let commits = (0..).zip(&bodies).map(async |(index, body)| {
+        sleep(Duration::from_millis(100 + 4 * index)).await;
+        cluster.commit_body(body).await.ok().map(|_| body.clone())
+    });
+    let committed: Vec<_> = cluster.hosts.run(join_all(commits)).into_iter().flatten().collect();
+    assert!((1..bodies.len()).contains(&committed.len()), "the commits did not span the fence");
+    cluster.collect_all_groups();
+    cluster.assert_intact(&committed);
+}
+
+#[test]
+fn slow_upload_commits_after_its_first_chunk_was_fenced_and_moved() {
+    let cluster = Cluster::start_replicated(3, 3);
+    let bodies = cluster.write_bodies(40, COPIED_LENGTH);
+    let body @ Body { owner, chunk, .. } = &bodies[0];
+    let append = Command::AppendChunk { owner: owner.clone(), chunk: chunk.clone() };
+    cluster.hosts.run(cluster.run_command(&owner.object, append.clone())).unwrap();
+    cluster.collect_all_groups();
+    assert_ne!(cluster.hosts.run(cluster.find_chunk(owner)), *chunk);
+    // A delayed duplicate must not restore the old locations.
+    cluster.hosts.run(cluster.run_command(&owner.object, append)).unwrap();
+    let put = Mutation::Put(Box::new(create_blob_value(body)));
+    cluster.hosts.run(cluster.mutate_object(body, put)).unwrap();
+    cluster.assert_intact(&bodies[..1]);
+}
+
+#[test]
+fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
+    let cluster = Cluster::start_replicated(4, 3);
+    let bodies: Vec<_> = cluster.write_bodies(200, 400).into_iter().step_by(2).collect();
+    let upload_part = async |body: &Body| {
+        let create =
+            Mutation::CreateUpload { attributes: Default::default(), checksum_scheme: None };
+        let Ok(Receipt::UploadCreated(upload_id)) = cluster.mutate_object(body, create).await
+        else {
+            panic!("cannot create an upload");
+        };
+        let part = NewPart {
+            upload_id,
+            part_number: 1,
+            digest: Default::default(),
+            content: body.to_content(),
+        };
+        cluster.mutate_object(body, Mutation::PutPart(Box::new(part))).await.unwrap();
+        Completion {
+            upload_id,
+            overwrite_count: 0,
+            part_numbers: vec![1],
+            value: create_blob_value(body),
+        }
+    };
+    let completions = cluster.hosts.run(join_all(bodies.iter().map(upload_part)));
+    cluster.request_pass(ScanMode::Headers);
+    let commits = completions.into_iter().enumerate().map(async |(index, completion)| {
+        sleep(Duration::from_millis(150 + 4 * index as u64)).await;
+        cluster
+            .mutate_object(&bodies[index], Mutation::CompleteUpload(Box::new(completion)))
+            .await
+            .unwrap();
+    });
+    cluster.hosts.run(join_all(commits));
+    cluster.collect_all_groups();
+    assert_ne!(cluster.hosts.run(cluster.find_chunk(&bodies[0].owner)), bodies[0].chunk);
+    cluster.assert_intact(&bodies);
+}
+
+/// Each round cuts the power of three disks, which are at different steps.
+#[test]
+fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones() {
+    for (count, length) in [(40, COPIED_LENGTH), (2, 50_000)] {
+        let mut interrupted_count = 0;
+        let delays_ms = (200..700).step_by(10);
+        for delay_ms in delays_ms.clone() {
+            let cluster = Cluster::start_replicated(delay_ms, 3);
+            let (live, deleted) = delete_half(&cluster, cluster.put_objects(count, length));
+            cluster.hosts.advance_time(delay_ms);
+            (0..3).for_each(|index| cluster.hosts.cut_power(index));
+            interrupted_count += usize::from(cluster.has_remains(&deleted));
+            (0..3).for_each(|index| cluster.hosts.start_node(index));
+            cluster.wait_until(|| cluster.fetch_status().disks.len() == 3);
+            assert!(cluster.run_fsck().is_clean(), "length={length} delay_ms={delay_ms}");
+            cluster.collect_all_groups();
+            assert!(!cluster.has_remains(&deleted), "length={length} delay_ms={delay_ms}");
+            cluster.assert_intact(&live);
+        }
+        assert!(
+            (1..delays_ms.count()).contains(&interrupted_count),
+            "the delays did not span a collection"
+        );
+    }
+}
+
+#[test]
+fn nearly_full_disk_is_compacted_without_room_for_a_group() {
+    let cluster = Cluster::start_replicated(5, 3);
+    let bodies = cluster.put_objects(600, 200);
+    let used_bytes = cluster.hosts.disks[0].count_allocated_bytes();
+    for index in 0..3 {
+        cluster.hosts.set_capacity(
+            index,
+            cluster.hosts.disks[index].count_allocated_bytes() + used_bytes / 12,
+        );
+    }
+    let (live, deleted) = delete_half(&cluster, bodies);
+    cluster.wait_until(|| !cluster.has_remains(&deleted));
+    cluster.wait_until(|| cluster.hosts.disks[0].count_allocated_bytes() < used_bytes * 2 / 3);
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn orphans_are_erased_within_the_erasure_period() {
+    let options = MaintenanceOptions { erasure_period: Duration::from_secs(3), ..create_options() };
+    let cluster = Cluster::start(6, 3, 1, options);
+    let (live, orphans) =
+        (cluster.put_objects(50, COPIED_LENGTH), cluster.write_bodies(1, COPIED_LENGTH));
+    assert!(cluster.has_remains(&orphans));
+    cluster.hosts.advance_time(2800);
+    assert!(!cluster.has_remains(&orphans));
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn hold_stops_a_collection_that_has_started() {
+    let cluster = Cluster::start_replicated(7, 3);
+    let unindexed = cluster.write_bodies(1, 5000);
+    cluster.request_pass(ScanMode::Headers);
+    cluster.hosts.advance_time(100);
+    cluster.change_map(&[MapChange::SetReclamationHold(Some("restore".into()))]);
+    cluster.hosts.advance_time(3000);
+    assert!(cluster.hosts.disks[..3].iter().all(|disk| disk.count_allocated_bytes() > 5000));
+    cluster.change_map(&[MapChange::SetReclamationHold(None)]);
+    cluster.wait_until(|| !cluster.has_remains(&unindexed));
+}
