@@ -63,6 +63,7 @@ and 30,000 live photos:
 |---|--:|--:|--:|
 | Oldest first | 3,500 | 101 ms | 1.20, peak 1.24 |
 | Uniform | 2,500 | 95 ms | 1.31, peak 1.33 |
+| Uniform, one erasure at a time per disk (kept) | 2,500 | 85 ms | 1.33, peak 1.35 |
 
 These p99 figures include the first third of the run, before deletes begin. The 2 s fence delay is a
 fifth of an object's life here, which inflates disk use.

@@ -1,0 +1,48 @@
+# Repair: who scans, in what order, and how fast
+
+## Problem
+
+Only the index knows what a lost disk held. A reverse index would add six rows to every PUT, so repair
+scans the shards instead, with the filter applied on the leader. At the scan limit of 200,000 rows a
+second, 125 million rows per shard would take about 10 minutes, against hours for the rebuild.
+
+## Decisions
+
+- **Workers run on storage nodes**, one per shard, not on shard leaders. Index nodes are few, and all
+  repair traffic would pass through their network links. The checkpoint is a row of the shard, saved by
+  compare-and-swap, so two workers that disagree about ownership only repeat work.
+- **One scan per redundancy level**, after one that counts. A priority queue would hold 400 million entries.
+- **The failure-domain check is the compare-and-swap.** A shard has no cluster map, so apply requires that
+  the other fragments are on the disks for which the target was chosen. Comparing whole locations would make
+  the six disks of a chunk conflict whenever they compact at the same time.
+- **A restart verifies from the last surviving group on.** Sending every group's length with each page of
+  the scan would be 20,000 entries a disk.
+
+## Yielding
+
+`scripts/measure_maintenance.py repair` kills one of 8 storage nodes holding 200 KiB photos. The whole
+cluster shares 8 cores of a busy virtual machine. Each row is one run. The rate includes the 2 s fence delay,
+and the load ends up to 5 s before the repair does.
+
+| Pacing | PUT/s | PUT p99 before | p50 and p99 during | Fragments rebuilt per second |
+|---|--:|--:|--:|--:|
+| Fixed 200 MiB/s and low disk priority | 3,000 | 76 ms | 457 and 1,122 ms | 2,224 |
+| Adaptive | 3,000 | 52 ms | 50 and 573 ms | 980 |
+| Adaptive | 2,400 | 50 ms at 3,000/s | 45 and 100 ms | 1,246 |
+| Adaptive | 2,400 | 553 ms, cause unknown | 40 and 116 ms | 1,169 |
+| Adaptive | 50 | 49 ms at 3,000/s | 35 and 62 ms | 2,553 |
+
+The wrong guess was that disk priority and a fixed rate would suffice. The contended resource was CPU. A
+rebuild takes the same path as a PUT, so its own latency is now the signal: the rate falls, to an eighth at
+most, while over a tenth of rebuilds take more than about 50 ms. At half of goodput that lands at or just
+above the 100 ms target.
+
+Extrapolated to a node of 400 million fragments (20 TB) and 32 shards: 3.4 hours at the default
+`--repair-rate`, 27 hours at the floor, and 9.5 to 20 hours at the per-node rates above, which had about one
+core a node.
+
+## A bug that a test found
+
+A group file that was removed under a running node still verified as intact, through the descriptor cached
+for reads, so a scrub repaired nothing and the fragments vanished at the next restart. A collection that
+finds its file missing now closes the descriptor and has the shards verify the group.
