@@ -27,8 +27,9 @@ impl Layout {
     }
 
     /// All fragments of a chunk have this length. Zeros pad the chunk to `data_count` fragments.
+    /// A decoded `data_count` of 0, which the index rejects, counts as 1.
     pub fn compute_fragment_length(self, chunk_length: u32) -> u32 {
-        chunk_length.div_ceil(self.data_count.into())
+        chunk_length.div_ceil(self.data_count.max(1).into())
     }
 }
 
@@ -53,4 +54,17 @@ pub struct ChunkOwner {
     pub object: ObjectKey,
     pub blob_id: BlobId,
     pub chunk_index: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fragment_length_is_defined_for_every_data_count() {
+        for (data_count, expected_length) in [(0, 9), (1, 9), (4, 3), (255, 1)] {
+            let layout = Layout { data_count, parity_count: 2 };
+            assert_eq!(layout.compute_fragment_length(9), expected_length);
+        }
+    }
 }
