@@ -213,7 +213,8 @@ impl Volume {
     ) -> Result<(), StorageError> {
         let location = request.location;
         let read = async {
-            let file = self.open_group(location.group_id).await?;
+            // A cached descriptor would still read a file that was unlinked.
+            let file = self.disk.open_file(&format_group_name(location.group_id)).await?;
             SparseScanner::open(file, mode).await?.read_at(location.offset).await
         };
         let record = read.await.map_err(|error| convert_read_error(error, location))?;
