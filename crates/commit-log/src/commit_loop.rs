@@ -23,6 +23,8 @@ use crate::{AppendError, Disk, DiskFile, Position, Priority, format_file_name};
 /// During a sync, queued bytes are written once there are this many. A lower value costs more
 /// thread wakeups, and a higher one leaves a longer write between two syncs.
 const OVERLAPPED_WRITE_BYTES: usize = 256 << 10;
+/// Bounds how long one write delays the next sync, on a disk whose bandwidth is the bottleneck.
+const MAX_FOREGROUND_BYTES_PER_WRITE: usize = 4 << 20;
 /// Bounds the latency that background appends add to one batch.
 const MAX_BACKGROUND_BYTES_PER_BATCH: usize = 2 << 20;
 
@@ -197,10 +199,12 @@ impl CommitLoop {
     fn take_appends(&mut self, max_background_bytes: usize) -> Vec<QueuedAppend> {
         let mut appends = Vec::new();
         let queue = &self.shared.queue;
-        queue.take_appends(Priority::Foreground, &mut self.batch_budget_bytes, &mut appends);
+        let foreground_bytes = self.batch_budget_bytes.min(MAX_FOREGROUND_BYTES_PER_WRITE);
+        let taken_bytes = queue.take_appends(Priority::Foreground, foreground_bytes, &mut appends);
+        self.batch_budget_bytes = self.batch_budget_bytes.saturating_sub(taken_bytes);
         // One background record always fits, so that repair cannot starve.
-        let mut background_bytes = max_background_bytes.min(self.batch_budget_bytes.max(1));
-        queue.take_appends(Priority::Background, &mut background_bytes, &mut appends);
+        let background_bytes = max_background_bytes.min(self.batch_budget_bytes.max(1));
+        queue.take_appends(Priority::Background, background_bytes, &mut appends);
         appends
     }
 

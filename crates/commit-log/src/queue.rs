@@ -89,21 +89,23 @@ impl AppendQueue {
         std::mem::take(&mut self.0.lock().seal_requests)
     }
 
-    /// Moves appends to `output` until they have used up `budget_bytes`, which is decreased.
+    /// Moves appends to `output` until their length reaches `budget_bytes`. Returns that length.
     pub fn take_appends(
         &self,
         priority: Priority,
-        budget_bytes: &mut usize,
+        budget_bytes: usize,
         output: &mut Vec<QueuedAppend>,
-    ) {
+    ) -> usize {
         let fifo = &mut self.0.lock().fifos[priority as usize];
-        while *budget_bytes > 0
+        let mut taken_bytes = 0;
+        while taken_bytes < budget_bytes
             && let Some(append) = fifo.appends.pop_front()
         {
-            fifo.byte_count -= append.record.encoded_length();
-            *budget_bytes = budget_bytes.saturating_sub(append.record.encoded_length());
+            taken_bytes += append.record.encoded_length();
             output.push(append);
         }
+        fifo.byte_count -= taken_bytes;
+        taken_bytes
     }
 
     pub fn get_foreground_bytes(&self) -> usize {
