@@ -4,6 +4,9 @@
 //! row, so a burst, a failover or one slow shard sheds nothing. Then the limit is the measured
 //! throughput times the target latency (Little's law), which keeps the bottleneck busy, wherever it
 //! is, and its queue at the target. Time spent waiting for a client is not counted.
+//!
+//! The limit falls below [`MIN_LIMIT`] only after most appends have timed out: disks that slow
+//! would otherwise write nothing but fragments that are about to expire.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,8 +16,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// This many concurrent PUTs are admitted at any latency.
+/// This many concurrent PUTs are admitted at any latency, unless their appends time out.
 const MIN_LIMIT: usize = 1024;
+/// Replace the target latency and [`MIN_LIMIT`] after appends have timed out.
+const DEGRADED_LATENCY: Duration = Duration::from_millis(600);
+const MIN_DEGRADED_LIMIT: usize = 16;
+const MIN_APPEND_TIMEOUT: Duration = Duration::from_millis(500);
+/// A longer commit indicates a sick shard, which has its own backpressure.
+const MAX_COUNTED_COMMIT_LATENCY: Duration = Duration::from_millis(500);
+/// Longer than a PUT's timeout, so a limit this old predates an idle period.
+const MAX_LIMIT_AGE: Duration = Duration::from_secs(2);
 const NO_LIMIT: usize = usize::MAX;
 const WINDOW_DURATION: Duration = Duration::from_millis(50);
 const MIN_CONGESTED_WINDOW_COUNT: u32 = 6;
@@ -34,6 +45,9 @@ struct State {
     window_start: Instant,
     completed_count: u32,
     late_count: u32,
+    stored_count: u32,
+    timed_out_count: u32,
+    is_degraded: bool,
     congested_window_count: u32,
     completions_per_second: f64,
     limited_until: Instant,
@@ -51,6 +65,9 @@ impl Admission {
                 window_start: now,
                 completed_count: 0,
                 late_count: 0,
+                stored_count: 0,
+                timed_out_count: 0,
+                is_degraded: false,
                 congested_window_count: 0,
                 completions_per_second: 0.0,
                 limited_until: now,
@@ -59,7 +76,8 @@ impl Admission {
     }
 
     pub fn should_refuse(&self) -> bool {
-        let is_at_limit = self.in_flight_count.load(Relaxed) >= self.limit.load(Relaxed);
+        let is_at_limit = self.in_flight_count.load(Relaxed) >= self.limit.load(Relaxed)
+            && self.state.lock().window_start.elapsed() < MAX_LIMIT_AGE;
         if is_at_limit {
             self.has_refused.store(true, Relaxed);
         }
@@ -74,36 +92,45 @@ impl Admission {
     /// Counts a PUT whose body has arrived, until the result is dropped.
     pub fn track_put(self: &Arc<Self>) -> InFlightPut {
         self.in_flight_count.fetch_add(1, Relaxed);
-        InFlightPut { admission: self.clone(), start: Instant::now() }
+        InFlightPut { admission: self.clone(), start: Instant::now(), stored_at: None }
     }
 
-    fn record_completion(&self, start: Instant) {
+    fn record_completion(&self, start: Instant, stored_at: Option<Instant>) {
         let (now, mut state) = (Instant::now(), self.state.lock());
         state.completed_count += 1;
-        state.late_count += u32::from(now - start > self.target_latency);
+        let is_shard_sick = stored_at.is_some_and(|time| now - time > MAX_COUNTED_COMMIT_LATENCY);
+        state.late_count += u32::from(now - start > self.target_latency && !is_shard_sick);
+        state.stored_count += u32::from(stored_at.is_some());
+        state.timed_out_count += u32::from(stored_at.is_none() && now - start > MIN_APPEND_TIMEOUT);
         if now >= state.window_start + WINDOW_DURATION {
             self.finish_window(&mut state, now);
         }
     }
 
     fn finish_window(&self, state: &mut State, now: Instant) {
-        let throughput =
-            f64::from(state.completed_count) / (now - state.window_start).as_secs_f64();
+        let throughput = f64::from(state.stored_count) / (now - state.window_start).as_secs_f64();
         state.completions_per_second +=
             (throughput - state.completions_per_second) * THROUGHPUT_SMOOTHING_FACTOR;
         let is_congested = state.late_count * 4 > state.completed_count * 3;
         state.congested_window_count =
             if is_congested { state.congested_window_count + 1 } else { 0 };
+        let has_timed_out = state.timed_out_count * 2 > state.completed_count;
         if self.has_refused.swap(false, Relaxed)
+            || has_timed_out
             || state.congested_window_count >= MIN_CONGESTED_WINDOW_COUNT
         {
             state.limited_until = now + RECOVERY_DURATION;
         }
-        let limit = (state.completions_per_second * self.target_latency.as_secs_f64()) as usize;
-        self.limit.store(
-            if now < state.limited_until { limit.max(MIN_LIMIT) } else { NO_LIMIT },
-            Relaxed,
-        );
+        let is_limited = now < state.limited_until;
+        state.is_degraded = is_limited && (state.is_degraded || has_timed_out);
+        let (latency, min_limit) = match state.is_degraded {
+            true => (DEGRADED_LATENCY, MIN_DEGRADED_LIMIT),
+            false => (self.target_latency, MIN_LIMIT),
+        };
+        let limit = min_limit.max((state.completions_per_second * latency.as_secs_f64()) as usize);
+        state.is_degraded &= limit < MIN_LIMIT;
+        self.limit.store(if is_limited { limit } else { NO_LIMIT }, Relaxed);
+        (state.stored_count, state.timed_out_count) = (0, 0);
         (state.window_start, state.completed_count, state.late_count) = (now, 0, 0);
     }
 }
@@ -111,12 +138,19 @@ impl Admission {
 pub struct InFlightPut {
     admission: Arc<Admission>,
     start: Instant,
+    stored_at: Option<Instant>,
+}
+
+impl InFlightPut {
+    pub fn record_append(&mut self) {
+        self.stored_at = Some(Instant::now());
+    }
 }
 
 impl Drop for InFlightPut {
     fn drop(&mut self) {
         self.admission.in_flight_count.fetch_sub(1, Relaxed);
-        self.admission.record_completion(self.start);
+        self.admission.record_completion(self.start, self.stored_at);
     }
 }
 
@@ -167,9 +201,10 @@ mod tests {
                 }
                 tokio::time::advance(Duration::from_millis(1)).await;
                 for _ in 0..self.capacity_per_ms {
-                    if let Some(put) =
+                    if let Some(mut put) =
                         self.queue.pop_front_if(|put| put.start.elapsed() >= UNLOADED_LATENCY)
                     {
+                        put.record_append();
                         summary.completed_count += 1;
                         summary.max_latency = summary.max_latency.max(put.start.elapsed());
                     }
@@ -200,6 +235,23 @@ mod tests {
         assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
         drop(stalled_puts);
         assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn append_timeouts_lower_the_limit_and_commit_timeouts_do_not() {
+        for (is_stored, expected_limit) in [(false, MIN_DEGRADED_LIMIT), (true, NO_LIMIT)] {
+            let mut model = Model::new(50);
+            for _ in 0..10 {
+                let mut put = model.admission.track_put();
+                if is_stored {
+                    put.record_append();
+                }
+                tokio::time::advance(Duration::from_millis(1800)).await;
+            }
+            assert_eq!(model.admission.limit.load(Relaxed), expected_limit);
+            model.run_load(500, |_| 40).await;
+            assert_eq!(model.run_load(500, |_| 40).await.refused_count, 0);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -65,7 +65,7 @@ impl ObjectStore {
         }
 
         let (data, deadline) = reader.read_chunk().await?;
-        let guard = BodyGuard { _in_flight: Some(self.admission.track_put()), _open_blob: None };
+        let mut in_flight = self.admission.track_put();
         let digest = self.md5_batcher.submit_body(data.clone());
         let content = if data.is_empty() {
             Content::Empty
@@ -73,6 +73,8 @@ impl ObjectStore {
             let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
             Content::Inline { blob_id, chunk: self.write_chunk(&owner, data, deadline).await? }
         };
+        in_flight.record_append();
+        let guard = BodyGuard { _in_flight: Some(in_flight), _open_blob: None };
         Ok(StoredBody { content, md5: digest.wait_for_digest().await, deadline, guard })
     }
 

@@ -1,0 +1,46 @@
+# Overload control in the gateway
+
+The first gateway refused only when declared body sizes reached 1 GiB. Thumbnails never reached it,
+and 128 stalled uploaders of long bodies did.
+
+## When to refuse
+
+A fixed concurrency limit refuses during a failover, when one node's shards hold thousands of PUTs
+and the rest are healthy. So no limit exists until three quarters of PUTs exceed 70 ms for 300 ms.
+The limit is then throughput times 70 ms, and at least 1,024, so that 1,000 closed-loop uploaders
+are never refused. Fault tests found two mistakes in that rule:
+
+- With six disks of 20 MB/s and 2,000 uploaders, the minimum was 8 s of disk work. Nearly every
+  append expired: 105 PUTs succeeded in 4 s, against 1,040 with 32 uploaders. The minimum now yields
+  once most appends time out, and only stored bodies count as throughput.
+- One sick shard's timeouts counted as congestion, and 13 of 301 PUTs to other shards were refused.
+  Commits over 500 ms are now left to the shard's own backpressure.
+
+## Refusals are not free
+
+Thumbnails on 4 cores, 50,000/s offered with two retries over 10,000 connections. The closed-loop
+peak was 13,000-15,200/s.
+
+| Refusals are sent | Completed per second | Refusal p99 |
+|---|---|---|
+| At once | 2,959, 2,546, 2,473 | 270-340 ms |
+| Within a tenth of the CPU, at an assumed 20 us each (e5a079d) | 4,478, 2,545, 4,264 | 485-561 ms |
+| After 24 times the measured scheduling delay (chosen) | 14,280, 10,922, 12,597 | 803-1,090 ms |
+
+A refusal cost about 65 us there, not 20, and each step of an admitted PUT waited in the run queue
+behind thousands of them. The chosen rule needs no calibration and adds one tick when CPUs are idle.
+It trades refusal latency for throughput.
+
+On the reference setup, with 10,000 closed-loop clients that retry at once, photos keep 75-82% of
+their peak rate (p99 264-293 ms, refusal p99 532-709 ms) and thumbnails 75-80% (p99 108-111 ms,
+refusal p99 152-161 ms). Every answer took under 1 s. **The targets of 85% and 100 ms are missed.**
+An open loop at three to four times the peak rate over 10,000 connections falls seconds behind its
+schedule, because delayed refusals occupy its connections; no PUT is then within 100 ms of schedule.
+
+## Memory
+
+A chunk is reserved after its first 8 KiB arrive, not on its declared size, and slow clients lose
+their reservations only when a pool is three quarters full. A connection's buffers and parity
+fragments are estimated, not reserved, and the estimate is too low in a burst: a 512 MiB budget
+peaked at 539 MiB, and 10,000 photo uploaders on one overloaded gateway reached 2.5 GiB against 2 GiB
+before the memory check was repeated at the first reservation.
