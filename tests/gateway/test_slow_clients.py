@@ -142,3 +142,18 @@ def test_sigterm_lets_a_running_upload_finish(tmp_path):
             assert receive_response(connection).status == 200
             wait_until(lambda: not is_running(pid), timeout_seconds=10)
         assert read_object(create_client(cluster, 1), "photos", "key") == PHOTO
+
+
+def test_stalled_connections_at_the_limit_are_closed_for_new_clients(tmp_path):
+    # This budget allows 744 connections.
+    with (
+        LocalCluster(tmp_path, "--gateway-args=--memory-budget 128MiB") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        for _ in range(800):
+            send_head(stack.enter_context(open_connection(client)), client, "PUT", "stalled", 1)
+        with open_connection(client) as connection:
+            send_head(connection, client, "PUT", "key")
+            assert receive_response(connection).status == 200

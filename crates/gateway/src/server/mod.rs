@@ -32,11 +32,16 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Also closes idle connections.
 const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds a connection's read buffer, and so a request's headers.
-const MAX_BUFFER_LENGTH: usize = 64 << 10;
-const MEMORY_BYTES_PER_CONNECTION: usize = MAX_BUFFER_LENGTH + (24 << 10);
+const MAX_BUFFER_LENGTH: usize = 32 << 10;
+/// A request holds one read buffer for its headers, and another for its body.
+const MEMORY_BYTES_PER_CONNECTION: usize = 2 * MAX_BUFFER_LENGTH + (24 << 10);
 /// At shutdown, busy clients get this long to see `Connection: close` before idle connections are
 /// closed, which could race with their next request.
 const CLOSE_NOTICE_DURATION: Duration = Duration::from_millis(500);
+/// Near the connection limit, a connection is closed after this many sweeps without a transfer,
+/// which together take longer than a request's timeout.
+const MAX_INACTIVE_SWEEP_COUNT: u32 = 4;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Server {
@@ -44,6 +49,7 @@ struct Server {
     max_connection_count: usize,
     connection_permits: Arc<Semaphore>,
     is_draining: AtomicBool,
+    sweeps: watch::Sender<()>,
 }
 
 /// Serves the S3 API until `shutdown` resolves, and then finishes the requests in progress.
@@ -60,6 +66,7 @@ pub async fn serve_s3(
         max_connection_count,
         connection_permits: Arc::new(Semaphore::new(max_connection_count)),
         is_draining: false.into(),
+        sweeps: watch::Sender::new(()),
     });
     // Each connection holds a receiver, and closes when it is signaled.
     let connections = watch::Sender::new(());
@@ -73,6 +80,7 @@ pub async fn serve_s3(
     tokio::select! {
         biased;
         () = announce_shutdown => {}
+        () = server.signal_sweeps() => {}
         () = server.accept_connections(listener, &connections) => {}
     }
     connections.send_replace(());
@@ -92,7 +100,12 @@ impl Server {
                 Ok(stream) => {
                     let (server, shutdown) = (self.clone(), connections.subscribe());
                     tokio::spawn(async move {
-                        server.serve_connection(stream, shutdown).await;
+                        let is_active = AtomicBool::new(true);
+                        tokio::select! {
+                            biased;
+                            () = server.serve_connection(stream, shutdown, &is_active) => {}
+                            () = server.wait_for_eviction(&is_active) => {}
+                        }
                         drop(permit);
                     });
                 }
@@ -104,10 +117,27 @@ impl Server {
         }
     }
 
+    fn is_near_limit(&self) -> bool {
+        self.connection_permits.available_permits() < self.max_connection_count / 10
+    }
+
+    async fn signal_sweeps(&self) {
+        loop {
+            sleep(SWEEP_INTERVAL).await;
+            self.sweeps.send_if_modified(|()| self.is_near_limit());
+        }
+    }
+
+    async fn wait_for_eviction(&self, is_active: &AtomicBool) {
+        let (mut sweeps, mut inactive_count) = (self.sweeps.subscribe(), 0);
+        while inactive_count < MAX_INACTIVE_SWEEP_COUNT && sweeps.changed().await.is_ok() {
+            inactive_count = if is_active.swap(false, Relaxed) { 0 } else { inactive_count + 1 };
+        }
+    }
+
     /// Near the connection limit, connections are not kept alive, so that new clients get in.
     fn should_close_connections(&self) -> bool {
-        let is_near_limit =
-            self.connection_permits.available_permits() < self.max_connection_count / 10;
+        let is_near_limit = self.is_near_limit();
         if is_near_limit {
             warn_rate_limited!(
                 max_connection_count = self.max_connection_count,
@@ -117,11 +147,16 @@ impl Server {
         is_near_limit || self.is_draining.load(Relaxed)
     }
 
-    async fn serve_connection(&self, stream: Box<dyn Stream>, mut shutdown: watch::Receiver<()>) {
+    async fn serve_connection(
+        &self,
+        stream: Box<dyn Stream>,
+        mut shutdown: watch::Receiver<()>,
+        is_active: &AtomicBool,
+    ) {
         let response_size = &AtomicU64::new(0);
         let should_evict =
             || self.handler.objects.should_evict_download(response_size.load(Relaxed));
-        let mut stream = ClientStream::new(stream, should_evict);
+        let mut stream = ClientStream::new(stream, should_evict, is_active);
         let service = service_fn(move |request| async move {
             let mut response =
                 self.handler.handle_request(request).await.map_err(io::Error::other)?;

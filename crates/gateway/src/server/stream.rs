@@ -2,6 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -13,15 +15,17 @@ use super::stall::{STALL_TIMEOUT, StallTimer};
 /// Replaces [`STALL_TIMEOUT`] while other clients need the response's memory.
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(250);
 
-pub struct ClientStream<F> {
+pub struct ClientStream<'a, F> {
     stream: Box<dyn Stream>,
     stall_timer: StallTimer,
     should_evict: F,
+    /// Set by every completed read or write.
+    is_active: &'a AtomicBool,
 }
 
-impl<F: Fn() -> bool> ClientStream<F> {
-    pub fn new(stream: Box<dyn Stream>, should_evict: F) -> Self {
-        Self { stream, stall_timer: StallTimer::new(EVICTION_TIMEOUT), should_evict }
+impl<'a, F: Fn() -> bool> ClientStream<'a, F> {
+    pub fn new(stream: Box<dyn Stream>, should_evict: F, is_active: &'a AtomicBool) -> Self {
+        Self { stream, stall_timer: StallTimer::new(EVICTION_TIMEOUT), should_evict, is_active }
     }
 
     fn check_stall<T>(
@@ -37,17 +41,19 @@ impl<F: Fn() -> bool> ClientStream<F> {
     }
 }
 
-impl<F: Unpin> AsyncRead for ClientStream<F> {
+impl<'a, F: Unpin> AsyncRead for ClientStream<'a, F> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let poll = Pin::new(&mut self.stream).poll_read(context, buffer);
+        self.is_active.fetch_or(poll.is_ready(), Relaxed);
+        poll
     }
 }
 
-impl<F: Fn() -> bool + Unpin> AsyncWrite for ClientStream<F> {
+impl<'a, F: Fn() -> bool + Unpin> AsyncWrite for ClientStream<'a, F> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context,
@@ -62,6 +68,7 @@ impl<F: Fn() -> bool + Unpin> AsyncWrite for ClientStream<F> {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.is_active.fetch_or(poll.is_ready(), Relaxed);
         self.check_stall(poll, context)
     }
 
