@@ -23,6 +23,7 @@ says otherwise. Its speed changed by more than 1.5x between rows, so compare onl
 | the same | 3,000 photos/s | 901, 893, 856 | 731, 780, 1,917 | Three of these six runs stalled, so the gain is uncertain |
 | MD5 in SIMD batches | 3,000 photos/s | 731, 780, 1,917 | 449, 506, 598 | Yes |
 | Poll a connection again when it wakes itself | photos, reference setup | 573, 576, 566 | 546, 520, 481 | Yes; no gain for thumbnails |
+| 32 KiB connection buffers instead of 64 KiB, after the table above was measured | photos, closed loop | 610, 657, 645 | 715, 692, 624 | Yes, to hold the memory budget |
 | Append in a task of its own | thumbnails, closed loop | 169, 166, 173 | 178, 178, 173 | No |
 | Allocator never returns memory | photos, closed loop | 634, 616, 684 | 630, 648, 679 | No: faults fell from 0.6 per photo to 0, CPU did not |
 | 3 threads instead of 8 | thumbnails, closed loop | 167, 161, 174 | 157, 154, 164 | No: throughput fell by 2-7% |
@@ -42,4 +43,4 @@ The photo profile is flat: kernel copies 14%, MD5 9%, wakeups 7%, page allocatio
 4%, erasure coding 3%, the copy out of hyper's buffer 3%. Many hot instructions are the first load
 from a request's state, which suggests cache misses after each wait. Two guesses were wrong: timers
 did not matter, and signing key derivation is small (all of SHA-256 is 1.3% of a thumbnail), so it
-is not cached. Untried: 256 KiB connection buffers, and a PUT path that bypasses `s3s`.
+is not cached. Untried: a PUT path that bypasses `s3s`.

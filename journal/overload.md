@@ -12,7 +12,8 @@ are never refused. Fault tests found two mistakes in that rule:
 
 - With six disks of 20 MB/s and 2,000 uploaders, the minimum was 8 s of disk work. Nearly every
   append expired: 105 PUTs succeeded in 4 s, against 1,040 with 32 uploaders. The minimum now yields
-  once most appends time out, and only stored bodies count as throughput.
+  once most appends time out, and only stored bodies count as throughput. After 4 s of that load,
+  one run completed 242 PUTs/s, and its slowest answer took 1.94 s.
 - One sick shard's timeouts counted as congestion, and 13 of 301 PUTs to other shards were refused.
   Commits over 500 ms are now left to the shard's own backpressure.
 
@@ -41,6 +42,7 @@ schedule, because delayed refusals occupy its connections; no PUT is then within
 
 A chunk is reserved after its first 8 KiB arrive, not on its declared size, and slow clients lose
 their reservations only when a pool is three quarters full. A connection's buffers and parity
-fragments are estimated, not reserved, and the estimate is too low in a burst: a 512 MiB budget
-peaked at 539 MiB, and 10,000 photo uploaders on one overloaded gateway reached 2.5 GiB against 2 GiB
-before the memory check was repeated at the first reservation.
+fragments are estimated, not reserved, and the first estimate missed that a request holds two read
+buffers. With 64 KiB buffers, 10,000 photo uploaders on one overloaded gateway reached 2,585 MiB
+against a budget of 2,048 MiB, and 2,179 MiB with the memory check repeated at the first reservation.
+With 32 KiB buffers they reach 1,327 and 1,443 MiB.

@@ -34,7 +34,8 @@ impl Lane {
     const COUNT: usize = 4;
 }
 
-/// A request type. The high byte of `ID` names the service: 1 storage, 2 consensus, 3 node.
+/// A request type. The high byte of `ID` names the service: 1 storage, 2 consensus, 3 node,
+/// 4 controller, 5 maintenance.
 pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ID: u16;
     const LANE: Lane;
