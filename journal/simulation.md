@@ -1,0 +1,77 @@
+# The seeded simulation
+
+## Problem
+
+The failures that break a promise need several rare events in one order. Real processes give a few
+such orders a minute, cannot lose a page cache, and never repeat one. The simulation runs the
+production crates instead, for about 25 simulated seconds per seed.
+
+## Design
+
+Each process is one paused, single-threaded Tokio runtime, and all advance in steps of 4 ms. Dropping
+a runtime is SIGKILL. Not stepping it is SIGSTOP, or a suspended machine if its clock is not advanced
+afterward. Two other designs were considered and not built. One shared runtime cannot kill the tasks
+of a single process. `turmoil` has the same structure as ours, but the disk model, the pauses with a
+stopped clock and the duplicated frames would still have been ours to write.
+
+Each seed enables a random subset of the faults, so that frequent outages do not mask rare faults.
+
+## What went wrong while building it
+
+- **Replay broke.** Four of eight failing seeds took another course when replayed. Tokio wakes the
+  receivers of a `watch` channel in an order that it draws from the operating system's randomness.
+  Seeding that needs `--cfg tokio_unstable` for the whole workspace. The binary now replaces
+  `getrandom`, and each seed gets its own process.
+- **Random faults missed real defects.** See the first column of results below. Each miss got a
+  fault or a client behaviour that aims at it.
+
+## Evidence that the checks can fail
+
+Each defect was put into a scratch copy. Cells are failing seeds of the seeds run. The two columns
+are different builds.
+
+| Defect | At first | Finally | How it shows | Added for it |
+|---|--:|--:|---|---|
+| Storage acknowledges before the sync | 1 of 64 | 9 of 100 | `fsck` finds unreadable chunks (8) | `PowerLossDuringSync` |
+| The Raft log acknowledges before the sync | 1 of 64 | 7 of 100 | not linearizable (4), an undamaged log is rejected (3) | the same |
+| No directory sync for a group file | 27 of 64 | 34 of 100 | redundancy never returns (27), a key is unreadable (7) | |
+| No directory sync for a Raft log file | 21 of 64 | 28 of 100 | wrong answers (9), an undamaged log is rejected (14), no recovery (5) | |
+| Reads skip the ReadIndex quorum | 0 of 64 | 3 of 100 | not linearizable | `StaleLeader` |
+| No deduplication | 64 of 64 | 99 of 100 | applied twice (58), not linearizable (41) | |
+| A restarted replica votes at once | 8 of 64 | 9 of 100 | wrong answers | |
+| Apply ignores the fence | 1 of 64 | 6 of 100 | `fsck` finds unreadable chunks | `SuspensionAcrossCollection` |
+| A failed sync counts as a success | 5 of 64 | 9 of 100 | an undamaged log is rejected | |
+| The leader appends expired commands | 0 of 264 | 5 of 400 | late commit | a second PUT after a failed one |
+
+An isolated leader steps down about when its successor is elected, so the stale read needed a pause
+together with a partition. A paused gateway's deadline expires before it proposes, so the fence is
+tested with a stopped clock. Late commits on hot keys were presumably overwritten before a read.
+
+The weakest rows are 1% to 3% a seed. The 48 fixed seeds of the test suite can miss such a defect, so
+run a thousand after a protocol change.
+
+## Bugs found
+
+None lost acknowledged data or gave a wrong answer.
+
+| Bug | Fix |
+|---|---|
+| A learner of an idle group was never promoted. After its snapshot it stayed in Raft's probe state until the next append. | 33f9a9a |
+| A dead voter's replacement was promoted before the removal. With two of four voters then lost, two intact replicas had no quorum. | b68e78c |
+| That fix was too broad. It also removed a voter that was only partitioned, and one lost disk then ended a group of two. | b8e1150 |
+| During a drain, a wiped voter that was not yet marked down was kept, and a healthy one was removed (5 of 3,000 seeds). | fff7970 |
+| After transient EIO a disk stayed failed, because only an append cleared the flag and a lost disk gets none. Every PUT was refused (3 of 2,000 seeds). | 9975b13 |
+| A bucket lookup and its operation each had a full timeout, so an answer took 3 s. | d511bea |
+
+Before the rule for old disks existed, 11 of the first 60 seeds failed: eight with a panic in `raft`
+on a regressed log, and three with histories that were not linearizable.
+
+## The long run
+
+`run --seed-count 10000` passed seeds 0 to 9,999, on the production code of fff7970 with the
+simulation of 0faa13b. It covered 72 simulated hours, 359,869 faults, 2.6 million answered PUT
+attempts, 155,000 elections, 2.4 million group collections and 969,000 rebuilt fragments. A seed
+cost 0.86 CPU-seconds, on a busy machine and without link-time optimization.
+
+The progress check includes one operator action. If a group is still blocked 4 s after the faults
+end, and an index node may have lost a replica, the undamaged nodes are declared intact.
