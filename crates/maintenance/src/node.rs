@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use groupstore_commit_log::Disk;
-use groupstore_controller::{ControllerClient, ControllerError, NodeDescriptor};
+use groupstore_controller::{ControllerClient, ControllerError, DiskReport, NodeDescriptor};
 use groupstore_rpc::{Request, Router};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
@@ -20,7 +20,7 @@ use crate::shard::supervise_shard;
 type Workers = Arc<BTreeMap<DiskId, Arc<DiskWorker>>>;
 
 /// Registers the node, opens `disks` (each with its directory ID), adds every storage and
-/// maintenance handler to `router`, and spawns the heartbeats and the workers.
+/// maintenance handler to `router`, and spawns the heartbeats and the workers. Fails if no disk opens.
 ///
 /// The caller serves `router`, and restarts the node when the controller client requests it.
 pub async fn start_storage_node(
@@ -36,18 +36,35 @@ pub async fn start_storage_node(
     let registration = controller.register_node(node_id, descriptor, directory_ids);
     let map = registration.await.map_err(ControllerError::from)?;
     let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
-    let mut workers = BTreeMap::new();
+    let (mut workers, mut failed_disks, disk_count) = (BTreeMap::new(), Vec::new(), disks.len());
     for (directory_id, disk) in disks {
         let (disk_id, entry) = map.find_disk(directory_id).ok_or_else(|| {
             io::Error::other(format!("directory_id={directory_id} was not registered"))
         })?;
         let worker = DiskWorker::open(disk, disk_id, entry.incarnation, volume_options, now_ms);
-        workers.insert(disk_id, Arc::new(worker.await?));
+        match worker.await {
+            Ok(worker) => drop(workers.insert(disk_id, Arc::new(worker))),
+            Err(error) if failed_disks.len() + 1 == disk_count => return Err(error.into()),
+            Err(error) => {
+                tracing::error!(%disk_id, %error, "cannot open the disk; running without it");
+                failed_disks.push(DiskReport {
+                    disk_id,
+                    space: Default::default(),
+                    has_failed: true,
+                });
+            }
+        }
     }
 
     let workers = Workers::new(workers);
     let reporters = workers.clone();
-    let report_disks = move || reporters.values().map(|worker| worker.create_report()).collect();
+    let report_disks = move || {
+        reporters
+            .values()
+            .map(|worker| worker.create_report())
+            .chain(failed_disks.clone())
+            .collect()
+    };
     let maps = controller.start_heartbeats(node_id, map, report_disks);
     let context = Arc::new(Context::new(controller, maps, options));
     for worker in workers.values() {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
+use groupstore_controller::ClusterMap;
 use groupstore_controller::catalog::{self, BucketSummary};
 use groupstore_controller::protocol::Query;
-use groupstore_controller::{ClusterMap, DiskState};
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
 use groupstore_maintenance::{MaintenanceStatus, fetch_status, request_pass};
 use groupstore_storage::ScanMode;
@@ -148,8 +148,7 @@ fn check_all_finished(map: &ClusterMap, status: &MaintenanceStatus) -> anyhow::R
              `groupstore admin fsck --read-data`"
         );
         anyhow::ensure!(
-            status.disks.contains_key(disk_id)
-                || !matches!(disk.state, DiskState::Active | DiskState::Draining),
+            status.disks.contains_key(disk_id) || !disk.provides_redundancy(),
             "the pass is incomplete: node {name} did not answer; repeat it when the node is up"
         );
     }

@@ -14,14 +14,9 @@ fn compute_used_fraction(space: DiskSpace) -> f64 {
 }
 
 fn compute_mean_used_fraction(map: &ClusterMap) -> f64 {
-    let mut total = DiskSpace::default();
-    for disk in map.disks.values() {
-        if disk.state == DiskState::Active && map.nodes[&disk.node_id].is_up {
-            total.capacity_bytes = total.capacity_bytes.saturating_add(disk.space.capacity_bytes);
-            total.free_bytes = total.free_bytes.saturating_add(disk.space.free_bytes);
-        }
-    }
-    compute_used_fraction(total)
+    let active_disks = map.disks.values().filter(|disk| disk.state == DiskState::Active);
+    let disks = active_disks.filter(|disk| map.nodes[&disk.node_id].is_up);
+    compute_used_fraction(disks.map(|disk| disk.space).sum())
 }
 
 /// `space` is the disk's own measurement, which is newer than the one in `map`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use futures::future::join_all;
-use groupstore_controller::{ClusterMap, DiskState};
+use groupstore_controller::{ClusterMap, DiskEntry};
 use groupstore_index::maintenance::GroupRanges;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
@@ -172,12 +172,6 @@ impl Pass {
     }
 }
 
-/// Whether the disk's fragments count toward redundancy.
-fn is_in_service(map: &ClusterMap, disk_id: DiskId) -> bool {
-    let state = map.disks.get(&disk_id).map(|disk| disk.state);
-    matches!(state, Some(DiskState::Active | DiskState::Draining))
-}
-
 /// Returns the chunk's urgency and the indexes of the fragments to rebuild, if there are any.
 fn plan_repair(
     map: &ClusterMap,
@@ -187,7 +181,8 @@ fn plan_repair(
 ) -> Option<(Urgency, Vec<u8>)> {
     let (mut indexes, mut lost_count) = (Vec::new(), 0);
     for (index, location) in (0..).zip(&chunk.locations) {
-        let is_lost = defects.contains_key(location) || !is_in_service(map, location.disk_id);
+        let is_lost = defects.contains_key(location)
+            || !map.disks.get(&location.disk_id).is_some_and(DiskEntry::provides_redundancy);
         lost_count += u8::from(is_lost);
         indexes.extend((is_lost || must_move(location)).then_some(index));
     }
