@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -17,6 +17,8 @@ use super::quarantine::{begin_quarantine, finish_quarantine};
 use super::{NodeOptions, lifecycle};
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);
+/// Longer than an election or a leadership transfer.
+const UNREADY_DELAY: Duration = Duration::from_secs(5);
 const MIN_DOWN_TIMEOUT: Duration = Duration::from_millis(100);
 /// What write buffers, recent Raft entries and queues take from the memory budget.
 const RESERVED_MEMORY: ByteSize = ByteSize::mib(768);
@@ -104,10 +106,14 @@ impl Options {
 
         // A rolling restart may stop the next node only once every replica here votes again.
         let track_readiness = async {
+            let mut ready_at = None;
             loop {
                 let replicas = consensus.get_status().await.replicas;
                 let is_voting = replicas.iter().all(|replica| replica.waiting_for.is_none());
-                lifecycle::set_serving(is_voting && node.controller.get_cached_map().is_some());
+                if is_voting && node.controller.get_cached_map().is_some() {
+                    ready_at = Some(Instant::now());
+                }
+                lifecycle::set_serving(ready_at.is_some_and(|time| time.elapsed() < UNREADY_DELAY));
                 tokio::time::sleep(READINESS_INTERVAL).await;
             }
         };
