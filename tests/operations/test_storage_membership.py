@@ -55,6 +55,26 @@ def test_replaced_disk_and_wiped_node_supersede_their_old_identities(tmp_path):
         verify_objects()
 
 
+def test_node_starts_without_an_unopenable_disk_and_takes_it_back(tmp_path):
+    def list_failures():
+        return [disk["has_failed"] for disk in cluster.list_reported("storage", "disks")[0]]
+
+    with OperatedCluster(tmp_path, "--disks-per-node=2") as cluster, cluster.run_load():
+        node = cluster.get_node("storage-0")
+        disk = Path(node["data_directory"], "disk-0")
+        cluster.stop_node(node)
+        detached = disk.rename(tmp_path / "detached")
+        disk.touch()
+        cluster.start_node(node)
+        cluster.wait_for_writes(node)
+        assert list_failures() == [True, False]
+        cluster.stop_node(node)
+        disk.unlink()
+        detached.rename(disk)
+        cluster.start_node(node)
+        assert list_failures() == [False, False]
+
+
 def test_lost_node_returns_with_a_new_incarnation(tmp_path):
     with OperatedCluster(tmp_path, "--index-args=--repair-delay=1s") as cluster, cluster.run_load():
         node = cluster.get_node("storage-0")

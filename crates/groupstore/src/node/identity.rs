@@ -1,5 +1,6 @@
 //! The identity that ties a data directory to its node and cluster.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use groupstore_commit_log::{Disk, LocalDisk, read_state_file, write_state_file};
 use groupstore_controller::Role;
 use groupstore_runtime::Environment;
 use groupstore_types::NodeId;
+use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
@@ -30,6 +32,9 @@ pub fn generate_node_id(environment: &Environment) -> NodeId {
 
 impl Node {
     /// Locks the directories. An empty one gets a new identity, under the others' node ID.
+    ///
+    /// A directory that fails with an OS error is omitted if another one identifies the node. The
+    /// controller then treats it as a failed disk.
     pub(super) async fn open_directories(
         &self,
         paths: &[impl AsRef<Path>],
@@ -37,10 +42,12 @@ impl Node {
         let environment = self.client().environment();
         let (cluster_id, role) = (self.client().secret().cluster_id, self.descriptor.role);
         let mut node_id = None;
-        let mut opened = Vec::new();
+        let (mut opened, mut disk_errors) = (Vec::new(), Vec::new());
         for path in paths.iter().map(AsRef::as_ref) {
             let open = async {
                 let disk: Arc<dyn Disk> = Arc::new(LocalDisk::open(path)?);
+                // Detects a filesystem that was remounted read-only after an error.
+                access(path, Access::WRITE_OK).map_err(io::Error::from)?;
                 let identity: Option<Identity> = read_state_file(&*disk, FILE_NAME).await?;
                 if let Some(found) = identity {
                     ensure!(
@@ -68,10 +75,18 @@ impl Node {
                 }
                 Ok((disk, identity))
             };
-            opened.push(
-                open.await
-                    .with_context(|| format!("cannot open data directory {}", path.display()))?,
-            );
+            let describe_failure = || format!("cannot open data directory {}", path.display());
+            match open.await.with_context(describe_failure) {
+                Ok(directory) => opened.push(directory),
+                Err(error) if error.downcast_ref().and_then(io::Error::raw_os_error).is_some() => {
+                    disk_errors.push(error)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        for error in disk_errors {
+            ensure!(node_id.is_some(), error);
+            tracing::error!("{error:#}; starting without this disk");
         }
 
         let node_id = node_id.unwrap_or_else(|| generate_node_id(environment));
