@@ -111,9 +111,15 @@ impl<'a> Planner<'a> {
             self.add_replica_count(learner, 1);
             members.push(learner);
         }
+        let cannot_return = |id| !self.map.nodes.contains_key(&id) || self.map.is_superseded(id);
         let rank_voter = |id: &NodeId| {
             let is_unreachable = !self.reachable.contains(id);
-            (self.is_leaving(*id), is_unreachable, self.rank_node(*id, &members))
+            (
+                cannot_return(*id),
+                self.is_leaving(*id),
+                is_unreachable,
+                self.rank_node(*id, &members),
+            )
         };
         let surplus = group
             .voters
@@ -125,7 +131,6 @@ impl<'a> Planner<'a> {
         // The order ensures that one more lost disk cannot end the quorum for good; see
         // `journal/replica-moves.md`.
         let is_complete = members.iter().all(|node_id| self.reachable.contains(node_id));
-        let cannot_return = |id| !self.map.nodes.contains_key(&id) || self.map.is_superseded(id);
         let is_undecided = |id: &NodeId| {
             !self.reachable.contains(id) && self.map.nodes.get(id).is_some_and(|node| node.is_up)
         };

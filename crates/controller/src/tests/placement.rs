@@ -141,4 +141,7 @@ fn unreachable_voter_is_removed_before_the_promotion_only_if_it_cannot_return() 
     map.nodes.insert(NodeId(4), describe_node(3, None).1.into());
     assert_eq!(plan_step(&map, &[1, 2, 3], &[3]), Some(Step::Remove(NodeId(3))));
     assert_eq!(plan_step(&map, &[1, 2], &[3]), Some(Step::Promote(NodeId(4))));
+    add_node(&mut map, 5, None);
+    map.nodes.get_mut(&NodeId(5)).unwrap().is_up = false;
+    assert_eq!(plan_step(&map, &[1, 2, 3, 5], &[3, 5]), Some(Step::Remove(NodeId(3))));
 }
