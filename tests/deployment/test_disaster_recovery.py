@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -40,6 +41,17 @@ def list_incarnations(paths):
     return {int(path.stem, 16) >> 32 for path in paths}
 
 
+def read_bucket_ids(paths, key):
+    """The record header of a fragment starts with its bucket ID, a varint, and its key."""
+    pattern = rb"R\x01.{14}([\x80-\xff]{0,4}[\x00-\x7f])" + re.escape(
+        bytes([len(key)]) + key.encode()
+    )
+    varints = (varint for path in paths for varint in re.findall(pattern, path.read_bytes(), re.S))
+    return {
+        sum((byte & 127) << 7 * index for index, byte in enumerate(varint)) for varint in varints
+    }
+
+
 def replace_index_nodes(cluster, *names):
     for name in names:
         shutil.rmtree(cluster.directory / name)
@@ -72,6 +84,7 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
     cluster.start_nodes("storage-3")
     cluster.client.create_bucket(Bucket="newer")
     put_objects(cluster, ["newer"], bucket="newer")
+    (old_bucket_id,) = read_bucket_ids(list_group_files(cluster), "newer")
     restore = ["restore", backup, "--accept-data-loss"]
 
     # The second restore of one backup must not reuse the IDs that the first one issued.
@@ -99,6 +112,11 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
         keys = [f"restore-{restore_index}-{index}" for index in range(20)]
         put_objects(cluster, keys, bucket="newer")
         assert_objects(cluster, keys, bucket="newer")
+        (bucket_id,) = read_bucket_ids(list_group_files(cluster), keys[0])
+        assert bucket_id > old_bucket_id
+        old_bucket_id = bucket_id
+        refusal = cluster.run_on_index("admin", "reclaim", flag="--join", expected_status=1)
+        assert "reclamation is on hold" in refusal
 
         status = get_status(cluster)
         assert "reclamation is on hold" in str(status["problems"])
