@@ -31,7 +31,7 @@ pub enum Command {
     Init {
         #[command(flatten)]
         secret: SecretOptions,
-        /// The RPC addresses of all initial index nodes; the first ones host the controller
+        /// The RPC addresses of all initial index nodes
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
         index_nodes: Vec<String>,
         /// Where to write the generated root access key and secret key
