@@ -29,6 +29,28 @@ struct Cache<T> {
     create_query: fn(String) -> Query,
 }
 
+impl<T> Cache<T> {
+    /// Stores the result of `query` unless a concurrent query stored a newer one, so a delayed
+    /// answer cannot restore a revoked key. A recovered controller may have a lower version.
+    async fn update_entry(
+        &self,
+        name: String,
+        query: impl Future<Output = Result<(u64, Option<Arc<T>>), GatewayError>>,
+    ) -> Result<Option<Arc<T>>, GatewayError> {
+        let initial_version = self.entries.read().get(&name).map(|entry| entry.0);
+        let (version, value) = query.await?;
+        let mut entries = self.entries.write();
+        let cached_version = entries.get(&name).map(|entry| entry.0);
+        if cached_version == initial_version || cached_version <= Some(version) {
+            match &value {
+                Some(value) => entries.insert(name, (version, value.clone())),
+                None => entries.remove(&name),
+            };
+        }
+        Ok(value)
+    }
+}
+
 pub struct Catalog {
     controller: ControllerClient,
     buckets: Cache<Bucket>,
@@ -125,13 +147,8 @@ impl Catalog {
         cache: &Cache<T>,
         name: String,
     ) -> Result<Option<Arc<T>>, GatewayError> {
-        let (version, value): (u64, Option<Arc<T>>) =
-            self.run_query((cache.create_query)(name.clone())).await?;
-        match &value {
-            Some(value) => cache.entries.write().insert(name, (version, value.clone())),
-            None => cache.entries.write().remove(&name),
-        };
-        Ok(value)
+        let query = self.run_query((cache.create_query)(name.clone()));
+        cache.update_entry(name, query).await
     }
 
     async fn run_command<R: DeserializeOwned>(&self, command: Command) -> Result<R, GatewayError> {
@@ -143,4 +160,19 @@ impl Catalog {
         let query = protocol::Query::Catalog(query);
         Ok(deduct_from_timeout(self.controller.run_query(&query, start_deadline())).await?)
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn delayed_answer_does_not_replace_a_newer_entry() {
+    let cache = Cache { entries: RwLock::default(), create_query: Query::GetKey };
+    let create_answer = async |version| Ok((version, Some(Arc::new(()))));
+    let delayed_query = async {
+        cache.update_entry("key".into(), create_answer(2)).await?;
+        create_answer(1).await
+    };
+    cache.update_entry("key".into(), delayed_query).await.unwrap();
+    assert_eq!(cache.entries.read()["key"].0, 2);
+    cache.update_entry("key".into(), create_answer(1)).await.unwrap();
+    assert_eq!(cache.entries.read()["key"].0, 1);
 }
