@@ -121,18 +121,27 @@ impl Housekeeper {
         let mut buckets = self.catalog.list_buckets().await?;
         buckets.retain(|bucket| bucket.has_lifecycle_rules);
         passes.retain(|id, _| buckets.iter().any(|bucket| bucket.id == *id));
-        for summary in buckets {
-            let now_unix_ms = self.objects.environment().system.get_unix_time_ms();
-            let Some(bucket) = self.catalog.fetch_bucket(&summary.name).await? else { continue };
-            let pass = (now_unix_ms / DAY_MS, bucket.lifecycle_rules.clone());
-            if passes.get(&bucket.id) != Some(&pass) {
-                for rule in bucket.lifecycle_rules.iter().filter(|rule| rule.is_enabled) {
-                    let scan = RuleScan { housekeeper: self, bucket: &bucket, rule, now_unix_ms };
-                    scan.abort_uploads().await?;
-                    self.visit_shards(|shard_id| scan.expire_objects(shard_id)).await?;
-                }
-                passes.insert(bucket.id, pass);
+        for bucket in buckets {
+            log_failure("lifecycle", self.scan_bucket(&bucket.name, passes).await);
+        }
+        Ok(())
+    }
+
+    async fn scan_bucket(
+        &self,
+        name: &str,
+        passes: &mut LifecyclePasses,
+    ) -> Result<(), GatewayError> {
+        let now_unix_ms = self.objects.environment().system.get_unix_time_ms();
+        let Some(bucket) = self.catalog.fetch_bucket(name).await? else { return Ok(()) };
+        let pass = (now_unix_ms / DAY_MS, bucket.lifecycle_rules.clone());
+        if passes.get(&bucket.id) != Some(&pass) {
+            for rule in bucket.lifecycle_rules.iter().filter(|rule| rule.is_enabled) {
+                let scan = RuleScan { housekeeper: self, bucket: &bucket, rule, now_unix_ms };
+                scan.abort_uploads().await?;
+                self.visit_shards(|shard_id| scan.expire_objects(shard_id)).await?;
             }
+            passes.insert(bucket.id, pass);
         }
         Ok(())
     }
