@@ -54,3 +54,10 @@ fences on the shards, then reads the catalog, and lifts those without a current 
 All steps are idempotent, so the choice of a worker only avoids waste. A lease in the controller
 would add a log write per gateway per interval. The live gateway with the lowest ID needs none.
 A lifecycle scan keeps its position in memory, so a change of gateway restarts that day's scan.
+
+## Retries across a bucket's re-creation
+
+The request ID and the shard both depended on the bucket ID. After a PUT, a DELETE, DeleteBucket,
+CreateBucket and a newer PUT, a retry of the first PUT was a new request, and overwrote the newer
+object. The request ID now covers the bucket's name, and the shard is the hash of the key alone, so
+the retry finds its record. The price is that equal keys of different buckets share a shard.

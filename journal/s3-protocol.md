@@ -9,8 +9,10 @@ ceph/s3-tests showed these gaps. Each is closed outside the library, which avoid
 | SigV2 headers have no date check | A captured request is valid forever | `signing.rs` |
 | `X-Amz-Expires` has no limit | Found by ceph/s3-tests | `signing.rs` |
 | `x-amz-` query parameters are ignored | Presigned uploads lose metadata and tags | `signing.rs` |
-| Oversized XML gets a 500, after it is read | Clients retry it | `auth.rs` |
-| The checksum of DeleteObjects is not verified | A corrupt body deletes other keys | `body.rs` |
+| Oversized, truncated or mismatched XML gets a 500 | Clients retry it | `xml_body.rs` |
+| SigV2 omits a repeated parameter from the signature | A presigned GET plus `&tagging&tagging` reads the tags | `signing.rs` |
+| botocore's SigV2 signs `/BUCKET/` but sends `/BUCKET` | Bucket operations fail. Always adding the slash would break the clients that sign what they send, so it is tried after a mismatch | `signing.rs` |
+| The checksum of DeleteObjects is not verified | A corrupt body deletes other keys | `xml_body.rs` |
 | Control characters are written raw into XML; HEAD never answers 206 | Unparsable listings | `response.rs` |
 
 Still open: `s3s` compares SigV2 header and URL signatures in variable time.
@@ -22,7 +24,10 @@ form 15 minutes after signing, whatever its policy says, and does not expand `${
 its size limit fixes only the first, so forms use `multer` and the policy parser of `s3s`.
 
 Streaming the file was not built: the PUT pipeline needs the size first. The file is buffered after
-authorization, up to 128 MiB, which holds any photo.
+authorization. Files first had a fixed 512 MiB outside `--memory-budget`, and XML had no total limit.
+They now share a pool inside the budget. It is not the upload pool: a form holds its file while the
+pipeline reserves chunks, so forms could fill that pool and then wait for one another. The price is
+a limit of 96 MiB per file at the default budget, down from 128 MiB.
 
 `multer` reads for as long as its source is ready, so the source yields after each read. The first
 version of that broke every short form: `multer` saw the data and the end in one poll and reported a

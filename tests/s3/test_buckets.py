@@ -1,8 +1,10 @@
 import datetime
+import json
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import LocalCluster, wait_until
+from local_cluster import BINARY, LocalCluster, wait_until
 from s3_clients import create_client, expect_error, list_keys, read_object, send_raw_request
 
 
@@ -97,3 +99,31 @@ def test_bucket_is_usable_after_a_gateway_dies_during_its_deletion(tmp_path):
         wait_until(lambda: not is_fenced())
         client.put_object(Bucket="photos", Key="photo", Body=b"photo")
         assert read_object(client, "photos", "photo") == b"photo"
+
+
+def test_cached_buckets_work_while_only_the_controller_has_no_quorum(tmp_path):
+    with LocalCluster(tmp_path, "--index-nodes=6", "--shards=1") as cluster:
+        clients = [create_client(cluster, gateway_index) for gateway_index in range(2)]
+        clients[0].create_bucket(Bucket="photos")
+        clients[1].put_object(Bucket="photos", Key="old", Body=b"old")
+        clients[1].create_bucket(Bucket="uncached")
+        status = subprocess.check_output([BINARY, "status", "--json", f"--cluster={tmp_path}"])
+        controller, shard = (group["voters"] for group in json.loads(status)["groups"])
+        names = sorted(controller, key=lambda name: name in shard)[:2]
+        assert len(set(shard) - set(names)) >= 2
+        nodes = [node for node in cluster.list_nodes() if node["name"] in names]
+        cluster.kill_nodes(nodes)
+        for round_index in range(4):
+            assert send_raw_request(cluster, "GET", "/uncached/photo")[0] == 503
+            for size in (100, 200 << 10, 5 << 20):
+                body = bytes([round_index]) * size
+                clients[0].put_object(Bucket="photos", Key="new", Body=body)
+                assert read_object(clients[1], "photos", "new") == body
+            clients[1].delete_object(Bucket="photos", Key="new")
+            with expect_error("NoSuchKey"):
+                read_object(clients[0], "photos", "new")
+            assert list_keys(clients[0], "photos") == ["old"]
+            assert read_object(clients[0], "photos", "old") == b"old"
+        for node in nodes:
+            cluster.restart_node(node)
+        wait_until(lambda: send_raw_request(cluster, "GET", "/uncached/photo")[0] == 404)

@@ -154,3 +154,23 @@ def test_virtual_host_names_the_bucket(cluster, signer, bucket):
     headers = {"Host": url.netloc}
     send_unsigned_request("PUT", f"{endpoint}/a/b?{url.query}", body=b"photo", headers=headers)
     assert read_object(signer, bucket, "a/b") == b"photo"
+
+
+def test_bucket_operations_in_the_path_style(signer, bucket):
+    rules = [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]
+    signer.create_bucket(Bucket=bucket)
+    signer.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": rules})
+    assert signer.get_bucket_cors(Bucket=bucket)["CORSRules"] == rules
+    signer.put_object(Bucket=bucket, Key="photo")
+    assert list_keys(signer, bucket) == ["photo"]
+    url = signer.generate_presigned_url("list_objects", {"Bucket": bucket})
+    assert b"<Key>photo</Key>" in send_unsigned_request("GET", url).data
+    assert send_unsigned_request("GET", url.replace(bucket, "another")).status == 403
+    signer.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "photo"}]})
+    signer.delete_bucket(Bucket=bucket)
+
+
+def test_repeated_parameter_does_not_select_another_operation(signer, bucket):
+    signer.put_object(Bucket=bucket, Key="photo", Tagging="a=b")
+    url = signer.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "photo"})
+    assert send_unsigned_request("GET", f"{url}&tagging&tagging").status in (400, 403)

@@ -6,11 +6,18 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
+from s3_clients import (
+    create_client,
+    expect_error,
+    list_keys,
+    read_object,
+    send_raw_request,
+    send_unsigned_request,
+)
 
 
 @contextlib.contextmanager
-def drop_first_response(cluster, intervene):
+def drop_first_response(cluster, intervene, expected_statuses=None):
     statuses = []
 
     class Proxy(BaseHTTPRequestHandler):
@@ -42,7 +49,7 @@ def drop_first_response(cluster, intervene):
             yield create_client(cluster, endpoint=f"http://127.0.0.1:{proxy.server_port}")
         finally:
             proxy.shutdown()
-    assert statuses == [statuses[0]] * 2
+    assert statuses == (expected_statuses or [statuses[0]] * 2)
 
 
 @pytest.fixture
@@ -115,3 +122,43 @@ def test_part_gets_its_original_response_after_an_abort(cluster, writer, target)
     etag = writer.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
     with drop_first_response(cluster, lambda: writer.abort_multipart_upload(**upload)) as client:
         assert client.upload_part(**upload, PartNumber=2, Body=b"part")["ETag"] == etag
+
+
+def test_retried_bucket_deletion_keeps_a_new_bucket_that_holds_objects(
+    cluster, writer, reader, bucket, target
+):
+    def recreate_bucket():
+        writer.create_bucket(Bucket=bucket)
+        writer.put_object(**target, Body=b"new")
+
+    # The gateway that receives the retry has cached the first bucket's ID.
+    assert list_keys(reader, bucket) == []
+    with (
+        drop_first_response(cluster, recreate_bucket, expected_statuses=[204, 409]) as client,
+        expect_error("BucketNotEmpty"),
+    ):
+        client.delete_bucket(Bucket=bucket)
+    assert read_object(reader, bucket, "photo") == b"new"
+
+
+def test_idempotency_header_does_not_override_the_parameter(cluster, writer, bucket, target):
+    path = f"/{bucket}/photo?Idempotency-Key=1"
+    assert send_raw_request(cluster, "PUT", path, b"old")[0] == 200
+    writer.put_object(**target, Body=b"new")
+    assert send_raw_request(cluster, "PUT", path, b"old", {"Idempotency-Key": "2"})[0] == 200
+    assert read_object(writer, bucket, "photo") == b"new"
+
+
+@pytest.mark.parametrize(("method", "body", "status"), [("PUT", b"old", 200), ("DELETE", b"", 204)])
+def test_retry_leaves_an_object_of_a_recreated_bucket_unchanged(
+    cluster, writer, bucket, target, method, body, status
+):
+    request = (cluster, method, f"/{bucket}/photo", body, {"Idempotency-Key": "1"})
+    assert send_raw_request(*request)[0] == status
+    for _ in range(3):
+        writer.delete_object(**target)
+        writer.delete_bucket(Bucket=bucket)
+        writer.create_bucket(Bucket=bucket)
+        writer.put_object(**target, Body=b"new")
+        assert send_raw_request(*request)[0] == status
+        assert read_object(writer, bucket, "photo") == b"new"

@@ -72,9 +72,9 @@ pub struct ObjectKey {
 }
 
 impl ObjectKey {
+    /// Ignores the bucket ID, so a retry finds its request record after its bucket was re-created.
     pub fn compute_shard(&self, shard_count: u16) -> ShardId {
-        let hash =
-            twox_hash::XxHash3_64::oneshot_with_seed(self.bucket_id.0.into(), self.key.as_bytes());
+        let hash = twox_hash::XxHash3_64::oneshot(self.key.as_bytes());
         ShardId((hash % u64::from(shard_count)) as u16)
     }
 }

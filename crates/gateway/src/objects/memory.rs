@@ -14,7 +14,7 @@ use crate::GatewayError;
 
 /// A connection holds this much without a reservation. The connection limit bounds the total.
 pub const MAX_UNRESERVED_LENGTH: usize = 8 << 10;
-const MAX_SHORT_BODY_SIZE: u64 = 1 << 20;
+pub const MAX_SHORT_BODY_SIZE: u64 = 1 << 20;
 /// The bytes that may wait for a pool, as a multiple of its capacity.
 const QUEUE_CAPACITY_FACTOR: usize = 4;
 
@@ -25,9 +25,13 @@ pub struct MemoryPool {
 }
 
 impl MemoryPool {
-    fn new(capacity: usize) -> Self {
+    pub fn new(capacity: usize) -> Self {
         let free_queue_bytes = Semaphore::new(capacity * QUEUE_CAPACITY_FACTOR);
         Self { capacity, free_bytes: Arc::new(Semaphore::new(capacity)), free_queue_bytes }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.capacity
     }
 
     /// Whether slow clients must give up their reservations.
@@ -47,6 +51,11 @@ impl MemoryPool {
         self.free_queue_bytes.available_permits() >= length
     }
 
+    pub fn try_reserve_bytes(&self, length: usize) -> Result<Reservation, GatewayError> {
+        let permit = self.free_bytes.clone().try_acquire_many_owned(length as u32);
+        Ok(Reservation(Some(permit.map_err(|_| GatewayError::Overloaded)?)))
+    }
+
     /// Waits in arrival order, unless the queue is full.
     pub async fn reserve_bytes(
         &self,
@@ -57,8 +66,8 @@ impl MemoryPool {
             return Ok(Reservation(None));
         }
         let length = length.min(self.capacity) as u32;
-        if let Ok(permit) = self.free_bytes.clone().try_acquire_many_owned(length) {
-            return Ok(Reservation(Some(permit)));
+        if let Ok(reservation) = self.try_reserve_bytes(length as usize) {
+            return Ok(reservation);
         }
         let _queued =
             self.free_queue_bytes.try_acquire_many(length).map_err(|_| GatewayError::Overloaded)?;
@@ -88,6 +97,7 @@ impl MemoryPools {
     }
 }
 
+#[derive(Default)]
 pub struct Reservation(Option<OwnedSemaphorePermit>);
 
 impl Reservation {

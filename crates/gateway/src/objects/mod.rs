@@ -22,6 +22,7 @@ use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::ShardId;
 use hashing::Md5Batcher;
 use memory::MemoryPools;
+pub(crate) use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
 pub use put::{BodyGuard, StoredBody};
 use tokio::time::Instant;
 
@@ -54,6 +55,8 @@ pub struct ObjectStore {
     admission: Arc<Admission>,
     upload_memory: MemoryPools,
     download_memory: MemoryPools,
+    /// For the bodies that are buffered as a whole.
+    pub(crate) buffer_memory: MemoryPool,
     chunk_length: u32,
 }
 
@@ -73,8 +76,9 @@ impl ObjectStore {
             index,
             md5_batcher: Md5Batcher::new(client.environment().clone()),
             admission: Admission::new(options.target_latency),
-            upload_memory: MemoryPools::new(5 * sixteenth, 5 * sixteenth),
-            download_memory: MemoryPools::new(2 * sixteenth, 4 * sixteenth),
+            upload_memory: MemoryPools::new(5 * sixteenth, 4 * sixteenth),
+            download_memory: MemoryPools::new(2 * sixteenth, 3 * sixteenth),
+            buffer_memory: MemoryPool::new(2 * sixteenth),
             chunk_length: options.chunk_length,
         })
     }

@@ -44,8 +44,14 @@ impl Api {
         Ok(ObjectKey { bucket_id: self.resolve_bucket(bucket).await?.id, key: key.into() })
     }
 
-    pub fn create_write<T>(&self, request: &S3Request<T>, object: ObjectKey) -> WriteRequest {
-        let request_id = derive_request_id(request, &object, self.objects.environment());
+    pub fn create_write<T>(
+        &self,
+        request: &S3Request<T>,
+        bucket: &str,
+        object: ObjectKey,
+    ) -> WriteRequest {
+        let request_id =
+            derive_request_id(request, bucket, &object.key, self.objects.environment());
         WriteRequest::new(object, request_id)
     }
 
@@ -81,6 +87,11 @@ macro_rules! implement_operations {
                 buckets::list_buckets(self, &request).await
             }
 
+            /// Never repeated: a bucket that was created again meanwhile is not the request's target.
+            async fn delete_bucket(&self, request: S3Request<DeleteBucketInput>) -> Reply<DeleteBucketOutput> {
+                buckets::delete_bucket(self, &request).await
+            }
+
             $(async fn $body_name(&self, mut request: S3Request<$body_input>) -> Reply<$body_output> {
                 let body = request.input.body.take();
                 let result = $body_module::$body_name(self, &request, body).await;
@@ -108,7 +119,6 @@ implement_operations! {
         acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput,
         acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput,
         buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput,
-        buckets::delete_bucket(DeleteBucketInput) -> DeleteBucketOutput,
         buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput,
         buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
         buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,

@@ -7,16 +7,14 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use groupstore_controller::catalog::{AccessKey, Permission};
-use http::header::CONTENT_LENGTH;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::path::S3Path;
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::MAX_XML_BODY_BYTES;
 use super::acl::{PublicCaller, reject_disabled_acl};
 use super::api::Api;
-use super::headers::{get_text, reject_unsupported};
+use super::headers::reject_unsupported;
 use super::signing::list_parameters;
 
 const SCOPED_BUCKET_OPERATIONS: [&str; 9] = [
@@ -112,15 +110,6 @@ impl S3Access for Api {
         reject_disabled_acl(self, context.headers())?;
         let version_id = list_parameters(context.uri()).find(|(name, _)| name == "versionId");
         check_version_id(version_id.as_ref().map(|(_, value)| &**value))?;
-        let length = get_text(context.headers(), CONTENT_LENGTH).and_then(|text| text.parse().ok());
-        if length > Some(MAX_XML_BODY_BYTES)
-            && !matches!(context.s3_op().name(), "PutObject" | "UploadPart")
-        {
-            return Err(s3_error!(
-                MaxMessageLengthExceeded,
-                "The XML exceeds {MAX_XML_BODY_BYTES} bytes."
-            ));
-        }
         reject_unsupported(context.headers())
     }
 }

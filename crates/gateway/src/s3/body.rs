@@ -9,20 +9,18 @@ use std::task::{Poll, ready};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http::{Method, Request};
+use http::Request;
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
 use s3s::{Body, S3Error, S3Request, S3Result, StdError, s3_error};
 
 use super::checksums::ExpectedDigest;
 use super::errors::create_client_error;
 use super::headers::get_text;
-use super::signing::find_parameter;
-use crate::operations::{BodySource, compute_body_digest};
+use crate::operations::BodySource;
 
-const MAX_BODY_SIZE: u64 = 5 << 30;
+pub const MAX_BODY_SIZE: u64 = 5 << 30;
 /// `s3s` holds a whole aws-chunked chunk in memory, at a size that the client chooses.
 const MAX_UNDECODED_BYTES: usize = 16 << 20;
 
@@ -51,40 +49,20 @@ impl UndecodedBytes {
     }
 }
 
-/// The XML of a DeleteObjects request, whose checksum `s3s` does not verify.
-#[derive(Clone, Default)]
-struct RetainedBody(Arc<Mutex<Vec<u8>>>);
-
-fn create_body(
+pub fn create_body(
     source: impl Stream<Item = Result<Bytes, StdError>> + Send + Sync + 'static,
 ) -> Body {
     Body::http_body(StreamBody::new(source.map_ok(Frame::data)))
 }
 
-/// Limits what `s3s` can buffer of a large body, and retains that of DeleteObjects.
-pub fn wrap_body(request: &mut Request<Body>) {
+/// Limits what `s3s` can buffer of a large body.
+pub fn limit_undecoded_bytes(request: &mut Request<Body>) {
     let length = hyper::body::Body::size_hint(request.body()).upper();
-    if request.method() == Method::POST
-        && find_parameter(request.uri(), "delete").is_some()
-        && !request.headers().contains_key("x-amz-decoded-content-length")
-    {
-        let retained = request.extensions_mut().get_or_insert_default::<RetainedBody>().clone();
-        let body = std::mem::take(request.body_mut());
-        *request.body_mut() =
-            create_body(body.inspect_ok(move |bytes| retained.0.lock().extend_from_slice(bytes)));
-    }
     if length.is_none_or(|length| length > MAX_UNDECODED_BYTES as u64) {
         let undecoded = request.extensions_mut().get_or_insert_default::<UndecodedBytes>().clone();
         let body = std::mem::take(request.body_mut());
         *request.body_mut() = create_body(undecoded.limit_body(body, MAX_UNDECODED_BYTES));
     }
-}
-
-pub fn verify_retained_body<T>(request: &S3Request<T>) -> S3Result {
-    let Some(RetainedBody(xml)) = request.extensions.get() else { return Ok(()) };
-    let expected = ExpectedDigest::parse(&request.headers, None)?;
-    let actual = compute_body_digest(&xml.lock(), expected.algorithm);
-    expected.verify_digest(&actual)
 }
 
 /// Returns a stream that fails unless it has the declared length, and the digest to expect.
@@ -121,8 +99,13 @@ pub fn open_body<T>(
     Ok((BodySource { stream, size, checksum_algorithm: expected.algorithm }, expected))
 }
 
+pub fn create_sha256_mismatch() -> S3Error {
+    let message = "The body does not match x-amz-content-sha256.";
+    create_client_error("XAmzContentSHA256Mismatch", message.into())
+}
+
 /// `s3s` does not export its stream error types, so their variants are recognized by name.
-fn convert_body_error(error: StdError) -> S3Error {
+pub fn convert_body_error(error: StdError) -> S3Error {
     let causes =
         std::iter::successors(Some(&*error as &(dyn Error + 'static)), |&error| error.source());
     let is_timeout = |error: &io::Error| error.kind() == io::ErrorKind::TimedOut;
@@ -131,10 +114,7 @@ fn convert_body_error(error: StdError) -> S3Error {
     }
     let description = causes.last().map(ToString::to_string).unwrap_or_default();
     if description.contains("Sha256Mismatch") {
-        create_client_error(
-            "XAmzContentSHA256Mismatch",
-            "The body does not match x-amz-content-sha256.".into(),
-        )
+        create_sha256_mismatch()
     } else if description.contains("SignatureMismatch") {
         s3_error!(SignatureDoesNotMatch, "A chunk of the body does not match its signature.")
     } else {

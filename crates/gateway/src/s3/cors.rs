@@ -9,6 +9,7 @@ use super::Settings;
 use super::api::{Api, Reply};
 use super::buckets::configure_bucket;
 use super::headers::{get_text, parse_header};
+use super::xml_body::verify_xml_checksum;
 
 const MAX_RULE_COUNT: usize = 100;
 const METHODS: [&str; 5] = ["DELETE", "GET", "HEAD", "POST", "PUT"];
@@ -131,6 +132,7 @@ pub async fn put_bucket_cors(
     api: &Api,
     request: &S3Request<PutBucketCorsInput>,
 ) -> Reply<PutBucketCorsOutput> {
+    verify_xml_checksum(request)?;
     let input = &request.input;
     let rules = &input.cors_configuration.cors_rules;
     if rules.len() > MAX_RULE_COUNT {

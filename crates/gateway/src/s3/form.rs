@@ -1,7 +1,7 @@
 //! Browser uploads: POST with a signed policy.
 //!
 //! A form does not declare its file's size, so the file is buffered. Invariant: buffering starts
-//! after the signature and the policy are verified, and all forms share [`MAX_BUFFERED_BYTES`].
+//! after the signature and the policy are verified.
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -18,7 +18,8 @@ use super::Service;
 use super::acl::{PublicCaller, reject_disabled_acl};
 use super::api::Api;
 use super::auth::check_access;
-use super::body::UndecodedBytes;
+use super::body::{MAX_BODY_SIZE, UndecodedBytes};
+use super::buffer::BodyBuffer;
 use super::checksums::ExpectedDigest;
 use super::form_policy::FormFields;
 use super::headers::{extract_attributes, get_text, parse_header, reject_unsupported};
@@ -28,8 +29,6 @@ use super::tagging::parse_tagging;
 use super::write::check_key;
 use crate::operations::{BodySource, WriteRequest};
 
-pub const MAX_BUFFERED_BYTES: usize = 512 << 20;
-const MAX_FILE_SIZE: u64 = 128 << 20;
 const MAX_FIELD_BYTES: usize = 20 << 10;
 /// What the parser may read without yielding any of the file.
 const MAX_UNPARSED_BYTES: usize = 2 << 20;
@@ -135,30 +134,23 @@ pub async fn post_object(service: &Service, request: Request<Body>) -> S3Result<
     let (attributes, expected) = parse_fields(api, &fields)?;
     let object = api.resolve_object(&bucket, key).await?;
 
-    let (mut data, max_size) = (Vec::new(), max_size.min(MAX_FILE_SIZE));
-    let reserve_memory = |length: usize| {
-        let permit = service.form_memory.try_acquire_many(length as u32);
-        permit.map_err(|_| {
-            s3_error!(SlowDown, "The memory for forms is exhausted. Retry with backoff.")
-        })
-    };
-    let mut memory = reserve_memory(0)?;
+    let mut buffer = BodyBuffer::new(&api.objects.buffer_memory, 1);
+    let max_size = max_size.min(buffer.get_max_size()).min(MAX_BODY_SIZE);
     while let Some(bytes) = file.chunk().await.map_err(convert_form_error)? {
-        if (data.len() + bytes.len()) as u64 > max_size {
+        if buffer.size + bytes.len() as u64 > max_size {
             return Err(s3_error!(EntityTooLarge, "The file exceeds {max_size} bytes."));
         }
-        memory.merge(reserve_memory(bytes.len())?);
-        data.extend_from_slice(&bytes);
+        buffer.append_bytes(&bytes)?;
         undecoded.reset_count();
     }
-    let size = data.len() as u64;
+    let size = buffer.size;
     if size < min_size {
         return Err(s3_error!(EntityTooSmall, "The file has fewer than {min_size} bytes."));
     }
 
     let token = fields.find_field("idempotency-key").map(str::as_bytes);
-    let request_id = scope_request_id(token, &access_key, &object, environment);
-    let stream = stream::iter([Ok(Bytes::from(data))]);
+    let request_id = scope_request_id(token, &access_key, &bucket, key, environment);
+    let stream = stream::iter(buffer.into_blocks().into_iter().map(Ok));
     let source = BodySource { stream, size, checksum_algorithm: expected.algorithm };
     let write = WriteRequest::new(object, request_id);
     let result = api

@@ -11,6 +11,7 @@ use super::api::{Api, Reply};
 use super::buckets::configure_bucket;
 use super::listing::URL_ENCODED_BYTES;
 use super::response::{convert_system_time, convert_timestamp, convert_unix_seconds};
+use super::xml_body::verify_xml_checksum;
 
 const MAX_RULE_COUNT: usize = 1000;
 const MAX_ID_LENGTH: usize = 255;
@@ -127,6 +128,7 @@ pub async fn put_bucket_lifecycle_configuration(
     api: &Api,
     request: &S3Request<PutBucketLifecycleConfigurationInput>,
 ) -> Reply<PutBucketLifecycleConfigurationOutput> {
+    verify_xml_checksum(request)?;
     let input = &request.input;
     let rules = input.lifecycle_configuration.iter().flat_map(|configuration| &configuration.rules);
     let rules = rules.map(|rule| parse_rule(api, rule)).collect::<S3Result<Vec<_>>>()?;

@@ -8,6 +8,7 @@ mod api;
 mod auth;
 mod body;
 mod buckets;
+mod buffer;
 mod checksums;
 mod conditions;
 mod copy;
@@ -25,22 +26,19 @@ mod response;
 mod signing;
 mod tagging;
 mod write;
+mod xml_body;
 
 use std::sync::Arc;
 
 use http::{Method, Request, Response};
-use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::host::{S3Host, VirtualHost};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, S3Error, S3Result, StdError};
-use tokio::sync::Semaphore;
 
 use self::api::Api;
+use self::xml_body::XmlBody;
 use crate::Catalog;
 use crate::objects::ObjectStore;
-
-/// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
-const MAX_XML_BODY_BYTES: usize = 8 << 20;
 
 #[derive(Clone)]
 pub struct Settings {
@@ -82,7 +80,6 @@ impl S3Host for Settings {
 pub struct Service {
     inner: S3Service,
     api: Api,
-    form_memory: Semaphore,
 }
 
 impl Service {
@@ -90,15 +87,11 @@ impl Service {
     pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Arc<Self> {
         let api = Api { objects, catalog: Arc::new(catalog), settings };
         tokio::spawn(api.catalog.clone().refresh_periodically());
-        let mut config = S3Config::default();
-        config.xml_max_body_size = MAX_XML_BODY_BYTES;
         let mut builder = S3ServiceBuilder::new(api.clone());
-        builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         builder.set_auth(api.clone());
         builder.set_access(api.clone());
         builder.set_host(api.settings.clone());
-        let form_memory = Semaphore::new(form::MAX_BUFFERED_BYTES);
-        Arc::new(Self { inner: builder.build(), api, form_memory })
+        Arc::new(Self { inner: builder.build(), api })
     }
 
     pub async fn call(&self, request: Request<Body>) -> Result<Response<Body>, StdError> {
@@ -120,7 +113,20 @@ impl Service {
             return Box::pin(form::post_object(self, request)).await;
         }
         signing::prepare_request(&mut request)?;
-        body::wrap_body(&mut request);
+        let xml = XmlBody::intercept_body(&self.api, &mut request)?;
+        body::limit_undecoded_bytes(&mut request);
+        let alternative = signing::create_v2_alternative(&request, &self.api.settings);
+        let mut response = self.call_inner(request).await?;
+        if let Some(mut request) = alternative
+            && signing::is_signature_mismatch(&response)
+        {
+            *request.body_mut() = xml.as_ref().map(XmlBody::create_reader).unwrap_or_default();
+            response = Box::pin(self.call_inner(*request)).await?;
+        }
+        xml.iter().try_for_each(XmlBody::check_read).map(|()| response)
+    }
+
+    async fn call_inner(&self, request: Request<Body>) -> S3Result<Response<Body>> {
         let response = self.inner.call(request).await;
         response
             .map_err(|error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error.into()))

@@ -1,38 +1,43 @@
 //! Derives the deduplication key of a mutation.
+//!
+//! It covers the bucket's name and not its ID, so it outlives a deletion and re-creation.
 
 use groupstore_runtime::Environment;
-use groupstore_types::{ObjectKey, RequestId};
+use groupstore_types::RequestId;
 use http::HeaderValue;
 use s3s::S3Request;
 
 use super::signing::list_parameters;
 use crate::operations::compute_digest;
 
-/// Uses `Idempotency-Key` (a header or a query parameter), else the SDK's invocation ID.
+/// Uses `Idempotency-Key`, else the SDK's invocation ID. The query parameter is always signed, so it
+/// takes precedence over the header.
 pub fn derive_request_id<T>(
     request: &S3Request<T>,
-    object: &ObjectKey,
+    bucket: &str,
+    key: &str,
     environment: &Environment,
 ) -> RequestId {
     let get_header = |name| request.headers.get(name).map(HeaderValue::as_bytes);
     let parameter = list_parameters(&request.uri)
         .find(|(name, _)| name.eq_ignore_ascii_case("idempotency-key"));
     let parameter = parameter.as_ref().map(|(_, value)| value.as_bytes());
-    let tokens = [get_header("idempotency-key"), parameter, get_header("amz-sdk-invocation-id")];
+    let tokens = [parameter, get_header("idempotency-key"), get_header("amz-sdk-invocation-id")];
     let token = tokens.into_iter().flatten().find(|token| !token.is_empty());
     let access_key = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
-    scope_request_id(token, access_key, object, environment)
+    scope_request_id(token, access_key, bucket, key, environment)
 }
 
 /// Without a token the ID is random, and covers only the gateway's own retries.
 pub fn scope_request_id(
     token: Option<&[u8]>,
     access_key: &str,
-    object: &ObjectKey,
+    bucket: &str,
+    key: &str,
     environment: &Environment,
 ) -> RequestId {
     RequestId(match token {
         None | Some([]) => environment.generate_bytes(),
-        Some(token) => compute_digest(&(access_key, object, token)),
+        Some(token) => compute_digest(&(access_key, bucket, key, token)),
     })
 }

@@ -2,14 +2,16 @@
 //!
 //! Invariant: every `x-amz-` header that reaches an operation is covered by the signature.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode, Uri, header};
 use s3s::dto::{Range, Timestamp, TimestampFormat};
 use s3s::{Body, S3Result, s3_error};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc2822;
 
+use super::Settings;
 use super::headers::get_text;
 
 const MAX_URL_LIFETIME_SECONDS: u32 = 7 * 24 * 3600;
@@ -63,6 +65,32 @@ pub fn prepare_request(request: &mut Request<Body>) -> S3Result {
     if is_presigned_v2 || is_presigned_v4 { copy_parameters_to_headers(request) } else { Ok(()) }
 }
 
+/// For SigV2, botocore sends `/BUCKET` but signs `/BUCKET/`, and other clients sign what they send.
+/// Returns the head of such a request with the slash, which names the same bucket.
+pub fn create_v2_alternative(
+    request: &Request<Body>,
+    settings: &Settings,
+) -> Option<Box<Request<Body>>> {
+    let (uri, headers) = (request.uri(), request.headers());
+    if !settings.split_target(request).1.is_empty() || uri.path().ends_with('/') {
+        return None;
+    }
+    if !get_text(headers, "authorization").is_some_and(|value| value.starts_with("AWS ")) {
+        find_parameter(uri, "Signature")?;
+    }
+    let uri = format!("{}/?{}", uri.path(), uri.query().unwrap_or_default());
+    let mut builder = Request::builder().method(request.method()).uri(uri);
+    builder.headers_mut()?.clone_from(headers);
+    builder.extensions_mut()?.clone_from(request.extensions());
+    builder.body(Body::empty()).ok().map(Box::new)
+}
+
+pub fn is_signature_mismatch(response: &Response<Body>) -> bool {
+    response.status() == StatusCode::FORBIDDEN
+        && String::from_utf8_lossy(&response.body().bytes().unwrap_or_default())
+            .contains("<Code>SignatureDoesNotMatch</Code>")
+}
+
 fn extract_signed_names(authorization: &str) -> Option<&str> {
     authorization.rsplit(',').nth(1)?.trim_ascii().strip_prefix("SignedHeaders=")
 }
@@ -92,6 +120,11 @@ fn check_v2_request(uri: &Uri, headers: &HeaderMap, is_presigned: bool) -> S3Res
             InvalidRequest,
             "SigV2 does not sign the Idempotency-Key parameter. Use SigV4."
         ));
+    }
+    // `s3s` leaves a repeated parameter out of the signature, but selects the operation by it.
+    let mut names = BTreeSet::new();
+    if !list_parameters(uri).all(|(name, _)| names.insert(name)) {
+        return Err(s3_error!(InvalidArgument, "SigV2 does not sign a repeated query parameter."));
     }
     // `s3s` leaves a header that is not UTF-8 out of the signature.
     if headers.iter().any(|(name, value)| {

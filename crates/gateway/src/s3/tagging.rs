@@ -5,6 +5,7 @@ use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::api::{Api, Reply};
+use super::xml_body::verify_xml_checksum;
 
 const MAX_TAG_COUNT: usize = 10;
 const MAX_KEY_LENGTH: usize = 128;
@@ -51,8 +52,13 @@ pub async fn put_object_tagging(
     api: &Api,
     request: &S3Request<PutObjectTaggingInput>,
 ) -> Reply<PutObjectTaggingOutput> {
+    verify_xml_checksum(request)?;
     let input = &request.input;
-    let write = api.create_write(request, api.resolve_object(&input.bucket, &input.key).await?);
+    let write = api.create_write(
+        request,
+        &input.bucket,
+        api.resolve_object(&input.bucket, &input.key).await?,
+    );
     api.objects.set_tags(write, parse_tagging(input.tagging.clone())?).await?;
     Ok(S3Response::new(Default::default()))
 }
@@ -62,7 +68,11 @@ pub async fn delete_object_tagging(
     request: &S3Request<DeleteObjectTaggingInput>,
 ) -> Reply<DeleteObjectTaggingOutput> {
     let input = &request.input;
-    let write = api.create_write(request, api.resolve_object(&input.bucket, &input.key).await?);
+    let write = api.create_write(
+        request,
+        &input.bucket,
+        api.resolve_object(&input.bucket, &input.key).await?,
+    );
     api.objects.set_tags(write, Tags::new()).await?;
     Ok(S3Response::new(Default::default()))
 }

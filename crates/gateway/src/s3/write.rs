@@ -9,12 +9,13 @@ use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::api::{Api, Reply};
 use super::auth::{check_permission, check_version_id};
-use super::body::{open_body, verify_retained_body};
+use super::body::open_body;
 use super::checksums::{ChecksumFields, format_type};
 use super::conditions::{create_etag_condition, parse_write_conditions};
 use super::headers::extract_attributes;
 use super::lifecycle::format_expiration;
 use super::response::{convert_unix_seconds, format_etag};
+use super::xml_body::verify_xml_checksum;
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 const MAX_KEY_LENGTH: usize = 1024;
@@ -40,8 +41,11 @@ pub async fn put_object(
     let (source, expected) = open_body(request, body, input.content_length)?;
     let attributes = extract_attributes(&request.headers)?;
     let bucket = api.resolve_bucket(&input.bucket).await?;
-    let mut write =
-        api.create_write(request, ObjectKey { bucket_id: bucket.id, key: input.key.clone() });
+    let mut write = api.create_write(
+        request,
+        &input.bucket,
+        ObjectKey { bucket_id: bucket.id, key: input.key.clone() },
+    );
     write.conditions = parse_write_conditions(&request.headers)?;
     let digest = api
         .objects
@@ -71,7 +75,11 @@ pub async fn delete_object(
     request: &S3Request<DeleteObjectInput>,
 ) -> Reply<DeleteObjectOutput> {
     let input = &request.input;
-    let mut write = api.create_write(request, api.resolve_object(&input.bucket, &input.key).await?);
+    let mut write = api.create_write(
+        request,
+        &input.bucket,
+        api.resolve_object(&input.bucket, &input.key).await?,
+    );
     write.conditions = parse_write_conditions(&request.headers)?;
     write
         .conditions
@@ -90,13 +98,17 @@ pub async fn delete_objects(
     if !(1..=MAX_KEYS_PER_DELETE).contains(&targets.len()) {
         return Err(s3_error!(MalformedXML, "Expected 1 to {MAX_KEYS_PER_DELETE} objects."));
     }
-    verify_retained_body(request)?;
+    verify_xml_checksum(request)?;
     let bucket_id = api.resolve_bucket(&input.bucket).await?.id;
     let deletions = targets.iter().map(|target| async move {
         check_permission(request, Permission::Write, &input.bucket, &target.key)?;
         check_key(&target.key)?;
         check_version_id(target.version_id.as_deref())?;
-        let mut write = api.create_write(request, ObjectKey { bucket_id, key: target.key.clone() });
+        let mut write = api.create_write(
+            request,
+            &input.bucket,
+            ObjectKey { bucket_id, key: target.key.clone() },
+        );
         write
             .conditions
             .extend(target.e_tag.as_ref().map(|etag| create_etag_condition(etag.value())));

@@ -1,0 +1,109 @@
+"""XML bodies and form files, which a gateway holds in memory as a whole."""
+
+import contextlib
+import random
+import select
+import socket
+from urllib.parse import urlsplit
+
+import pytest
+import urllib3
+
+from local_cluster import LocalCluster, wait_until
+from s3_clients import create_client, read_object, send_raw_request, send_unsigned_request
+
+POOL_SIZE = 8 << 20
+MAX_FILE_SIZE = POOL_SIZE * 3 // 4
+MAX_XML_SIZE = POOL_SIZE // 4
+DELETE_XML = b"<Delete><Object><Key>photo</Key></Object></Delete>"
+TAGGING_XML = b"<Tagging><TagSet></TagSet></Tagging>"
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    arguments = ["--shards=1", f"--gateway-args=--memory-budget {16 * POOL_SIZE}"]
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), *arguments) as running:
+        create_client(running).create_bucket(Bucket="photos")
+        yield running
+
+
+def encode_form(cluster, body):
+    form = create_client(cluster).generate_presigned_post("photos", "form")
+    return urllib3.encode_multipart_formdata(form["fields"] | {"file": ("cat.jpg", body)})
+
+
+def post_file(cluster, body):
+    form, content_type = encode_form(cluster, body)
+    url = cluster.manifest["endpoints"][0] + "/photos"
+    return send_unsigned_request("POST", url, body=form, headers={"Content-Type": content_type})
+
+
+def post_xml(cluster, size):
+    return send_raw_request(cluster, "POST", "/photos?delete", DELETE_XML.ljust(size))[0]
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "xml"),
+    [("POST", "?delete", DELETE_XML), ("PUT", "/photo?tagging", TAGGING_XML)],
+)
+@pytest.mark.parametrize(
+    ("size", "headers", "status", "code"),
+    [
+        (100, {"Content-Length": "101"}, 400, "IncompleteBody"),
+        (100, {"X-Amz-Content-SHA256": "0" * 64}, 400, "XAmzContentSHA256Mismatch"),
+        (0, {"X-Amz-Content-SHA256": "0" * 64}, 400, "XAmzContentSHA256Mismatch"),
+        (100, {"x-amz-checksum-crc32": "AAAAAA=="}, 400, "BadDigest"),
+        (
+            100,
+            {"X-Amz-Content-SHA256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER"},
+            400,
+            "InvalidRequest",
+        ),
+        (100, {"Transfer-Encoding": "chunked"}, 411, "MissingContentLength"),
+        (9 << 20, {}, 400, "MaxMessageLengthExceeded"),
+        (20, {}, 400, "MalformedXML"),
+    ],
+)
+def test_invalid_xml_changes_nothing(
+    cluster, writer, bucket, method, path, xml, size, headers, status, code
+):
+    writer.put_object(Bucket=bucket, Key="photo", Tagging="a=b")
+    body = xml.ljust(size)[:size]
+    actual_status, error = send_raw_request(cluster, method, f"/{bucket}{path}", body, headers)
+    assert f"<Code>{code}</Code>" in error.decode()
+    assert actual_status == status
+    assert writer.get_object(Bucket=bucket, Key="photo")["TagCount"] == 1
+
+
+def test_size_limits_follow_the_memory_budget(small_cluster):
+    body = random.Random(0).randbytes(MAX_FILE_SIZE)
+    assert post_file(small_cluster, body).status == 204
+    assert b"EntityTooLarge" in post_file(small_cluster, body + b"x").data
+    assert read_object(create_client(small_cluster), "photos", "form") == body
+    assert post_xml(small_cluster, MAX_XML_SIZE) == 200
+    assert post_xml(small_cluster, MAX_XML_SIZE + 1) == 400
+
+
+@pytest.mark.parametrize("is_form", [True, False], ids=["form", "xml"])
+def test_unfinished_bodies_share_one_bounded_pool(small_cluster, is_form):
+    client, size = create_client(small_cluster), 900_000
+    url = urlsplit(client.meta.endpoint_url)
+    if is_form:
+        body, content_type = encode_form(small_cluster, bytes(size))
+        head = f"POST /photos HTTP/1.1\r\nContent-Type: {content_type}"
+    else:
+        parameters = {"Bucket": "photos", "Key": "photo", "UploadId": "0"}
+        url = urlsplit(client.generate_presigned_url("complete_multipart_upload", parameters))
+        body, head = bytes(size), f"POST {url.path}?{url.query} HTTP/1.1"
+    head += f"\r\nHost: {url.netloc}\r\nContent-Length: {len(body)}\r\n\r\n"
+    with contextlib.ExitStack() as stack:
+        connections = []
+        for _ in range(2 * POOL_SIZE // size):
+            connection = socket.create_connection((url.hostname, url.port), timeout=20)
+            connections.append(stack.enter_context(connection))
+            connection.sendall(head.encode() + body[:-100])
+        refused, _, _ = select.select(connections, [], [], 20)
+        assert {connection.recv(12) for connection in refused} == {b"HTTP/1.1 503"}
+        assert post_xml(small_cluster, 100) == 200
+        client.put_object(Bucket="photos", Key="other", Body=bytes(size))
+    wait_until(lambda: post_xml(small_cluster, MAX_XML_SIZE) == 200)
