@@ -8,6 +8,8 @@
 
 pub mod disk;
 mod faults;
+#[cfg(test)]
+mod lifecycle_tests;
 pub mod network;
 mod parameters;
 pub mod process;
