@@ -20,6 +20,7 @@ const LARGE_LENGTH: usize = 2 << 20;
 #[derive(Default)]
 struct DiskState {
     written_bytes: usize,
+    max_write_length: usize,
     fails_writes: bool,
     running_sync: Option<oneshot::Sender<io::Result<()>>>,
 }
@@ -60,7 +61,9 @@ impl Disk for ScriptedDisk {
 impl DiskFile for ScriptedDisk {
     async fn write_at(&self, _: u64, segments: Vec<Bytes>) -> io::Result<()> {
         let mut state = self.0.lock();
-        state.written_bytes += segments.iter().map(Bytes::len).sum::<usize>();
+        let length: usize = segments.iter().map(Bytes::len).sum();
+        state.written_bytes += length;
+        state.max_write_length = state.max_write_length.max(length);
         if state.fails_writes { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
     async fn sync_data(&self) -> io::Result<()> {
@@ -199,4 +202,16 @@ async fn a_file_is_sealed_only_after_its_written_appends_are_synced() {
     log.end_sync(Ok(())).await;
     assert_eq!((seal.is_finished(), log.writer.get_min_open_file_id()), (true, 1));
     assert_eq!(get_result(overlapped).unwrap().file_id, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_is_written_in_bounded_writes_during_one_sync() {
+    let log = TestLog::start(false).await;
+    for _ in 0..8 {
+        log.writer.append(Record::new(&(), vec![0; LARGE_LENGTH].into(), 0), None, drop);
+    }
+    wait_until_idle().await;
+    let state = log.disk.0.lock();
+    assert!(state.written_bytes > 8 * LARGE_LENGTH);
+    assert!(state.max_write_length < 3 * LARGE_LENGTH);
 }

@@ -10,7 +10,7 @@ use groupstore_commit_log::{
     AppendError, Disk, DiskFile, DiskSpace, LogWriter, Priority, ReadError, Record, ScanMode,
     SparseScanner, StoredRecord, WriterOptions, format_file_name, read_record, write_state_file,
 };
-use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
+use groupstore_types::{BlobId, DiskId, GroupId, Location, codec, compute_crc};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -39,10 +39,11 @@ pub struct VolumeOptions {
 }
 
 impl VolumeOptions {
-    pub const MIN_MEMORY_BYTES: usize = 64 << 20;
+    /// The process needs up to about 100 MiB besides its queues.
+    pub const MIN_MEMORY_BYTES: usize = 256 << 20;
 
     /// Divides one disk's `memory_bytes`, at least [`Self::MIN_MEMORY_BYTES`], among its queues.
-    /// The rest is left for connection buffers.
+    /// Over half is left for the program, the allocator, maintenance and connection buffers.
     pub fn with_memory_budget(memory_bytes: usize) -> Self {
         Self {
             max_group_bytes: 1 << 30,
@@ -63,6 +64,7 @@ impl Default for VolumeOptions {
 pub struct Volume {
     disk_id: DiskId,
     space: SpaceBudget,
+    max_queued_bytes: usize,
     pub(crate) recent: Arc<Mutex<RecentFragments>>,
     pub(crate) max_read_bytes: usize,
     pub(crate) disk: Arc<dyn Disk>,
@@ -99,12 +101,12 @@ impl Volume {
     ) -> io::Result<Self> {
         let space = SpaceBudget::start(disk.clone(), 2 * options.max_group_bytes).await?;
         let recent = Arc::new(Mutex::new(RecentFragments::new(options.max_cached_bytes)));
-        let max_read_bytes = options.max_read_bytes;
+        let VolumeOptions { max_queued_bytes, max_read_bytes, .. } = options;
         let options = WriterOptions {
             extension: GROUP_FILE_EXTENSION,
             first_file_id: GroupId { incarnation, sequence: 0 }.into(),
             max_file_bytes: options.max_group_bytes,
-            max_queued_bytes: options.max_queued_bytes,
+            max_queued_bytes,
             max_batch_bytes: options.max_batch_bytes,
             stop_after_failure: false,
         };
@@ -114,6 +116,7 @@ impl Volume {
         Ok(Self {
             disk_id,
             space,
+            max_queued_bytes,
             recent,
             max_read_bytes,
             disk,
@@ -145,9 +148,18 @@ impl Volume {
         deadline: Instant,
         completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
     ) {
+        let max_queued_bytes = compute_queue_limit(self.max_queued_bytes, header.owner.blob_id);
+        let queued_bytes = self.writer.get_queued_bytes();
+        if priority == Priority::Foreground && queued_bytes >= max_queued_bytes {
+            return completion(Err(AppendError::QueueFull { max_queued_bytes }.into()));
+        }
         if compute_crc(&payload) != payload_crc {
             return completion(Err(StorageError::PayloadCrcMismatch));
         }
+        // A backlog must not keep whole receive buffers allocated, which also hold refused
+        // appends and those of other disks.
+        let has_backlog = queued_bytes > self.max_queued_bytes / 8;
+        let payload = if has_backlog { Bytes::copy_from_slice(&payload) } else { payload };
         let record = Record::new(header, payload.clone().into(), payload_crc);
         let (recent, fragment_index) = (self.recent.clone(), header.fragment_index);
         let (blob_id, chunk_index, length) =
@@ -237,6 +249,12 @@ impl Volume {
         }
         Ok(file)
     }
+}
+
+/// Maps the random `blob_id` to between half and all of `max_queued_bytes`. Overloaded disks thus
+/// refuse the same blobs, and do not write fragments of chunks that another disk has refused.
+fn compute_queue_limit(max_queued_bytes: usize, blob_id: BlobId) -> usize {
+    max_queued_bytes - max_queued_bytes / 512 * usize::from(blob_id.0[0])
 }
 
 /// A failed disk gets no appends, so only a probe can show that it works again.
