@@ -61,3 +61,18 @@ allocating and filling 4 KiB pages, and about a fifth is wakeups.
 
 The wrong guess was that `spawn_blocking` dominated writes. Removing the hop altogether gained at most 5%, which
 bounds what dedicated I/O threads could gain, so they were not built.
+
+A second profile of photo PUTs put 41-47% of storage CPU in `pwritev`, 14% in `recv`, 6-11% in page faults and 22% in
+user space. On the gateway, erasure coding, zeroing and CRCs together were under 4%. None of these attempts was kept
+(shared, us per photo, three alternating runs, patches rather than commits):
+
+| Change | Before | After |
+|---|--:|--:|
+| Poll a read on the connection's task before spawning it (storage, GET) | 279; 247; 238 | 282; 259; 255 |
+| One task wakeup per chunk instead of per fragment (gateway, GET) | 437; 396; 384 | 411; 373; 370 |
+| The same (gateway, PUT) | 682; 710; 722 | 690; 663; 733 |
+| No purging in mimalloc (all roles, PUT) | 1,318; 1,237; 1,331 | 1,278; 1,232; 1,324 |
+| One network thread, again (storage, PUT) | 541; 520; 552 | 521; 532; 550 |
+
+The single wakeup saves 5% of a GET's gateway CPU, but a failed fragment is then noticed only when the others have
+arrived or the hedge timer fires.

@@ -10,7 +10,7 @@ use groupstore_commit_log::{
     AppendError, Disk, DiskFile, DiskSpace, LogWriter, Priority, ReadError, Record, ScanMode,
     SparseScanner, StoredRecord, WriterOptions, format_file_name, read_record, write_state_file,
 };
-use groupstore_types::{BlobId, DiskId, GroupId, Location, codec, compute_crc};
+use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -148,17 +148,12 @@ impl Volume {
         deadline: Instant,
         completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
     ) {
-        let max_queued_bytes = compute_queue_limit(self.max_queued_bytes, header.owner.blob_id);
-        let queued_bytes = self.writer.get_queued_bytes();
-        if priority == Priority::Foreground && queued_bytes >= max_queued_bytes {
-            return completion(Err(AppendError::QueueFull { max_queued_bytes }.into()));
-        }
         if compute_crc(&payload) != payload_crc {
             return completion(Err(StorageError::PayloadCrcMismatch));
         }
         // A backlog must not keep whole receive buffers allocated, which also hold refused
         // appends and those of other disks.
-        let has_backlog = queued_bytes > self.max_queued_bytes / 8;
+        let has_backlog = self.writer.get_queued_bytes() > self.max_queued_bytes / 8;
         let payload = if has_backlog { Bytes::copy_from_slice(&payload) } else { payload };
         let record = Record::new(header, payload.clone().into(), payload_crc);
         let (recent, fragment_index) = (self.recent.clone(), header.fragment_index);
@@ -249,12 +244,6 @@ impl Volume {
         }
         Ok(file)
     }
-}
-
-/// Maps the random `blob_id` to between half and all of `max_queued_bytes`. Overloaded disks thus
-/// refuse the same blobs, and do not write fragments of chunks that another disk has refused.
-fn compute_queue_limit(max_queued_bytes: usize, blob_id: BlobId) -> usize {
-    max_queued_bytes - max_queued_bytes / 512 * usize::from(blob_id.0[0])
 }
 
 /// A failed disk gets no appends, so only a probe can show that it works again.

@@ -206,26 +206,3 @@ async fn a_full_disk_refuses_only_foreground_appends_until_space_is_freed() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(append_foreground_fragment(&volume).await, Ok(()));
 }
-
-#[tokio::test]
-async fn a_filling_queue_refuses_appends_in_order_of_blob_id() {
-    let directory = tempfile::tempdir().unwrap();
-    let disk = Arc::new(LocalDisk::open(directory.path()).unwrap());
-    let options = VolumeOptions { max_queued_bytes: 1 << 20, ..VolumeOptions::default() };
-    let volume = Volume::open(disk, DiskId(1), 1, options).await.unwrap();
-    let (payload, deadline) = (vec![0; 200_000], Instant::now() + Duration::from_secs(60));
-    // The writer takes nothing from the queue, because this task does not yield.
-    let are_accepted = [255, 255, 255, 255, 128, 128, 0, 0, 0].map(|number| {
-        let (sender, receiver) = std::sync::mpsc::channel();
-        volume.append_fragment(
-            &create_header(BlobId([number; 16])),
-            payload.clone().into(),
-            compute_crc(&payload),
-            Priority::Foreground,
-            deadline,
-            move |result| drop(sender.send(result)),
-        );
-        receiver.try_recv().is_err()
-    });
-    assert_eq!(are_accepted, [true, true, true, false, true, false, true, true, false]);
-}
