@@ -146,12 +146,19 @@ pub async fn erase_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> i
     }
     file.punch_holes(std::mem::take(&mut holes)).await?;
     file.sync_data().await?;
-    for run in extents.chunk_by(|left, right| left.end == right.start).collect::<Vec<_>>() {
-        let (start, end) = (run[0].start, run[run.len() - 1].end);
-        // A block that is shared with an earlier hole is freed only if one call covers all of it.
-        let start = extend_over_zeros(&*file, start, start - start % BLOCK_LENGTH).await?;
-        let block_end = end.next_multiple_of(BLOCK_LENGTH).min(scanner.file_length.max(end));
-        holes.push(start..extend_over_zeros(&*file, end, block_end).await?);
+    let runs = extents.chunk_by(|left, right| left.end == right.start);
+    let runs: Vec<_> = runs.map(|run| run[0].start..run[run.len() - 1].end).collect();
+    file.punch_holes(runs.clone()).await?;
+    // A block that several holes share is freed only if one call covers all of it.
+    for run in runs {
+        let block_start = run.start - run.start % BLOCK_LENGTH;
+        let block_end =
+            run.end.next_multiple_of(BLOCK_LENGTH).min(scanner.file_length.max(run.end));
+        let start = extend_over_zeros(&*file, run.start, block_start).await?;
+        let hole = start..extend_over_zeros(&*file, run.end, block_end).await?;
+        if hole != run {
+            holes.push(hole);
+        }
     }
     file.punch_holes(holes).await?;
     file.sync_data().await
