@@ -1,6 +1,7 @@
 //! The `groupstore` command.
 
 mod admin;
+mod allocator;
 mod cluster;
 mod config_file;
 mod logging;
@@ -15,7 +16,7 @@ use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 const STORAGE_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
 const INDEX_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(1);
@@ -96,6 +97,7 @@ fn run_async(
     let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count.get())
+        .on_thread_unpark(allocator::enable_thread_cache)
         .enable_all()
         .build()?;
     // Read now, because an upgrade may replace the file.
