@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -50,13 +51,18 @@ class CheckedCluster(OperatedCluster):
             *arguments,
         )
 
-    def find_replicas(self, group_name="0"):
+    def find_replicas(self, group_name="0", max_lag=math.inf):
         """Returns the leader and the followers of a shard or of the controller."""
-        self.wait_until_healthy()
-        groups = {group["name"]: group for group in self.get_status()["groups"]}
-        if not (leader_name := groups[group_name]["leader"]):
-            return self.find_replicas(group_name)
-        leader = self.get_node(leader_name)
+        group = {}
+
+        def is_caught_up():
+            group.update({item["name"]: item for item in self.get_status()["groups"]}[group_name])
+            return (
+                group["leader"] and group["tolerated_failures"] and group["lag_entries"] <= max_lag
+            )
+
+        wait_until(is_caught_up)
+        leader = self.get_node(group["leader"])
         return leader, [node for node in self.list_nodes("index") if node != leader]
 
     def list_throttle_commands(self, nodes, *limits):

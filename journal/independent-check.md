@@ -1,0 +1,95 @@
+# Independent check of the promises
+
+**Problem.** Each component's tests were written by its author. This check was made by someone who wrote
+none of the product, against the promises now listed in `docs/guarantees.md`.
+
+## Method
+
+`groupstore check` sends only plain PUT, DELETE, GET, HEAD and LIST. A boto3 recorder
+(`tests/faults/operation_recorder.py`) adds 5 MiB and multipart objects, copies whose source is then
+deleted, conditional writes, resent requests, and writes that race with DeleteBucket. It writes the same
+history format, so no second checker was needed; the price is that both share the checker's blind spots.
+Each run ends with `fsck --read-data`, and waits for `fsck --strict`.
+
+Setup: 6 storage nodes, 3 index nodes, 2 gateways of 2 threads, 5 shards, 2-10 ms syncs, 4 MiB groups
+reclaimed at 1% dead bytes, on a busy VM.
+
+## Safety
+
+Besides the committed tests, four runs of 120-140 s applied 89 random actions: pauses and crashes of 1 to
+11 nodes, forced reclamation and scrubs, and rollbacks and wipes of one index node with up to two storage
+nodes. They checked 77,529 acknowledged PUTs of `groupstore check` and 4,777 of the second recorder, while
+over 5,000 groups were collected: no violation, and a clean fsck.
+
+Two more runs timed out waiting for readiness, and gave no verdict. In one, an index node was wiped and
+the other two restarted before its replacement, which blocks by design until `declare-intact`. In the
+other the controller had a leader, and I deleted the logs before finding the unready node. The same seed
+and 32 further rounds of wipes and crashes left no node unready.
+
+## Findings
+
+| Finding | Evidence | State |
+|---|---|---|
+| A resent PUT overwrote a newer one after its bucket was deleted and created again | Found by reading: the request ID and the shard depended on the bucket ID | Fixed |
+| Goodput collapsed on 20 MB/s disks | 260 PUT/s with 32 clients, 26/s with 2,000; admission had a floor of 1,024 PUTs | Improved: 206/s over 10 s, but one answer took 3.0 s |
+| Stalled connections at the limit blocked new ones | No answer in 60 s | Improved: 2.1 s |
+| `/readyz` failed during one shard's leadership transfer | 1 to 48 probes a run | Fixed |
+| A gateway exceeded a 512 MiB budget | 500-539 MiB | Fixed: 399 MiB |
+| A stalled shard got other shards' PUTs refused | 13 of 301 | Open: 0 to 2 a run, in the burst of retries; 8 of 282 on two cores |
+| A storage node exceeds a 64 MiB budget | 80-134 MiB; 267-325 MiB at the default of 1 GiB | The minimum is now 256 MiB |
+| `status` is "healthy" for `--down-timeout` after nodes return wiped | A script that trusted it wiped four nodes of six, and lost objects | Open |
+| The deadline is per step | With 600 ms syncs, a 20 MiB copy got its 503 after 2.4 s, and DeleteBucket took 3.1 s | Documented |
+
+The test reports the shed PUTs as an expected failure.
+Index nodes peaked at 76 MiB, so this load says nothing about a full block cache. At default budgets,
+6,000 stalled uploaders caused no refusal at 500 PUT/s; the p99 was 168 ms in the first second, and then
+39-44 ms as without them.
+
+## Slow replica, poisoned batch
+
+`pytest -s tests/faults/test_slow_replica.py` on 11 cores, two runs. Median/maximum PUT latency in ms:
+
+| Phase | Slow shard | Other shards |
+|---|---|---|
+| No fault | 25/46, 25/32 | 25/42, 26/35 |
+| Follower at 500 ms and 50 entries/s | 29/61, 31/51 | 27/42, 28/48 |
+| Leader, the same | 30/67, 30/59 | 28/48, 28/45 |
+| 15,000 PUTs wait and fail | refused within 1,817, 2,023 | 27/47, 27/360 |
+| Their retry fails | refused within 342, 458 | 25/46, 25/62 |
+| Their retry succeeds | answered within 421, 470 | 27/113, 26/137 (2 refused) |
+
+No health check failed, and the slowest took 37 ms. The 2,023 ms was a probe beside the 15,000, which had
+their answers within 1,853 ms. One sync per write against group commit is in `group-commit.md`.
+
+**Wrong guesses.** The first backlog never formed: admission refused all 15,000 on their headers, so the
+test now sends every head before the stall. A throttled leader seemed to stall its shard for 1.6 s, but the
+follower from the previous phase had not caught up, which made two slow replicas. The memory test first
+counted requests that the load generator never sent as errors; it now runs a closed loop without retries.
+
+## Known counterexamples
+
+Each of the 23 has a test whose body I read. I did not mutate the code to see them fail.
+
+| | Counterexample | Test name begins with |
+|--:|---|---|
+| 1 | Failed sync | `a_failed_sync_fails_every_written_append` |
+| 2 | Page-cache tail | `entry_recovered_from_the_page_cache` |
+| 3 | Store ahead of the log | `store_flushed_beyond_the_logged_commit_index` (in-memory store, not RocksDB) |
+| 4, 5 | Rolled-back voter | `rolled_back_replica_does_not_` |
+| 6 | Regressed log | `idle_leader_repairs_a_follower` |
+| 7 | Reused read context | `delayed_confirmation_of_an_earlier_read` (not across a restart) |
+| 8 | Forwarded proposal | `follower_does_not_forward` |
+| 9 | Reads behind syncs | `reads_do_not_wait` |
+| 10 | Slow leader disk | `failed_leader_is_replaced_once` |
+| 11 | Retry over a newer PUT | `retried_put_does_not_overwrite` |
+| 12 | Stalled DELETE | `stalled_delete_of_an_absent_key` |
+| 13 | Stalled conditional PUT | `failed_request_stays_failed` |
+| 14 | Retried copy | `test_copy_ignores_a_change` |
+| 15 | Request expiry | `records_expire_by_logged_time` |
+| 16 | Paused gateway | `put_paused_across_a_whole_collection` |
+| 17, 18 | Completion during a collection | `multipart_upload_that_completes_at_any_moment` |
+| 19 | Fenced first chunk | `slow_upload_commits_after` |
+| 20 | Concurrent relocations | `concurrent_relocations_cannot_share` |
+| 21 | Insert after the repair scan | `location_on_a_lost_disk` |
+| 22 | Delayed unfence | `delayed_commands_of_an_earlier_deletion` |
+| 23 | Stale bucket ID | `test_gateway_with_a_stale_bucket_id` |
