@@ -34,9 +34,9 @@ and 32 further rounds of wipes and crashes left no node unready.
 | Goodput collapsed on 20 MB/s disks | 260 PUT/s with 32 clients, 26/s with 2,000; admission had a floor of 1,024 PUTs | Improved: 206/s over 10 s, but one answer took 3.0 s |
 | Stalled connections at the limit blocked new ones | No answer in 60 s | Improved: 2.1 s |
 | `/readyz` failed during one shard's leadership transfer | 1 to 48 probes a run | Fixed |
-| A gateway exceeded a 512 MiB budget | 500-539 MiB | Fixed: 399 MiB |
+| A gateway exceeded a 512 MiB budget | 500-539 MiB | Fixed: 399-440 MiB |
 | A stalled shard got other shards' PUTs refused | 13 of 301 | Open: 0 to 2 a run, in the burst of retries; 8 of 282 on two cores |
-| A storage node exceeds a 64 MiB budget | 80-134 MiB; 267-325 MiB at the default of 1 GiB | The minimum is now 256 MiB |
+| A storage node exceeds a 64 MiB budget | 80-134 MiB; 267-325 MiB at the default of 1 GiB | The minimum is now 256 MiB, with a peak of 161 |
 | `status` is "healthy" for `--down-timeout` after nodes return wiped | A script that trusted it wiped four nodes of six, and lost objects | Open |
 | The deadline is per step | With 600 ms syncs, a 20 MiB copy got its 503 after 2.4 s, and DeleteBucket took 3.1 s | Documented |
 
