@@ -75,6 +75,18 @@ def test_node_starts_without_an_unopenable_disk_and_takes_it_back(tmp_path):
         assert list_failures() == [False, False]
 
 
+def test_wiped_node_degrades_the_status_before_its_old_identity_times_out(tmp_path):
+    with OperatedCluster(tmp_path, "--index-args=--down-timeout=5m") as cluster:
+        for wiped_count, node in enumerate(cluster.list_nodes("storage")[:2], 1):
+            cluster.stop_node(node)
+            shutil.rmtree(node["data_directory"])
+            cluster.start_node(node)
+            status = cluster.get_status()
+            assert status["health"] != "healthy"
+            assert node["name"] in str(status["problems"])
+            assert status["tolerated_storage_failures"] == 2 - wiped_count
+
+
 def test_lost_node_returns_with_a_new_incarnation(tmp_path):
     with OperatedCluster(tmp_path, "--index-args=--repair-delay=1s") as cluster, cluster.run_load():
         node = cluster.get_node("storage-0")

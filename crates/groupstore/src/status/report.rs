@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all};
 use groupstore_consensus::protocol::{GetStatus, NodeStatus};
 use groupstore_controller::{
-    ClusterMap, ControllerClient, DiskSpace, DiskState, NodeDescriptor, Role, find_leaders,
+    ClusterMap, ControllerClient, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
+    find_leaders,
 };
 use groupstore_maintenance::{MaintenanceStatus, fetch_status};
 use groupstore_types::{DiskId, NodeId};
@@ -116,6 +117,13 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     Ok(report)
 }
 
+/// The nodes with the role of `node_id` that registered after it.
+fn list_newer_nodes(map: &ClusterMap, node_id: NodeId) -> impl Iterator<Item = &NodeEntry> {
+    let node = &map.nodes[&node_id];
+    let others = map.list_nodes(node.role).map(|(_, other)| other);
+    others.filter(|other| other.registered_version > node.registered_version)
+}
+
 impl ClusterReport {
     fn add_problem(&mut self, health: Health, description: String) {
         self.health = self.health.max(health);
@@ -196,6 +204,17 @@ impl ClusterReport {
             &format!("shards with fewer than {replica_count} voters"),
             short_groups.map(|(group, _)| group.name.clone()).collect(),
         );
+        // A wiped node's old identity counts as up until its heartbeats time out.
+        let replaced_nodes = map.nodes.iter().filter(|(node_id, node)| {
+            !map.is_node_empty(**node_id)
+                && list_newer_nodes(map, **node_id)
+                    .any(|newer| newer.name == node.name || newer.address == node.address)
+        });
+        self.add_problem_list(
+            Health::Degraded,
+            "nodes that await repair, because a new identity has their name or address",
+            replaced_nodes.map(|(_, node)| node.name.clone()).collect(),
+        );
         let down_nodes = self.nodes.iter().filter(|node| node.state == "down");
         self.add_problem_list(
             Health::Degraded,
@@ -234,7 +253,9 @@ impl ClusterReport {
             } else if disk.has_failed {
                 failed_disks.push(describe_disk());
             }
-            if !disk.provides_redundancy() || !map.is_disk_available(disk) {
+            let is_replaced = list_newer_nodes(map, disk.node_id)
+                .any(|newer| newer.address == map.nodes[&disk.node_id].address);
+            if is_replaced || !disk.provides_redundancy() || !map.is_disk_available(disk) {
                 failed_domains.insert(map.get_failure_domain(disk));
             } else if disk.state == DiskState::Active {
                 writable_domains.insert(map.get_failure_domain(disk));
