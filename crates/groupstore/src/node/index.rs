@@ -101,7 +101,8 @@ impl Options {
         service.add_handlers(&mut router);
         injector.consensus = Some(consensus.clone());
         injector.add_handler(&mut router);
-        let shutdown = node.wait_for_shutdown();
+        // A removed index node exits through `service` instead of registering again.
+        let shutdown = lifecycle::listen_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
 
         // A rolling restart may stop the next node only once every replica here votes again.
@@ -122,6 +123,7 @@ impl Options {
             rejection = service.run() => Err(rejection.into()),
             never = track_readiness => never,
             () = shutdown => {
+                tracing::info!("shutting down");
                 consensus.hand_off_leadership().await;
                 Ok(())
             }
