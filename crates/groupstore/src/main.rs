@@ -11,6 +11,7 @@ mod security;
 mod status;
 
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -18,6 +19,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 #[global_allocator]
 static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const STORAGE_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
 const INDEX_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(1);
 
@@ -103,6 +105,7 @@ fn run_async(
     // Read now, because an upgrade may replace the file.
     let program = std::env::current_exe()?;
     let result = runtime.block_on(future);
-    runtime.shutdown_background();
+    // Dropping the tasks closes RocksDB, which aborts if its static destructors run meanwhile.
+    runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
     node::lifecycle::finish_process(result, &program)
 }
