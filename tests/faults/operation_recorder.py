@@ -23,7 +23,7 @@ MIN_PART_SIZE = 5 << 20
 # Replicated, erasure-coded, and two chunks.
 SIZES = [3000, 200 << 10, 5 << 20]
 ABSENCE_CODES = {"NoSuchKey", "NoSuchBucket"}
-RETRYABLE_CODES = {"SlowDown", "ServiceUnavailable", "NoAnswer"}
+RETRYABLE_CODES = {"SlowDown", "NoAnswer"}
 OUTCOMES = {
     None: "Acknowledged",
     "PreconditionFailed": "ConditionFailed",
@@ -166,9 +166,9 @@ class OperationRecorder:
         return self.write_key("complete_multipart_upload", self.bucket, key, state, **arguments)[1]
 
     def use_recreated_bucket(self, key):
-        # A request ID is scoped to one incarnation of a bucket, so these writes are not resent.
-        self.put_object(self.recreated_bucket, key, SIZES[0])
+        resend = self.put_object(self.recreated_bucket, key, SIZES[0])
         self.write_key("delete_object", self.recreated_bucket, key, "Absent")
+        return resend
 
     def recreate_bucket(self, _key):
         codes = "BucketNotEmpty", "NoSuchBucket"

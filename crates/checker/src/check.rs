@@ -31,6 +31,7 @@ pub fn check_history(history: &History, rules: Rules) -> Report {
             check_order(key_history, rules),
             rules.max_answer_time.map_or(Ok(()), |limit| check_answer_times(key_history, limit)),
             check_sweep(key_history),
+            check_errors(key_history),
         ];
         for (kind, description) in results.into_iter().filter_map(Result::err) {
             report.violations.push(Violation { kind, key: key.clone(), description });
@@ -43,6 +44,13 @@ pub fn check_history(history: &History, rules: Rules) -> Report {
 fn check_bodies(history: &KeyHistory) -> Result<(), Finding> {
     match history.reads.iter().find(|read| matches!(read.observation, Observation::Corrupt(_))) {
         Some(read) => Err((ViolationKind::CorruptResponse, format!("{read:?}"))),
+        None => Ok(()),
+    }
+}
+
+fn check_errors(history: &KeyHistory) -> Result<(), Finding> {
+    match &history.unexpected_error {
+        Some(description) => Err((ViolationKind::UnexpectedError, description.clone())),
         None => Ok(()),
     }
 }

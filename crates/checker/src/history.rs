@@ -95,6 +95,8 @@ pub enum Observation {
 pub struct KeyHistory {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
+    /// The first error response that is neither `503 SlowDown` nor a read's `404 NoSuchKey`.
+    pub unexpected_error: Option<String>,
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +125,10 @@ impl History {
 
     pub fn record_read(&mut self, key: &str, read: Read) {
         self.keys.entry(key.into()).or_default().reads.push(read);
+    }
+
+    pub fn record_unexpected_error(&mut self, key: &str, description: String) {
+        self.keys.entry(key.into()).or_default().unexpected_error.get_or_insert(description);
     }
 
     /// Records one page as a read of each key in its range: a key that it omits was absent.

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use groupstore_bench::bodies::{Body, BodyGenerator};
 use groupstore_bench::client::{Connection, Response, UNSIGNED_PAYLOAD};
 use groupstore_bench::keys::{KeyDistribution, KeyGenerator};
-use http::{Request, StatusCode, header};
+use http::{Method, Request, StatusCode, header};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -119,18 +119,27 @@ impl<'a> Client<'a> {
     /// Sends through a random endpoint. Pauses after a failure, so that an outage is not a busy loop.
     async fn send_request(
         &mut self,
+        key: &str,
         head: http::request::Builder,
         body: Option<&Body<'_>>,
     ) -> (Interval, Option<Response>) {
         let Recorder { options, start, .. } = self.recorder;
         let segments: Vec<_> = body.into_iter().flat_map(Body::to_segments).collect();
         let index = rand::random_range(..self.connections.len());
+        let method = head.method_ref().cloned().unwrap_or_default();
         let start_us = start.elapsed().as_micros() as u64;
         let exchange = self.connections[index].send_request(head, &segments, UNSIGNED_PAYLOAD);
         let result =
             timeout(Duration::from_millis(options.timeout_ms.get().into()), exchange).await;
         let interval = Interval { start_us, end_us: start.elapsed().as_micros() as u64 };
         let response = result.ok().and_then(Result::ok);
+        if let Some(response) = &response
+            && !is_expected_response(&method, response)
+        {
+            let description =
+                format!("{method} at {start_us} us got {}", response.describe_error());
+            self.recorder.history.borrow_mut().record_unexpected_error(key, description);
+        }
         if response.as_ref().is_none_or(|response| response.status.is_server_error()) {
             sleep(RETRY_DELAY).await;
         }
@@ -175,7 +184,7 @@ impl<'a> Client<'a> {
         let path = self.format_path(&id.key);
         let head = if body.is_some() { Request::put(path) } else { Request::delete(path) };
         let head = head.header("idempotency-key", format!("{}-{}", id.key, id.index));
-        let (interval, response) = self.send_request(head, body.as_ref()).await;
+        let (interval, response) = self.send_request(&id.key, head, body.as_ref()).await;
         let outcome = match response {
             Some(response) if response.status.is_success() => Outcome::Acknowledged,
             Some(_) => Outcome::Error,
@@ -190,7 +199,7 @@ impl<'a> Client<'a> {
         let path = self.format_path(key);
         let head =
             if method == ReadMethod::Head { Request::head(path) } else { Request::get(path) };
-        let (interval, response) = self.send_request(head, None).await;
+        let (interval, response) = self.send_request(key, head, None).await;
         let observation = match response {
             Some(response) if response.status == StatusCode::NOT_FOUND => {
                 Observation::State(State::Absent)
@@ -235,7 +244,7 @@ impl<'a> Client<'a> {
             "list-type=2&max-keys={LIST_PAGE_SIZE}&prefix={prefix}&start-after={start_after}"
         );
         let uri = format!("/{}?{}", self.recorder.options.target.bucket, query.replace('/', "%2F"));
-        let (interval, response) = self.send_request(Request::get(uri), None).await;
+        let (interval, response) = self.send_request(key, Request::get(uri), None).await;
         let mut history = self.recorder.history.borrow_mut();
         let record_page = |response: Response| {
             let page: ListPage = quick_xml::de::from_reader(&response.body.concat()[..])?;
@@ -253,6 +262,17 @@ impl<'a> Client<'a> {
             };
         history.record_read(key, Read { method: ReadMethod::List, interval, observation });
     }
+}
+
+/// A response to HEAD has no body, and so no error code.
+fn is_expected_response(method: &Method, response: &Response) -> bool {
+    let expected_code = match (response.status, method) {
+        (StatusCode::SERVICE_UNAVAILABLE, _) => "<Code>SlowDown</Code>",
+        (StatusCode::NOT_FOUND, &Method::GET | &Method::HEAD) => "<Code>NoSuchKey</Code>",
+        (status, _) => return status.is_success(),
+    };
+    method == Method::HEAD
+        || String::from_utf8_lossy(&response.body.concat()).contains(expected_code)
 }
 
 fn parse_version(etag: &str, size: u64) -> anyhow::Result<Version> {

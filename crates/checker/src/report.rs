@@ -22,6 +22,8 @@ pub enum ViolationKind {
     LateCommit,
     /// The final sweep got no answer for a key.
     Unreadable,
+    /// An error response other than `503 SlowDown`.
+    UnexpectedError,
     SlowAnswer,
 }
 
