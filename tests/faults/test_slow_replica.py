@@ -6,7 +6,6 @@ import multiprocessing
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-import pytest
 from checked_cluster import CheckedCluster, run_commands
 from shard_load import STALL_THROTTLE, partition_keys, presign_puts, sample_latencies, send_backlog
 
@@ -99,7 +98,4 @@ def test_slow_replicas_and_a_failed_backlog_spare_other_shards(tmp_path):
     assert not any(failure_rates["health checks"].values())
     for name, phase in itertools.product(samplers, ["no fault", "slow follower", "slow leader"]):
         assert failure_rates[name][phase] == 0, (name, phase)
-    refusal_rate = max(failure_rates["other shards"].values())
-    assert refusal_rate < 0.5
-    if refusal_rate:
-        pytest.xfail(f"known defect: a burst sheds the PUTs of other shards: {refusal_rate=:.3f}")
+    assert not any(failure_rates["other shards"].values())

@@ -7,12 +7,16 @@
 //!
 //! The limit falls below [`MIN_LIMIT`] only after most appends have timed out: disks that slow
 //! would otherwise write nothing but fragments that are about to expire.
+//!
+//! The limit does not apply to a shard that has less than half the mean number of PUTs in flight,
+//! so one shard's backlog sheds only its own PUTs. Such shards together hold under half of all PUTs.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use groupstore_types::ShardId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -36,6 +40,7 @@ const THROUGHPUT_SMOOTHING_FACTOR: f64 = 0.25;
 pub struct Admission {
     target_latency: Duration,
     in_flight_count: AtomicUsize,
+    shard_in_flight_counts: Box<[AtomicUsize]>,
     limit: AtomicUsize,
     has_refused: AtomicBool,
     state: Mutex<State>,
@@ -54,11 +59,12 @@ struct State {
 }
 
 impl Admission {
-    pub fn new(target_latency: Duration) -> Arc<Self> {
+    pub fn new(target_latency: Duration, shard_count: usize) -> Arc<Self> {
         let now = Instant::now();
         Arc::new(Self {
             target_latency,
             in_flight_count: 0.into(),
+            shard_in_flight_counts: (0..shard_count).map(|_| 0.into()).collect(),
             limit: NO_LIMIT.into(),
             has_refused: false.into(),
             state: Mutex::new(State {
@@ -75,13 +81,21 @@ impl Admission {
         })
     }
 
-    pub fn should_refuse(&self) -> bool {
-        let is_at_limit = self.in_flight_count.load(Relaxed) >= self.limit.load(Relaxed)
+    /// Calls `find_shard` only at the limit.
+    pub fn should_refuse(&self, find_shard: impl FnOnce() -> ShardId) -> bool {
+        let in_flight_count = self.in_flight_count.load(Relaxed);
+        let is_at_limit = in_flight_count >= self.limit.load(Relaxed)
+            && self.get_shard_counter(find_shard()).load(Relaxed)
+                >= in_flight_count / (2 * self.shard_in_flight_counts.len())
             && self.state.lock().window_start.elapsed() < MAX_LIMIT_AGE;
         if is_at_limit {
             self.has_refused.store(true, Relaxed);
         }
         is_at_limit
+    }
+
+    fn get_shard_counter(&self, shard_id: ShardId) -> &AtomicUsize {
+        &self.shard_in_flight_counts[usize::from(shard_id.0)]
     }
 
     /// Whether the cluster has enough work that queuing more would only add latency.
@@ -90,9 +104,10 @@ impl Admission {
     }
 
     /// Counts a PUT whose body has arrived, until the result is dropped.
-    pub fn track_put(self: &Arc<Self>) -> InFlightPut {
+    pub fn track_put(self: &Arc<Self>, shard_id: ShardId) -> InFlightPut {
+        self.get_shard_counter(shard_id).fetch_add(1, Relaxed);
         self.in_flight_count.fetch_add(1, Relaxed);
-        InFlightPut { admission: self.clone(), start: Instant::now(), stored_at: None }
+        InFlightPut { admission: self.clone(), shard_id, start: Instant::now(), stored_at: None }
     }
 
     fn record_completion(&self, start: Instant, stored_at: Option<Instant>) {
@@ -137,6 +152,7 @@ impl Admission {
 
 pub struct InFlightPut {
     admission: Arc<Admission>,
+    shard_id: ShardId,
     start: Instant,
     stored_at: Option<Instant>,
 }
@@ -150,6 +166,7 @@ impl InFlightPut {
 impl Drop for InFlightPut {
     fn drop(&mut self) {
         self.admission.in_flight_count.fetch_sub(1, Relaxed);
+        self.admission.get_shard_counter(self.shard_id).fetch_sub(1, Relaxed);
         self.admission.record_completion(self.start, self.stored_at);
     }
 }
@@ -160,11 +177,13 @@ mod tests {
 
     use super::*;
 
+    const SHARD_COUNT: u16 = 5;
     const UNLOADED_LATENCY: Duration = Duration::from_millis(25);
 
     /// A first-in, first-out cluster that completes `capacity_per_ms` PUTs per millisecond.
     struct Model {
         admission: Arc<Admission>,
+        shard_id: ShardId,
         capacity_per_ms: usize,
         queue: VecDeque<InFlightPut>,
     }
@@ -179,7 +198,8 @@ mod tests {
     impl Model {
         fn new(capacity_per_ms: usize) -> Self {
             Self {
-                admission: Admission::new(Duration::from_millis(70)),
+                admission: Admission::new(Duration::from_millis(70), SHARD_COUNT.into()),
+                shard_id: ShardId(0),
                 capacity_per_ms,
                 queue: VecDeque::new(),
             }
@@ -194,9 +214,10 @@ mod tests {
             let mut summary = Summary::default();
             for _ in 0..duration_ms {
                 for _ in 0..count_arrivals(self.queue.len()) {
-                    match self.admission.should_refuse() {
+                    self.shard_id = ShardId((self.shard_id.0 + 1) % SHARD_COUNT);
+                    match self.admission.should_refuse(|| self.shard_id) {
                         true => summary.refused_count += 1,
-                        false => self.queue.push_back(self.admission.track_put()),
+                        false => self.queue.push_back(self.admission.track_put(self.shard_id)),
                     }
                 }
                 tokio::time::advance(Duration::from_millis(1)).await;
@@ -231,10 +252,26 @@ mod tests {
     async fn step_below_capacity_and_stalled_shard_cause_no_refusal() {
         let mut model = Model::new(50);
         model.run_load(1000, |_| 13).await;
-        let stalled_puts: Vec<_> = (0..10_000).map(|_| model.admission.track_put()).collect();
+        let stalled_puts: Vec<_> =
+            (0..10_000).map(|_| model.admission.track_put(ShardId(0))).collect();
         assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
         drop(stalled_puts);
         assert_eq!(model.run_load(1000, |_| 40).await.refused_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn backlog_at_the_limit_refuses_only_its_own_shard() {
+        let admission = Model::new(1).admission;
+        admission.limit.store(MIN_LIMIT, Relaxed);
+        let mut puts = Vec::new();
+        for shard_id in (0..SHARD_COUNT).map(ShardId) {
+            let previous_count = puts.len();
+            while !admission.should_refuse(|| shard_id) {
+                puts.push(admission.track_put(shard_id));
+                assert!(puts.len() < 2 * MIN_LIMIT);
+            }
+            assert!(puts.len() > previous_count + 100, "{shard_id:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -242,7 +279,7 @@ mod tests {
         for (is_stored, expected_limit) in [(false, MIN_DEGRADED_LIMIT), (true, NO_LIMIT)] {
             let mut model = Model::new(50);
             for _ in 0..10 {
-                let mut put = model.admission.track_put();
+                let mut put = model.admission.track_put(ShardId(0));
                 if is_stored {
                     put.record_append();
                 }

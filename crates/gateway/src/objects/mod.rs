@@ -19,7 +19,7 @@ use groupstore_index::IndexClient;
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_maintenance::create_damage_handler;
 use groupstore_runtime::{Environment, observe_stage};
-use groupstore_types::ShardId;
+use groupstore_types::{BucketId, ObjectKey, ShardId};
 use hashing::Md5Batcher;
 use memory::MemoryPools;
 pub(crate) use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
@@ -73,9 +73,9 @@ impl ObjectStore {
             environment: client.environment().clone(),
             blobs: BlobClient::start(client.clone(), maps.clone())
                 .with_damage_handler(create_damage_handler(client.clone(), maps)),
-            index,
             md5_batcher: Md5Batcher::new(client.environment().clone()),
-            admission: Admission::new(options.target_latency),
+            admission: Admission::new(options.target_latency, index.list_shards().count()),
+            index,
             upload_memory: MemoryPools::new(5 * sixteenth, 4 * sixteenth),
             download_memory: MemoryPools::new(2 * sixteenth, 3 * sixteenth),
             buffer_memory: MemoryPool::new(2 * sixteenth),
@@ -91,9 +91,11 @@ impl ObjectStore {
         &self.index
     }
 
-    /// Whether admission control refuses every new body at present.
-    pub(crate) fn should_refuse_puts(&self) -> bool {
-        self.admission.should_refuse()
+    /// Whether admission control refuses a new body for a key. Calls `decode_key` only at the limit.
+    pub(crate) fn should_refuse_put(&self, decode_key: impl FnOnce() -> String) -> bool {
+        // The shard does not depend on the bucket.
+        let create_object = || ObjectKey { bucket_id: BucketId(0), key: decode_key() };
+        self.admission.should_refuse(|| self.index.find_shard(&create_object()))
     }
 
     /// Whether a stalled download of `size` bytes holds memory that others need.

@@ -53,7 +53,7 @@ impl ObjectStore {
         let mut reader = ChunkReader::new(body, size, self);
         let shard_id = self.index.find_shard(object);
         reader.check_memory()?;
-        if self.should_refuse_puts()
+        if self.admission.should_refuse(|| shard_id)
             || self.index.groups().is_overloaded(get_shard_group_id(shard_id))
         {
             return Err(GatewayError::Overloaded.into());
@@ -65,7 +65,7 @@ impl ObjectStore {
         }
 
         let (data, deadline) = reader.read_chunk().await?;
-        let mut in_flight = self.admission.track_put();
+        let mut in_flight = self.admission.track_put(shard_id);
         let digest = self.md5_batcher.submit_body(data.clone());
         let content = if data.is_empty() {
             Content::Empty

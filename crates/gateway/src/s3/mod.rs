@@ -59,7 +59,7 @@ impl Settings {
     }
 
     /// Returns the bucket and the still encoded key.
-    fn split_target<'a>(&self, request: &'a Request<Body>) -> (&'a str, &'a str) {
+    fn split_target<'a, B>(&self, request: &'a Request<B>) -> (&'a str, &'a str) {
         let path = request.uri().path().get(1..).unwrap_or_default();
         match headers::get_text(request.headers(), "host").and_then(|host| self.find_bucket(host)) {
             Some(bucket) => (bucket, path),
@@ -92,6 +92,12 @@ impl Service {
         builder.set_access(api.clone());
         builder.set_host(api.settings.clone());
         Arc::new(Self { inner: builder.build(), api })
+    }
+
+    /// Returns the key that `request` names, without validating it.
+    pub(crate) fn decode_key<B>(&self, request: &Request<B>) -> String {
+        let (_, key) = self.api.settings.split_target(request);
+        percent_encoding::percent_decode_str(key).decode_utf8_lossy().into_owned()
     }
 
     pub async fn call(&self, request: Request<Body>) -> Result<Response<Body>, StdError> {

@@ -83,7 +83,7 @@ impl Handler {
         // A browser can read a refusal only if the S3 layer adds the bucket's CORS headers.
         let mut response = if method == Method::PUT
             && request_size > 0
-            && self.objects.should_refuse_puts()
+            && self.objects.should_refuse_put(|| self.service.decode_key(&request))
             && !request.headers().contains_key(header::ORIGIN)
         {
             create_refusal()?
