@@ -21,6 +21,11 @@ pub fn share_timeout<F: Future>(request: F) -> impl Future<Output = F::Output> {
     REMAINING_TIMEOUT.scope(Cell::new(REQUEST_TIMEOUT), request)
 }
 
+/// Gives the next chunk of a long body the whole timeout.
+pub fn renew_timeout() {
+    let _ = REMAINING_TIMEOUT.try_with(|timeout| timeout.set(REQUEST_TIMEOUT));
+}
+
 /// Runs a preliminary `step`, and deducts its duration from the request's later deadlines.
 pub async fn deduct_from_timeout<F: Future>(step: F) -> F::Output {
     let start = Instant::now();
@@ -38,6 +43,8 @@ async fn only_deducted_steps_shorten_the_deadline() {
         deduct_from_timeout(tokio::time::sleep(step_duration)).await;
         tokio::time::sleep(step_duration).await;
         assert_eq!(start_deadline() - Instant::now(), REQUEST_TIMEOUT - step_duration);
+        renew_timeout();
+        assert_eq!(start_deadline() - Instant::now(), REQUEST_TIMEOUT);
     })
     .await;
 }

@@ -11,12 +11,16 @@ use futures::{Stream, TryStreamExt};
 use groupstore_runtime::observe_stage;
 use tokio::time::{Instant, timeout};
 
-use super::memory::{MAX_UNRESERVED_LENGTH, MemoryPool};
+use super::deadline::renew_timeout;
+use super::memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool};
 use super::{ObjectStore, start_deadline};
 use crate::GatewayError;
 
 /// The part of a request's timeout that may be spent waiting for memory.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1200);
+/// The part that receiving a short body may use while a quarter of its pool is reserved. The gateway
+/// may then be the one that is behind, which it cannot tell from a slow client.
+const MAX_DEDUCTED_RECEIVE_DURATION: Duration = Duration::from_millis(800);
 /// A client is slow if it sends fewer bytes than this per [`PROGRESS_INTERVAL`].
 const MIN_PROGRESS_LENGTH: usize = 128 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,7 +65,7 @@ impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<
         }
         let wait_start = Instant::now();
         let reservation = self.pool.reserve_bytes(length, wait_start + RESERVATION_TIMEOUT).await?;
-        let wait_duration = wait_start.elapsed();
+        let mut deducted_duration = wait_start.elapsed();
         data.reserve_exact(length - data.len());
         while data.len() < length {
             let min_expected_length = length.min(data.len() + MIN_PROGRESS_LENGTH);
@@ -76,7 +80,15 @@ impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<
         self.unread_size -= length as u64;
         while self.unread_size == 0 && self.body.try_next().await?.is_some() {}
         observe_stage!("gateway_receive", start);
-        Ok((reservation.attach_to(data.into()), start_deadline() - wait_duration))
+        if self.size <= MAX_SHORT_BODY_SIZE && !self.pool.is_nearly_empty() {
+            deducted_duration =
+                deducted_duration.max(start.elapsed().min(MAX_DEDUCTED_RECEIVE_DURATION));
+        }
+        let deadline = start_deadline() - deducted_duration;
+        if self.unread_size > 0 {
+            renew_timeout();
+        }
+        Ok((reservation.attach_to(data.into()), deadline))
     }
 
     /// Extends `data` to `length` bytes. Cancellation loses nothing.

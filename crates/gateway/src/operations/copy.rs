@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::{BodySource, PartTarget, ReadConditions, WriteRequest, extract_summary};
 use crate::GatewayError;
-use crate::objects::{ObjectStore, start_deadline};
+use crate::objects::{ObjectStore, deduct_from_timeout, start_deadline};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
 
@@ -69,7 +69,8 @@ impl ObjectStore {
                 Err(error) => return self.record_failure(request, identity, error, deadline).await,
             };
         let size = range.end - range.start;
-        let stream = self.read_content(source.object, value.content, range, deadline).await?;
+        let first_read = self.read_content(source.object, value.content, range, deadline);
+        let stream = deduct_from_timeout(first_read).await?;
         let source = BodySource { stream, size, checksum_algorithm };
         let (body, digest) = self.store_source(&request.object, source).await?;
         let attributes =
@@ -93,7 +94,7 @@ impl ObjectStore {
         source: &CopySource,
         options: &CopyOptions,
     ) -> Result<CopyPlan, GatewayError> {
-        let row = self.get_row(&source.object, start_deadline()).await?;
+        let row = deduct_from_timeout(self.get_row(&source.object, start_deadline())).await?;
         source.conditions.check_row(&row).map_err(|_| Rejection::PreconditionFailed)?;
         let size = row.value.digest.size;
         let range = source.range.clone().unwrap_or(0..size);

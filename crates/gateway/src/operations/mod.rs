@@ -29,7 +29,7 @@ use tokio::time::Instant;
 pub use write::BodySource;
 
 use crate::GatewayError;
-use crate::objects::{ObjectStore, start_deadline};
+use crate::objects::{ObjectStore, deduct_from_timeout, start_deadline};
 
 /// The first `N` bytes of the SHA-256 of the encoding of `value`.
 pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
@@ -114,7 +114,8 @@ impl ObjectStore {
         query: Query,
         deadline: Instant,
     ) -> Result<R, GatewayError> {
-        Ok(self.index().run_query(self.index().find_shard(object), &query, deadline).await?)
+        let shard_id = self.index().find_shard(object);
+        Ok(deduct_from_timeout(self.index().run_query(shard_id, &query, deadline)).await?)
     }
 
     async fn find_outcome(
