@@ -16,6 +16,29 @@ are never refused. Fault tests found two mistakes in that rule:
   one run completed 242 PUTs/s, and its slowest answer took 1.94 s.
 - One sick shard's timeouts counted as congestion, and 13 of 301 PUTs to other shards were refused.
   Commits over 500 ms are now left to the shard's own backpressure.
+- A burst of 15,000 PUTs to one shard still filled the limit for all (8 of 282 refused on two cores).
+  The limit now exempts a shard with under half the mean number of PUTs in flight. That adds two atomic
+  operations to a PUT, and a key hash to a refusal. None of 480 was then refused, and none of 355 on
+  two cores.
+
+## Where the time beyond the deadline went
+
+On the 20 MB/s disks, the slowest answers took 2.34-2.43 s in three runs, and 1.93 s in a fourth. I
+suspected the wait for memory and the refusal delay, but the first is deducted and the second runs from
+the request's start. The difference was in receiving the first burst's bodies: up to 0.5-0.7 s against
+0.09 s, which the gateway attributed to its clients.
+
+| Change | Slowest answer at the client | At the gateway |
+|---|---|---|
+| Deduct up to 800 ms of receiving while a quarter of the pool is reserved (chosen) | 2.42, 2.34, 2.14, 2.07, 2.04 s | 1.84 s in the last three |
+| Also deduct the run-queue delay that a timer probe measures (not committed) | 1.90 (fast receive), 2.21, 2.30 s | Not measured |
+
+The remainder is outside the request handler, in the sockets or in a run queue; the probe's lack of
+effect points to the load generator's. **Clients can still see more than 2 s.** The price of the deduction
+is that a slow uploader on a busy gateway leaves the cluster 1 s. An earlier run's 264 errors did not
+recur in 12 runs, and remain unexplained.
+
+DeleteBucket keeps a deadline per write: with a shared one, it could never succeed on slow disks.
 
 ## Refusals are not free
 
