@@ -1,0 +1,31 @@
+# Measuring on separate machines
+
+**Problem.** The first runs on separate machines measured the test network instead of the store. Its tunnel
+carries about 100,000 packets/s and 250 MB/s per machine.
+
+| Arrangement | Result | Limit |
+|---|---|---|
+| One client machine, 24-byte objects | 45,000 PUT/s, slowest 25 s; gateways answered in 19 ms on average | the client's tunnel dropped packets |
+| 20 client machines, 40 gateways, photos | 5,321, 10,558, 19,864 and 24,944/s at 8, 16, 32 and 60 nodes | 255 MB/s per client |
+| A generator on each of 60 gateways, 2,400 uploaders | 31,564 photos/s | too few uploaders |
+| The same with 6,000 uploaders | 43,585/s, and 47,850/s on a later commit | the storage nodes' links |
+
+The last arrangement is the one in `docs/scaling.md`. It keeps the uploaders' own traffic off the network, except in
+runs with read-back, where half of the requests go to the next gateway.
+
+**Wrong guess.** At 120,000 PUT/s with read-back, an index commit took 40 ms and the index nodes' one network thread
+looked saturated. With `--threads 3`, p99 at the peak was 128-136 ms against 124-136 ms. The tunnel's
+processes used more than a core on each index node.
+
+**A mistimed fault.** The first run that killed a storage node and an index leader did so two seconds before the
+peak: 4 KiB, no failure, p99 263 ms in the worst second, slowest PUT 684 ms. It was repeated at the peak with 16 KiB.
+
+## Build settings that gained nothing
+
+Thumbnails in a closed loop on 8 cores, three alternating runs, PUT/s:
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Thin LTO (kept) | 52,877 | 42,985 | 40,947 |
+| Fat LTO, one codegen unit | 52,196 | 43,112 | 38,802 |
+| mimalloc 2 instead of the per-worker block cache | 47,968 | 37,930 | 37,140 |
