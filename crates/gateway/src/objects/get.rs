@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use groupstore_blob::BlobError;
-use groupstore_index::rows::{BlobExtent, Content, ObjectRow};
+use groupstore_index::rows::{BlobExtent, Content};
 use groupstore_runtime::{TraceId, observe_stage};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
 use tokio::task::JoinHandle;
@@ -54,17 +54,6 @@ impl SliceRead {
 }
 
 impl ObjectStore {
-    pub async fn find_object(
-        &self,
-        object: &ObjectKey,
-        deadline: Instant,
-    ) -> Result<Option<ObjectRow>, GatewayError> {
-        let start = Instant::now();
-        let result = self.index.get_object(object, deadline).await;
-        observe_stage!("gateway_index_lookup", start);
-        Ok(result?)
-    }
-
     /// Returns `range` of `content`. The first slice is read before returning, so that most
     /// failures are reported before any response header is sent.
     pub async fn read_content(
@@ -141,7 +130,8 @@ impl ObjectStore {
                 .await?
                 .pop());
         }
-        Ok(match self.find_object(&owner.object, deadline).await?.map(|row| row.value.content) {
+        let row = self.index.get_object(&owner.object, deadline).await?;
+        Ok(match row.map(|row| row.value.content) {
             Some(Content::Inline { blob_id, chunk }) if blob_id == owner.blob_id => Some(chunk),
             _ => None,
         })
