@@ -34,16 +34,16 @@ def create_rates(groupstore: int, minio: int, seaweedfs: int) -> dict[str, int]:
 
 
 GOODPUT_ROWS = {
-    "photo": GoodputRow("", create_rates(20_000, 1400, 1800) | {"groupstore-syncdelay": 20_000}),
-    "read-back": GoodputRow("--read-back", create_rates(15_000, 1000, 1400)),
-    "thumbnail": GoodputRow(THUMBNAILS, create_rates(120_000, 2000, 6000)),
-    "log-normal": GoodputRow("--size-sigma=0.8", create_rates(14_000, 1200, 1400)),
-    "signed": GoodputRow("--sign-payloads", create_rates(16_000, 1400, 1800)),
-    "sequential": GoodputRow("--keys=sequential", {"groupstore": 20_000}),
-    "zipf": GoodputRow("--keys=zipf", {"groupstore": 20_000}),
+    "photo": GoodputRow("", create_rates(15_000, 1400, 1800) | {"groupstore-syncdelay": 14_000}),
+    "read-back": GoodputRow("--read-back", create_rates(9000, 1000, 1400)),
+    "thumbnail": GoodputRow(THUMBNAILS, create_rates(73_000, 2000, 6000)),
+    "log-normal": GoodputRow("--size-sigma=0.8", create_rates(10_000, 1200, 1400)),
+    "signed": GoodputRow("--sign-payloads", create_rates(12_000, 1400, 1800)),
+    "sequential": GoodputRow("--keys=sequential", {"groupstore": 14_000}),
+    "zipf": GoodputRow("--keys=zipf", {"groupstore": 14_000}),
     "real-disk": GoodputRow("", create_rates(2500, 500, 1200), "/var/tmp"),
     "get": GoodputRow(
-        "--operation=get --keys=zipf --key-count=10000", create_rates(40_000, 5000, 10_000)
+        "--operation=get --keys=zipf --key-count=10000", create_rates(22_000, 5000, 10_000)
     ),
 }
 
