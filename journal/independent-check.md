@@ -24,7 +24,40 @@ over 5,000 groups were collected: no violation, and a clean fsck.
 Two more runs timed out waiting for readiness, and gave no verdict. In one, an index node was wiped and
 the other two restarted before its replacement, which blocks by design until `declare-intact`. In the
 other the controller had a leader, and I deleted the logs before finding the unready node. The same seed
-and 32 further rounds of wipes and crashes left no node unready.
+and 32 further rounds of wipes and crashes left no node unready. The repeat check reproduced the symptom:
+restarting all index nodes 2.5 s after a wipe interrupts the replacement between groups. The controller
+had a leader, one shard was blocked, and all index nodes failed `/readyz` until `declare-intact`.
+
+## Repeat after the last fixes
+
+The checker had a blind spot: a 500 or a 403 counted as an ordinary failure. Now every error but `SlowDown`
+is a violation. None occurred. `tests/faults` passed on 362570a and on 8a75409. Random runs, with 1,000
+further PUT/s that are read back:
+
+| Commit | Seed | Actions | Acknowledged PUT attempts checked | Violations | End |
+|---|--:|--:|--:|--:|---|
+| fa8c863 | 11 | 20 | 25,340 | 0 | Clean fsck |
+| 362570a | 13 | 15 | 30,270 | 0 | Clean fsck |
+| 8a75409 | 14 | 11 | 23,453 | 0 | Clean fsck |
+| fa8c863 | 12 | 9 | 26,179 | 0 | Not healthy after 120 s; no final fsck |
+| 362570a | 12 | 9 | 29,217 | 0 | `fsck --strict` did not pass in 120 s; its output was not kept |
+| 362570a | 12 | 9 | 29,750 | 0 | Not healthy after 339 s; clean fsck |
+
+Seeds 11 and 13 and the first run of 12 needed `declare-intact` for the documented block. Answer times were
+not checked, because gateways were paused.
+
+**Verdict.** No wrong answer and no lost write was found. Two defects are open: a blocked shard
+(seed 13034 in `simulation.md`), and seed 12, which forces a reclamation soon after a rollback. Its third
+run was for diagnosis, with longer waits. `status` showed 4 to 251 degraded chunks for over five minutes,
+while 17 runs of fsck found none. From the code: verification takes a fragment that was compacted after its page was read
+for a missing one, fails to repair it, and scans again; unlike fsck, it does not reread the row. That probably explains
+the first timeout. The second did not recur, and is unexplained.
+
+**Changed tests.** `test_slow_replica.py` now waits for the follower before it throttles the leader, so it
+has one slow replica as specified. It again allows no refusal on other shards, and is as strict.
+The closed loop in `test_memory_budgets.py` still overloads (16,483 refusals, 289 successes), and
+no retry hides an error. Its storage limit is weaker, 256 MiB against 64 MiB and a peak of 153 MiB: the
+product's minimum was raised, and its memory use was not reduced.
 
 ## Findings
 
@@ -35,12 +68,11 @@ and 32 further rounds of wipes and crashes left no node unready.
 | Stalled connections at the limit blocked new ones | No answer in 60 s | Improved: 2.1 s |
 | `/readyz` failed during one shard's leadership transfer | 1 to 48 probes a run | Fixed |
 | A gateway exceeded a 512 MiB budget | 500-539 MiB | Fixed: 399-440 MiB |
-| A stalled shard got other shards' PUTs refused | 13 of 301 | Open: 0 to 2 a run, in the burst of retries; 8 of 282 on two cores |
+| A stalled shard got other shards' PUTs refused | 13 of 301 | Fixed in 21cbdac: 0 of 402 |
 | A storage node exceeds a 64 MiB budget | 80-134 MiB; 267-325 MiB at the default of 1 GiB | The minimum is now 256 MiB, with a peak of 161 |
-| `status` is "healthy" for `--down-timeout` after nodes return wiped | A script that trusted it wiped four nodes of six, and lost objects | Open |
+| `status` is "healthy" for `--down-timeout` after nodes return wiped | A script that trusted it wiped four nodes of six, and lost objects | Fixed: "degraded" at once |
 | The deadline is per step | With 600 ms syncs, a 20 MiB copy got its 503 after 2.4 s, and DeleteBucket took 3.1 s | Documented |
 
-The test reports the shed PUTs as an expected failure.
 Index nodes peaked at 76 MiB, so this load says nothing about a full block cache. At default budgets,
 6,000 stalled uploaders caused no refusal at 500 PUT/s; the p99 was 168 ms in the first second, and then
 39-44 ms as without them.

@@ -75,3 +75,16 @@ cost 0.86 CPU-seconds, on a busy machine and without link-time optimization.
 
 The progress check includes one operator action. If a group is still blocked 4 s after the faults
 end, and an index node may have lost a replica, the undamaged nodes are declared intact.
+
+## After the changes to sharding and the reconciler
+
+Of seeds 10,000 to 13,999 on aa20ff6, one failed. Seeds 14,000 to 15,999 passed on 362570a.
+
+**Open defect: seed 13034 on aa20ff6.** All index nodes lost power while a learner's promotion, entry 455,
+was logged but not committed. The voters' logs ended at 453, 453 and 455, and the learner's at 456. The
+rejoin rule asks every possible voter, so each voter's floor was 456. The learner cannot campaign, so the
+group never had a leader again. With `declare-intact` added at 30 s, the seed passes every check.
+
+Ignoring the learner's log is not a fix. When two voters grow to three, the learner and a rolled-back
+voter can have been a quorum. A voter has to fetch the entries from the learner, or the learner has to be
+able to lead. The rule's model has a fixed membership, and should cover this case first.
