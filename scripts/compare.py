@@ -1,22 +1,29 @@
 """Measures the single-host rows of docs/performance.md, for groupstore and its peers.
 
 Prints one JSON line per run, which plot.py reads. Every run starts a new cluster.
-Needs 32 cores, 100 GiB of free memory and micromamba.
+The defaults need 32 cores, 100 GiB of free memory and micromamba.
 """
 
 import argparse
 import json
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from pathlib import Path
 from typing import Any
 
 from measure import FAULTS, measure_run, warm_memory
 from systems import PEERS, SYSTEMS, Setup, start_system
 
-SEARCH_STEP = 1.25
-SEARCH_PRECISION = 1.06
-MAX_SEARCH_RUNS = 6
+SEARCH_STEP = 1.2
+SEARCH_PRECISION = 1.05
+MAX_SEARCH_RUNS = 8
 THUMBNAILS = "--size=4KiB"
+GET = "--operation=get --key-count=50000"
+SUMMARY_FIELDS = (
+    *("per_second", "p50_ms", "p99_ms", "max_ms", "send_delay_p99_ms"),
+    *("refused_attempt_count", "refusal_p99_ms", "accepted_p99_ms", "max_answer_ms"),
+)
+SERIES_FIELDS = ("within_limit_per_second", "accepted_within_limit_per_second", "p99_ms")
 
 Result = dict[str, Any]
 
@@ -24,27 +31,22 @@ Result = dict[str, Any]
 @dataclass(frozen=True)
 class GoodputRow:
     arguments: str
-    # Where the search starts, per system.
-    start_rates: dict[str, int]
+    # Where the search starts, for as many of `SYSTEMS` as are measured.
+    start_rates: tuple[int, ...]
     parent_directory: str = Setup.parent_directory
 
 
-def create_rates(groupstore: int, minio: int, seaweedfs: int) -> dict[str, int]:
-    return {"groupstore": groupstore, "minio": minio, "seaweedfs": seaweedfs}
-
-
 GOODPUT_ROWS = {
-    "photo": GoodputRow("", create_rates(15_000, 1400, 1800) | {"groupstore-syncdelay": 14_000}),
-    "read-back": GoodputRow("--read-back", create_rates(9000, 1000, 1400)),
-    "thumbnail": GoodputRow(THUMBNAILS, create_rates(73_000, 2000, 6000)),
-    "log-normal": GoodputRow("--size-sigma=0.8", create_rates(10_000, 1200, 1400)),
-    "signed": GoodputRow("--sign-payloads", create_rates(12_000, 1400, 1800)),
-    "sequential": GoodputRow("--keys=sequential", {"groupstore": 14_000}),
-    "zipf": GoodputRow("--keys=zipf", {"groupstore": 14_000}),
-    "real-disk": GoodputRow("", create_rates(2500, 500, 1200), "/var/tmp"),
-    "get": GoodputRow(
-        "--operation=get --keys=zipf --key-count=10000", create_rates(22_000, 5000, 10_000)
-    ),
+    "photo": GoodputRow("", (15_000, 1500, 1800, 10, 14_000)),
+    "read-back": GoodputRow("--read-back", (9000, 900, 1600)),
+    "thumbnail": GoodputRow(THUMBNAILS, (73_000, 2000, 6000)),
+    "log-normal": GoodputRow("--size-sigma=0.8", (10_000, 1200, 1400)),
+    "signed": GoodputRow("--sign-payloads", (12_000, 1400, 1800)),
+    "sequential": GoodputRow("--keys=sequential", (14_000, 1500, 1800)),
+    "zipf": GoodputRow("--keys=zipf", (14_000, 500, 1800)),
+    "real-disk": GoodputRow("", (3000, 500, 1200), "/var/tmp"),
+    "get": GoodputRow(f"{GET} --keys=zipf", (22_000, 4000, 10_000)),
+    "get-uniform": GoodputRow(GET, (22_000,)),
 }
 
 
@@ -54,7 +56,7 @@ def run_once(
     """Uses a closed loop if `rate` is 0. Later `arguments` override the defaults."""
     defaults = [
         "--duration-seconds=5",
-        "--threads=12",
+        "--threads=16",
         f"--connections={min(max(rate // 10, 1000), 10_000)}",
     ]
     if rate:
@@ -62,10 +64,9 @@ def run_once(
     with start_system(setup) as system:
         report = measure_run(system, setup, defaults + arguments.split(), fault)
     summaries = [report[name] for name in ("put", "get", "list") if name in report]
-    if any(summary["wrong_answer_count"] for summary in summaries):
+    wrong_answer_count = sum(summary["wrong_answer_count"] for summary in summaries)
+    if wrong_answer_count and setup.system not in PEERS:
         raise RuntimeError(f"{setup.system} gave a wrong answer: {summaries}")
-    fields = ["per_second", "megabytes_per_second", "p50_ms", "p99_ms", "max_ms"]
-    fields += ["refused_attempt_count", "refusal_p99_ms", "max_answer_ms"]
     result = {
         "row": row,
         "system": setup.system,
@@ -74,12 +75,12 @@ def run_once(
         "failed_count": sum(
             summary["refused_count"] + summary["error_count"] for summary in summaries
         ),
-        "cpu_us": report["cpu_us"],
-        **{field: round(summaries[0][field], 1) for field in fields},
-        "goodput_by_second": [
-            round(second["within_limit_per_second"]) for second in report["by_second"]
-        ],
-        "p99_ms_by_second": [round(second["p99_ms"]) for second in report["by_second"]],
+        "wrong_answer_count": wrong_answer_count,
+        **{name: report[name] for name in ("cpu_us", "client_cores", "peak_mib")},
+        **{name: round(summaries[0][name], 1) for name in SUMMARY_FIELDS},
+        "by_second": {
+            name: [round(second[name]) for second in report["by_second"]] for name in SERIES_FIELDS
+        },
     }
     print(json.dumps(result), flush=True)
     return result
@@ -88,112 +89,117 @@ def run_once(
 def search_goodput(meets_limit: Callable[[int], bool], rate: int, precision: float) -> int:
     """Returns the highest tried rate that met the latency limit, or 0."""
     highest_met, lowest_missed = 0, 0
-    for _ in range(MAX_SEARCH_RUNS):
+    for run_index in range(MAX_SEARCH_RUNS):
         if meets_limit(rate):
             highest_met = rate
         else:
             lowest_missed = rate
+        step = SEARCH_STEP ** max(run_index, 1)
         if not lowest_missed:
-            rate = round(rate * SEARCH_STEP)
+            rate = round(rate * step)
         elif not highest_met:
-            rate = round(rate / SEARCH_STEP)
-        elif lowest_missed > highest_met * precision:
-            rate = round((highest_met * lowest_missed) ** 0.5)
+            rate = round(rate / step)
         else:
+            rate = round((highest_met * lowest_missed) ** 0.5)
+        if rate in (highest_met, lowest_missed) or 0 < lowest_missed <= highest_met * precision:
             break
     return highest_met
 
 
-def measure_goodput(name: str, setup: Setup) -> None:
-    row = GOODPUT_ROWS[name]
-    setup = replace(setup, parent_directory=row.parent_directory)
-    if start_rate := row.start_rates.get(setup.system):
-        precision = SEARCH_PRECISION if name == "photo" else SEARCH_PRECISION**2
-        goodput = search_goodput(
-            lambda rate: run_once(name, setup, row.arguments, rate)["meets_limit"],
-            start_rate,
-            precision,
-        )
-        print(json.dumps({"row": name, "system": setup.system, "goodput": goodput}), flush=True)
+@dataclass
+class Comparison:
+    """Each `measure_` method is one row. Later rows scale their load by the measured goodput."""
 
+    rate_scale: float
+    # By row and system.
+    goodputs: dict[tuple[str, str], int] = field(default_factory=dict)
 
-def measure_row(name: str, setup: Setup, photo_goodput: int, thumbnail_goodput: int) -> None:
-    if name in GOODPUT_ROWS:
-        measure_goodput(name, setup)
-    elif name == "closed-loop":
+    def find_goodput(self, name: str, setup: Setup) -> int:
+        """Searches at most once. Returns 0 for a system that the row does not measure."""
+        row = GOODPUT_ROWS[name]
+        start_rate = dict(zip(SYSTEMS, row.start_rates, strict=False)).get(setup.system)
+        if start_rate and (name, setup.system) not in self.goodputs:
+            setup = replace(setup, parent_directory=row.parent_directory)
+            goodput = search_goodput(
+                lambda rate: run_once(name, setup, row.arguments, rate)["meets_limit"],
+                max(round(start_rate * self.rate_scale), 1),
+                SEARCH_PRECISION if name == "photo" else SEARCH_PRECISION**2,
+            )
+            self.goodputs[name, setup.system] = goodput
+            print(json.dumps({"row": name, "system": setup.system, "goodput": goodput}), flush=True)
+        return self.goodputs.get((name, setup.system), 0)
+
+    def measure_closed_loop(self, setup: Setup) -> None:
         run_once("closed-loop-photo", setup, "")
         run_once("closed-loop-thumbnail", setup, THUMBNAILS)
-    elif name == "latency" and setup.system in ("groupstore", "minio", "seaweedfs"):
-        goodput = (
-            GOODPUT_ROWS["photo"].start_rates[setup.system]
-            if setup.system in PEERS
-            else photo_goodput
-        )
-        for fraction in (0.05, 0.25, 0.5, 0.75):
-            run_once(name, setup, "", round(goodput * fraction))
-    elif name == "large" and setup.system in ("groupstore", "minio", "seaweedfs"):
+
+    def measure_latency(self, setup: Setup) -> None:
+        for name, fractions in (("photo", (0.05, 0.25, 0.5, 0.75)), ("get", (0.5,))):
+            for fraction in fractions:
+                if rate := round(self.find_goodput(name, setup) * fraction):
+                    run_once(f"latency-{name}", setup, GOODPUT_ROWS[name].arguments, rate)
+
+    def measure_large_object(self, setup: Setup) -> None:
         for operation in ("put", "get"):
-            run_once(
-                f"large-{operation}",
-                setup,
-                f"--operation={operation} --size=1GiB --connections=1 --key-count=1",
-            )
-    elif setup.system != "groupstore":
-        return
-    elif name == "list":
-        run_once(
-            name,
-            setup,
-            "--operation=list --size=64B --key-count=10000000 --connections=8000 "
-            "--duration-seconds=20",
-            50,
-        )
-    elif name == "spike":
-        for label, size, goodput in (
-            ("photo", "", photo_goodput),
-            ("thumbnail", THUMBNAILS, thumbnail_goodput),
-        ):
-            arguments = f"{size} --duration-seconds=9 --connections=10000"
+            arguments = f"--operation={operation} --size=1GiB --connections=1 --key-count=1"
+            run_once(f"large-{operation}", setup, f"{arguments} --warmup-seconds=0")
+
+    def measure_list(self, setup: Setup) -> None:
+        arguments = "--operation=list --size=64B --key-count=10000000 --connections=8000"
+        run_once("list", setup, f"{arguments} --duration-seconds=20", 50)
+
+    def measure_spikes(self, setup: Setup) -> None:
+        for name in ("photo", "thumbnail"):
+            goodput = self.find_goodput(name, setup)
+            arguments = f"{GOODPUT_ROWS[name].arguments} --duration-seconds=9 --connections=10000"
             peak = round(goodput * 0.8)
-            run_once(f"spike-{label}", setup, f"{arguments} --spike-rate={peak}", peak // 3)
-            run_once(
-                f"overload-{label}",
-                setup,
-                f"{arguments} --spike-rate={3 * goodput} --retries=2",
-                goodput // 2,
-            )
-    elif name == "faults":
+            run_once(f"spike-{name}", setup, f"{arguments} --spike-rate={peak}", peak // 3)
+            arguments += f" --spike-rate={3 * goodput} --retries=2"
+            run_once(f"overload-{name}", setup, arguments, goodput // 2)
+
+    def measure_faults(self, setup: Setup) -> None:
+        rate = round(self.find_goodput("photo", setup) * 0.7)
         for fault in FAULTS:
             # With many shards, every index node leads some of them.
             shards = "--shards=1" if fault.startswith("follower") else ""
-            run_once(
-                fault,
-                replace(setup, cluster_arguments=shards),
-                "--duration-seconds=7 --connections=10000",
-                round(photo_goodput * 0.7),
-                fault,
-            )
+            arguments = "--duration-seconds=7 --connections=10000"
+            run_once(fault, replace(setup, cluster_arguments=shards), arguments, rate, fault)
+
+
+# Each row's method, and the systems that it measures.
+OTHER_ROWS = {
+    "closed-loop": (Comparison.measure_closed_loop, ("groupstore", *PEERS)),
+    "latency": (Comparison.measure_latency, ("groupstore", "minio", "seaweedfs")),
+    "large": (Comparison.measure_large_object, ("groupstore", *PEERS)),
+    "list": (Comparison.measure_list, ("groupstore",)),
+    "spike": (Comparison.measure_spikes, ("groupstore",)),
+    "faults": (Comparison.measure_faults, ("groupstore",)),
+}
 
 
 def main() -> None:
-    rows = [*GOODPUT_ROWS, "closed-loop", "latency", "large", "list", "spike", "faults"]
+    rows = [*GOODPUT_ROWS, *OTHER_ROWS]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", nargs="+", choices=rows, default=rows)
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--server-cpus", default=Setup.server_cpus)
+    parser.add_argument("--client-cpus", default=Setup.client_cpus)
+    parser.add_argument("--rate-scale", type=float, default=1, help="of each search's first rate")
     parser.add_argument("--warm-gibibytes", type=int, default=90)
-    for name in ("photo", "thumbnail"):
-        default = GOODPUT_ROWS[name].start_rates["groupstore"]
-        parser.add_argument(
-            f"--{name}-goodput",
-            type=int,
-            default=default,
-            help="scales the latency, spike and fault rows",
-        )
+    parser.add_argument("--resume", type=Path, help="earlier output, whose goodputs are reused")
     options = parser.parse_args()
+    comparison = Comparison(options.rate_scale)
+    for line in options.resume.read_text().splitlines() if options.resume else ():
+        if "goodput" in (result := json.loads(line)):
+            comparison.goodputs[result["row"], result["system"]] = result["goodput"]
     warm_memory(options.warm_gibibytes)
     for name in options.rows:
         for system in options.systems:
-            measure_row(name, Setup(system), options.photo_goodput, options.thumbnail_goodput)
+            setup = Setup(system, server_cpus=options.server_cpus, client_cpus=options.client_cpus)
+            if name in GOODPUT_ROWS:
+                comparison.find_goodput(name, setup)
+            elif system in OTHER_ROWS[name][1]:
+                OTHER_ROWS[name][0](comparison, setup)
 
 
 if __name__ == "__main__":

@@ -69,18 +69,23 @@ def inject_fault(cluster: LocalCluster, fault: str) -> int:
     return int(node["pid"])
 
 
-def sample_cpu_ticks(system: RunningSystem) -> tuple[float, dict[str, int]]:
+def read_peak_mebibytes(pid: int) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
+
+def sample_cpu_ticks(pids_by_role: dict[str, list[int]]) -> tuple[float, dict[str, int]]:
     def sum_ticks(pids: list[int]) -> int:
         stats = map(read_process_stat, filter(is_running, pids))
         return sum(int(stat[11]) + int(stat[12]) for stat in stats)
 
-    return time.monotonic(), {role: sum_ticks(pids) for role, pids in system.pids_by_role.items()}
+    return time.monotonic(), {role: sum_ticks(pids) for role, pids in pids_by_role.items()}
 
 
 def measure_run(
     system: RunningSystem, setup: Setup, arguments: Sequence[str], fault: str | None = None
 ) -> Report:
-    """Returns the benchmark's report, plus the server CPU per request in steady state."""
+    """Returns the benchmark's report, plus the CPU per request and each role's peak memory."""
     command = [BINARY, "bench", f"--cluster={system.manifest_file}", "--json", *arguments]
     samples, victim_pid, line = [], None, ""
     with tempfile.TemporaryFile() as output:
@@ -92,7 +97,7 @@ def measure_run(
         ) as bench:
             for line in bench.stderr or ():
                 if " p99 " in line:
-                    samples.append(sample_cpu_ticks(system))
+                    samples.append(sample_cpu_ticks(system.pids_by_role | {"client": [bench.pid]}))
                     if fault and system.cluster and len(samples) == FAULT_SECOND:
                         victim_pid = inject_fault(system.cluster, fault)
         if victim_pid and is_running(victim_pid):
@@ -106,6 +111,11 @@ def measure_run(
     tick_count = (end_time - start_time) * os.sysconf("SC_CLK_TCK")
     rate = max(sum(second["per_second"] for second in report["by_second"]) / len(samples), 1)
     cores = {role: (end_ticks[role] - start_ticks[role]) / tick_count for role in end_ticks}
+    report["client_cores"] = round(cores.pop("client"), 1)
+    report["peak_mib"] = {
+        role: max(map(read_peak_mebibytes, filter(is_running, pids)))
+        for role, pids in system.pids_by_role.items()
+    }
     report["cpu_us"] = {} if fault else {role: round(1e6 * cores[role] / rate) for role in cores}
     return report
 
@@ -126,11 +136,13 @@ def main() -> None:
     for name in ("put", "get", "list", "delete"):
         if summary := report.get(name):
             fields = ["per_second", "p50_ms", "p99_ms", "within_limit_fraction"]
-            fields += ["refused_count", "error_count", "wrong_answer_count"]
+            fields += ["send_delay_p99_ms", "refused_count", "error_count", "wrong_answer_count"]
             if summary["refused_attempt_count"] or fault:
-                fields += ["within_limit_per_second", "refusal_p99_ms", "max_answer_ms"]
+                fields += ["accepted_p99_ms", "refusal_p99_ms", "max_answer_ms"]
             print(name, *(f"{field}={summary[field]:g}" for field in fields))
-    print("p99_ms_by_second", *(round(second["p99_ms"]) for second in report["by_second"]))
+    for name in ("p99_ms", "accepted_within_limit_per_second"):
+        print(f"{name}_by_second", *(round(second[name]) for second in report["by_second"]))
+    print(f"client_cores={report['client_cores']} peak_mib={report['peak_mib']}")
     print(f"cpu_us_per_put={sum(report['cpu_us'].values())}", report["cpu_us"])
 
 

@@ -16,7 +16,7 @@ def plot_latency(runs: list[Result]) -> Figure:
         points = sorted(
             (run["rate"], run["p99_ms"])
             for run in runs
-            if run["system"] == system and run["row"] in ("photo", "latency")
+            if run["system"] == system and run["row"] in ("photo", "latency-photo")
         )
         axes.plot(*zip(*points, strict=True), marker="o", label=system)
     axes.axhline(100, color="gray", linestyle=":", label="latency limit")
@@ -28,11 +28,11 @@ def plot_latency(runs: list[Result]) -> Figure:
 def plot_spike(runs: list[Result]) -> Figure:
     run = next(run for run in runs if run["row"] == "spike-photo")
     figure = Figure(figsize=(8, 4), layout="constrained")
-    labels = {"goodput_by_second": "PUT/s within 100 ms", "p99_ms_by_second": "p99 latency, ms"}
+    labels = {"within_limit_per_second": "PUT/s within 100 ms", "p99_ms": "p99 latency, ms"}
     for index, (field, label) in enumerate(labels.items(), start=1):
         axes = figure.add_subplot(len(labels), 1, index, xlabel="Seconds", ylabel=label)
-        axes.stairs(run[field], baseline=None, linewidth=2)
-        axes.set_ylim(0, 1.2 * max(run[field]))
+        axes.stairs(run["by_second"][field], baseline=None, linewidth=2)
+        axes.set_ylim(0, 1.2 * max(run["by_second"][field]))
     return figure
 
 

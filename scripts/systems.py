@@ -16,8 +16,8 @@ SCRIPTS = REPOSITORY / "scripts"
 PEERS = ("minio", "seaweedfs", "garage")
 PEER_PACKAGES = ("minio-server", "seaweedfs", "garage")
 PEER_PREFIX = Path(os.environ.get("PEER_PREFIX", REPOSITORY / "target/peers"))
-# The second one has no built-in injection: an external tool delays its sync system calls.
-SYSTEMS = ("groupstore", "groupstore-syncdelay", *PEERS)
+# The last one has no built-in injection: an external tool delays its sync system calls.
+SYSTEMS = ("groupstore", *PEERS, "groupstore-syncdelay")
 
 
 @dataclass(frozen=True)

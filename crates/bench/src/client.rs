@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use groupstore_runtime::Stream;
 use http::{HeaderMap, Request, StatusCode, Uri, header};
 use http_body_util::{BodyExt, StreamBody};
@@ -15,6 +16,7 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use serde::Deserialize;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -34,8 +36,7 @@ static TLS_CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
     Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()
 });
 
-type RequestBody =
-    StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
+type RequestBody = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 
 #[derive(Deserialize)]
 pub struct Target {
@@ -54,6 +55,16 @@ pub struct Response {
 impl Response {
     pub fn get_etag(&self) -> Option<&str> {
         Some(self.headers.get(header::ETAG)?.to_str().ok()?.trim_matches('"'))
+    }
+
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        self.headers
+            .get("x-amz-retry-after")?
+            .to_str()
+            .ok()?
+            .parse()
+            .ok()
+            .map(Duration::from_millis)
     }
 
     pub fn describe_error(&self) -> String {
@@ -125,9 +136,18 @@ impl Connection {
     ) -> anyhow::Result<Response> {
         let frames: Vec<_> =
             segments.iter().map(|segment| Ok(Frame::data(segment.clone()))).collect();
-        let mut request = head
-            .header(header::HOST, self.authority.as_str())
-            .body(StreamBody::new(futures::stream::iter(frames)))?;
+        let frames = futures::stream::iter(frames);
+        let mut request = head.header(header::HOST, self.authority.as_str()).body(())?;
+        let expects_continue = request.headers().contains_key(header::EXPECT);
+        let frames = if expects_continue {
+            let continued = Arc::new(Notify::new());
+            let frames = continued.clone().notified_owned().map(|()| frames).flatten_stream();
+            hyper::ext::on_informational(&mut request, move |_| continued.notify_one());
+            frames.boxed()
+        } else {
+            frames.boxed()
+        };
+        let mut request = request.map(|()| StreamBody::new(frames));
         self.signer.sign_request(&self.target, &mut request, payload_hash)?;
         request
             .headers_mut()
@@ -140,7 +160,9 @@ impl Connection {
         let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange)
             .await
             .unwrap_or_else(|error| Err(anyhow::Error::from(error)));
-        if result.is_err() {
+        // A connection cannot be reused while a request's body is unsent.
+        if !result.as_ref().is_ok_and(|response| response.status.is_success() || !expects_continue)
+        {
             self.sender = None;
         }
         result

@@ -25,6 +25,7 @@ const MAX_DEFAULT_THREADS: usize = 8;
 const DRAIN_PERIOD: Duration = Duration::from_secs(2);
 /// The limit of the first retry's random delay. It doubles for each further retry.
 const BASE_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub struct Workload {
     pub options: BenchOptions,
@@ -47,9 +48,10 @@ impl Workload {
     fn generate_task(&'static self) -> Task {
         let keys = &self.keys;
         match self.options.operation {
-            Operation::Get => {
-                Task::Get { path: self.format_path(&keys.format_key(keys.choose_number())) }
-            }
+            Operation::Get => Task::Get {
+                path: self.format_path(&keys.format_key(keys.choose_number())),
+                expected_version: None,
+            },
             Operation::List => Task::List { after_number: keys.choose_number() - 1 },
             Operation::Put | Operation::Delete => self.create_put(&keys.generate_key()),
         }
@@ -144,12 +146,12 @@ impl Workload {
         while let Some(number) = take_number() {
             let task = self.create_put(&self.keys.format_key(number));
             let mut retry_count = 0;
-            while let Err(failure) = worker.attempt_task(&task).await {
+            while let Err(failure) = worker.attempt_task(&task, Instant::now()).await {
                 anyhow::ensure!(
                     retry_count < MAX_ATTEMPTS && !failure.is_wrong_answer(),
                     "cannot write an object: {failure:?}"
                 );
-                tokio::time::sleep(generate_retry_delay(retry_count)).await;
+                tokio::time::sleep(generate_retry_delay(&failure, retry_count)).await;
                 retry_count += 1;
             }
         }
@@ -192,8 +194,14 @@ impl Workload {
     }
 }
 
-fn generate_retry_delay(retry_count: u32) -> Duration {
-    (BASE_RETRY_DELAY * (1 << retry_count.min(3))).mul_f64(rand::random())
+fn generate_retry_delay(failure: &Failure, retry_count: u32) -> Duration {
+    let backoff = (BASE_RETRY_DELAY * (1 << retry_count.min(3))).mul_f64(rand::random());
+    match *failure {
+        Failure::Refused { retry_delay: Some(retry_delay) } => {
+            backoff.max(retry_delay.min(MAX_RETRY_DELAY))
+        }
+        _ => backoff,
+    }
 }
 
 struct ScheduledTask {
@@ -254,13 +262,12 @@ impl Schedule {
     async fn drive_worker(&self, mut worker: Worker) {
         let options = &self.workload.options;
         let last_send_time = self.measurement_start + self.duration + DRAIN_PERIOD;
+        let max_send_delay = options.max_send_delay_ms.map_or(Duration::MAX, Duration::from_millis);
+        worker.measurement_start = Some(self.measurement_start);
         while let Some((due_time, mut scheduled)) = self.take_next_task() {
             let start = scheduled.first_send_time;
-            worker.second = start
-                .checked_duration_since(self.measurement_start)
-                .map(|offset| offset.as_secs() as usize);
             let now = Instant::now();
-            if now > last_send_time {
+            if now > last_send_time || now - due_time > max_send_delay {
                 let failure = Failure::Error("not sent: every connection was busy".into());
                 worker.record_result(options.operation, start, Err(failure));
                 continue;
@@ -268,11 +275,13 @@ impl Schedule {
                 sleep_until(due_time).await;
             }
 
-            let result = worker.attempt_task(&scheduled.task).await;
+            let result = worker.attempt_task(&scheduled.task, due_time).await;
             if scheduled.retry_count < options.retries
-                && result.as_ref().is_err_and(|failure| !failure.is_wrong_answer())
+                && let Err(failure) = &result
+                && !failure.is_wrong_answer()
             {
-                let retry_time = Instant::now() + generate_retry_delay(scheduled.retry_count);
+                let retry_time =
+                    Instant::now() + generate_retry_delay(failure, scheduled.retry_count);
                 scheduled.retry_count += 1;
                 self.retries.borrow_mut().insert((retry_time, start), scheduled);
                 continue;

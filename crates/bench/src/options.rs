@@ -81,6 +81,9 @@ pub struct BenchOptions {
     /// Include the body's SHA-256 in the signature
     #[arg(long)]
     pub sign_payloads: bool,
+    /// Send a body only after `100 Continue`, as boto3 does
+    #[arg(long)]
+    pub expect_continue: bool,
     /// Read each object back through the next endpoint, and compare its bytes
     #[arg(long)]
     pub read_back: bool,
@@ -89,9 +92,14 @@ pub struct BenchOptions {
     pub delete: Option<DeleteOrder>,
     #[arg(long, default_value_t = 100_000)]
     pub live_objects: usize,
-    /// How often a refused or failed request is retried, with exponential backoff
+    /// How often a refused or failed request is retried, with exponential backoff, and not before
+    /// the server's x-amz-retry-after
     #[arg(long, default_value_t = 0)]
     pub retries: u32,
+    /// A request that has waited this long for a free connection fails without being sent
+    /// [default: it waits]
+    #[arg(long)]
+    pub max_send_delay_ms: Option<u64>,
     /// Load generator threads [default: the available cores, at most 8]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,

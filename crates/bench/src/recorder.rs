@@ -1,4 +1,4 @@
-//! Collects one thread's results, by operation and by the second in which each was scheduled.
+//! Collects one thread's results, by operation and by second.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +22,9 @@ pub enum Operation {
 #[derive(Debug)]
 pub enum Failure {
     /// A 503 response.
-    Refused,
+    Refused {
+        retry_delay: Option<Duration>,
+    },
     Error(String),
     WrongAnswer(String),
 }
@@ -36,8 +38,11 @@ impl Failure {
 pub struct Tally {
     /// Of successful requests, retries included.
     pub latencies_us: Histogram<u64>,
-    /// Of single attempts that were refused.
+    /// Of single attempts, from when they were sent.
+    pub accepted_latencies_us: Histogram<u64>,
     pub refusal_latencies_us: Histogram<u64>,
+    /// From when an attempt was due until a connection took it.
+    pub send_delays_us: Histogram<u64>,
     pub max_answer_time: Duration,
     pub byte_count: u64,
     pub refused_count: u64,
@@ -51,7 +56,9 @@ impl Default for Tally {
         let histogram = Histogram::new(2).expect("2 significant digits are supported");
         Self {
             latencies_us: histogram.clone(),
-            refusal_latencies_us: histogram,
+            accepted_latencies_us: histogram.clone(),
+            refusal_latencies_us: histogram.clone(),
+            send_delays_us: histogram,
             max_answer_time: Duration::ZERO,
             byte_count: 0,
             refused_count: 0,
@@ -74,7 +81,9 @@ impl Tally {
                 recorder.lock().0.range((operation, seconds.start)..(operation, seconds.end))
             {
                 total.latencies_us += &tally.latencies_us;
+                total.accepted_latencies_us += &tally.accepted_latencies_us;
                 total.refusal_latencies_us += &tally.refusal_latencies_us;
+                total.send_delays_us += &tally.send_delays_us;
                 total.max_answer_time = total.max_answer_time.max(tally.max_answer_time);
                 total.byte_count += tally.byte_count;
                 total.refused_count += tally.refused_count;
@@ -93,23 +102,29 @@ impl Tally {
 pub struct Recorder(BTreeMap<(Operation, usize), Tally>);
 
 impl Recorder {
-    /// Records one attempt.
-    pub fn record_answer(
+    /// Records one attempt, in the second in which it was sent.
+    pub fn record_attempt(
         &mut self,
         operation: Operation,
         second: Option<usize>,
+        send_delay: Duration,
         latency: Duration,
-        is_refusal: bool,
+        result: &Result<usize, Failure>,
     ) {
         let Some(second) = second else { return };
         let tally = self.0.entry((operation, second)).or_default();
         tally.max_answer_time = tally.max_answer_time.max(latency);
-        if is_refusal {
-            tally.refusal_latencies_us += latency.as_micros() as u64;
+        tally.send_delays_us += send_delay.as_micros() as u64;
+        match result {
+            Ok(_) => tally.accepted_latencies_us += latency.as_micros() as u64,
+            Err(Failure::Refused { .. }) => {
+                tally.refusal_latencies_us += latency.as_micros() as u64
+            }
+            Err(_) => {}
         }
     }
 
-    /// Records the outcome of a request's last attempt.
+    /// Records the outcome of a request's last attempt, in the second in which it was scheduled.
     pub fn record_result(
         &mut self,
         operation: Operation,
@@ -128,7 +143,7 @@ impl Recorder {
                 tally.latencies_us += latency.as_micros() as u64;
                 tally.byte_count += byte_count as u64;
             }
-            Err(Failure::Refused) => tally.refused_count += 1,
+            Err(Failure::Refused { .. }) => tally.refused_count += 1,
             Err(Failure::Error(message)) => {
                 tally.error_count += 1;
                 tally.sample_error.get_or_insert(message);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
+use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -24,7 +25,11 @@ pub struct Summary {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
-    /// The next three describe single attempts, timed from when they were sent.
+    /// The time that attempts waited in the generator for a free connection or for CPU time.
+    pub send_delay_p99_ms: f64,
+    /// The next five describe single attempts, timed from when they were sent.
+    pub accepted_within_limit_per_second: f64,
+    pub accepted_p99_ms: f64,
     pub refused_attempt_count: u64,
     pub refusal_p99_ms: f64,
     pub max_answer_ms: f64,
@@ -43,9 +48,11 @@ impl Summary {
         let Tally { latencies_us, refused_count, error_count, wrong_answer_count, .. } = tally;
         let success_count = latencies_us.len();
         let request_count = success_count + refused_count + error_count + wrong_answer_count;
-        let within_limit_count =
-            latencies_us.count_between(0, u64::from(options.latency_limit_ms) * 1000);
-        let get_quantile_ms = |quantile| latencies_us.value_at_quantile(quantile) as f64 / 1000.0;
+        let limit_us = u64::from(options.latency_limit_ms) * 1000;
+        let within_limit_count = latencies_us.count_between(0, limit_us);
+        let get_quantile_ms = |histogram: &Histogram<u64>, quantile| {
+            histogram.value_at_quantile(quantile) as f64 / 1000.0
+        };
         let get_rate = |count| count as f64 / seconds.len() as f64;
         Self {
             success_count,
@@ -56,11 +63,16 @@ impl Summary {
             per_second: get_rate(success_count),
             within_limit_per_second: get_rate(within_limit_count),
             megabytes_per_second: get_rate(tally.byte_count) / 1e6,
-            p50_ms: get_quantile_ms(0.5),
-            p99_ms: get_quantile_ms(0.99),
-            max_ms: get_quantile_ms(1.0),
+            p50_ms: get_quantile_ms(&latencies_us, 0.5),
+            p99_ms: get_quantile_ms(&latencies_us, 0.99),
+            max_ms: get_quantile_ms(&latencies_us, 1.0),
+            send_delay_p99_ms: get_quantile_ms(&tally.send_delays_us, 0.99),
+            accepted_within_limit_per_second: get_rate(
+                tally.accepted_latencies_us.count_between(0, limit_us),
+            ),
+            accepted_p99_ms: get_quantile_ms(&tally.accepted_latencies_us, 0.99),
             refused_attempt_count: tally.refusal_latencies_us.len(),
-            refusal_p99_ms: tally.refusal_latencies_us.value_at_quantile(0.99) as f64 / 1000.0,
+            refusal_p99_ms: get_quantile_ms(&tally.refusal_latencies_us, 0.99),
             max_answer_ms: tally.max_answer_time.as_secs_f64() * 1000.0,
             sample_error: tally.sample_error,
         }

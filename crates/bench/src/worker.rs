@@ -1,7 +1,7 @@
 //! One simulated client: sends requests and checks their answers.
 
 use bytes::Bytes;
-use http::{Request, StatusCode};
+use http::{Method, Request, StatusCode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -16,8 +16,9 @@ const LIST_PAGE_SIZE: u64 = 1000;
 /// A request, in a form that can be sent again unchanged.
 pub enum Task {
     Put { path: String, body: Body<'static> },
-    Get { path: String },
+    Get { path: String, expected_version: Option<u64> },
     List { after_number: u64 },
+    Delete { path: String },
 }
 
 pub struct Worker {
@@ -26,8 +27,8 @@ pub struct Worker {
     connection: Connection,
     /// To the next endpoint.
     read_back_connection: Option<Connection>,
-    /// The second of the run to which results are attributed.
-    pub second: Option<usize>,
+    /// `None` while objects are preloaded.
+    pub measurement_start: Option<Instant>,
 }
 
 impl Worker {
@@ -51,37 +52,51 @@ impl Worker {
             recorder,
             connection: open_connection(endpoint_index).await?,
             read_back_connection,
-            second: None,
+            measurement_start: None,
         })
     }
 
-    /// Returns the number of body bytes transferred.
-    pub async fn attempt_task(&mut self, task: &Task) -> Result<usize, Failure> {
-        match task {
-            Task::Put { path, body } => self.put_object(path, body).await,
-            Task::Get { path } => self.get_object(path, None).await,
-            Task::List { after_number } => self.list_objects(*after_number).await,
-        }
+    /// Sends a request that was due at `due_time`. Returns the number of body bytes transferred.
+    pub async fn attempt_task(&mut self, task: &Task, due_time: Instant) -> Result<usize, Failure> {
+        let start = Instant::now();
+        let (operation, result) = match task {
+            Task::Put { path, body } => (Operation::Put, self.put_object(path, body).await),
+            Task::Get { path, expected_version } => {
+                (Operation::Get, self.get_object(path, *expected_version).await)
+            }
+            Task::List { after_number } => {
+                (Operation::List, self.list_objects(*after_number).await)
+            }
+            Task::Delete { path } => (Operation::Delete, self.delete_object(path).await),
+        };
+        self.recorder.lock().record_attempt(
+            operation,
+            self.get_second(start),
+            start - due_time,
+            start.elapsed(),
+            &result,
+        );
+        result
     }
 
     /// Sends the read-back and the DELETE that follow a successful PUT.
     pub async fn follow_put(&mut self, path: String, body: &Body<'_>) {
         let options = &self.workload.options;
         if options.read_back {
-            let start = Instant::now();
             let expected_version = (options.keys != KeyDistribution::Zipf).then(|| body.version());
-            let result = self.get_object(&path, expected_version).await;
-            self.record_result(Operation::Get, start, result);
+            self.run_task(Operation::Get, Task::Get { path: path.clone(), expected_version }).await;
         }
         if let Some(path) =
             self.workload.live_objects.as_ref().and_then(|live| live.replace_key(path))
         {
-            let start = Instant::now();
-            let result = self
-                .send_request(Operation::Delete, Request::delete(path), &[], UNSIGNED_PAYLOAD)
-                .await;
-            self.record_result(Operation::Delete, start, result.map(|_| 0));
+            self.run_task(Operation::Delete, Task::Delete { path }).await;
         }
+    }
+
+    async fn run_task(&mut self, operation: Operation, task: Task) {
+        let start = Instant::now();
+        let result = self.attempt_task(&task, start).await;
+        self.record_result(operation, start, result);
     }
 
     pub fn record_result(
@@ -90,29 +105,35 @@ impl Worker {
         start: Instant,
         result: Result<usize, Failure>,
     ) {
-        self.recorder.lock().record_result(operation, self.second, start.elapsed(), result);
+        self.recorder.lock().record_result(
+            operation,
+            self.get_second(start),
+            start.elapsed(),
+            result,
+        );
+    }
+
+    /// A `time` after the end of the run belongs to its last second.
+    fn get_second(&self, time: Instant) -> Option<usize> {
+        let second = time.checked_duration_since(self.measurement_start?)?.as_secs() as usize;
+        Some(second.min(self.workload.options.duration_seconds.get() as usize - 1))
     }
 
     async fn send_request(
         &mut self,
-        operation: Operation,
         head: http::request::Builder,
         segments: &[Bytes],
         payload_hash: &str,
     ) -> Result<Response, Failure> {
         let connection = match &mut self.read_back_connection {
-            Some(connection) if operation == Operation::Get => connection,
+            Some(connection) if head.method_ref() == Some(&Method::GET) => connection,
             _ => &mut self.connection,
         };
-        let start = Instant::now();
-        let response = connection.send_request(head, segments, payload_hash).await;
-        let is_refusal = response
-            .as_ref()
-            .is_ok_and(|response| response.status == StatusCode::SERVICE_UNAVAILABLE);
-        self.recorder.lock().record_answer(operation, self.second, start.elapsed(), is_refusal);
-        match response {
+        match connection.send_request(head, segments, payload_hash).await {
             Ok(response) if response.status.is_success() => Ok(response),
-            Ok(_) if is_refusal => Err(Failure::Refused),
+            Ok(response) if response.status == StatusCode::SERVICE_UNAVAILABLE => {
+                Err(Failure::Refused { retry_delay: response.get_retry_delay() })
+            }
             Ok(response) if response.status == StatusCode::NOT_FOUND => {
                 Err(Failure::WrongAnswer(response.describe_error()))
             }
@@ -123,10 +144,12 @@ impl Worker {
 
     async fn put_object(&mut self, path: &str, body: &Body<'_>) -> Result<usize, Failure> {
         let payload_hash = self.workload.options.sign_payloads.then(|| body.compute_sha256());
-        let head = Request::put(path).header("amz-sdk-invocation-id", body.version());
+        let mut head = Request::put(path).header("amz-sdk-invocation-id", body.version());
+        if self.workload.options.expect_continue {
+            head = head.header(http::header::EXPECT, "100-continue");
+        }
         let payload_hash = payload_hash.as_deref().unwrap_or(UNSIGNED_PAYLOAD);
-        let response =
-            self.send_request(Operation::Put, head, &body.to_segments(), payload_hash).await?;
+        let response = self.send_request(head, &body.to_segments(), payload_hash).await?;
         if response.get_etag() != Some(&body.compute_md5()) {
             return Err(Failure::WrongAnswer(format!("the ETag of {path} is not the body's MD5")));
         }
@@ -138,14 +161,17 @@ impl Worker {
         path: &str,
         expected_version: Option<u64>,
     ) -> Result<usize, Failure> {
-        let response =
-            self.send_request(Operation::Get, Request::get(path), &[], UNSIGNED_PAYLOAD).await?;
+        let response = self.send_request(Request::get(path), &[], UNSIGNED_PAYLOAD).await?;
         match self.workload.bodies.identify_body(path, &response.body) {
             Some(body) if expected_version.is_none_or(|version| version == body.version()) => {
                 Ok(body.size())
             }
             _ => Err(Failure::WrongAnswer(format!("the body of {path} is not the one written"))),
         }
+    }
+
+    async fn delete_object(&mut self, path: &str) -> Result<usize, Failure> {
+        self.send_request(Request::delete(path), &[], UNSIGNED_PAYLOAD).await.map(|_| 0)
     }
 
     async fn list_objects(&mut self, after_number: u64) -> Result<usize, Failure> {
@@ -157,8 +183,7 @@ impl Worker {
         );
         let head =
             Request::get(format!("/{}?{}", options.target.bucket, query.replace('/', "%2F")));
-        let body =
-            self.send_request(Operation::List, head, &[], UNSIGNED_PAYLOAD).await?.body.concat();
+        let body = self.send_request(head, &[], UNSIGNED_PAYLOAD).await?.body.concat();
         let text = String::from_utf8_lossy(&body);
         let listed_keys = text.split("<Key>").skip(1).filter_map(|rest| rest.split('<').next());
         let last_number = options.key_count.get().min(after_number + LIST_PAGE_SIZE);
