@@ -170,7 +170,7 @@ class Comparison:
 OTHER_ROWS = {
     "closed-loop": (Comparison.measure_closed_loop, ("groupstore", *PEERS)),
     "latency": (Comparison.measure_latency, ("groupstore", "minio", "seaweedfs")),
-    "large": (Comparison.measure_large_object, ("groupstore", *PEERS)),
+    "large": (Comparison.measure_large_object, ("groupstore", "minio", "seaweedfs")),
     "list": (Comparison.measure_list, ("groupstore",)),
     "spike": (Comparison.measure_spikes, ("groupstore",)),
     "faults": (Comparison.measure_faults, ("groupstore",)),

@@ -38,7 +38,7 @@ static TLS_CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
 
 type RequestBody = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Target {
     pub endpoints: Vec<String>,
     pub region: String,

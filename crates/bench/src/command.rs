@@ -27,9 +27,15 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
         options.operation == Operation::Put || !(options.read_back || options.delete.is_some()),
         "--read-back and --delete need --operation put"
     );
+    let target = options.target.load_target()?;
+    let mut read_back_target = target.clone();
+    if !options.read_back_endpoints.is_empty() {
+        read_back_target.endpoints = options.read_back_endpoints.clone();
+    }
     let workload: &Workload = Box::leak(Box::new(Workload {
         live_objects: options.delete.map(|order| LiveObjects::new(order, options.live_objects)),
-        target: Arc::new(options.target.load_target()?),
+        target: Arc::new(target),
+        read_back_target: Arc::new(read_back_target),
         keys: KeyGenerator::new(options.keys, options.key_count.get())?,
         bodies: BodyGenerator::new(options.size.as_u64(), options.size_sigma)?,
         options,

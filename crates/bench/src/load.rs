@@ -30,6 +30,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 pub struct Workload {
     pub options: BenchOptions,
     pub target: Arc<Target>,
+    pub read_back_target: Arc<Target>,
     pub keys: KeyGenerator,
     pub bodies: BodyGenerator,
     pub live_objects: Option<LiveObjects>,

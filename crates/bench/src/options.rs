@@ -87,6 +87,9 @@ pub struct BenchOptions {
     /// Read each object back through the next endpoint, and compare its bytes
     #[arg(long)]
     pub read_back: bool,
+    /// Read back through these endpoints instead
+    #[arg(long, value_name = "URL", value_delimiter = ',', requires = "read_back")]
+    pub read_back_endpoints: Vec<String>,
     /// Delete one object after each PUT, once --live-objects exist
     #[arg(long, value_enum, value_name = "ORDER")]
     pub delete: Option<DeleteOrder>,

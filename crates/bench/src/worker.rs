@@ -1,12 +1,14 @@
 //! One simulated client: sends requests and checks their answers.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::{Method, Request, StatusCode};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::bodies::Body;
-use crate::client::{Connection, Response, UNSIGNED_PAYLOAD};
+use crate::client::{Connection, Response, Target, UNSIGNED_PAYLOAD};
 use crate::keys::KeyDistribution;
 use crate::load::Workload;
 use crate::recorder::{Failure, Operation, Recorder};
@@ -37,20 +39,20 @@ impl Worker {
         recorder: &'static Mutex<Recorder>,
         endpoint_index: usize,
     ) -> anyhow::Result<Self> {
-        let open_connection = async |endpoint_index| {
-            let mut connection = Connection::new(workload.target.clone(), endpoint_index)?;
+        let open_connection = async |target: &Arc<Target>, endpoint_index| {
+            let mut connection = Connection::new(target.clone(), endpoint_index)?;
             connection.connect().await?;
             anyhow::Ok(connection)
         };
         let read_back_connection = if workload.options.read_back {
-            Some(open_connection(endpoint_index + 1).await?)
+            Some(open_connection(&workload.read_back_target, endpoint_index + 1).await?)
         } else {
             None
         };
         Ok(Self {
             workload,
             recorder,
-            connection: open_connection(endpoint_index).await?,
+            connection: open_connection(&workload.target, endpoint_index).await?,
             read_back_connection,
             measurement_start: None,
         })
