@@ -21,7 +21,7 @@ use groupstore_controller::MapWatch;
 use groupstore_rpc::{Client, RpcError};
 use groupstore_storage::AppendError;
 use groupstore_storage::protocol::StorageError;
-use groupstore_types::{Chunk, ChunkOwner};
+use groupstore_types::{Chunk, ChunkOwner, Layout};
 use hedging::HedgePolicy;
 use topology::Topology;
 
@@ -122,6 +122,11 @@ impl BlobClient {
             read_hedging: Arc::new(HedgePolicy::new("read_hedge", MIN_READ_HEDGE_DELAY)),
             damage_handler: None,
         }
+    }
+
+    /// The layout that a new chunk of `chunk_length` bytes would get.
+    pub fn choose_layout(&self, chunk_length: usize) -> Layout {
+        self.topology.load().choose_layout(chunk_length)
     }
 
     /// Makes reads call `handler`, which must not block.

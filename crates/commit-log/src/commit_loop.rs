@@ -161,13 +161,16 @@ impl CommitLoop {
         self.metrics.records_per_sync.observe(batch.len() as f64);
         self.metrics.sync_count.inc();
         let (file, end_offset) = (open.file.clone(), open.written_length);
-        let sync_latency = self.metrics.sync_latency.clone();
+        let (sync_latency, shared) = (self.metrics.sync_latency.clone(), self.shared.clone());
         let (sync_guard, mut sync_ended) = oneshot::channel::<()>();
         let sync = async move {
             let start = Instant::now();
             let result = file.sync_data().await;
             sync_latency.observe(start.elapsed().as_secs_f64());
-            complete_batch(batch, &result);
+            match shared.is_stopped.load(Ordering::SeqCst) {
+                true => complete_batch(batch, &Err(io::Error::other("the node is shutting down"))),
+                false => complete_batch(batch, &result),
+            }
             drop(sync_guard);
             result
         };

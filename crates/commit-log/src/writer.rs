@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -60,6 +60,7 @@ pub struct Shared {
     pub min_open_file_id: AtomicU64,
     /// The files retired since the last successful sync, for a cause other than a full disk.
     pub consecutive_failure_count: AtomicU64,
+    pub is_stopped: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -74,6 +75,7 @@ impl LogWriter {
             queue: AppendQueue::default(),
             min_open_file_id,
             consecutive_failure_count: 0.into(),
+            is_stopped: false.into(),
         });
         CommitLoop::start(disk, shared.clone()).await?;
         Ok(Self(shared))
@@ -139,6 +141,11 @@ impl LogWriter {
 
     pub fn clear_failures(&self) {
         self.0.consecutive_failure_count.store(0, Ordering::Relaxed);
+    }
+
+    /// Fails every append whose sync ends from now on.
+    pub fn stop_acknowledgements(&self) {
+        self.0.is_stopped.store(true, Ordering::SeqCst);
     }
 
     /// Returns once the open file is closed. An empty file stays open.

@@ -79,6 +79,12 @@ impl Client {
         self.get_connection(address, M::LANE).send_one_way(M::ID, message, payload)
     }
 
+    /// The unsent bytes on `lane` to `address`. Opens no connection.
+    pub fn get_queued_bytes(&self, address: &str, lane: Lane) -> usize {
+        let connections = self.0.lanes[lane as usize].read();
+        connections.get(address).map_or(0, |connection| connection.get_queued_bytes())
+    }
+
     fn get_connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
         let find_usable = |connections: &FxHashMap<String, Arc<Connection>>| {
             connections.get(address).filter(|connection| !connection.is_replaceable()).cloned()

@@ -116,6 +116,10 @@ impl Connection {
             .is_some_and(|(time, _)| time.elapsed() >= RECONNECT_DELAY)
     }
 
+    pub fn get_queued_bytes(&self) -> usize {
+        self.outbox.get_queued_bytes()
+    }
+
     pub fn is_settled(&self) -> bool {
         self.settled.initialized()
     }

@@ -68,8 +68,12 @@ impl FrameRate {
 }
 
 impl Outbox {
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.lock().byte_count
+    }
+
     pub fn is_full(&self) -> bool {
-        self.queue.lock().byte_count >= MAX_QUEUED_BYTES
+        self.get_queued_bytes() >= MAX_QUEUED_BYTES
     }
 
     pub async fn wait_for_capacity(&self) {

@@ -136,6 +136,10 @@ impl Volume {
     /// Bypasses the descriptor cache, which belongs to foreground reads.
     async fn open_sealed_group(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
         self.check_sealed(group_id)?;
+        self.open_group_file(group_id).await
+    }
+
+    pub(crate) async fn open_group_file(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
         self.disk.open_file(&format_group_name(group_id)).await
     }
 

@@ -134,6 +134,11 @@ impl Volume {
         self.writer.has_failed()
     }
 
+    /// Fails every append whose sync ends from now on.
+    pub fn stop_acknowledgements(&self) {
+        self.writer.stop_acknowledgements();
+    }
+
     pub async fn get_space(&self) -> io::Result<DiskSpace> {
         self.disk.get_space().await
     }
@@ -221,7 +226,7 @@ impl Volume {
         let location = request.location;
         let read = async {
             // A cached descriptor would still read a file that was unlinked.
-            let file = self.disk.open_file(&format_group_name(location.group_id)).await?;
+            let file = self.open_group_file(location.group_id).await?;
             SparseScanner::open(file, mode).await?.read_at(location.offset).await
         };
         let record = read.await.map_err(|error| convert_read_error(error, location))?;
@@ -237,7 +242,7 @@ impl Volume {
             }
             open_files.deletion_count
         };
-        let file = self.disk.open_file(&format_group_name(group_id)).await?;
+        let file = self.open_group_file(group_id).await?;
         let mut open_files = self.open_files.lock();
         if open_files.deletion_count == deletion_count {
             open_files.files.put(group_id, file.clone());
