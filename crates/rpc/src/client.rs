@@ -1,9 +1,9 @@
-//! Sends requests, with one lazily opened connection per address and lane.
+//! Sends requests, with one lazily opened connection per worker, lane and address.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use groupstore_runtime::Environment;
+use groupstore_runtime::{Environment, MAX_WORKER_COUNT, get_worker_index};
 use groupstore_types::{Payload, codec};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -19,12 +19,20 @@ pub struct Client(Arc<Pool>);
 struct Pool {
     environment: Environment,
     secret: ClusterSecret,
-    lanes: [RwLock<FxHashMap<String, Arc<Connection>>>; Lane::COUNT],
+    workers: Vec<WorkerLanes>,
 }
+
+type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
+
+/// Aligned so that two workers share no cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct WorkerLanes([Connections; Lane::COUNT]);
 
 impl Client {
     pub fn new(environment: Environment, secret: ClusterSecret) -> Self {
-        Self(Arc::new(Pool { environment, secret, lanes: Default::default() }))
+        let workers = (0..MAX_WORKER_COUNT).map(|_| WorkerLanes::default()).collect();
+        Self(Arc::new(Pool { environment, secret, workers }))
     }
 
     pub fn environment(&self) -> &Environment {
@@ -81,15 +89,19 @@ impl Client {
 
     /// The unsent bytes on `lane` to `address`. Opens no connection.
     pub fn get_queued_bytes(&self, address: &str, lane: Lane) -> usize {
-        let connections = self.0.lanes[lane as usize].read();
+        let connections = self.get_lane(lane).read();
         connections.get(address).map_or(0, |connection| connection.get_queued_bytes())
+    }
+
+    fn get_lane(&self, lane: Lane) -> &Connections {
+        &self.0.workers[get_worker_index()].0[lane as usize]
     }
 
     fn get_connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
         let find_usable = |connections: &FxHashMap<String, Arc<Connection>>| {
             connections.get(address).filter(|connection| !connection.is_replaceable()).cloned()
         };
-        let connections = &self.0.lanes[lane as usize];
+        let connections = self.get_lane(lane);
         if let Some(connection) = find_usable(&connections.read()) {
             return connection;
         }

@@ -8,12 +8,14 @@ pub mod logging;
 pub mod metrics;
 mod network;
 mod system;
+mod worker;
 
 use std::sync::Arc;
 
 pub use logging::TraceId;
 pub use network::{ClusterNetwork, Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
+pub use worker::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
 
 #[derive(Clone)]
 pub struct Environment {
