@@ -74,18 +74,26 @@ impl<T: SocketOptions> Network for T {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let bind = async {
-            let address =
-                lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let socket = self.create_socket(address)?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(LISTEN_BACKLOG)
-        };
-        let listener = bind.await.map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot listen on address={address}: {error}"))
-        })?;
-        Ok(Box::new(listener))
+        Ok(Box::new(bind_listener(self, address).await?))
+    }
+}
+
+async fn bind_listener(options: &impl SocketOptions, address: &str) -> io::Result<TcpListener> {
+    let bind = async {
+        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = options.create_socket(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind.await.map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on address={address}: {error}"))
+    })
+}
+
+impl TcpNetwork {
+    pub async fn bind_listener(&self, address: &str) -> io::Result<TcpListener> {
+        bind_listener(self, address).await
     }
 }
 
