@@ -39,11 +39,14 @@ pub enum InternalTlsMode {
     Off,
 }
 
+/// Whether the host of `host:port` is a loopback IP address.
+pub fn is_loopback_address(address: &str) -> bool {
+    address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+}
+
 impl InternalTlsMode {
     fn requires_tls(self, address: &str) -> bool {
-        let is_loopback =
-            address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
-        self == Self::Always || (self == Self::Auto && !is_loopback)
+        self == Self::Always || (self == Self::Auto && !is_loopback_address(address))
     }
 }
 

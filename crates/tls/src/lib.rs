@@ -10,7 +10,7 @@ mod stream;
 
 use std::sync::Arc;
 
-pub use internal::{InternalNetwork, InternalTlsMode};
+pub use internal::{InternalNetwork, InternalTlsMode, is_loopback_address};
 use rustls::CipherSuite;
 use rustls::crypto::CryptoProvider;
 pub use s3::{CertificateError, S3TlsOptions};
