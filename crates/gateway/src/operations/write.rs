@@ -20,6 +20,13 @@ pub struct BodySource<S> {
     pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
+impl BodySource<()> {
+    pub fn from_bytes(body: Bytes) -> BodySource<impl Stream<Item = Result<Bytes, GatewayError>>> {
+        let size = body.len() as u64;
+        BodySource { stream: futures::stream::iter([Ok(body)]), size, checksum_algorithm: None }
+    }
+}
+
 impl ObjectStore {
     pub(super) async fn store_source<E: From<GatewayError>>(
         &self,
