@@ -9,11 +9,6 @@ use crate::driver::Context;
 use crate::health::HealthReport;
 use crate::wire::{EntryId, GroupMessage};
 
-/// Beyond either limit a leader proposes nothing, and a follower discards appends and asks its
-/// leader to send none.
-const MAX_CACHED_BYTES: usize = 8 << 20;
-const MAX_PENDING_WRITES: usize = 256;
-
 impl Replica {
     pub fn receive_message(
         &mut self,
@@ -82,14 +77,6 @@ impl Replica {
             tracing::debug!(group_id = self.group_id.0, %error, "ignored a Raft message");
         }
         self.observe_leadership();
-    }
-
-    /// True only while the local disk or store has work that ends the congestion.
-    pub(super) fn is_congested(&self) -> bool {
-        let has_backlog = self.node.raft.raft_log.committed > self.log().applied.index
-            || !self.pending_writes.is_empty();
-        (has_backlog && self.log().cached_bytes() > MAX_CACHED_BYTES)
-            || self.pending_writes.len() >= MAX_PENDING_WRITES
     }
 
     fn send_health_report(&self, context: &mut Context, leader_id: NodeId) {

@@ -1,0 +1,109 @@
+//! Turns clients' calls into proposals and read rounds.
+
+use std::io;
+
+use groupstore_types::NodeId;
+
+use super::Replica;
+use crate::driver::Context;
+use crate::proposals::{Call, fail_calls};
+use crate::protocol::{GroupError, Operation};
+use crate::reads::RunnableQuery;
+use crate::wire::GroupMessage;
+
+/// Beyond either limit a leader proposes nothing, and a follower discards appends and asks its
+/// leader to send none.
+const MAX_CACHED_BYTES: usize = 8 << 20;
+const MAX_PENDING_WRITES: usize = 256;
+
+impl Replica {
+    pub fn accept_call(&mut self, context: &mut Context, call: Call) {
+        match call.operation {
+            _ if self.leader_term.is_none() => call.complete(Err(GroupError::NotLeader)),
+            Operation::Command => self.proposals.push(call),
+            Operation::Query | Operation::ReadIndex => self.reads.push(call),
+            Operation::ChangeMembership => self.accept_membership_change(context, call),
+        }
+    }
+
+    /// True only while the local disk or store has work that ends the congestion.
+    pub(super) fn is_congested(&self) -> bool {
+        let has_backlog = self.node.raft.raft_log.committed > self.log().applied.index
+            || !self.pending_writes.is_empty();
+        (has_backlog && self.log().cached_bytes() > MAX_CACHED_BYTES)
+            || self.pending_writes.len() >= MAX_PENDING_WRITES
+    }
+
+    /// Starts every effect that the preceding events made possible.
+    pub fn advance(&mut self, context: &mut Context) -> io::Result<()> {
+        self.release_synced_writes(context);
+        if self.is_installing_snapshot {
+            return Ok(());
+        }
+        loop {
+            self.propose_commands(context);
+            if !self.node.has_ready() {
+                break;
+            }
+            let ready = self.node.ready();
+            self.process_ready(context, ready)?;
+        }
+        let released_index = self.log().applied.index.min(self.node.raft.raft_log.persisted);
+        if released_index > self.node.raft.raft_log.applied {
+            self.node.advance_apply_to(released_index);
+            self.log_mut().released_index = released_index;
+            self.log_mut().evict_released_entries();
+        }
+        self.advance_reads(context);
+        if let Some(request) = self.log().fetch_request.take()
+            && !std::mem::replace(&mut self.is_fetching, true)
+        {
+            context.start_fetch(self.group_id, request);
+        }
+        Ok(())
+    }
+
+    /// During a leadership transfer, commands stay queued until it succeeds or times out.
+    pub(super) fn can_propose(&self) -> bool {
+        self.leader_term.is_some() && self.node.raft.lead_transferee.is_none()
+    }
+
+    fn propose_commands(&mut self, context: &Context) {
+        while self.can_propose()
+            && !self.is_congested()
+            && let Some((data, calls)) =
+                self.proposals.take_batch(|| context.environment.system.get_unix_time_ms())
+        {
+            match self.node.propose(Vec::new(), data) {
+                Ok(()) => self.proposals.record_proposal(self.get_last_entry(), calls),
+                Err(_) => fail_calls(calls, &GroupError::NotLeader),
+            }
+        }
+    }
+
+    fn advance_reads(&mut self, context: &mut Context) {
+        // Before its term's first commit, a leader does not know the commit index.
+        if self.leader_term.is_some() && self.node.raft.commit_to_current_term() {
+            let voters = &self.node.store().membership.voters;
+            self.reads.confirm_round(voters);
+            if let Some(round) = self.reads.start_round(self.node.raft.raft_log.committed) {
+                self.send_read_probes(context, round, self.reads.select_peers(voters));
+                // A single voter needs no answer.
+                self.reads.confirm_round(voters);
+            }
+        }
+        let applied_index = self.log().applied.index;
+        while let Some(calls) = self.reads.take_runnable(applied_index) {
+            let create_query =
+                |call| RunnableQuery { group_id: self.group_id, applied_index, call };
+            context.runnable_queries.extend(calls.into_iter().map(create_query));
+        }
+    }
+
+    pub(super) fn send_read_probes(&self, context: &mut Context, round: u64, peers: &[NodeId]) {
+        for peer in peers.iter().filter(|peer| **peer != context.node_id) {
+            let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
+            context.transport.queue_message(self.group_id, *peer, probe);
+        }
+    }
+}
