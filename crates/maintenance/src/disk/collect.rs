@@ -344,13 +344,13 @@ impl Collection<'_> {
 
     /// A restore sets the hold before its index answers, so this linearizable read, which follows
     /// the verdicts, sees the hold of any restored index that gave them.
+    /// A restored controller may have a lower map version than this node, so the cache is not used.
     async fn check_hold(&self) -> Result {
-        let cached = self.context.get_map();
-        let query = protocol::Query::GetMap { known_version: cached.version };
-        let newer: Option<ClusterMap> =
+        let query = protocol::Query::GetMap { known_version: 0 };
+        let map: Option<ClusterMap> =
             self.context.controller.run_query(&query, start_deadline()).await?;
-        let hold = newer.as_ref().unwrap_or(&cached).reclamation_hold.clone();
-        hold.map_or(Ok(()), |reason| Err(MaintenanceError::ReclamationHeld(reason)))
+        let map = map.ok_or_else(|| std::io::Error::other("the controller has no cluster map"))?;
+        map.reclamation_hold.map_or(Ok(()), |reason| Err(MaintenanceError::ReclamationHeld(reason)))
     }
 
     async fn open_reader<'a>(
