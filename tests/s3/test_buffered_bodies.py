@@ -59,7 +59,7 @@ def post_xml(cluster, size):
             400,
             "InvalidRequest",
         ),
-        (100, {"Transfer-Encoding": "chunked"}, 411, "MissingContentLength"),
+        (100, {"Transfer-Encoding": "chunked"}, 400, "InvalidRequest"),
         (9 << 20, {}, 400, "MaxMessageLengthExceeded"),
         (20, {}, 400, "MalformedXML"),
     ],
@@ -73,6 +73,12 @@ def test_invalid_xml_changes_nothing(
     assert f"<Code>{code}</Code>" in error.decode()
     assert actual_status == status
     assert writer.get_object(Bucket=bucket, Key="photo")["TagCount"] == 1
+
+
+def test_xml_needs_a_content_length(writer, bucket):
+    url = writer.generate_presigned_url("put_object_acl", {"Bucket": bucket, "Key": "photo"})
+    response = send_unsigned_request("PUT", url, body=iter([b"<AccessControlPolicy/>"]))
+    assert (response.status, b"MissingContentLength" in response.data) == (411, True)
 
 
 def test_size_limits_follow_the_memory_budget(small_cluster):
@@ -105,5 +111,7 @@ def test_unfinished_bodies_share_one_bounded_pool(small_cluster, is_form):
         refused, _, _ = select.select(connections, [], [], 20)
         assert {connection.recv(12) for connection in refused} == {b"HTTP/1.1 503"}
         assert post_xml(small_cluster, 100) == 200
+        # The stalled senders lose their memory.
+        wait_until(lambda: post_file(small_cluster, bytes(size)).status == 204, timeout_seconds=10)
         client.put_object(Bucket="photos", Key="other", Body=bytes(size))
     wait_until(lambda: post_xml(small_cluster, MAX_XML_SIZE) == 200)

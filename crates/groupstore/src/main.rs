@@ -1,7 +1,6 @@
 //! The `groupstore` command.
 
 mod admin;
-mod allocator;
 mod cluster;
 mod config_file;
 mod logging;
@@ -17,7 +16,7 @@ use clap::{CommandFactory, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 const STORAGE_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
@@ -67,7 +66,8 @@ fn main() -> anyhow::Result<()> {
     let one_thread = Some(NonZeroUsize::MIN);
     match command {
         Command::Cluster(command) => run_async(one_thread, command.run()),
-        Command::Gateway(options) => run_async(options.node.threads, options.run()),
+        // Its `--threads` are runtimes of their own.
+        Command::Gateway(options) => run_async(one_thread, options.run()),
         Command::Storage(options) => {
             run_async(options.node.threads.or(STORAGE_THREAD_COUNT), options.run())
         }
@@ -99,7 +99,6 @@ fn run_async(
     let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count.get())
-        .on_thread_unpark(allocator::enable_thread_cache)
         .enable_all()
         .build()?;
     // Read now, because an upgrade may replace the file.

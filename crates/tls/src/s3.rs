@@ -3,14 +3,12 @@
 //! Invariant: the served certificate matches its key. A reload that finds anything else, such as a
 //! renewal that has replaced only one of the two files, keeps the previous pair.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use async_trait::async_trait;
-use groupstore_runtime::Listener;
+use groupstore_runtime::Stream;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -22,11 +20,13 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use crate::create_provider;
-use crate::stream::{StreamResult, defer_handshake};
+use crate::stream::defer_handshake;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Smaller than for internal traffic, because a gateway has thousands of S3 connections.
 const READ_BUFFER_LENGTH: usize = 32 << 10;
+
+type StreamWrapper = Box<dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync>;
 
 #[derive(Clone, clap::Args)]
 pub struct S3TlsOptions {
@@ -51,14 +51,11 @@ pub enum CertificateError {
 }
 
 impl S3TlsOptions {
-    /// Returns `listener` itself if no certificate is configured.
-    pub fn wrap_listener(
-        &self,
-        listener: Box<dyn Listener>,
-    ) -> Result<Box<dyn Listener>, CertificateError> {
+    /// Returns `None` if no certificate is configured.
+    pub fn create_wrapper(&self) -> Result<Option<StreamWrapper>, CertificateError> {
         let Some((chain, key)) = self.tls_certificate_file.clone().zip(self.tls_key_file.clone())
         else {
-            return Ok(listener);
+            return Ok(None);
         };
         let paths = CertificatePaths { chain, key };
         let certificate = Arc::new(CurrentCertificate(ArcSwap::from_pointee(paths.load_pair()?)));
@@ -69,7 +66,11 @@ impl S3TlsOptions {
             .with_no_client_auth()
             .with_cert_resolver(certificate);
         configuration.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
-        Ok(Box::new(S3Listener { inner: listener, acceptor: Arc::new(configuration).into() }))
+        let acceptor = TlsAcceptor::from(Arc::new(configuration));
+        Ok(Some(Box::new(move |stream| {
+            let handshake = acceptor.accept(BufReader::with_capacity(READ_BUFFER_LENGTH, stream));
+            defer_handshake(async move { Ok(Box::new(handshake.await?) as _) })
+        })))
     }
 }
 
@@ -133,23 +134,5 @@ struct CurrentCertificate(ArcSwap<CertifiedKey>);
 impl ResolvesServerCert for CurrentCertificate {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
         Some(self.0.load_full())
-    }
-}
-
-struct S3Listener {
-    inner: Box<dyn Listener>,
-    acceptor: TlsAcceptor,
-}
-
-#[async_trait]
-impl Listener for S3Listener {
-    async fn accept(&self) -> StreamResult {
-        let stream = BufReader::with_capacity(READ_BUFFER_LENGTH, self.inner.accept().await?);
-        let acceptor = self.acceptor.clone();
-        Ok(defer_handshake(async move { Ok(Box::new(acceptor.accept(stream).await?) as _) }))
-    }
-
-    fn get_local_address(&self) -> io::Result<String> {
-        self.inner.get_local_address()
     }
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Applies to one request, or to one chunk of a long body.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(1800);
+/// Applies to one request, or to one chunk of a long body. The rest of the promised 2 s is for the
+/// queues of sockets and threads, which the gateway cannot measure.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 tokio::task_local! {
     static REMAINING_TIMEOUT: Cell<Duration>;
@@ -18,7 +19,15 @@ pub fn start_deadline() -> Instant {
 
 /// Runs `request` with one timeout for all its steps.
 pub fn share_timeout<F: Future>(request: F) -> impl Future<Output = F::Output> {
-    REMAINING_TIMEOUT.scope(Cell::new(REQUEST_TIMEOUT), request)
+    share_remaining_timeout(Duration::ZERO, request)
+}
+
+/// Like [`share_timeout`], for a request that has already waited for `queue_delay`.
+pub fn share_remaining_timeout<F: Future>(
+    queue_delay: Duration,
+    request: F,
+) -> impl Future<Output = F::Output> {
+    REMAINING_TIMEOUT.scope(Cell::new(REQUEST_TIMEOUT.saturating_sub(queue_delay)), request)
 }
 
 /// Gives the next chunk of a long body the whole timeout.

@@ -1,6 +1,7 @@
 //! Object operations over the storage nodes and the index.
 
 mod admission;
+mod body;
 mod deadline;
 mod get;
 mod hashing;
@@ -12,7 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-pub use deadline::{deduct_from_timeout, share_timeout, start_deadline};
+pub use body::{ReadBody, StreamReader, read_body};
+pub use deadline::{deduct_from_timeout, share_remaining_timeout, share_timeout, start_deadline};
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::IndexClient;
@@ -24,6 +26,7 @@ use hashing::Md5Batcher;
 use memory::MemoryPools;
 pub(crate) use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
 pub use put::{BodyGuard, StoredBody};
+pub(crate) use receive::ProgressMonitor;
 use tokio::time::Instant;
 
 use crate::GatewayError;

@@ -7,7 +7,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use groupstore_index::protocol::Command;
 use groupstore_index::rows::{BlobExtent, Content};
 use groupstore_index::{IndexClient, get_shard_group_id};
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::admission::InFlightPut;
 use super::hashing::Md5Stream;
 use super::receive::ChunkReader;
-use super::{ObjectStore, start_deadline};
+use super::{ObjectStore, ReadBody, start_deadline};
 use crate::GatewayError;
 
 /// Enough to hide the two syncs of each chunk behind the hashing of the others.
@@ -47,9 +47,8 @@ impl ObjectStore {
         &self,
         object: &ObjectKey,
         size: u64,
-        body: impl Stream<Item = Result<Bytes, E>>,
+        body: &mut impl ReadBody<Error = E>,
     ) -> Result<StoredBody, E> {
-        let body = pin!(body);
         let mut reader = ChunkReader::new(body, size, self);
         let shard_id = self.index.find_shard(object);
         reader.check_memory()?;
@@ -83,7 +82,7 @@ impl ObjectStore {
         &self,
         object: &ObjectKey,
         extent: BlobExtent,
-        mut reader: ChunkReader<'_, impl Stream<Item = Result<Bytes, E>>>,
+        mut reader: ChunkReader<'_, impl ReadBody<Error = E>>,
     ) -> Result<StoredBody, E> {
         let (blob_id, shard_id) = (extent.blob_id, self.index.find_shard(object));
         let open_blob = OpenBlob { index: self.index.clone(), shard_id, blob_id };

@@ -3,41 +3,70 @@
 //! A chunk is reserved only once its first bytes have arrived, and a slow client keeps its
 //! reservation only while other clients have memory left.
 
-use std::pin::Pin;
+use std::pin::pin;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use futures::{Stream, TryStreamExt};
+use bytes::Bytes;
 use groupstore_runtime::observe_stage;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::deadline::renew_timeout;
-use super::memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool};
-use super::{ObjectStore, start_deadline};
+use super::memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
+use super::{ObjectStore, ReadBody, read_body, start_deadline};
 use crate::GatewayError;
 
 /// The part of a request's timeout that may be spent waiting for memory.
-const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1200);
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The part that receiving a short body may use while a quarter of its pool is reserved. The gateway
 /// may then be the one that is behind, which it cannot tell from a slow client.
-const MAX_DEDUCTED_RECEIVE_DURATION: Duration = Duration::from_millis(800);
+const MAX_DEDUCTED_RECEIVE_DURATION: Duration = Duration::from_millis(700);
 /// A client is slow if it sends fewer bytes than this per [`PROGRESS_INTERVAL`].
 const MIN_PROGRESS_LENGTH: usize = 128 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
-pub struct ChunkReader<'a, S> {
-    body: Pin<&'a mut S>,
+/// Detects a slow client that holds memory which others need.
+pub struct ProgressMonitor<'a> {
+    pool: &'a MemoryPool,
+    interval_end: Instant,
+    interval_start_length: usize,
+}
+
+impl<'a> ProgressMonitor<'a> {
+    pub fn new(pool: &'a MemoryPool) -> Self {
+        Self { pool, interval_end: Instant::now() + PROGRESS_INTERVAL, interval_start_length: 0 }
+    }
+
+    /// Waits for `read`, which follows the first `received_length` bytes.
+    pub async fn wait_for_read<F: Future>(
+        &mut self,
+        received_length: usize,
+        read: F,
+    ) -> Result<F::Output, GatewayError> {
+        let mut read = pin!(read);
+        loop {
+            if let Ok(output) = timeout_at(self.interval_end, &mut read).await {
+                return Ok(output);
+            }
+            let is_slow = received_length < self.interval_start_length + MIN_PROGRESS_LENGTH;
+            if is_slow && self.pool.is_nearly_full() {
+                return Err(GatewayError::Overloaded);
+            }
+            *self = Self { interval_start_length: received_length, ..Self::new(self.pool) };
+        }
+    }
+}
+
+pub struct ChunkReader<'a, B> {
+    body: &'a mut B,
     pool: &'a MemoryPool,
     store: &'a ObjectStore,
     size: u64,
     unread_size: u64,
-    remainder: Bytes,
 }
 
-impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<'a, S> {
-    pub fn new(body: Pin<&'a mut S>, size: u64, store: &'a ObjectStore) -> Self {
-        let pool = store.upload_memory.select_pool(size);
-        Self { body, pool, store, size, unread_size: size, remainder: Bytes::new() }
+impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
+    pub fn new(body: &'a mut B, size: u64, store: &'a ObjectStore) -> Self {
+        Self { body, pool: store.upload_memory.select_pool(size), store, size, unread_size: size }
     }
 
     /// Fails if the next chunk would wait for memory and should not.
@@ -54,31 +83,23 @@ impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<
 
     /// Returns the next chunk and the deadline for storing it. The last chunk is returned only
     /// after the end of the body, where its signature and checksums are verified.
-    pub async fn read_chunk(&mut self) -> Result<(Bytes, Instant), E> {
+    pub async fn read_chunk(&mut self) -> Result<(Bytes, Instant), B::Error> {
         let (start, length) = (Instant::now(), self.get_next_chunk_length());
         let unreserved_length = length.min(MAX_UNRESERVED_LENGTH);
         let mut data = Vec::with_capacity(unreserved_length);
-        self.fill_buffer(&mut data, unreserved_length).await?;
-
-        if self.unread_size == self.size {
-            self.check_memory()?;
+        while data.len() < unreserved_length {
+            self.extend_buffer(&mut data, unreserved_length).await?;
         }
-        let wait_start = Instant::now();
-        let reservation = self.pool.reserve_bytes(length, wait_start + RESERVATION_TIMEOUT).await?;
-        let mut deducted_duration = wait_start.elapsed();
-        data.reserve_exact(length - data.len());
-        while data.len() < length {
-            let min_expected_length = length.min(data.len() + MIN_PROGRESS_LENGTH);
-            timeout(PROGRESS_INTERVAL, self.fill_buffer(&mut data, length))
-                .await
-                .unwrap_or(Ok(()))?;
-            if data.len() < min_expected_length && self.pool.is_nearly_full() {
-                return Err(GatewayError::Overloaded.into());
-            }
-        }
+        let (reservation, mut deducted_duration) = match data.len() < length {
+            true => self.read_reserved(&mut data, length).await?,
+            false => Default::default(),
+        };
 
         self.unread_size -= length as u64;
-        while self.unread_size == 0 && self.body.try_next().await?.is_some() {}
+        if self.unread_size == 0 {
+            let excess_length = read_body(self.body, &mut Vec::new(), 1).await?;
+            assert_eq!(excess_length, 0, "a body longer than size={} must fail", self.size);
+        }
         observe_stage!("gateway_receive", start);
         if self.size <= MAX_SHORT_BODY_SIZE && !self.pool.is_nearly_empty() {
             deducted_duration =
@@ -91,21 +112,28 @@ impl<'a, E: From<GatewayError>, S: Stream<Item = Result<Bytes, E>>> ChunkReader<
         Ok((reservation.attach_to(data.into()), deadline))
     }
 
-    /// Extends `data` to `length` bytes. Cancellation loses nothing.
-    async fn fill_buffer(&mut self, data: &mut Vec<u8>, length: usize) -> Result<(), E> {
-        while data.len() < length {
-            // Dropping each consumed buffer lets the HTTP connection reuse it.
-            let mut bytes = std::mem::take(&mut self.remainder);
-            if bytes.is_empty() {
-                bytes = self.body.try_next().await?.expect("a short body fails");
-            }
-            let copied_length = bytes.len().min(length - data.len());
-            data.extend_from_slice(&bytes[..copied_length]);
-            if copied_length < bytes.len() {
-                bytes.advance(copied_length);
-                self.remainder = bytes;
-            }
+    /// Extends `data` to `length` bytes. Returns their reservation and how long it took to get.
+    async fn read_reserved(
+        &mut self,
+        data: &mut Vec<u8>,
+        length: usize,
+    ) -> Result<(Reservation, Duration), B::Error> {
+        if self.unread_size == self.size {
+            self.check_memory()?;
         }
+        let wait_start = Instant::now();
+        let reservation = self.pool.reserve_bytes(length, wait_start + RESERVATION_TIMEOUT).await?;
+        let (wait_duration, mut monitor) = (wait_start.elapsed(), ProgressMonitor::new(self.pool));
+        data.reserve_exact(length - data.len());
+        while data.len() < length {
+            monitor.wait_for_read(data.len(), self.extend_buffer(data, length)).await??;
+        }
+        Ok((reservation, wait_duration))
+    }
+
+    async fn extend_buffer(&mut self, data: &mut Vec<u8>, limit: usize) -> Result<(), B::Error> {
+        let read_length = read_body(self.body, data, limit - data.len()).await?;
+        assert_ne!(read_length, 0, "a body shorter than size={} must fail", self.size);
         Ok(())
     }
 }

@@ -6,14 +6,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::{Stream, TryStreamExt, stream};
 use groupstore_index::protocol::{Mutation, Rejection};
 use groupstore_index::rows::{CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
 use groupstore_types::ObjectKey;
 use serde::Serialize;
+use tokio::time::timeout_at;
 
 use super::{BodySource, PartTarget, ReadConditions, WriteRequest, extract_summary};
 use crate::GatewayError;
-use crate::objects::{ObjectStore, deduct_from_timeout, start_deadline};
+use crate::objects::{ObjectStore, StreamReader, deduct_from_timeout, start_deadline};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
 
@@ -40,6 +42,16 @@ struct CopyPlan {
     value: ObjectValue,
     range: Range<u64>,
     checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+/// A download may wait long for memory, because it cannot be refused any more. A copy can.
+fn limit_each_read<T>(
+    blocks: impl Stream<Item = Result<T, GatewayError>> + Unpin,
+) -> impl Stream<Item = Result<T, GatewayError>> + Unpin {
+    Box::pin(stream::try_unfold(blocks, |mut blocks| async {
+        let result = timeout_at(start_deadline(), blocks.try_next()).await;
+        Ok(result.map_err(|_| GatewayError::Overloaded)??.map(|block| (block, blocks)))
+    }))
 }
 
 impl ObjectStore {
@@ -70,8 +82,8 @@ impl ObjectStore {
             };
         let size = range.end - range.start;
         let first_read = self.read_content(source.object, value.content, range, deadline);
-        let stream = deduct_from_timeout(first_read).await?;
-        let source = BodySource { stream, size, checksum_algorithm };
+        let reader = StreamReader::new(limit_each_read(deduct_from_timeout(first_read).await?));
+        let source = BodySource { reader, size, checksum_algorithm };
         let (body, digest) = self.store_source(&request.object, source).await?;
         let attributes =
             value.attributes.replace_fields(options.headers, options.tags, options.acl);
@@ -94,7 +106,7 @@ impl ObjectStore {
         source: &CopySource,
         options: &CopyOptions,
     ) -> Result<CopyPlan, GatewayError> {
-        let row = deduct_from_timeout(self.get_row(&source.object, start_deadline())).await?;
+        let row = self.get_row(&source.object, start_deadline()).await?;
         source.conditions.check_row(&row).map_err(|_| Rejection::PreconditionFailed)?;
         let size = row.value.digest.size;
         let range = source.range.clone().unwrap_or(0..size);

@@ -1,7 +1,5 @@
 //! Multipart uploads.
 
-use bytes::Bytes;
-use futures::Stream;
 use groupstore_index::protocol::{
     Completion, Mutation, NewPart, Query, Receipt, Rejection, UploadParts,
 };
@@ -16,7 +14,7 @@ use serde::Serialize;
 use super::checksum::combine_checksums;
 use super::{BodySource, WriteRequest, extract_summary};
 use crate::GatewayError;
-use crate::objects::{ObjectStore, start_deadline};
+use crate::objects::{ObjectStore, ReadBody, start_deadline};
 
 pub const MAX_PART_NUMBER: u16 = 10_000;
 
@@ -99,7 +97,7 @@ impl ObjectStore {
         &self,
         request: WriteRequest,
         part: PartTarget,
-        mut source: BodySource<impl Stream<Item = Result<Bytes, E>>>,
+        mut source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<ObjectSummary, E> {
         let object = &request.object;

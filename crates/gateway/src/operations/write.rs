@@ -1,7 +1,8 @@
 //! PUT, DELETE, and changes of tags and ACLs.
 
+use std::task::{Context, Poll, ready};
+
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
 use groupstore_index::protocol::Mutation;
 use groupstore_index::rows::{
     Attributes, BodyDigest, CannedAcl, ChecksumAlgorithm, ETag, ObjectValue, Tags,
@@ -11,19 +12,41 @@ use groupstore_types::ObjectKey;
 use super::WriteRequest;
 use super::checksum::Hasher;
 use crate::GatewayError;
-use crate::objects::{ObjectStore, StoredBody};
+use crate::objects::{ObjectStore, ReadBody, StoredBody, StreamReader};
 
-pub struct BodySource<S> {
+pub struct BodySource<R> {
     /// Must fail unless it yields exactly `size` bytes.
-    pub stream: S,
+    pub reader: R,
     pub size: u64,
     pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
 impl BodySource<()> {
-    pub fn from_bytes(body: Bytes) -> BodySource<impl Stream<Item = Result<Bytes, GatewayError>>> {
+    pub fn from_bytes(body: Bytes) -> BodySource<impl ReadBody<Error = GatewayError>> {
         let size = body.len() as u64;
-        BodySource { stream: futures::stream::iter([Ok(body)]), size, checksum_algorithm: None }
+        let reader = StreamReader::new(futures::stream::iter([Ok(body)]));
+        BodySource { reader, size, checksum_algorithm: None }
+    }
+}
+
+/// Hashes each piece of a body while it is still in the CPU's cache.
+struct HashingReader<R> {
+    reader: R,
+    hasher: Option<Hasher>,
+}
+
+impl<R: ReadBody> ReadBody for HashingReader<R> {
+    type Error = R::Error;
+
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+    ) -> Poll<Result<usize, R::Error>> {
+        let length = ready!(self.reader.poll_read(context, buffer, max_length))?;
+        self.hasher.iter_mut().for_each(|hasher| hasher.update(&buffer[buffer.len() - length..]));
+        Poll::Ready(Ok(length))
     }
 }
 
@@ -31,15 +54,13 @@ impl ObjectStore {
     pub(super) async fn store_source<E: From<GatewayError>>(
         &self,
         object: &ObjectKey,
-        source: BodySource<impl Stream<Item = Result<Bytes, E>>>,
+        source: BodySource<impl ReadBody<Error = E>>,
     ) -> Result<(StoredBody, BodyDigest), E> {
-        let BodySource { stream, size, checksum_algorithm } = source;
-        let mut hasher = checksum_algorithm.map(Hasher::new);
-        let update_hasher =
-            |bytes: &Bytes| hasher.iter_mut().for_each(|hasher| hasher.update(bytes));
-        let body = self.store_body(object, size, stream.inspect_ok(update_hasher)).await?;
+        let BodySource { reader, size, checksum_algorithm } = source;
+        let mut reader = HashingReader { reader, hasher: checksum_algorithm.map(Hasher::new) };
+        let body = self.store_body(object, size, &mut reader).await?;
         let etag = ETag { md5: body.md5, part_count: 0 };
-        Ok((body, BodyDigest { size, etag, checksum: hasher.map(Hasher::finalize) }))
+        Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
     }
 
     /// Stores an object durably. `verify_digest` can reject the body before it becomes visible.
@@ -47,7 +68,7 @@ impl ObjectStore {
         &self,
         request: WriteRequest,
         attributes: Attributes,
-        source: BodySource<impl Stream<Item = Result<Bytes, E>>>,
+        source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<BodyDigest, E> {
         let (body, digest) = self.store_source(&request.object, source).await?;

@@ -16,7 +16,7 @@ use super::buckets::configure_bucket;
 use super::headers::get_text;
 use super::response::create_owner;
 
-/// A request extension: no grant of an access key covers the request, so an ACL has to.
+/// No grant of an access key covers the request, so an ACL has to.
 #[derive(Clone, Copy)]
 pub struct PublicCaller {
     pub is_authenticated: bool,

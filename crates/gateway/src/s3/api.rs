@@ -1,4 +1,4 @@
-//! Dispatches operations. One that is absent here answers `NotImplemented`.
+//! Dispatches the operations of `s3s`. One that is absent here answers `NotImplemented`.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use groupstore_types::ObjectKey;
 use s3s::dto::*;
 use s3s::{S3, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
+use super::auth::get_caller;
 use super::request_id::derive_request_id;
 use super::{
     Settings, acl, buckets, copy, cors, lifecycle, listing, multipart, read, tagging, write,
@@ -50,20 +51,31 @@ impl Api {
         bucket: &str,
         object: ObjectKey,
     ) -> WriteRequest {
+        let (S3Request { uri, headers, .. }, environment) = (request, self.objects.environment());
         let request_id =
-            derive_request_id(request, bucket, &object.key, self.objects.environment());
+            derive_request_id(uri, headers, get_caller(request), bucket, &object.key, environment);
         WriteRequest::new(object, request_id)
     }
 
     /// Whether `error` came from the cached ID of a bucket that was deleted and created again.
     /// The cache then holds the new ID.
-    pub async fn is_bucket_stale(
-        &self,
-        name: &str,
-        error: Option<&s3s::S3Error>,
-    ) -> S3Result<bool> {
+    async fn is_bucket_stale(&self, name: &str, error: Option<&s3s::S3Error>) -> S3Result<bool> {
         Ok(error.is_some_and(|error| *error.code() == S3ErrorCode::NoSuchBucket)
             && Box::pin(self.catalog.fetch_bucket(name)).await?.is_some())
+    }
+
+    /// Runs `attempt`, and once more if it used a stale ID for the bucket `name`.
+    pub async fn repeat_if_stale<T, F: Future<Output = S3Result<T>>>(
+        &self,
+        name: &str,
+        attempt: impl Fn() -> F,
+    ) -> S3Result<T> {
+        let result = attempt().await;
+        if self.is_bucket_stale(name, result.as_ref().err()).await? {
+            attempt().await
+        } else {
+            result
+        }
     }
 
     /// Asks the client for the retry that the gateway cannot make without the body.
@@ -77,10 +89,7 @@ impl Api {
 
 /// Implements [`S3`] with the functions of the same names.
 macro_rules! implement_operations {
-    (
-        streaming: [$($body_module:ident::$body_name:ident($body_input:ty) -> $body_output:ty,)*],
-        repeatable: [$($module:ident::$name:ident($input:ty) -> $output:ty,)*],
-    ) => {
+    ($($module:ident::$name:ident($input:ty) -> $output:ty,)*) => {
         #[async_trait]
         impl S3 for Api {
             async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
@@ -92,64 +101,47 @@ macro_rules! implement_operations {
                 buckets::delete_bucket(self, &request).await
             }
 
-            $(async fn $body_name(&self, mut request: S3Request<$body_input>) -> Reply<$body_output> {
-                let body = request.input.body.take();
-                let result = $body_module::$body_name(self, &request, body).await;
-                self.refuse_if_stale(&request.input.bucket, result.as_ref().err()).await?;
-                result
-            })*
-
             $(async fn $name(&self, request: S3Request<$input>) -> Reply<$output> {
-                let result = $module::$name(self, &request).await;
-                let is_stale = self.is_bucket_stale(&request.input.bucket, result.as_ref().err());
-                if is_stale.await? { $module::$name(self, &request).await } else { result }
+                self.repeat_if_stale(&request.input.bucket, || $module::$name(self, &request)).await
             })*
         }
     };
 }
 
 implement_operations! {
-    streaming: [
-        write::put_object(PutObjectInput) -> PutObjectOutput,
-        multipart::upload_part(UploadPartInput) -> UploadPartOutput,
-    ],
-    repeatable: [
-        acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput,
-        acl::put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput,
-        acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput,
-        acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput,
-        buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput,
-        buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput,
-        buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
-        buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
-        copy::copy_object(CopyObjectInput) -> CopyObjectOutput,
-        copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,
-        cors::put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput,
-        cors::delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput,
-        cors::get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput,
-        lifecycle::put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)
-            -> PutBucketLifecycleConfigurationOutput,
-        lifecycle::delete_bucket_lifecycle(DeleteBucketLifecycleInput)
-            -> DeleteBucketLifecycleOutput,
-        lifecycle::get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
-            -> GetBucketLifecycleConfigurationOutput,
-        listing::list_objects(ListObjectsInput) -> ListObjectsOutput,
-        listing::list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output,
-        listing::list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput,
-        listing::list_multipart_uploads(ListMultipartUploadsInput) -> ListMultipartUploadsOutput,
-        multipart::create_multipart_upload(CreateMultipartUploadInput)
-            -> CreateMultipartUploadOutput,
-        multipart::complete_multipart_upload(CompleteMultipartUploadInput)
-            -> CompleteMultipartUploadOutput,
-        multipart::abort_multipart_upload(AbortMultipartUploadInput) -> AbortMultipartUploadOutput,
-        multipart::list_parts(ListPartsInput) -> ListPartsOutput,
-        read::get_object(GetObjectInput) -> GetObjectOutput,
-        read::head_object(HeadObjectInput) -> HeadObjectOutput,
-        read::get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput,
-        tagging::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput,
-        tagging::put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput,
-        tagging::delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput,
-        write::delete_object(DeleteObjectInput) -> DeleteObjectOutput,
-        write::delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput,
-    ],
+    acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput,
+    acl::put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput,
+    acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput,
+    acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput,
+    buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput,
+    buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput,
+    buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
+    buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
+    copy::copy_object(CopyObjectInput) -> CopyObjectOutput,
+    copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,
+    cors::put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput,
+    cors::delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput,
+    cors::get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput,
+    lifecycle::put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)
+        -> PutBucketLifecycleConfigurationOutput,
+    lifecycle::delete_bucket_lifecycle(DeleteBucketLifecycleInput)
+        -> DeleteBucketLifecycleOutput,
+    lifecycle::get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
+        -> GetBucketLifecycleConfigurationOutput,
+    listing::list_objects(ListObjectsInput) -> ListObjectsOutput,
+    listing::list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output,
+    listing::list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput,
+    listing::list_multipart_uploads(ListMultipartUploadsInput) -> ListMultipartUploadsOutput,
+    multipart::create_multipart_upload(CreateMultipartUploadInput)
+        -> CreateMultipartUploadOutput,
+    multipart::complete_multipart_upload(CompleteMultipartUploadInput)
+        -> CompleteMultipartUploadOutput,
+    multipart::abort_multipart_upload(AbortMultipartUploadInput) -> AbortMultipartUploadOutput,
+    multipart::list_parts(ListPartsInput) -> ListPartsOutput,
+    read::get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput,
+    tagging::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput,
+    tagging::put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput,
+    tagging::delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput,
+    write::delete_object(DeleteObjectInput) -> DeleteObjectOutput,
+    write::delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput,
 }

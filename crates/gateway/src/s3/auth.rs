@@ -7,15 +7,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use groupstore_controller::catalog::{AccessKey, Permission};
+use http::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
-use s3s::auth::{S3Auth, SecretKey};
 use s3s::path::S3Path;
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::acl::{PublicCaller, reject_disabled_acl};
 use super::api::Api;
 use super::headers::reject_unsupported;
-use super::signing::list_parameters;
+use super::query::find_parameter;
 
 const SCOPED_BUCKET_OPERATIONS: [&str; 9] = [
     // Tools create their destination before writing to it, which changes nothing if it exists.
@@ -36,8 +36,29 @@ pub fn check_access(is_permitted: bool) -> S3Result {
         .ok_or_else(|| s3_error!(AccessDenied, "The request needs an access key that permits it."))
 }
 
+/// Who sent a request. For `s3s` it is a request extension.
+#[derive(Clone)]
+pub struct Caller {
+    /// `None` for an anonymous request.
+    pub key: Option<Arc<AccessKey>>,
+    /// Whether a grant of `key` covers the request.
+    pub is_granted: bool,
+}
+
+impl Caller {
+    /// Returns `None` if the request needs no ACL.
+    pub fn to_public(&self) -> Option<PublicCaller> {
+        (!self.is_granted).then_some(PublicCaller { is_authenticated: self.key.is_some() })
+    }
+}
+
+pub fn get_caller<T>(request: &S3Request<T>) -> &Caller {
+    request.extensions.get().expect("the access check inserts the caller")
+}
+
 pub fn is_caller<T>(request: &S3Request<T>, predicate: impl FnOnce(&AccessKey) -> bool) -> bool {
-    request.extensions.get::<Arc<AccessKey>>().is_some_and(|key| predicate(key))
+    let caller = get_caller(request);
+    caller.is_granted && caller.key.as_deref().is_some_and(predicate)
 }
 
 pub fn check_permission<T>(
@@ -66,50 +87,62 @@ impl Api {
     }
 }
 
-#[async_trait]
-impl S3Auth for Api {
-    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        Ok(self.resolve_key(access_key).await?.credential.secret_key.as_str().into())
-    }
+/// What a request asks for.
+pub struct Action<'a> {
+    pub operation: &'a str,
+    pub path: &'a S3Path,
+    pub method: &'a Method,
+    pub uri: &'a Uri,
+    pub headers: &'a HeaderMap,
 }
 
-fn is_granted(caller: &AccessKey, context: &S3AccessContext) -> bool {
-    let operation = context.s3_op().name();
-    match context.s3_path() {
-        _ if caller.is_admin => true,
-        S3Path::Root => operation == "ListBuckets",
-        S3Path::Bucket { bucket } => {
-            SCOPED_BUCKET_OPERATIONS.contains(&operation) && caller.is_bucket_visible(bucket)
+impl Action<'_> {
+    fn is_granted(&self, caller: &AccessKey) -> bool {
+        match self.path {
+            _ if caller.is_admin => true,
+            S3Path::Root => self.operation == "ListBuckets",
+            S3Path::Bucket { bucket } => {
+                SCOPED_BUCKET_OPERATIONS.contains(&self.operation)
+                    && caller.is_bucket_visible(bucket)
+            }
+            S3Path::Object { bucket, key } => {
+                let is_read = self.method.is_safe() && self.operation != "ListParts";
+                let permission = if is_read { Permission::Read } else { Permission::Write };
+                caller.is_permitted(permission, bucket, key)
+            }
         }
-        S3Path::Object { bucket, key } => {
-            let is_read = context.method().is_safe() && operation != "ListParts";
-            caller.is_permitted(
-                if is_read { Permission::Read } else { Permission::Write },
-                bucket,
-                key,
-            )
+    }
+
+    pub async fn authorize_caller(
+        &self,
+        api: &Api,
+        key: Option<Arc<AccessKey>>,
+    ) -> S3Result<Caller> {
+        let caller =
+            Caller { is_granted: key.as_ref().is_some_and(|key| self.is_granted(key)), key };
+        if let Some(public_caller) = caller.to_public() {
+            let bucket = self.path.get_bucket_name().unwrap_or_default();
+            Box::pin(public_caller.check_operation(api, bucket, self.operation)).await?;
         }
+        reject_disabled_acl(api, self.headers)?;
+        check_version_id(find_parameter(self.uri, "versionId").as_deref())?;
+        reject_unsupported(self.headers).map(|()| caller)
     }
 }
 
 #[async_trait]
 impl S3Access for Api {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result {
-        let key = match context.credentials() {
-            Some(credentials) => Some(self.resolve_key(&credentials.access_key).await?),
-            None => None,
+        let key = context.extensions_mut().remove().and_then(|caller: Caller| caller.key);
+        let action = Action {
+            operation: context.s3_op().name(),
+            path: context.s3_path(),
+            method: context.method(),
+            uri: context.uri(),
+            headers: context.headers(),
         };
-        let public_caller = PublicCaller { is_authenticated: key.is_some() };
-        if let Some(key) = key.filter(|key| is_granted(key, context)) {
-            context.extensions_mut().insert(key);
-        } else {
-            let bucket = context.s3_path().get_bucket_name().unwrap_or_default();
-            Box::pin(public_caller.check_operation(self, bucket, context.s3_op().name())).await?;
-            context.extensions_mut().insert(public_caller);
-        }
-        reject_disabled_acl(self, context.headers())?;
-        let version_id = list_parameters(context.uri()).find(|(name, _)| name == "versionId");
-        check_version_id(version_id.as_ref().map(|(_, value)| &**value))?;
-        reject_unsupported(context.headers())
+        let caller = action.authorize_caller(self, key).await?;
+        context.extensions_mut().insert(caller);
+        Ok(())
     }
 }

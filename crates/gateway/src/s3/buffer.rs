@@ -2,16 +2,28 @@
 //!
 //! Invariant: memory is reserved from the gateway's budget as the bytes arrive. A body never waits
 //! for memory, because it already holds some, and long bodies leave a quarter of the pool free.
+//! A slow sender loses its memory once the pool is nearly full.
 
 use bytes::Bytes;
 
 use crate::GatewayError;
-use crate::objects::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
+use crate::objects::{
+    MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, ProgressMonitor, ReadBody, Reservation,
+    read_body,
+};
 
 const BLOCK_LENGTH: usize = 32 << 10;
 
+/// Returns `None` at the end of `body`.
+pub async fn read_block<B: ReadBody>(body: &mut B) -> Result<Option<Bytes>, B::Error> {
+    let mut block = Vec::new();
+    let length = read_body(body, &mut block, MAX_UNRESERVED_LENGTH).await?;
+    Ok((length > 0).then(|| block.into()))
+}
+
 pub struct BodyBuffer<'a> {
     pool: &'a MemoryPool,
+    monitor: ProgressMonitor<'a>,
     copy_count: usize,
     blocks: Vec<(Vec<u8>, Reservation)>,
     pub size: u64,
@@ -21,7 +33,8 @@ impl<'a> BodyBuffer<'a> {
     /// Reserves for `copy_count` copies of each byte, to cover those that the consumer makes.
     pub fn new(pool: &'a MemoryPool, copy_count: usize) -> Self {
         let first_block = Vec::with_capacity(MAX_UNRESERVED_LENGTH / copy_count);
-        Self { pool, copy_count, blocks: vec![(first_block, Reservation::default())], size: 0 }
+        let blocks = vec![(first_block, Reservation::default())];
+        Self { pool, monitor: ProgressMonitor::new(pool), copy_count, blocks, size: 0 }
     }
 
     /// The size that fits when the pool has no other user.
@@ -29,7 +42,21 @@ impl<'a> BodyBuffer<'a> {
         (self.pool.capacity() / 4 * 3 / self.copy_count) as u64
     }
 
-    pub fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<(), GatewayError> {
+    /// Appends the result of `read`, and returns false if it is the end of the body.
+    pub async fn append_block<E: From<GatewayError>>(
+        &mut self,
+        read: impl Future<Output = Result<Option<Bytes>, E>>,
+    ) -> Result<bool, E> {
+        let has_reservation = self.blocks.len() > 1;
+        let block = match has_reservation {
+            true => self.monitor.wait_for_read(self.size as usize, read).await??,
+            false => read.await.inspect(|_| self.monitor = ProgressMonitor::new(self.pool))?,
+        };
+        block.iter().try_for_each(|block| self.append_bytes(block))?;
+        Ok(block.is_some())
+    }
+
+    fn append_bytes(&mut self, mut bytes: &[u8]) -> Result<(), GatewayError> {
         self.size += bytes.len() as u64;
         loop {
             let (block, _) = self.blocks.last_mut().expect("there is always a block");

@@ -3,11 +3,13 @@
 use base64_simd::STANDARD;
 use groupstore_index::rows::ChecksumAlgorithm::{self, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
 use groupstore_index::rows::{BodyDigest, Checksum, ChecksumScheme};
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use s3s::dto::{self, ChecksumType};
-use s3s::{S3Result, TrailingHeaders, s3_error};
+use s3s::{S3Result, header, s3_error};
 
+use super::aws_chunked::Trailers;
 use super::headers::get_text;
+use super::response::format_header_value;
 
 const CHECKSUM_PREFIX: &str = "x-amz-checksum-";
 
@@ -18,6 +20,16 @@ fn get_algorithm_name(algorithm: ChecksumAlgorithm) -> &'static str {
         Crc64Nvme => "CRC64NVME",
         Sha1 => "SHA1",
         Sha256 => "SHA256",
+    }
+}
+
+fn get_header_name(algorithm: ChecksumAlgorithm) -> HeaderName {
+    match algorithm {
+        Crc32 => header::X_AMZ_CHECKSUM_CRC32,
+        Crc32c => header::X_AMZ_CHECKSUM_CRC32C,
+        Crc64Nvme => header::X_AMZ_CHECKSUM_CRC64NVME,
+        Sha1 => header::X_AMZ_CHECKSUM_SHA1,
+        Sha256 => header::X_AMZ_CHECKSUM_SHA256,
     }
 }
 
@@ -57,6 +69,20 @@ pub fn format_type(scheme: ChecksumScheme) -> ChecksumType {
     })
 }
 
+fn format_checksum(Checksum { scheme, value }: &Checksum, part_count: u16) -> String {
+    let text = STANDARD.encode_to_string(value);
+    if scheme.is_composite { format!("{text}-{part_count}") } else { text }
+}
+
+pub fn insert_checksum(headers: &mut HeaderMap, checksum: Option<&Checksum>, part_count: u16) {
+    if let Some(checksum @ Checksum { scheme, .. }) = checksum {
+        let value = format_header_value(format_checksum(checksum, part_count));
+        headers.insert(get_header_name(scheme.algorithm), value);
+        let type_name = format_header_value(format_type(*scheme).as_str());
+        headers.insert(header::X_AMZ_CHECKSUM_TYPE, type_name);
+    }
+}
+
 /// An `s3s` type with one field per algorithm.
 pub trait ChecksumFields: Sized {
     /// In the order of [`ChecksumAlgorithm`].
@@ -66,10 +92,9 @@ pub trait ChecksumFields: Sized {
     fn decode_checksum(&self) -> S3Result<Option<Vec<u8>>>;
 
     fn with_checksum(mut self, checksum: Option<&Checksum>, part_count: u16) -> Self {
-        if let Some(Checksum { scheme, value }) = checksum {
-            let text = STANDARD.encode_to_string(value);
-            let text = if scheme.is_composite { format!("{text}-{part_count}") } else { text };
-            *self.get_fields()[scheme.algorithm as usize] = Some(text);
+        if let Some(checksum) = checksum {
+            let text = format_checksum(checksum, part_count);
+            *self.get_fields()[checksum.scheme.algorithm as usize] = Some(text);
         }
         self
     }
@@ -107,8 +132,7 @@ macro_rules! implement_checksum_fields {
 
 implement_checksum_fields! {
     Checksum CompleteMultipartUploadInput CompleteMultipartUploadOutput CompletedPart
-    CopyObjectResult CopyPartResult GetObjectOutput HeadObjectOutput ObjectPart Part
-    PutObjectOutput UploadPartOutput
+    CopyObjectResult CopyPartResult ObjectPart Part
 }
 
 /// A request's `Content-MD5`, and its one checksum, sent as a header or announced as a trailer.
@@ -116,11 +140,11 @@ pub struct ExpectedDigest {
     md5: Option<[u8; 16]>,
     pub algorithm: Option<ChecksumAlgorithm>,
     header_value: Option<HeaderValue>,
-    trailers: Option<TrailingHeaders>,
+    trailers: Option<Trailers>,
 }
 
 impl ExpectedDigest {
-    pub fn parse(headers: &HeaderMap, trailers: Option<TrailingHeaders>) -> S3Result<Self> {
+    pub fn parse(headers: &HeaderMap, trailers: Option<Trailers>) -> S3Result<Self> {
         let parse_md5 = |text| {
             let md5 = STANDARD.decode_to_vec(text).ok().and_then(|bytes| bytes.try_into().ok());
             md5.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 must be 16 bytes in base64."))
@@ -143,9 +167,10 @@ impl ExpectedDigest {
         if self.md5.is_some_and(|md5| md5 != actual.etag.md5) {
             return Err(s3_error!(BadDigest, "The body does not match Content-MD5."));
         }
-        let Some(name) = self.algorithm.map(get_algorithm_name) else { return Ok(()) };
+        let Some(algorithm) = self.algorithm else { return Ok(()) };
+        let name = get_algorithm_name(algorithm);
         let expected = (self.header_value)
-            .or_else(|| self.trailers?.take()?.remove(format!("{CHECKSUM_PREFIX}{name}")))
+            .or_else(|| self.trailers?.get()?.get(get_header_name(algorithm)).cloned())
             .ok_or_else(|| s3_error!(IncompleteBody, "The announced {name} trailer is missing."))?;
         match &actual.checksum {
             Some(checksum) if expected == STANDARD.encode_to_string(&checksum.value) => Ok(()),

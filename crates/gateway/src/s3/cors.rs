@@ -1,15 +1,17 @@
 //! Bucket CORS rules, preflight requests, and the CORS headers of other responses.
 
 use groupstore_controller::catalog::{BucketChange, CorsRule};
-use http::{HeaderMap, HeaderValue, Request, Response, header};
+use http::request::Parts;
+use http::{HeaderMap, HeaderValue, header};
 use s3s::dto::*;
-use s3s::{Body, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::Settings;
 use super::api::{Api, Reply};
 use super::buckets::configure_bucket;
 use super::headers::{get_text, parse_header};
 use super::xml_body::verify_xml_checksum;
+use crate::http1::Response;
 
 const MAX_RULE_COUNT: usize = 100;
 const METHODS: [&str; 5] = ["DELETE", "GET", "HEAD", "POST", "PUT"];
@@ -35,13 +37,13 @@ fn is_match(pattern: &str, text: &str) -> bool {
 }
 
 impl CorsRequest {
-    pub fn parse(request: &Request<Body>, settings: &Settings) -> Option<Box<Self>> {
-        let get_header = |name| get_text(request.headers(), name);
+    pub fn parse(head: &Parts, settings: &Settings) -> Option<Box<Self>> {
+        let get_header = |name| get_text(&head.headers, name);
         Some(Box::new(Self {
-            origin: get_header("origin")?.into(),
-            bucket: settings.split_target(request).0.into(),
+            origin: get_text(&head.headers, header::ORIGIN)?.into(),
+            bucket: settings.parse_path(head).ok()?.get_bucket_name()?.into(),
             method: get_header("access-control-request-method")
-                .unwrap_or(request.method().as_str())
+                .unwrap_or(head.method.as_str())
                 .into(),
             header_names: get_header("access-control-request-headers")
                 .unwrap_or_default()
@@ -93,14 +95,11 @@ impl CorsRequest {
     }
 }
 
-pub async fn answer_preflight(
-    api: &Api,
-    request: Option<Box<CorsRequest>>,
-) -> S3Result<Response<Body>> {
+pub async fn answer_preflight(api: &Api, request: Option<Box<CorsRequest>>) -> S3Result<Response> {
     let request = request.filter(|request| request.method != "OPTIONS").ok_or_else(|| {
         s3_error!(InvalidRequest, "Origin and Access-Control-Request-Method are required.")
     })?;
-    let mut response = Response::new(Body::empty());
+    let mut response = Response::default();
     *response.headers_mut() = request.create_headers(api).await?;
     Ok(response)
 }

@@ -5,14 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use groupstore_controller::catalog::AccessKey;
-use hmac::{Hmac, KeyInit, Mac};
 use s3s::post_policy::{PostPolicy, PostPolicyCondition};
 use s3s::{S3Result, s3_error};
-use sha1::Sha1;
-use sha2::Sha256;
 
 use super::api::Api;
 use super::response::convert_unix_seconds;
+use super::signing::v2;
+use super::signing::v4::{SigningKey, split_credential};
 
 const FIELDS_WITHOUT_CONDITION: [&str; 4] =
     ["awsaccesskeyid", "policy", "signature", "x-amz-signature"];
@@ -20,10 +19,6 @@ const FIELDS_WITHOUT_CONDITION: [&str; 4] =
 /// The fields before the file, by lowercase name.
 #[derive(Default)]
 pub struct FormFields(pub BTreeMap<String, String>);
-
-fn start_hmac<M: Mac + KeyInit>(key: &[u8], message: &str) -> M {
-    M::new_from_slice(key).expect("HMAC accepts any key length").chain_update(message)
-}
 
 impl FormFields {
     pub fn find_field(&self, name: &str) -> Option<&str> {
@@ -38,33 +33,18 @@ impl FormFields {
 
     /// Returns the key that signed the policy, with SigV4 or SigV2.
     pub async fn verify_signature(&self, api: &Api) -> S3Result<Arc<AccessKey>> {
-        let policy = self.get_field("policy")?;
-        let (key, result);
-        if let Some(credential) = self.find_field("x-amz-credential") {
-            let signature = hex::decode(self.get_field("x-amz-signature")?).unwrap_or_default();
-            let (access_key, scope) = (credential.split_once('/'))
-                .filter(|(_, scope)| {
-                    scope.ends_with("/s3/aws4_request") && scope.split('/').count() == 4
-                })
-                .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-credential is malformed."))?;
-            key = api.resolve_key(access_key).await?;
-            let mut signing_key = format!("AWS4{}", key.credential.secret_key).into_bytes();
-            for component in scope.split('/') {
-                signing_key = start_hmac::<Hmac<Sha256>>(&signing_key, component)
-                    .finalize()
-                    .into_bytes()
-                    .to_vec();
-            }
-            result = start_hmac::<Hmac<Sha256>>(&signing_key, policy).verify_slice(&signature);
-        } else {
-            let signature = base64_simd::STANDARD.decode_to_vec(self.get_field("signature")?);
-            key = api.resolve_key(self.get_field("awsaccesskeyid")?).await?;
-            result = start_hmac::<Hmac<Sha1>>(key.credential.secret_key.as_bytes(), policy)
-                .verify_slice(&signature.unwrap_or_default());
-        }
-        result
-            .map(|()| key)
-            .map_err(|_| s3_error!(SignatureDoesNotMatch, "The policy's signature is wrong."))
+        let policy = self.get_field("policy")?.as_bytes();
+        let Some(credential) = self.find_field("x-amz-credential") else {
+            let signature = self.get_field("signature")?;
+            let key = api.resolve_key(self.get_field("awsaccesskeyid")?).await?;
+            return v2::verify_signature(&key, policy, signature).map(|()| key);
+        };
+        let signature = self.get_field("x-amz-signature")?.as_bytes();
+        let (access_key, scope) = split_credential(credential)
+            .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-credential is malformed."))?;
+        let key = api.resolve_key(access_key).await?;
+        let signing_key = SigningKey::derive(&key.credential.secret_key, scope);
+        signing_key.verify_signature(&[policy], signature).map(|()| key)
     }
 
     /// Checks the fields against the policy, and returns the file sizes that it allows.

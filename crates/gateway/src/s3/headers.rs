@@ -7,8 +7,8 @@ use s3s::header::X_AMZ_TAGGING;
 use s3s::{S3Result, s3_error};
 
 use super::acl::parse_acl;
+use super::query::list_parameters;
 use super::response::OWNER_ID;
-use super::signing::list_parameters;
 use super::tagging::parse_tagging_header;
 
 const METADATA_PREFIX: &str = "x-amz-meta-";
@@ -117,8 +117,12 @@ pub fn extract_attributes(headers: &HeaderMap) -> S3Result<Attributes> {
 }
 
 pub fn restore_headers(stored: &[(String, Vec<u8>)]) -> S3Result<HeaderMap> {
-    let headers = stored.iter().map(|(name, value)| parse_header(name, value));
-    let mut headers = headers.collect::<S3Result<HeaderMap>>()?;
+    // The spare capacity is for the other headers of a response.
+    let mut headers = HeaderMap::with_capacity(stored.len() + 6);
+    for (name, value) in stored {
+        let (name, value) = parse_header(name, value)?;
+        headers.append(name, value);
+    }
     headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("binary/octet-stream"));
     Ok(headers)
 }

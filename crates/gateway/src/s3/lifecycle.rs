@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use groupstore_controller::catalog::{self, Bucket, BucketChange, DAY_MS, Expiration};
+use http::HeaderMap;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
@@ -10,7 +11,9 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use super::api::{Api, Reply};
 use super::buckets::configure_bucket;
 use super::listing::URL_ENCODED_BYTES;
-use super::response::{convert_system_time, convert_timestamp, convert_unix_seconds};
+use super::response::{
+    convert_system_time, convert_timestamp, convert_unix_seconds, format_header_value,
+};
 use super::xml_body::verify_xml_checksum;
 
 const MAX_RULE_COUNT: usize = 1000;
@@ -19,22 +22,23 @@ const MAX_ID_LENGTH: usize = 255;
 const MAX_DAYS: i32 = 1_000_000;
 
 /// The `x-amz-expiration` header: the earliest expiry that a rule gives `key`.
-pub fn format_expiration(
+pub fn insert_expiration(
+    headers: &mut HeaderMap,
     bucket: &Bucket,
     key: &str,
     get_modified_unix_ms: impl Fn() -> u64,
-) -> Option<String> {
-    let (expiry_unix_ms, id) = (bucket.lifecycle_rules.iter())
+) {
+    let first_expiry = (bucket.lifecycle_rules.iter())
         .filter(|rule| rule.is_enabled && key.starts_with(&rule.prefix))
         .filter_map(|rule| {
             Some((rule.expiration?.compute_expiry(get_modified_unix_ms()), &rule.id))
         })
-        .min()?;
+        .min();
+    let Some((expiry_unix_ms, id)) = first_expiry else { return };
     let date = httpdate::fmt_http_date(convert_system_time(expiry_unix_ms));
-    Some(format!(
-        "expiry-date=\"{date}\", rule-id=\"{}\"",
-        utf8_percent_encode(id, URL_ENCODED_BYTES)
-    ))
+    let id = utf8_percent_encode(id, URL_ENCODED_BYTES);
+    let value = format_header_value(format_args!("expiry-date=\"{date}\", rule-id=\"{id}\""));
+    headers.insert(s3s::header::X_AMZ_EXPIRATION, value);
 }
 
 fn parse_days(days: i32) -> S3Result<u32> {

@@ -9,13 +9,12 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::acl::PublicCaller;
 use super::api::{Api, Reply};
-use super::auth::check_permission;
+use super::auth::{check_permission, get_caller};
 use super::checksums::{format_algorithm, format_type};
 use super::multipart::create_initiator;
+use super::query::find_parameter;
 use super::response::{convert_timestamp, create_owner, format_etag};
-use super::signing::find_parameter;
 
 const MAX_PAGE_SIZE: i32 = 1000;
 pub const URL_ENCODED_BYTES: &AsciiSet =
@@ -46,7 +45,7 @@ async fn fetch_listing<I, T: Listable>(
 ) -> S3Result<Listing<T>> {
     let get_parameter = |name| find_parameter(&request.uri, name).unwrap_or_default().into_owned();
     let (prefix, delimiter) = (get_parameter("prefix"), get_parameter("delimiter"));
-    if request.extensions.get::<PublicCaller>().is_none() {
+    if get_caller(request).is_granted {
         check_permission(request, permission, bucket, &prefix)?;
     }
     let encode_name: fn(String) -> String = match get_parameter("encoding-type").as_str() {

@@ -1,11 +1,12 @@
-//! The S3 protocol, on `s3s`.
+//! The S3 protocol.
 //!
-//! `s3s` parses, authenticates and serializes. This module adds what it lacks around it: CORS,
-//! browser forms, limits on buffering, and corrections to requests and responses.
+//! Every request is authenticated here. Those that carry an object's data are then served by
+//! `transfer`. For all others `s3s` selects the operation, and parses and serializes its XML.
 
 mod acl;
 mod api;
 mod auth;
+mod aws_chunked;
 mod body;
 mod buckets;
 mod buffer;
@@ -20,24 +21,36 @@ mod headers;
 mod lifecycle;
 mod listing;
 mod multipart;
+mod query;
 mod read;
 mod request_id;
 mod response;
 mod signing;
 mod tagging;
+mod transfer;
 mod write;
 mod xml_body;
 
 use std::sync::Arc;
 
-use http::{Method, Request, Response};
+use http::request::Parts;
+use http::{HeaderMap, Method, Request, header};
+use percent_encoding::percent_decode_str;
+use s3s::auth::SimpleAuth;
 use s3s::host::{S3Host, VirtualHost};
+use s3s::path::{ParseS3PathError, S3Path, parse_virtual_hosted_style};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, S3Error, S3Result, StdError};
+use s3s::{S3Error, S3Result, s3_error};
 
 use self::api::Api;
-use self::xml_body::XmlBody;
+use self::auth::Caller;
+use self::body::VerifiedBody;
+pub(crate) use self::response::format_header_value;
+use self::response::{convert_error, convert_response};
+use self::signing::{Authentication, authenticate_request, remove_signature};
+use self::transfer::Transfer;
 use crate::Catalog;
+use crate::http1::{RequestBody, Response};
 use crate::objects::ObjectStore;
 
 #[derive(Clone)]
@@ -58,13 +71,19 @@ impl Settings {
         prefixes.min_by_key(|prefix| prefix.len())?.strip_suffix('.')
     }
 
-    /// Returns the bucket and the still encoded key.
-    fn split_target<'a, B>(&self, request: &'a Request<B>) -> (&'a str, &'a str) {
-        let path = request.uri().path().get(1..).unwrap_or_default();
-        match headers::get_text(request.headers(), "host").and_then(|host| self.find_bucket(host)) {
-            Some(bucket) => (bucket, path),
-            None => path.split_once('/').unwrap_or((path, "")),
-        }
+    fn find_virtual_bucket<'a>(&self, headers: &'a HeaderMap) -> Option<&'a str> {
+        self.find_bucket(headers::get_text(headers, header::HOST)?)
+    }
+
+    fn parse_path(&self, head: &Parts) -> S3Result<S3Path> {
+        let path = percent_decode_str(head.uri.path()).decode_utf8();
+        let path = path.map_err(|_| s3_error!(InvalidURI, "The path is not UTF-8."))?;
+        let bucket = self.find_virtual_bucket(&head.headers);
+        parse_virtual_hosted_style(bucket, &path).map_err(|error| match error {
+            ParseS3PathError::InvalidPath => s3_error!(InvalidURI, "{error}."),
+            ParseS3PathError::InvalidBucketName => s3_error!(InvalidBucketName, "{error}."),
+            ParseS3PathError::KeyTooLong => s3_error!(KeyTooLongError, "{error}."),
+        })
     }
 }
 
@@ -84,57 +103,71 @@ pub struct Service {
 
 impl Service {
     /// Also keeps `catalog` current until the service is dropped.
-    pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Arc<Self> {
+    pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Self {
         let api = Api { objects, catalog: Arc::new(catalog), settings };
         tokio::spawn(api.catalog.clone().refresh_periodically());
         let mut builder = S3ServiceBuilder::new(api.clone());
-        builder.set_auth(api.clone());
+        // `s3s` checks access only if it has a source of keys. This one is empty.
+        builder.set_auth(SimpleAuth::new());
         builder.set_access(api.clone());
         builder.set_host(api.settings.clone());
-        Arc::new(Self { inner: builder.build(), api })
+        Self { inner: builder.build(), api }
     }
 
-    /// Returns the key that `request` names, without validating it.
-    pub(crate) fn decode_key<B>(&self, request: &Request<B>) -> String {
-        let (_, key) = self.api.settings.split_target(request);
-        percent_encoding::percent_decode_str(key).decode_utf8_lossy().into_owned()
-    }
-
-    pub async fn call(&self, request: Request<Body>) -> Result<Response<Body>, StdError> {
-        let cors_request = cors::CorsRequest::parse(&request, &self.api.settings);
-        if request.method() == Method::OPTIONS {
-            let response = Box::pin(cors::answer_preflight(&self.api, cors_request)).await;
-            return Ok(response.or_else(S3Error::to_http_response)?);
+    /// Returns the key that `head` names, or an empty string.
+    pub(crate) fn decode_key(&self, head: &Parts) -> String {
+        match self.api.settings.parse_path(head) {
+            Ok(S3Path::Object { key, .. }) => key.into(),
+            _ => String::new(),
         }
-        let mut response = self.route_request(request).await.or_else(S3Error::to_http_response)?;
-        response::correct_response(&mut response);
+    }
+
+    pub(crate) async fn call(&self, head: &mut Parts, body: RequestBody<'_>) -> Response {
+        let cors_request = cors::CorsRequest::parse(head, &self.api.settings);
+        if head.method == Method::OPTIONS {
+            let result = Box::pin(cors::answer_preflight(&self.api, cors_request)).await;
+            return result.unwrap_or_else(convert_error);
+        }
+        let mut response = self.route_request(head, body).await.unwrap_or_else(convert_error);
         if let Some(cors_request) = cors_request {
             Box::pin(cors_request.add_headers(&self.api, response.headers_mut())).await;
         }
-        Ok(response)
-    }
-
-    async fn route_request(&self, mut request: Request<Body>) -> S3Result<Response<Body>> {
-        if form::is_form(&request) {
-            return Box::pin(form::post_object(self, request)).await;
-        }
-        signing::prepare_request(&mut request)?;
-        let xml = XmlBody::intercept_body(&self.api, &mut request)?;
-        body::limit_undecoded_bytes(&mut request);
-        let alternative = signing::create_v2_alternative(&request, &self.api.settings);
-        let mut response = self.call_inner(request).await?;
-        if let Some(mut request) = alternative
-            && signing::is_signature_mismatch(&response)
-        {
-            *request.body_mut() = xml.as_ref().map(XmlBody::create_reader).unwrap_or_default();
-            response = Box::pin(self.call_inner(*request)).await?;
-        }
-        xml.iter().try_for_each(XmlBody::check_read).map(|()| response)
-    }
-
-    async fn call_inner(&self, request: Request<Body>) -> S3Result<Response<Body>> {
-        let response = self.inner.call(request).await;
         response
-            .map_err(|error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error.into()))
+    }
+
+    async fn route_request(&self, head: &mut Parts, body: RequestBody<'_>) -> S3Result<Response> {
+        let path = self.api.settings.parse_path(head)?;
+        if form::is_form(head) {
+            return Box::pin(form::post_object(&self.api, head, &path, body)).await;
+        }
+        let Authentication { key, chunk_verifier } = authenticate_request(&self.api, head).await?;
+        let body = VerifiedBody::new(body, &head.headers, chunk_verifier)?;
+        match Transfer::select(head, &path) {
+            Some(transfer) => transfer.serve_request(&self.api, head, &path, key, body).await,
+            None => {
+                let caller = Caller { key, is_granted: false };
+                Box::pin(self.call_s3s(head.clone(), caller, body)).await
+            }
+        }
+    }
+
+    async fn call_s3s(
+        &self,
+        mut head: Parts,
+        caller: Caller,
+        body: VerifiedBody<'_>,
+    ) -> S3Result<Response> {
+        remove_signature(&mut head)?;
+        // No anonymous operation has XML, so an anonymous request reserves no memory.
+        let has_xml = caller.key.is_some() && matches!(head.method, Method::POST | Method::PUT);
+        let mut request = Request::from_parts(head, s3s::Body::empty());
+        request.extensions_mut().insert(caller);
+        if has_xml {
+            let xml = xml_body::read_xml(&self.api.objects, body).await?;
+            *request.body_mut() = xml.document.clone().into();
+            request.extensions_mut().insert(xml);
+        }
+        let result = self.inner.call(request).await.map(convert_response);
+        result.map_err(|error| S3Error::with_source(s3s::S3ErrorCode::InternalError, error.into()))
     }
 }

@@ -7,12 +7,15 @@ use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::api::{Api, Reply};
-use super::body::open_body;
+use super::body::VerifiedBody;
 use super::checksums::{ChecksumFields, format_algorithm, format_type, parse_scheme};
 use super::conditions::parse_write_conditions;
 use super::headers::extract_attributes;
 use super::listing::{URL_ENCODED_BYTES, parse_page_size};
-use super::response::{convert_timestamp, create_owner, format_etag};
+use super::query::find_parameter;
+use super::response::{convert_timestamp, create_owner, create_upload_response, format_etag};
+use super::transfer::TransferRequest;
+use crate::http1::Response;
 use crate::operations::{self, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 
 const MIN_PART_SIZE: u64 = 5 << 20;
@@ -76,25 +79,16 @@ pub async fn create_multipart_upload(
 
 pub async fn upload_part(
     api: &Api,
-    request: &S3Request<UploadPartInput>,
-    body: Option<StreamingBlob>,
-) -> Reply<UploadPartOutput> {
-    let input = &request.input;
-    let part = parse_part_target(&input.upload_id, input.part_number)?;
-    let (source, expected) = open_body(request, body, input.content_length)?;
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
-    let summary = api
-        .objects
-        .upload_part(write, part, source, |digest| expected.verify_digest(digest))
-        .await?;
-    let e_tag = Some(format_etag(summary.digest.etag));
-    Ok(S3Response::new(
-        UploadPartOutput { e_tag, ..Default::default() }.with_digest(&summary.digest),
-    ))
+    request: &TransferRequest<'_>,
+    body: VerifiedBody<'_>,
+) -> S3Result<Response> {
+    let upload_id = find_parameter(&request.head.uri, "uploadId").unwrap_or_default();
+    let part = parse_part_target(&upload_id, request.find_part_number().unwrap_or(0))?;
+    let (source, expected) = body.open_source(&request.head.headers)?;
+    let write = request.create_write(api, api.resolve_bucket(request.bucket).await?.id);
+    let verify_digest = |digest: &_| expected.verify_digest(digest);
+    let summary = api.objects.upload_part(write, part, source, verify_digest).await?;
+    Ok(create_upload_response(&summary.digest))
 }
 
 fn parse_completed_part(part: &CompletedPart) -> S3Result<operations::CompletedPart> {

@@ -1,45 +1,36 @@
 //! GetObject, HeadObject and GetObjectAttributes.
 
+use futures::{StreamExt, stream};
+use groupstore_controller::catalog::Bucket;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{Checksum, Content, ObjectRow, ObjectValue};
 use groupstore_types::ObjectKey;
-use http::{HeaderMap, StatusCode, header};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use httpdate::HttpDate;
 use s3s::dto::{self, *};
+use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT, X_AMZ_TAGGING_COUNT};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use sync_wrapper::SyncStream;
-use tokio::time::Instant;
 
-use super::acl::PublicCaller;
 use super::api::{Api, Reply};
 use super::auth::check_access;
-use super::checksums::{ChecksumFields, format_type};
+use super::checksums::{ChecksumFields, format_type, insert_checksum};
 use super::conditions::{parse_date, parse_read_conditions};
 use super::headers::{get_text, override_headers, parse_header, restore_headers};
-use super::lifecycle::format_expiration;
+use super::lifecycle::insert_expiration;
 use super::listing::parse_page_size;
 use super::multipart::parse_part_number;
-use super::response::{UnquotedETag, convert_timestamp, format_etag};
-use super::signing::list_parameters;
+use super::query::list_parameters;
+use super::response::{
+    UnquotedETag, convert_system_time, convert_timestamp, format_etag, format_header_value,
+    insert_etag,
+};
+use super::transfer::TransferRequest;
 use crate::GatewayError;
+use crate::http1::{Response, ResponseBody};
 use crate::objects::start_deadline;
 use crate::operations::ConditionFailure;
 
 type ByteRange = std::ops::Range<u64>;
-
-/// The bytes that a GET streams.
-struct Selection {
-    object: ObjectKey,
-    content: Content,
-    range: ByteRange,
-}
-
-/// The fields that the inputs of GET and HEAD share.
-struct ReadTarget<'a> {
-    bucket: &'a str,
-    key: &'a str,
-    range: Option<Range>,
-    part_number: Option<i32>,
-}
 
 /// An object that was not uploaded in parts is one part.
 fn list_parts(value: &ObjectValue) -> Vec<(u64, Option<&Checksum>)> {
@@ -53,8 +44,7 @@ fn list_parts(value: &ObjectValue) -> Vec<(u64, Option<&Checksum>)> {
 
 /// Returns the partial range, if any, and the checksum of the selected bytes.
 fn select_range<'a>(
-    target: &ReadTarget,
-    headers: &HeaderMap,
+    request: &TransferRequest,
     row: &'a ObjectRow,
 ) -> S3Result<(Option<ByteRange>, Option<&'a Checksum>)> {
     let (digest, size) = (&row.value.digest, row.value.digest.size);
@@ -62,7 +52,10 @@ fn select_range<'a>(
         validator.trim_matches('"') == digest.etag.to_string()
             || parse_date(validator) == Some(row.modified_unix_ms / 1000)
     };
-    match (target.part_number, target.range) {
+    // HTTP ignores a range that the server cannot parse.
+    let headers = &request.head.headers;
+    let range = get_text(headers, header::RANGE).and_then(|text| Range::parse(text).ok());
+    match (request.find_part_number(), range) {
         (Some(_), Some(_)) => {
             Err(s3_error!(InvalidRequest, "Set only one of Range and partNumber."))
         }
@@ -91,40 +84,39 @@ fn select_range<'a>(
     }
 }
 
-/// Returns the response without its body, and no selection if the object is not modified.
-async fn describe_object<T>(
-    api: &Api,
-    request: &S3Request<T>,
-    target: ReadTarget<'_>,
-    deadline: Instant,
-) -> S3Result<(Box<S3Response<GetObjectOutput>>, Option<Selection>)> {
-    let bucket = api.resolve_bucket(target.bucket).await?;
-    let object = ObjectKey { bucket_id: bucket.id, key: target.key.into() };
-    let row = api.objects.get_row(&object, deadline).await;
-    if let Some(caller) = request.extensions.get::<PublicCaller>() {
-        check_access(match &row {
-            Ok(row) => caller.can_read(row.value.attributes.acl),
-            // Only a caller who may list the bucket learns which keys are absent.
-            Err(GatewayError::Rejected(Rejection::NoSuchKey)) => caller.can_read(bucket.acl),
-            Err(_) => true,
-        })?;
-        if list_parameters(&request.uri).any(|(name, _)| name.starts_with("response-")) {
-            return Err(s3_error!(
-                InvalidRequest,
-                "Public access cannot override response headers."
-            ));
-        }
+fn check_public_read(
+    request: &TransferRequest,
+    bucket: &Bucket,
+    row: &Result<ObjectRow, GatewayError>,
+) -> S3Result {
+    let Some(caller) = request.caller.to_public() else { return Ok(()) };
+    check_access(match row {
+        Ok(row) => caller.can_read(row.value.attributes.acl),
+        // Only a caller who may list the bucket learns which keys are absent.
+        Err(GatewayError::Rejected(Rejection::NoSuchKey)) => caller.can_read(bucket.acl),
+        Err(_) => true,
+    })?;
+    if list_parameters(&request.head.uri).any(|(name, _)| name.starts_with("response-")) {
+        return Err(s3_error!(InvalidRequest, "Public access cannot override response headers."));
     }
-    let row = row?;
-    let (attributes, size) = (&row.value.attributes, row.value.digest.size);
-    let mut headers = restore_headers(&attributes.headers)?;
-    override_headers(&mut headers, &request.uri)?;
-    let validators = GetObjectOutput {
-        e_tag: Some(format_etag(row.value.digest.etag)),
-        last_modified: Some(convert_timestamp(row.modified_unix_ms)),
-        ..Default::default()
-    };
-    match parse_read_conditions(&request.headers, "if-").check_row(&row) {
+    Ok(())
+}
+
+/// Returns the response without its body, and no range if the object is not modified.
+fn describe_object(
+    request: &TransferRequest,
+    bucket: &Bucket,
+    row: &ObjectRow,
+) -> S3Result<(Response, Option<ByteRange>)> {
+    let (ObjectValue { attributes, digest, .. }, head) = (&row.value, &request.head);
+    let mut response = Response::default();
+    let headers = response.headers_mut();
+    *headers = restore_headers(&attributes.headers)?;
+    override_headers(headers, &head.uri)?;
+    insert_etag(headers, digest.etag);
+    let modified_at = HttpDate::from(convert_system_time(row.modified_unix_ms));
+    headers.insert(header::LAST_MODIFIED, format_header_value(modified_at));
+    match parse_read_conditions(&head.headers, "if-").check_row(row) {
         Ok(()) => {}
         Err(ConditionFailure::PreconditionFailed) => {
             return Err(s3_error!(
@@ -134,73 +126,46 @@ async fn describe_object<T>(
         }
         Err(ConditionFailure::NotModified) => {
             headers.remove(header::CONTENT_TYPE);
-            let mut response = Box::new(S3Response::with_headers(validators, headers));
-            response.extensions.insert(StatusCode::NOT_MODIFIED);
+            *response.status_mut() = StatusCode::NOT_MODIFIED;
             return Ok((response, None));
         }
     }
-    let (range, checksum) = select_range(&target, &request.headers, &row)?;
-    let checksum = checksum.filter(|_| request.headers.contains_key("x-amz-checksum-mode"));
-    let content_range = (range.as_ref().filter(|range| !range.is_empty()))
-        .map(|range| format!("bytes {}-{}/{size}", range.start, range.end - 1));
-    let (range, part_count) = (range.unwrap_or(0..size), row.value.digest.etag.part_count);
-    let output = GetObjectOutput {
-        accept_ranges: Some("bytes".into()),
-        content_length: Some((range.end - range.start) as i64),
-        content_range,
-        checksum_type: checksum.and(row.value.digest.get_scheme()).map(format_type),
-        expiration: format_expiration(&bucket, target.key, || row.modified_unix_ms),
-        parts_count: target.part_number.and((part_count > 0).then_some(part_count.into())),
-        tag_count: Some(attributes.tags.len() as i32).filter(|count| *count > 0),
-        ..validators
-    };
-    let response = S3Response::with_headers(output.with_checksum(checksum, part_count), headers);
-    Ok((Box::new(response), Some(Selection { object, content: row.value.content, range })))
-}
-
-pub async fn get_object(api: &Api, request: &S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-    let deadline = start_deadline();
-    let GetObjectInput { ref bucket, ref key, range, part_number, .. } = request.input;
-    let target = ReadTarget { bucket, key, range, part_number };
-    let (mut response, selection) = describe_object(api, request, target, deadline).await?;
-    if let Some(Selection { object, content, range }) = selection {
-        let body = api.objects.read_content(object, content, range, deadline).await?;
-        response.output.body = Some(StreamingBlob::wrap(SyncStream::new(body)));
+    let (range, checksum) = select_range(request, row)?;
+    let (size, part_count) = (digest.size, digest.etag.part_count);
+    let checksum = checksum.filter(|_| head.headers.contains_key(X_AMZ_CHECKSUM_MODE));
+    insert_checksum(headers, checksum, part_count);
+    insert_expiration(headers, bucket, request.key, || row.modified_unix_ms);
+    headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
+    if part_count > 0 && request.find_part_number().is_some() {
+        headers.insert(X_AMZ_MP_PARTS_COUNT, part_count.into());
     }
-    Ok(*response)
+    if !attributes.tags.is_empty() {
+        headers.insert(X_AMZ_TAGGING_COUNT, attributes.tags.len().into());
+    }
+    if let Some(ByteRange { start, end }) = range.clone().filter(|range| !range.is_empty()) {
+        let value = format_header_value(format_args!("bytes {start}-{}/{size}", end - 1));
+        headers.insert(header::CONTENT_RANGE, value);
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    Ok((response, range.or(Some(0..size))))
 }
 
-/// Answers with exactly the status and headers of a GET.
-pub async fn head_object(
-    api: &Api,
-    request: &S3Request<HeadObjectInput>,
-) -> Reply<HeadObjectOutput> {
-    let HeadObjectInput { ref bucket, ref key, range, part_number, .. } = request.input;
-    let target = ReadTarget { bucket, key, range, part_number };
-    let (response, _) = describe_object(api, request, target, start_deadline()).await?;
-    let tag_count = response.output.tag_count;
-    let mut response = response.map_output(|mut get| {
-        let mut head = HeadObjectOutput::default();
-        for (to, from) in head.get_fields().into_iter().zip(get.get_fields()) {
-            *to = from.take();
-        }
-        HeadObjectOutput {
-            e_tag: get.e_tag,
-            last_modified: get.last_modified,
-            accept_ranges: get.accept_ranges,
-            content_length: get.content_length,
-            content_range: get.content_range,
-            checksum_type: get.checksum_type,
-            expiration: get.expiration,
-            parts_count: get.parts_count,
-            ..head
-        }
-    });
-    response
-        .headers
-        .extend(tag_count.map(|count| (s3s::header::X_AMZ_TAGGING_COUNT, count.into())));
-    if response.output.content_range.is_some() {
-        response.extensions.insert(StatusCode::PARTIAL_CONTENT);
+/// GetObject, or HeadObject with exactly the same status and headers.
+pub async fn read_object(api: &Api, request: &TransferRequest<'_>) -> S3Result<Response> {
+    let deadline = start_deadline();
+    let bucket = api.resolve_bucket(request.bucket).await?;
+    let object = ObjectKey { bucket_id: bucket.id, key: request.key.into() };
+    let row = api.objects.get_row(&object, deadline).await;
+    check_public_read(request, &bucket, &row)?;
+    let row = row?;
+    let (mut response, range) = describe_object(request, &bucket, &row)?;
+    if let Some(range) = range {
+        let length = range.end - range.start;
+        let segments = match request.head.method {
+            Method::HEAD => stream::empty().boxed(),
+            _ => api.objects.read_content(object, row.value.content, range, deadline).await?,
+        };
+        *response.body_mut() = ResponseBody::Streamed { length, segments };
     }
     Ok(response)
 }

@@ -4,27 +4,29 @@
 
 use groupstore_runtime::Environment;
 use groupstore_types::RequestId;
-use http::HeaderValue;
-use s3s::S3Request;
+use http::{HeaderMap, HeaderValue, Uri};
 
-use super::signing::list_parameters;
+use super::auth::Caller;
+use super::query::list_parameters;
 use crate::operations::compute_digest;
 
 /// Uses `Idempotency-Key`, else the SDK's invocation ID. The query parameter is always signed, so it
 /// takes precedence over the header.
-pub fn derive_request_id<T>(
-    request: &S3Request<T>,
+pub fn derive_request_id(
+    uri: &Uri,
+    headers: &HeaderMap,
+    caller: &Caller,
     bucket: &str,
     key: &str,
     environment: &Environment,
 ) -> RequestId {
-    let get_header = |name| request.headers.get(name).map(HeaderValue::as_bytes);
-    let parameter = list_parameters(&request.uri)
-        .find(|(name, _)| name.eq_ignore_ascii_case("idempotency-key"));
+    let get_header = |name| headers.get(name).map(HeaderValue::as_bytes);
+    let parameter =
+        list_parameters(uri).find(|(name, _)| name.eq_ignore_ascii_case("idempotency-key"));
     let parameter = parameter.as_ref().map(|(_, value)| value.as_bytes());
     let tokens = [parameter, get_header("idempotency-key"), get_header("amz-sdk-invocation-id")];
     let token = tokens.into_iter().flatten().find(|token| !token.is_empty());
-    let access_key = request.credentials.as_ref().map_or("", |credentials| &credentials.access_key);
+    let access_key = caller.key.as_ref().map_or("", |key| &key.credential.access_key);
     scope_request_id(token, access_key, bucket, key, environment)
 }
 

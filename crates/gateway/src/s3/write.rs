@@ -9,13 +9,14 @@ use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::api::{Api, Reply};
 use super::auth::{check_permission, check_version_id};
-use super::body::open_body;
-use super::checksums::{ChecksumFields, format_type};
+use super::body::VerifiedBody;
 use super::conditions::{create_etag_condition, parse_write_conditions};
 use super::headers::extract_attributes;
-use super::lifecycle::format_expiration;
-use super::response::{convert_unix_seconds, format_etag};
+use super::lifecycle::insert_expiration;
+use super::response::{convert_unix_seconds, create_upload_response};
+use super::transfer::TransferRequest;
 use super::xml_body::verify_xml_checksum;
+use crate::http1::Response;
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 const MAX_KEY_LENGTH: usize = 1024;
@@ -34,32 +35,23 @@ pub fn check_key(key: &str) -> S3Result {
 
 pub async fn put_object(
     api: &Api,
-    request: &S3Request<PutObjectInput>,
-    body: Option<StreamingBlob>,
-) -> Reply<PutObjectOutput> {
-    let input = &request.input;
-    let (source, expected) = open_body(request, body, input.content_length)?;
-    let attributes = extract_attributes(&request.headers)?;
-    let bucket = api.resolve_bucket(&input.bucket).await?;
-    let mut write = api.create_write(
-        request,
-        &input.bucket,
-        ObjectKey { bucket_id: bucket.id, key: input.key.clone() },
-    );
-    write.conditions = parse_write_conditions(&request.headers)?;
-    let digest = api
-        .objects
-        .put_object(write, attributes, source, |digest| expected.verify_digest(digest))
-        .await?;
-    let output = PutObjectOutput {
-        e_tag: Some(format_etag(digest.etag)),
-        checksum_type: digest.get_scheme().map(format_type),
-        expiration: format_expiration(&bucket, &input.key, || {
-            api.objects.environment().system.get_unix_time_ms()
-        }),
-        ..Default::default()
-    };
-    Ok(S3Response::new(output.with_digest(&digest)))
+    request: &mut TransferRequest<'_>,
+    body: VerifiedBody<'_>,
+) -> S3Result<Response> {
+    let headers = &request.head.headers;
+    let (source, expected) = body.open_source(headers)?;
+    let attributes = extract_attributes(headers)?;
+    let bucket = api.resolve_bucket(request.bucket).await?;
+    let mut write = request.create_write(api, bucket.id);
+    write.conditions = parse_write_conditions(headers)?;
+    request.release_head();
+    let verify_digest = |digest: &_| expected.verify_digest(digest);
+    let digest = api.objects.put_object(write, attributes, source, verify_digest).await?;
+    let mut response = create_upload_response(&digest);
+    insert_expiration(response.headers_mut(), &bucket, request.key, || {
+        api.objects.environment().system.get_unix_time_ms()
+    });
+    Ok(response)
 }
 
 fn list_delete_conditions(

@@ -1,32 +1,28 @@
 //! What surrounds every S3 request: its ID, early refusal, retry hints and metrics.
 
 use std::num::NonZeroU64;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::{TraceId, observe_stage};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header};
-use hyper::body::{Body as _, Incoming};
-use s3s::{Body, StdError};
-use tokio::time::Instant;
+use http::request::Parts;
+use http::{HeaderName, HeaderValue, Method, StatusCode, header};
+use tokio::time::{Instant, sleep_until};
 
-use super::body::{RequestBody, is_body_discardable};
-use super::pacing::RefusalPacer;
-use crate::objects::{ObjectStore, share_timeout};
-use crate::s3;
+use crate::http1::{HeadError, RequestBody, Response, ResponseBody};
+use crate::objects::{ObjectStore, share_remaining_timeout};
+use crate::s3::{self, format_header_value};
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-amz-request-id");
 const RETRY_AFTER_MS_HEADER: HeaderName = HeaderName::from_static("x-amz-retry-after");
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 /// A random delay keeps refused clients from returning together.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 500..1500;
-pub const CLOSE_CONNECTION: HeaderValue = HeaderValue::from_static("close");
-
-pub fn get_content_length(headers: &HeaderMap) -> u64 {
-    let length = headers.get(header::CONTENT_LENGTH);
-    length.and_then(|length| length.to_str().ok()?.parse().ok()).unwrap_or(0)
-}
+/// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than
+/// this bounds the CPU time that each connection can take from admitted requests.
+const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
 
 struct TransferCounters {
     succeeded: IntCounter,
@@ -47,8 +43,7 @@ impl TransferCounters {
 
 pub struct Handler {
     pub objects: Arc<ObjectStore>,
-    service: Arc<s3::Service>,
-    refusal_pacer: RefusalPacer,
+    service: s3::Service,
     puts: TransferCounters,
     gets: TransferCounters,
     slow_downs: IntCounter,
@@ -56,11 +51,10 @@ pub struct Handler {
 }
 
 impl Handler {
-    pub fn new(objects: Arc<ObjectStore>, service: Arc<s3::Service>) -> Self {
+    pub fn new(objects: Arc<ObjectStore>, service: s3::Service) -> Self {
         Self {
             objects,
             service,
-            refusal_pacer: RefusalPacer::new(),
             puts: TransferCounters::new("put"),
             gets: TransferCounters::new("get"),
             slow_downs: get_event_counter("slow_down"),
@@ -68,79 +62,96 @@ impl Handler {
         }
     }
 
+    fn generate_request_id(&self) -> TraceId {
+        TraceId(NonZeroU64::MIN | u64::from_le_bytes(self.objects.environment().generate_bytes()))
+    }
+
+    /// `queue_delay` is deducted from the request's timeout.
     pub async fn handle_request(
         &self,
-        request: Request<Incoming>,
-    ) -> Result<Response<Body>, StdError> {
-        let (start, environment) = (Instant::now(), self.objects.environment());
-        let request_id =
-            TraceId(NonZeroU64::MIN | u64::from_le_bytes(environment.generate_bytes()));
-        let (method, request_size) = (request.method().clone(), request.body().size_hint().lower());
-        tracing::debug!(%request_id, %method, path = request.uri().path(), "request started");
-        let is_discardable = is_body_discardable(&request);
-        let request = request.map(|incoming| RequestBody::new(incoming, is_discardable));
+        head: &mut Parts,
+        body: RequestBody<'_>,
+        queue_delay: Duration,
+    ) -> Response {
+        let (start, request_id) = (Instant::now(), self.generate_request_id());
+        let (method, request_size) = (head.method.clone(), body.get_unread_length());
+        tracing::debug!(%request_id, %method, path = head.uri.path(), "request started");
 
         // A browser can read a refusal only if the S3 layer adds the bucket's CORS headers.
-        let mut response = if method == Method::PUT
-            && request_size > 0
-            && self.objects.should_refuse_put(|| self.service.decode_key(&request))
-            && !request.headers().contains_key(header::ORIGIN)
+        let response = if method == Method::PUT
+            && request_size != Some(0)
+            && self.objects.should_refuse_put(|| self.service.decode_key(head))
+            && !head.headers.contains_key(header::ORIGIN)
         {
-            create_refusal()?
+            create_refusal()
         } else {
-            TraceId::enter_scope(
-                Some(request_id),
-                share_timeout(self.service.call(request.map(Body::http_body))),
-            )
-            .await?
+            let call = pin!(self.service.call(head, body));
+            TraceId::enter_scope(Some(request_id), share_remaining_timeout(queue_delay, call)).await
         };
 
-        if !response.status().is_success() {
-            add_request_id(response.body_mut(), request_id);
-        }
-        let (status, headers) = (response.status(), response.headers_mut());
+        let status = response.status();
         tracing::debug!(%request_id, status = status.as_u16(), "request answered");
-        headers.insert(REQUEST_ID_HEADER, request_id.to_string().try_into()?);
-        if !status.is_success() && !is_discardable {
-            headers.insert(header::CONNECTION, CLOSE_CONNECTION);
-        }
         match method {
-            Method::PUT if status.is_success() => self.puts.record_transfer(request_size),
-            Method::GET if status.is_success() => {
-                self.gets.record_transfer(get_content_length(headers))
+            Method::PUT if status.is_success() => {
+                self.puts.record_transfer(request_size.unwrap_or(0))
             }
-            _ if status == StatusCode::SERVICE_UNAVAILABLE => {
-                self.slow_downs.inc();
-                headers.insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
-                headers.insert(
-                    RETRY_AFTER_MS_HEADER,
-                    environment.generate_in_range(RETRY_AFTER_MS).into(),
-                );
-                self.refusal_pacer.delay_refusal(start).await;
-                return Ok(response);
+            Method::GET if status.is_success() => {
+                self.gets.record_transfer(response.body().get_length())
             }
             _ if status == StatusCode::INTERNAL_SERVER_ERROR => self.server_errors.inc(),
             _ => {}
         }
-        observe_stage!("gateway_request", start);
-        Ok(response)
+        match status {
+            StatusCode::SERVICE_UNAVAILABLE => sleep_until(start + MIN_REFUSAL_LATENCY).await,
+            _ => observe_stage!("gateway_request", start),
+        }
+        self.finish_response(response, request_id)
+    }
+
+    pub fn refuse_connection(&self) -> Response {
+        self.finish_response(create_refusal(), self.generate_request_id())
+    }
+
+    pub fn refuse_head(&self, error: HeadError) -> Response {
+        let response = create_error(error.get_status(), "InvalidRequest", &error.to_string());
+        self.finish_response(response, self.generate_request_id())
+    }
+
+    fn finish_response(&self, mut response: Response, request_id: TraceId) -> Response {
+        let (status, headers) = (response.status(), response.headers_mut());
+        headers.insert(REQUEST_ID_HEADER, format_header_value(request_id));
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            self.slow_downs.inc();
+            let delay_ms = self.objects.environment().generate_in_range(RETRY_AFTER_MS);
+            headers.insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
+            headers.insert(RETRY_AFTER_MS_HEADER, delay_ms.into());
+        }
+        // SDKs read the ID of a failed request from its error document.
+        if !status.is_success()
+            && let ResponseBody::Whole(document) = response.body_mut()
+            && let Some(prefix) = document.strip_suffix(b"</Error>")
+        {
+            let suffix = format!("<RequestId>{request_id}</RequestId></Error>");
+            *document = [prefix, suffix.as_bytes()].concat().into();
+        }
+        response
     }
 }
 
-/// A `SlowDown` that costs no parsing or authentication.
-fn create_refusal() -> http::Result<Response<Body>> {
-    let document = b"<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>SlowDown</Code>\
-        <Message>The cluster is overloaded. Retry with backoff.</Message></Error>";
-    Response::builder()
-        .status(StatusCode::SERVICE_UNAVAILABLE)
-        .header(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"))
-        .body(Bytes::from_static(document).into())
+/// A `SlowDown` that costs no authentication.
+fn create_refusal() -> Response {
+    let message = "The cluster is overloaded. Retry with backoff.";
+    create_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", message)
 }
 
-/// SDKs read the ID of a failed request from its error document.
-fn add_request_id(body: &mut Body, request_id: TraceId) {
-    if let Some(prefix) = body.bytes().unwrap_or_default().strip_suffix(b"</Error>") {
-        let suffix = format!("<RequestId>{request_id}</RequestId></Error>");
-        *body = [prefix, suffix.as_bytes()].concat().into();
-    }
+/// `message` is not escaped, so it must not quote the request.
+fn create_error(status: StatusCode, code: &str, message: &str) -> Response {
+    let prefix = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>";
+    let document = [prefix, code, "</Code><Message>", message, "</Message></Error>"].concat();
+    let mut response = Response::new(ResponseBody::Whole(document.into()));
+    *response.status_mut() = status;
+    response
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    response
 }

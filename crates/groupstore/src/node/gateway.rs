@@ -6,9 +6,9 @@ use bytesize::ByteSize;
 use groupstore_controller::Role;
 use groupstore_gateway::objects::{ObjectStore, StoreOptions};
 use groupstore_gateway::operations::Housekeeper;
-use groupstore_gateway::{Catalog, s3, serve_s3};
+use groupstore_gateway::{Catalog, ServerOptions, s3, serve_s3};
 use groupstore_rpc::Router;
-use groupstore_runtime::{Network, TcpNetwork};
+use groupstore_runtime::TcpNetwork;
 use groupstore_tls::S3TlsOptions;
 
 use super::NodeOptions;
@@ -59,6 +59,7 @@ impl Options {
             target_latency: *self.target_latency,
             ..Default::default()
         };
+        let worker_count = self.node.threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let (node, rpc_listener) = self.node.bind_node(Role::Gateway).await?;
         let node_id = generate_node_id(node.client().environment());
         let map =
@@ -81,9 +82,14 @@ impl Options {
             allows_public_acls: self.allow_public_acls,
         };
         let service = s3::Service::new(objects.clone(), catalog, settings);
-        let s3_listener = self.tls.wrap_listener(TcpNetwork.listen(&self.s3_address).await?)?;
+        let options = ServerOptions {
+            listener: TcpNetwork.bind_listener(&self.s3_address).await?,
+            wrap_stream: self.tls.create_wrapper()?,
+            worker_count,
+            connection_memory_bytes: half_budget,
+        };
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
-        let server = serve_s3(s3_listener, objects, service, half_budget, node.wait_for_shutdown());
-        Ok(tokio::spawn(server).await?)
+        let server = serve_s3(options, objects, service, node.wait_for_shutdown());
+        Ok(tokio::spawn(server).await??)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::{Stream, TryStreamExt, stream};
+use futures::TryStreamExt;
 use groupstore_checker::history::{Outcome, State, Version};
 use groupstore_gateway::objects::{ObjectStore, start_deadline};
 use groupstore_gateway::operations::{
@@ -93,14 +93,6 @@ impl Change {
     }
 }
 
-fn create_source(body: Bytes) -> BodySource<impl Stream<Item = Result<Bytes, GatewayError>>> {
-    BodySource {
-        size: body.len() as u64,
-        stream: stream::iter([Ok(body)]),
-        checksum_algorithm: None,
-    }
-}
-
 impl Gateway {
     pub async fn create_bucket(self) -> anyhow::Result<()> {
         Ok(self.objects.create_bucket(&self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
@@ -133,7 +125,7 @@ impl Gateway {
         }));
         let result = match write.change {
             Change::Put(body) => {
-                let source = create_source(body);
+                let source = BodySource::from_bytes(body);
                 self.objects
                     .put_object(request, Attributes::default(), source, |_| Ok(()))
                     .await
@@ -190,7 +182,7 @@ impl Gateway {
         for (part_number, body) in (1..).zip(parts.clone()) {
             let target = PartTarget { upload_id, part_number };
             self.objects
-                .upload_part(start_request(), target, create_source(body), |_| Ok(()))
+                .upload_part(start_request(), target, BodySource::from_bytes(body), |_| Ok(()))
                 .await?;
         }
         Ok(Change::CompleteUpload { upload_id, parts })

@@ -1,0 +1,242 @@
+//! The steps of one exchange: read a head, lend the body, write the response, drop unread bytes.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use http::Method;
+use http::request::Parts;
+use parking_lot::Mutex;
+
+use super::chunked::poll_required;
+use super::head::{MAX_HEAD_LENGTH, parse_head};
+use super::input::Input;
+use super::response::{encode_response, poll_write_all, write_response};
+use super::{ChunkDecoder, ChunkEvent, HeadError, Response, Slot, Transport, WaitKind};
+use crate::objects::ReadBody;
+
+/// Closing the connection costs less than dropping more than this.
+const MAX_DISCARDED_BODY_LENGTH: u64 = 16 << 20;
+const CONTINUE_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+
+/// What is left of the current request's body.
+enum UnreadBody {
+    Length(u64),
+    Chunked(Box<ChunkDecoder>),
+    Failed,
+}
+
+struct State {
+    input: Input,
+    unread_body: UnreadBody,
+    /// The part of `100 Continue` that the client still waits for.
+    unsent_continue: Option<&'static [u8]>,
+    is_head_request: bool,
+    is_persistent: bool,
+}
+
+/// The lock is never contended. It lets one task both read the body and detect a disconnection.
+pub struct Connection(Mutex<State>);
+
+impl Connection {
+    pub fn new(transport: Transport, slot: Option<Slot>) -> Self {
+        Self(Mutex::new(State {
+            input: Input::new(transport, slot),
+            unread_body: UnreadBody::Length(0),
+            unsent_continue: None,
+            is_head_request: false,
+            is_persistent: false,
+        }))
+    }
+
+    /// Returns false if the connection ends or times out before the first byte of a request.
+    pub async fn wait_for_request(&mut self) -> bool {
+        let input = &mut self.0.get_mut().input;
+        !input.get_buffered().is_empty() || extend_input(input, WaitKind::Idle).await
+    }
+
+    /// Returns `None` if the connection ends or times out first.
+    pub async fn read_head(&mut self) -> Result<Option<Parts>, HeadError> {
+        let state = self.0.get_mut();
+        (state.is_head_request, state.is_persistent) = (false, false);
+        loop {
+            if let Some((head, framing)) = parse_head(state.input.get_buffered())? {
+                state.input.consume_bytes(framing.head_length as u64);
+                state.input.end_wait();
+                state.unread_body = (framing.body_length)
+                    .map_or_else(|| UnreadBody::Chunked(Box::default()), UnreadBody::Length);
+                let needs_continue = framing.expects_continue && framing.body_length != Some(0);
+                state.unsent_continue = needs_continue.then_some(CONTINUE_RESPONSE);
+                state.is_head_request = head.method == Method::HEAD;
+                state.is_persistent = framing.is_persistent;
+                return Ok(Some(head));
+            }
+            if !extend_input(&mut state.input, WaitKind::Head).await {
+                return Ok(None);
+            }
+        }
+    }
+
+    pub fn open_body(&self) -> RequestBody<'_> {
+        RequestBody(self)
+    }
+
+    /// Runs `handler` unless the client disconnects after its request. That is checked first, so
+    /// nothing is committed for a client that is known to be gone.
+    pub fn cancel_on_disconnect<F: Future>(
+        &self,
+        mut handler: Pin<&mut F>,
+    ) -> impl Future<Output = Option<F::Output>> {
+        poll_fn(move |context| {
+            let mut is_connected = self.0.lock().check_connected(context);
+            if is_connected != Some(false) {
+                if let Poll::Ready(output) = handler.as_mut().poll(context) {
+                    return Poll::Ready(Some(output));
+                }
+                is_connected = is_connected.or_else(|| self.0.lock().check_connected(context));
+            }
+            if is_connected == Some(false) { Poll::Ready(None) } else { Poll::Pending }
+        })
+    }
+
+    /// Returns whether the connection can take another request. If not, it must be closed.
+    pub fn send_response(
+        &mut self,
+        response: Response,
+        should_close: bool,
+    ) -> impl Future<Output = io::Result<bool>> {
+        let state = self.0.get_mut();
+        // A client that waits for `100 Continue` may or may not send the body after a refusal.
+        let is_reusable = state.is_persistent && !should_close && state.unsent_continue.is_none();
+        let unread_length = match state.unread_body {
+            UnreadBody::Length(length @ ..=MAX_DISCARDED_BODY_LENGTH) if is_reusable => {
+                Some(length)
+            }
+            _ => None,
+        };
+        let (head, body) =
+            encode_response(response, state.is_head_request, unread_length.is_none());
+        async move {
+            write_response(&mut state.input, head, body).await?;
+            discard_bytes(&mut state.input, unread_length.unwrap_or(0)).await?;
+            Ok(unread_length.is_some())
+        }
+    }
+
+    /// Unread bytes would turn the close into a reset, which can destroy the response. So this
+    /// drops bytes until the client closes too, unless the client has already timed out.
+    pub async fn close(self) -> io::Result<()> {
+        let mut input = self.0.into_inner().input;
+        if input.has_timed_out {
+            return Ok(());
+        }
+        let shut_down = |context: &mut Context| {
+            input.poll_transport(WaitKind::Discard, context, |transport, context| {
+                transport.get_stream().poll_shutdown(context)
+            })
+        };
+        poll_fn(shut_down).await?;
+        discard_bytes(&mut input, u64::MAX).await
+    }
+}
+
+/// Returns whether any bytes arrived.
+async fn extend_input(input: &mut Input, kind: WaitKind) -> bool {
+    matches!(poll_fn(|context| input.poll_wait(kind, context, Input::poll_fill)).await, Ok(1..))
+}
+
+/// Drops `length` bytes, or fewer if the stream ends.
+async fn discard_bytes(input: &mut Input, mut length: u64) -> io::Result<()> {
+    length -= input.consume_bytes(length) as u64;
+    while length > 0 {
+        let discard = |transport: &mut Transport, context: &mut Context| {
+            transport.poll_discard(context, length)
+        };
+        match poll_fn(|context| input.poll_transport(WaitKind::Discard, context, discard)).await? {
+            0 => break,
+            discarded_length => length -= discarded_length as u64,
+        }
+    }
+    input.end_wait();
+    Ok(())
+}
+
+impl State {
+    /// Returns `None` until the body has been read, because its reader sees a disconnection itself.
+    fn check_connected(&mut self, context: &mut Context) -> Option<bool> {
+        let UnreadBody::Length(0) = self.unread_body else { return None };
+        while self.input.get_buffered().len() < MAX_HEAD_LENGTH {
+            match self.input.poll_fill(context) {
+                Poll::Pending => break,
+                Poll::Ready(Ok(1..)) => {}
+                Poll::Ready(_) => return Some(false),
+            }
+        }
+        Some(true)
+    }
+
+    fn poll_body(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+    ) -> Poll<io::Result<usize>> {
+        let input = &mut self.input;
+        if let Some(unsent) = &mut self.unsent_continue {
+            let slices = &mut &mut [IoSlice::new(unsent)][..];
+            let poll = poll_write_all(input, WaitKind::Body, context, slices);
+            let unsent_length = slices.first().map_or(0, |slice| slice.len());
+            *unsent = &CONTINUE_RESPONSE[CONTINUE_RESPONSE.len() - unsent_length..];
+            ready!(poll)?;
+            self.unsent_continue = None;
+        }
+        loop {
+            match &mut self.unread_body {
+                UnreadBody::Failed => return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into())),
+                UnreadBody::Length(0) => return Poll::Ready(Ok(0)),
+                UnreadBody::Length(unread_length) => {
+                    let max_length = (*unread_length).min(max_length as u64) as usize;
+                    let length = ready!(poll_required(input, context, buffer, max_length))?;
+                    *unread_length -= length as u64;
+                    return Poll::Ready(Ok(length));
+                }
+                UnreadBody::Chunked(decoder) => {
+                    match ready!(decoder.poll_event(input, context, buffer, max_length))? {
+                        ChunkEvent::Header { .. } => {}
+                        ChunkEvent::Data(length) => return Poll::Ready(Ok(length)),
+                        ChunkEvent::End => self.unread_body = UnreadBody::Length(0),
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The current request's body, without its transfer encoding. The first read sends `100 Continue`.
+pub struct RequestBody<'a>(&'a Connection);
+
+impl RequestBody<'_> {
+    /// Returns `None` if the body is chunked.
+    pub fn get_unread_length(&self) -> Option<u64> {
+        match self.0.0.lock().unread_body {
+            UnreadBody::Length(length) => Some(length),
+            _ => None,
+        }
+    }
+}
+
+impl ReadBody for RequestBody<'_> {
+    type Error = io::Error;
+
+    fn poll_read(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+    ) -> Poll<io::Result<usize>> {
+        let mut state = self.0.0.lock();
+        let result = ready!(state.poll_body(context, buffer, max_length));
+        Poll::Ready(result.inspect_err(|_| state.unread_body = UnreadBody::Failed))
+    }
+}

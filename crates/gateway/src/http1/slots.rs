@@ -1,0 +1,144 @@
+//! Bounds the number of connections, and times out those that wait for their client.
+//!
+//! A connection records each wait in its slot, and a periodic sweep expires the waits that are too
+//! long. Invariant: only a wait for the client can expire, never a request that is being served.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum WaitKind {
+    /// For the first byte of a request.
+    Idle,
+    /// For the rest of a head. Progress does not restart it.
+    Head,
+    Body,
+    /// For the end of bytes that are dropped. Progress does not restart it.
+    Discard,
+    Response {
+        body_length: u64,
+    },
+}
+
+struct Wait {
+    kind: WaitKind,
+    start: Instant,
+    /// `None` once the wait has expired.
+    waker: Option<Waker>,
+}
+
+/// Aligned, so that workers share no cache line.
+#[derive(Default)]
+#[repr(align(64))]
+struct Entry(Mutex<Option<Wait>>);
+
+pub struct SlotTable {
+    entries: Box<[Entry]>,
+    free_indexes: Mutex<Vec<usize>>,
+    /// One permit per free index.
+    permits: Semaphore,
+}
+
+impl SlotTable {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self {
+            entries: (0..capacity).map(|_| Entry::default()).collect(),
+            free_indexes: Mutex::new((0..capacity).collect()),
+            permits: Semaphore::new(capacity),
+        })
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn count_free_slots(&self) -> usize {
+        self.permits.available_permits()
+    }
+
+    /// Waits in arrival order.
+    pub async fn acquire_slot(self: &Arc<Self>) -> Slot {
+        self.permits.acquire().await.expect("the semaphore is never closed").forget();
+        let index = self.free_indexes.lock().pop().expect("a permit implies a free index");
+        Slot { table: self.clone(), index, is_waiting: false }
+    }
+
+    /// Returns the duration of each wait that has not expired.
+    pub fn list_wait_durations(&self, now: Instant) -> Vec<Duration> {
+        let mut durations = Vec::new();
+        self.expire_waits(now, |_, duration| {
+            durations.push(duration);
+            false
+        });
+        durations
+    }
+
+    /// Fails the waits for which `should_expire(kind, duration)` is true with `TimedOut`.
+    pub fn expire_waits(
+        &self,
+        now: Instant,
+        mut should_expire: impl FnMut(WaitKind, Duration) -> bool,
+    ) {
+        for Entry(wait) in &self.entries {
+            let take_waker = |wait: &mut Wait| {
+                wait.waker.take_if(|_| should_expire(wait.kind, now - wait.start))
+            };
+            let waker = wait.lock().as_mut().and_then(take_waker);
+            waker.into_iter().for_each(Waker::wake);
+        }
+    }
+}
+
+pub struct Slot {
+    table: Arc<SlotTable>,
+    index: usize,
+    is_waiting: bool,
+}
+
+impl Slot {
+    /// Records the result of polling the socket, and replaces it if the wait has expired.
+    pub(super) fn record_poll<T>(
+        &mut self,
+        kind: WaitKind,
+        poll: Poll<io::Result<T>>,
+        context: &Context,
+    ) -> Poll<io::Result<T>> {
+        if poll.is_ready() {
+            if !matches!(kind, WaitKind::Head | WaitKind::Discard) {
+                self.end_wait();
+            }
+            return poll;
+        }
+        self.is_waiting = true;
+        let mut entry = self.table.entries[self.index].0.lock();
+        match entry.as_mut().filter(|wait| wait.kind == kind).map(|wait| &mut wait.waker) {
+            Some(None) => return Poll::Ready(Err(io::ErrorKind::TimedOut.into())),
+            Some(Some(waker)) => waker.clone_from(context.waker()),
+            None => {
+                let waker = Some(context.waker().clone());
+                *entry = Some(Wait { kind, start: Instant::now(), waker });
+            }
+        }
+        Poll::Pending
+    }
+
+    pub(super) fn end_wait(&mut self) {
+        if std::mem::take(&mut self.is_waiting) {
+            *self.table.entries[self.index].0.lock() = None;
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.end_wait();
+        self.table.free_indexes.lock().push(self.index);
+        self.table.permits.add_permits(1);
+    }
+}

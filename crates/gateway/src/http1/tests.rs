@@ -1,0 +1,245 @@
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http::StatusCode;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+use crate::objects::read_body;
+
+const NEXT_REQUEST: &str = "GET /next HTTP/1.1\r\n\r\n";
+
+fn create_response(status: StatusCode, body: impl Into<Bytes>) -> Response {
+    http::Response::builder().status(status).body(ResponseBody::Whole(body.into())).unwrap()
+}
+
+/// Answers with the path and the body, unless the path names another behavior.
+async fn handle_request(path: &str, mut body: RequestBody<'_>) -> Response {
+    let mut echo = path.as_bytes().to_vec();
+    match path {
+        "/refused" => create_response(StatusCode::SERVICE_UNAVAILABLE, ""),
+        "/short" => {
+            let segments = stream::iter([Ok(Bytes::from(echo))]).boxed();
+            Response::new(ResponseBody::Streamed { length: 100, segments })
+        }
+        _ => loop {
+            match read_body(&mut body, &mut echo, 3000).await {
+                Ok(0) if path == "/pending" => std::future::pending().await,
+                Ok(0) => break create_response(StatusCode::OK, echo),
+                Ok(_) => {}
+                Err(_) => break create_response(StatusCode::BAD_REQUEST, ""),
+            }
+        },
+    }
+}
+
+async fn serve_connection(mut connection: Connection) -> Option<()> {
+    while connection.wait_for_request().await {
+        let response = match connection.read_head().await {
+            Ok(head) => {
+                let uri = head?.uri;
+                let handler = pin!(handle_request(uri.path(), connection.open_body()));
+                connection.cancel_on_disconnect(handler).await?
+            }
+            Err(error) => create_response(error.get_status(), ""),
+        };
+        if !connection.send_response(response, false).await.ok()? {
+            break;
+        }
+    }
+    connection.close().await.ok()
+}
+
+/// At most `window_length` bytes pass at a time.
+fn connect_client(window_length: usize, slot: Option<Slot>) -> DuplexStream {
+    let (client, server) = duplex(window_length);
+    tokio::spawn(serve_connection(Connection::new(Transport::Wrapped(Box::new(server)), slot)));
+    client
+}
+
+/// Sends `input`, closes once the server is idle, and returns all that the server sent.
+async fn exchange_bytes(input: &[u8], window_length: usize) -> String {
+    let (mut reader, mut writer) = tokio::io::split(connect_client(window_length, None));
+    let send = async {
+        drop(writer.write_all(input).await);
+        sleep(Duration::from_secs(1)).await;
+        writer.shutdown().await.unwrap();
+    };
+    let mut output = Vec::new();
+    tokio::join!(send, reader.read_to_end(&mut output)).1.unwrap();
+    output.into_iter().map(|byte| if byte.is_ascii() { byte.into() } else { '?' }).collect()
+}
+
+/// Returns `STATUS BODY` for each response. Panics unless `output` consists of whole responses.
+fn summarize_responses(mut output: &str) -> Vec<String> {
+    let mut summaries = Vec::new();
+    while !output.is_empty() {
+        let (head, rest) =
+            output.strip_prefix("HTTP/1.1 ").unwrap().split_once("\r\n\r\n").unwrap();
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let body;
+        (body, output) = rest.split_at(length.map_or(0, |length| length.parse().unwrap()));
+        summaries.push(format!("{} {body}", &head[..3]));
+    }
+    summaries
+}
+
+/// Sends `request` and then [`NEXT_REQUEST`], both bytewise and at once.
+async fn check_exchange(request: &str, expected: &[&str]) {
+    for window_length in [1 + request.len() / 1000, 1 << 20] {
+        let output =
+            exchange_bytes([request, NEXT_REQUEST].concat().as_bytes(), window_length).await;
+        assert_eq!(summarize_responses(&output), expected, "request={request:.200}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ambiguous_head_is_refused_and_ends_the_connection() {
+    for headers in [
+        "Content-Length: 5\r\nTransfer-Encoding: chunked",
+        "Content-Length: 5\r\nContent-Length: 5",
+        "Content-Length: 5, 5",
+        "Content-Length: +5",
+        "Content-Length: -5",
+        "Content-Length:",
+        "Content-Length: 18446744073709551616",
+        "Content-Length : 5",
+        "Transfer-Encoding: gzip, chunked",
+        "Transfer-Encoding: identity",
+        "Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
+        "Transfer-Encoding:\r\n chunked",
+        "Host: a\r\nHost: b",
+        "Name: a\rContent-Length: 5",
+    ] {
+        check_exchange(&format!("PUT / HTTP/1.1\r\n{headers}\r\n\r\n0\r\n\r\n"), &["400 "]).await;
+    }
+    check_exchange("PUT / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n", &["400 "]).await;
+    for headers in [format!("Name: {}\r\n", "a".repeat(32 << 10)), "Name: a\r\n".repeat(101)] {
+        check_exchange(&format!("GET / HTTP/1.1\r\n{headers}\r\n"), &["431 "]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn malformed_chunk_ends_the_connection() {
+    let head = "PUT / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n";
+    let valid = format!("{head}1;a=b\r\nx\r\n00A\r\n0123456789\r\n0\r\nName: a\r\n\r\n");
+    check_exchange(&valid, &["200 /x0123456789", "200 /next"]).await;
+    for chunks in [
+        "1\nx\r\n",
+        "1\r\nx\n",
+        "1\r\nxy\r\n",
+        "1;a\rb\r\nx\r\n",
+        "+1\r\nx\r\n",
+        "0x1\r\nx\r\n",
+        " 1\r\nx\r\n",
+        "\r\n",
+        "10000000000000001\r\nx\r\n",
+        &format!("1;{}\r\nx\r\n", "a".repeat(1024)),
+        &format!("0\r\n{}", "Name: a\r\n".repeat(16)),
+    ] {
+        check_exchange(&format!("{head}{chunks}0\r\n\r\n"), &["400 "]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_is_reused_only_if_the_next_request_is_unambiguous() {
+    // Each body is itself a request, which must never be served.
+    let length = format!("Content-Length: {}", NEXT_REQUEST.len());
+    let echo = &*format!("200 /{NEXT_REQUEST}");
+    for (head, expected) in [
+        (format!("/refused HTTP/1.1\r\n{length}"), &["503 ", "200 /next"][..]),
+        (format!("/refused HTTP/1.1\r\n{length}\r\nExpect: 100-continue"), &["503 "]),
+        ("/refused HTTP/1.1\r\nContent-Length: 20000000".into(), &["503 "]),
+        ("/refused HTTP/1.1\r\nTransfer-Encoding: chunked".into(), &["503 "]),
+        (format!("/ HTTP/1.1\r\n{length}\r\nExpect: 100-Continue"), &["100 ", echo, "200 /next"]),
+        (format!("/ HTTP/1.1\r\n{length}\r\nConnection: TE, Close"), &[echo]),
+        (format!("/ HTTP/1.0\r\n{length}\r\nExpect: 100-continue"), &[echo]),
+        ("/ HTTP/1.1\r\nContent-Length: 1000".into(), &["400 "]),
+        (format!("/short HTTP/1.1\r\n{length}"), &[]),
+    ] {
+        check_exchange(&format!("PUT {head}\r\n\r\n{NEXT_REQUEST}"), expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn head_response_has_a_length_and_no_body() {
+    let output =
+        exchange_bytes(b"HEAD /abc HTTP/1.1\r\n\r\nHEAD /short HTTP/1.1\r\n\r\n", 99).await;
+    let heads: Vec<_> = output.split("\r\n\r\n").collect();
+    assert!(heads[0].contains("content-length: 4\r\n") && heads[1].starts_with("HTTP/1.1 200"));
+    assert!(heads[1].contains("content-length: 100\r\n") && heads[2].is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn disconnection_cancels_the_handler() {
+    check_exchange("PUT /pending HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_wait_for_the_client_expires() {
+    let slots = SlotTable::new(1);
+    for (input, expected_kind) in [
+        ("", Some(WaitKind::Idle)),
+        ("PUT", Some(WaitKind::Head)),
+        ("PUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Body)),
+        ("PUT /refused HTTP/1.1\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Discard)),
+        (&NEXT_REQUEST.repeat(5), Some(WaitKind::Response { body_length: 5 })),
+        ("GET /pending HTTP/1.1\r\n\r\n", None),
+    ] {
+        let mut client = connect_client(300, Some(slots.acquire_slot().await));
+        client.write_all(input.as_bytes()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let mut wait = None;
+        slots.expire_waits(Instant::now(), |kind, duration| {
+            wait.replace((kind, duration)).is_none()
+        });
+        assert_eq!(wait, expected_kind.map(|kind| (kind, Duration::from_secs(1))));
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(slots.count_free_slots(), usize::from(wait.is_some()), "input={input:?}");
+    }
+}
+
+/// Returns pipelined requests and the summaries of their responses.
+fn generate_requests(random: &mut StdRng) -> (String, Vec<String>) {
+    let generate_request = |index| {
+        let pieces: Vec<_> = (0..random.random_range(0..4))
+            .map(|_| NEXT_REQUEST.repeat(200)[..1 << random.random_range(0..13)].to_owned())
+            .collect();
+        let body = pieces.concat();
+        let chunks = pieces.iter().map(|piece| format!("{:x}\r\n{piece}\r\n", piece.len()));
+        let (chunks, plain) =
+            (chunks.collect::<String>(), format!("Content-Length: {}\r\n\r\n{body}", body.len()));
+        let framed = match random.random_range(0..3) {
+            0 => return (format!("PUT /refused HTTP/1.1\r\n{plain}"), "503 ".into()),
+            1 => format!("Transfer-Encoding: chunked\r\n\r\n{chunks}0\r\n\r\n"),
+            _ => plain,
+        };
+        (format!("PUT /{index} HTTP/1.1\r\n{framed}"), format!("200 /{index}{body}"))
+    };
+    (0..4).map(generate_request).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_requests_get_the_same_responses_at_any_segmentation() {
+    for seed in 0..1000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (input, expected) = generate_requests(random);
+        let (mut input, window_length) = (input.into_bytes(), 3 << random.random_range(0..13));
+        let output = exchange_bytes(&input, window_length).await;
+        assert_eq!(summarize_responses(&output), expected, "seed={seed}");
+
+        for _ in 0..random.random_range(1..4) {
+            let index = random.random_range(0..input.len()) >> random.random_range(0..8);
+            let bytes = [b'\r', b'\n', b' ', b';', b'f', b'0', random.random()];
+            input[index] = bytes[random.random_range(0..bytes.len())];
+        }
+        let expected = summarize_responses(&exchange_bytes(&input, 1 << 20).await);
+        let output = exchange_bytes(&input, window_length).await;
+        assert_eq!(summarize_responses(&output), expected, "seed={seed}");
+    }
+}
