@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use crate::GatewayError;
-use crate::objects::{deduct_from_timeout, start_deadline};
+use crate::objects::get_deadline;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REFRESHES: usize = 64;
@@ -153,12 +153,12 @@ impl Catalog {
 
     async fn run_command<R: DeserializeOwned>(&self, command: Command) -> Result<R, GatewayError> {
         let command = protocol::Command::Catalog(command);
-        Ok(self.controller.run_command(&command, start_deadline()).await?)
+        Ok(self.controller.run_command(&command, get_deadline()).await?)
     }
 
     async fn run_query<R: DeserializeOwned>(&self, query: Query) -> Result<R, GatewayError> {
         let query = protocol::Query::Catalog(query);
-        Ok(deduct_from_timeout(self.controller.run_query(&query, start_deadline())).await?)
+        Ok(self.controller.run_query(&query, get_deadline()).await?)
     }
 }
 

@@ -52,7 +52,12 @@ pub fn parse_head(input: &[u8]) -> Result<Option<(Parts, Framing)>, HeadError> {
         Ok(_) | Err(httparse::Error::TooManyHeaders) => return Err(HeadError::TooLarge),
         Err(_) => return Err(HeadError::Malformed),
     };
-    let head = convert_head(&parser, &input[..head_length]).map_err(|_| HeadError::Malformed)?;
+    let input = &input[..head_length];
+    // `httparse` accepts a bare LF, which a proxy may have taken for a part of a value.
+    if memchr::memchr_iter(b'\n', input).any(|index| !input[..index].ends_with(b"\r")) {
+        return Err(HeadError::Malformed);
+    }
+    let head = convert_head(&parser, input).map_err(|_| HeadError::Malformed)?;
     let (headers, is_http_11) = (&head.headers, parser.version == Some(1));
     get_unique(headers, header::HOST)?;
     let length = get_unique(headers, header::CONTENT_LENGTH)?;

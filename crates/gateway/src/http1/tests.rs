@@ -114,6 +114,7 @@ async fn ambiguous_head_is_refused_and_ends_the_connection() {
         "Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
         "Transfer-Encoding:\r\n chunked",
         "Host: a\r\nHost: b",
+        "Name: a\nContent-Length: 5",
         "Name: a\rContent-Length: 5",
     ] {
         check_exchange(&format!("PUT / HTTP/1.1\r\n{headers}\r\n\r\n0\r\n\r\n"), &["400 "]).await;

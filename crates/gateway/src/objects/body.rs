@@ -8,6 +8,8 @@ use futures::{Stream, StreamExt};
 
 pub trait ReadBody {
     type Error;
+    /// Whether a read waits for the client, rather than for the cluster.
+    const IS_FROM_CLIENT: bool = true;
 
     /// Appends 1 to `max_length` bytes to `buffer` and returns their count, or returns 0 at the
     /// end of the body. `max_length` must not be 0.
@@ -42,6 +44,7 @@ impl<S> StreamReader<S> {
 
 impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> ReadBody for StreamReader<S> {
     type Error = E;
+    const IS_FROM_CLIENT: bool = false;
 
     fn poll_read(
         &mut self,

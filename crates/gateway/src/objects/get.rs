@@ -18,8 +18,9 @@ use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use super::ObjectStore;
+use super::deadline::REQUEST_TIMEOUT;
 use super::memory::Reservation;
-use super::{ObjectStore, start_deadline};
 use crate::GatewayError;
 
 /// A long download reads the fragments that cover this many bytes at a time.
@@ -177,12 +178,13 @@ impl<I: Iterator<Item = ChunkSlice> + Send + 'static> Download<I> {
     ) -> Result<Option<Vec<Bytes>>, GatewayError> {
         let store = self.store.clone();
         let pool = store.download_memory.select_pool(self.size);
+        let start_step = || deadline.min(Instant::now() + REQUEST_TIMEOUT);
         while (self.reads.is_empty()
             || self.reads.len() < MAX_READ_AHEAD_COUNT && pool.is_nearly_empty())
-            && let Some(read) = self.plan_read(deadline.min(start_deadline())).await?
+            && let Some(read) = self.plan_read(start_step()).await?
         {
             let reservation = pool.reserve_bytes(read.get_buffered_length(), deadline).await?;
-            let (store, deadline) = (store.clone(), deadline.min(start_deadline()));
+            let (store, deadline) = (store.clone(), start_step());
             let task = async move { store.read_slice(read, reservation, deadline).await };
             self.reads.push_back(tokio::spawn(TraceId::enter_scope(self.trace_id, task)));
         }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use admission::Admission;
 pub use body::{ReadBody, StreamReader, read_body};
-pub use deadline::{deduct_from_timeout, share_remaining_timeout, share_timeout, start_deadline};
+pub use deadline::{exclude_from_timeout, get_deadline, share_timeout, share_timeout_since};
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::IndexClient;

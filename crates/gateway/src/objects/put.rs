@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::admission::InFlightPut;
 use super::hashing::Md5Stream;
 use super::receive::ChunkReader;
-use super::{ObjectStore, ReadBody, start_deadline};
+use super::{ObjectStore, ReadBody, get_deadline};
 use crate::GatewayError;
 
 /// Enough to hide the two syncs of each chunk behind the hashing of the others.
@@ -87,7 +87,7 @@ impl ObjectStore {
         let (blob_id, shard_id) = (extent.blob_id, self.index.find_shard(object));
         let open_blob = OpenBlob { index: self.index.clone(), shard_id, blob_id };
         let mut md5 = Md5Stream::new();
-        let mut deadline = start_deadline();
+        let mut deadline = get_deadline();
         let mut stores = FuturesUnordered::new();
         for chunk_index in 0..extent.chunk_count() {
             let mut receive = pin!(reader.read_chunk());
@@ -141,7 +141,7 @@ impl Drop for OpenBlob {
         let (index, shard_id, command) =
             (self.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
         tokio::spawn(async move {
-            if let Err(error) = index.run_command(shard_id, &command, start_deadline()).await {
+            if let Err(error) = index.run_command(shard_id, &command, get_deadline()).await {
                 warn_rate_limited!(%error, "cannot abort an upload");
             }
         });

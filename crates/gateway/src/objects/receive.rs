@@ -10,9 +10,9 @@ use bytes::Bytes;
 use groupstore_runtime::observe_stage;
 use tokio::time::{Instant, timeout_at};
 
-use super::deadline::renew_timeout;
+use super::deadline::{extend_deadline, restart_timeout};
 use super::memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
-use super::{ObjectStore, ReadBody, read_body, start_deadline};
+use super::{ObjectStore, ReadBody, get_deadline, read_body};
 use crate::GatewayError;
 
 /// The part of a request's timeout that may be spent waiting for memory.
@@ -84,14 +84,18 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     /// Returns the next chunk and the deadline for storing it. The last chunk is returned only
     /// after the end of the body, where its signature and checksums are verified.
     pub async fn read_chunk(&mut self) -> Result<(Bytes, Instant), B::Error> {
+        if self.unread_size < self.size {
+            restart_timeout();
+        }
         let (start, length) = (Instant::now(), self.get_next_chunk_length());
         let unreserved_length = length.min(MAX_UNRESERVED_LENGTH);
         let mut data = Vec::with_capacity(unreserved_length);
         while data.len() < unreserved_length {
             self.extend_buffer(&mut data, unreserved_length).await?;
         }
+        let reservation_timeout = RESERVATION_TIMEOUT.min(get_deadline() - start);
         let (reservation, mut deducted_duration) = match data.len() < length {
-            true => self.read_reserved(&mut data, length).await?,
+            true => self.read_reserved(&mut data, length, reservation_timeout).await?,
             false => Default::default(),
         };
 
@@ -105,11 +109,10 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
             deducted_duration =
                 deducted_duration.max(start.elapsed().min(MAX_DEDUCTED_RECEIVE_DURATION));
         }
-        let deadline = start_deadline() - deducted_duration;
-        if self.unread_size > 0 {
-            renew_timeout();
+        if B::IS_FROM_CLIENT {
+            extend_deadline(start.elapsed() - deducted_duration);
         }
-        Ok((reservation.attach_to(data.into()), deadline))
+        Ok((reservation.attach_to(data.into()), get_deadline()))
     }
 
     /// Extends `data` to `length` bytes. Returns their reservation and how long it took to get.
@@ -117,12 +120,13 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         &mut self,
         data: &mut Vec<u8>,
         length: usize,
+        timeout: Duration,
     ) -> Result<(Reservation, Duration), B::Error> {
         if self.unread_size == self.size {
             self.check_memory()?;
         }
         let wait_start = Instant::now();
-        let reservation = self.pool.reserve_bytes(length, wait_start + RESERVATION_TIMEOUT).await?;
+        let reservation = self.pool.reserve_bytes(length, wait_start + timeout).await?;
         let (wait_duration, mut monitor) = (wait_start.elapsed(), ProgressMonitor::new(self.pool));
         data.reserve_exact(length - data.len());
         while data.len() < length {

@@ -10,7 +10,7 @@ use groupstore_index::protocol::{Command, ListPage, ListQuery, Query, Rejection}
 use groupstore_index::rows::BucketState;
 use groupstore_types::BucketId;
 
-use crate::objects::{ObjectStore, start_deadline};
+use crate::objects::{ObjectStore, get_deadline};
 use crate::{Catalog, GatewayError};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -104,7 +104,7 @@ impl ObjectStore {
     ) -> Result<Vec<u32>, GatewayError> {
         let (index, query) = (self.index(), Query::ListBucketFences);
         let queries =
-            index.list_shards().map(|id| index.run_query::<Vec<_>>(id, &query, start_deadline()));
+            index.list_shards().map(|id| index.run_query::<Vec<_>>(id, &query, get_deadline()));
         // Read first: an attempt that has a fence began before the catalog is read.
         let mut fences: Vec<(BucketId, u32)> = try_join_all(queries).await?.concat();
         let mut tentative_attempts = Vec::new();
@@ -140,7 +140,7 @@ impl ObjectStore {
     ) -> Result<(), GatewayError> {
         let (index, command) = (self.index(), Command::AdvanceBucket { bucket_id, state });
         let commands =
-            index.list_shards().map(|id| index.run_command(id, &command, start_deadline()));
+            index.list_shards().map(|id| index.run_command(id, &command, get_deadline()));
         for outcome in join_all(commands).await {
             outcome??;
         }

@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 
 use super::{BodySource, PartTarget, ReadConditions, WriteRequest, extract_summary};
 use crate::GatewayError;
-use crate::objects::{ObjectStore, StreamReader, deduct_from_timeout, start_deadline};
+use crate::objects::{ObjectStore, StreamReader, get_deadline};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
 
@@ -49,7 +49,7 @@ fn limit_each_read<T>(
     blocks: impl Stream<Item = Result<T, GatewayError>> + Unpin,
 ) -> impl Stream<Item = Result<T, GatewayError>> + Unpin {
     Box::pin(stream::try_unfold(blocks, |mut blocks| async {
-        let result = timeout_at(start_deadline(), blocks.try_next()).await;
+        let result = timeout_at(get_deadline(), blocks.try_next()).await;
         Ok(result.map_err(|_| GatewayError::Overloaded)??.map(|block| (block, blocks)))
     }))
 }
@@ -68,21 +68,21 @@ impl ObjectStore {
                 options
         {
             let mutation = Mutation::ReplaceAttributes { headers, tags, acl };
-            let receipt = self.commit_mutation(request, identity, mutation, start_deadline());
+            let receipt = self.commit_mutation(request, identity, mutation, get_deadline());
             return extract_summary(receipt.await?);
         }
         if let Some(outcome) = self.find_outcome(&request.object, identity).await? {
             return extract_summary(outcome?);
         }
-        let deadline = start_deadline();
+        let deadline = get_deadline();
         let CopyPlan { value, range, checksum_algorithm } =
             match self.plan_copy(&request.object, &source, &options).await {
                 Ok(plan) => plan,
                 Err(error) => return self.record_failure(request, identity, error, deadline).await,
             };
         let size = range.end - range.start;
-        let first_read = self.read_content(source.object, value.content, range, deadline);
-        let reader = StreamReader::new(limit_each_read(deduct_from_timeout(first_read).await?));
+        let blocks = self.read_content(source.object, value.content, range, deadline).await?;
+        let reader = StreamReader::new(limit_each_read(blocks));
         let source = BodySource { reader, size, checksum_algorithm };
         let (body, digest) = self.store_source(&request.object, source).await?;
         let attributes =
@@ -106,7 +106,7 @@ impl ObjectStore {
         source: &CopySource,
         options: &CopyOptions,
     ) -> Result<CopyPlan, GatewayError> {
-        let row = self.get_row(&source.object, start_deadline()).await?;
+        let row = self.get_row(&source.object, get_deadline()).await?;
         source.conditions.check_row(&row).map_err(|_| Rejection::PreconditionFailed)?;
         let size = row.value.digest.size;
         let range = source.range.clone().unwrap_or(0..size);

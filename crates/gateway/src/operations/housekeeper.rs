@@ -18,7 +18,7 @@ use groupstore_types::{BucketId, NodeId, ObjectKey, RequestId, ShardId};
 use tokio::time::sleep;
 
 use super::WriteRequest;
-use crate::objects::{ObjectStore, start_deadline};
+use crate::objects::{ObjectStore, get_deadline};
 use crate::{Catalog, GatewayError};
 
 /// Longer than the slowest accepted client needs for one chunk.
@@ -102,13 +102,12 @@ impl Housekeeper {
         ] {
             let (query, min_age_ms) = (Query::ListCleanupTasks(kind), min_age.as_millis() as u64);
             loop {
-                let keys: Vec<_> = index.run_query(shard_id, &query, start_deadline()).await?;
+                let keys: Vec<_> = index.run_query(shard_id, &query, get_deadline()).await?;
                 if keys.is_empty() {
                     break;
                 }
                 let command = Command::Clean { keys, min_age_ms };
-                if index.run_command(shard_id, &command, start_deadline()).await?? == Receipt::Done
-                {
+                if index.run_command(shard_id, &command, get_deadline()).await?? == Receipt::Done {
                     break;
                 }
             }
@@ -172,9 +171,9 @@ impl RuleScan<'_> {
             let query =
                 Query::ListExpired(ExpiredQuery { bucket_id, prefix, start_key, cutoff_unix_ms });
             let ExpiredPage { keys, next_start_key } =
-                index.run_query(shard_id, &query, start_deadline()).await?;
+                index.run_query(shard_id, &query, get_deadline()).await?;
             if !keys.is_empty() {
-                let deadline = start_deadline();
+                let deadline = get_deadline();
                 if !self.is_rule_current().await? {
                     break;
                 }

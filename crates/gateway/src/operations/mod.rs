@@ -29,7 +29,7 @@ use tokio::time::Instant;
 pub use write::BodySource;
 
 use crate::GatewayError;
-use crate::objects::{ObjectStore, deduct_from_timeout, start_deadline};
+use crate::objects::{ObjectStore, get_deadline};
 
 /// The first `N` bytes of the SHA-256 of the encoding of `value`.
 pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
@@ -88,7 +88,7 @@ impl ObjectStore {
         mutation: Mutation,
     ) -> Result<Receipt, GatewayError> {
         let identity = request.create_identity(("bodiless", &mutation));
-        self.commit_mutation(request, identity, mutation, start_deadline()).await
+        self.commit_mutation(request, identity, mutation, get_deadline()).await
     }
 
     /// Records `error` if it is a final rejection. An attempt that committed first prevails.
@@ -115,7 +115,7 @@ impl ObjectStore {
         deadline: Instant,
     ) -> Result<R, GatewayError> {
         let shard_id = self.index().find_shard(object);
-        Ok(deduct_from_timeout(self.index().run_query(shard_id, &query, deadline)).await?)
+        Ok(self.index().run_query(shard_id, &query, deadline).await?)
     }
 
     async fn find_outcome(
@@ -124,6 +124,6 @@ impl ObjectStore {
         request: RequestIdentity,
     ) -> Result<Option<Outcome>, GatewayError> {
         let query = Query::FindOutcome { object: object.clone(), request };
-        self.query_shard(object, query, start_deadline()).await
+        self.query_shard(object, query, get_deadline()).await
     }
 }

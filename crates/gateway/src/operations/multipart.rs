@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::checksum::combine_checksums;
 use super::{BodySource, WriteRequest, extract_summary};
 use crate::GatewayError;
-use crate::objects::{ObjectStore, ReadBody, start_deadline};
+use crate::objects::{ObjectStore, ReadBody, get_deadline};
 
 pub const MAX_PART_NUMBER: u16 = 10_000;
 
@@ -81,7 +81,7 @@ impl ObjectStore {
     ) -> Result<UploadParts, GatewayError> {
         let query =
             Query::GetUpload { object: object.clone(), upload_id, first_part_number, max_parts };
-        Ok(self.query_shard::<Result<_, Rejection>>(object, query, start_deadline()).await??)
+        Ok(self.query_shard::<Result<_, Rejection>>(object, query, get_deadline()).await??)
     }
 
     pub(super) async fn get_checksum_scheme(
@@ -147,7 +147,7 @@ impl ObjectStore {
             }
             Err(error) => Err(error),
         };
-        let deadline = start_deadline();
+        let deadline = get_deadline();
         match assembled {
             Ok(completion) => {
                 let mutation = Mutation::CompleteUpload(Box::new(completion));
@@ -163,7 +163,7 @@ impl ObjectStore {
         object: &ObjectKey,
         completion: &CompletionRequest,
     ) -> Result<Option<ObjectSummary>, GatewayError> {
-        let row = self.index().get_object(object, start_deadline()).await?.filter(|row| {
+        let row = self.index().get_object(object, get_deadline()).await?.filter(|row| {
             row.value.multipart.as_ref().map(|origin| origin.upload_id)
                 == Some(completion.upload_id)
                 && row.value.digest.etag == completion.compute_etag()

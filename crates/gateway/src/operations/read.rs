@@ -9,7 +9,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::GatewayError;
-use crate::objects::{ObjectStore, start_deadline};
+use crate::objects::{ObjectStore, get_deadline};
 
 /// An ETag is unquoted or `*`. Times are Unix seconds.
 #[derive(Default, Clone, PartialEq, Serialize)]
@@ -65,6 +65,6 @@ impl ObjectStore {
         &self,
         query: ListQuery,
     ) -> Result<ListPage<T>, GatewayError> {
-        Ok(self.index().list_items(query, start_deadline()).await??)
+        Ok(self.index().list_items(query, get_deadline()).await??)
     }
 }

@@ -37,6 +37,7 @@ struct HashingReader<R> {
 
 impl<R: ReadBody> ReadBody for HashingReader<R> {
     type Error = R::Error;
+    const IS_FROM_CLIENT: bool = R::IS_FROM_CLIENT;
 
     fn poll_read(
         &mut self,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::GatewayError;
 use crate::objects::{
     MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, ProgressMonitor, ReadBody, Reservation,
-    read_body,
+    exclude_from_timeout, read_body,
 };
 
 const BLOCK_LENGTH: usize = 32 << 10;
@@ -47,7 +47,7 @@ impl<'a> BodyBuffer<'a> {
         &mut self,
         read: impl Future<Output = Result<Option<Bytes>, E>>,
     ) -> Result<bool, E> {
-        let has_reservation = self.blocks.len() > 1;
+        let (read, has_reservation) = (exclude_from_timeout(read), self.blocks.len() > 1);
         let block = match has_reservation {
             true => self.monitor.wait_for_read(self.size as usize, read).await??,
             false => read.await.inspect(|_| self.monitor = ProgressMonitor::new(self.pool))?,

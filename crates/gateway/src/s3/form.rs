@@ -35,7 +35,7 @@ use super::request_id::scope_request_id;
 use super::tagging::parse_tagging;
 use super::write::check_key;
 use crate::http1::{RequestBody, Response, ResponseBody};
-use crate::objects::{MAX_UNRESERVED_LENGTH, ReadBody, StreamReader};
+use crate::objects::{MAX_UNRESERVED_LENGTH, ReadBody, StreamReader, exclude_from_timeout};
 use crate::operations::{BodySource, WriteRequest};
 
 const MAX_FIELD_BYTES: usize = 20 << 10;
@@ -156,7 +156,8 @@ pub async fn post_object(
     let boundary = multer::parse_boundary(content_type).map_err(convert_form_error)?;
     let limiter = ReadLimiter::default();
     let mut form = Multipart::new(limiter.stream_blocks(body), boundary);
-    let (mut fields, mut file) = limiter.run_step(read_fields(&mut form)).await?;
+    let (mut fields, mut file) =
+        exclude_from_timeout(limiter.run_step(read_fields(&mut form))).await?;
     fields.0.insert("bucket".into(), bucket.into());
 
     let (key, environment) = (fields.get_field("key")?, api.objects.environment());

@@ -27,7 +27,7 @@ use super::response::{
 use super::transfer::TransferRequest;
 use crate::GatewayError;
 use crate::http1::{Response, ResponseBody};
-use crate::objects::start_deadline;
+use crate::objects::get_deadline;
 use crate::operations::ConditionFailure;
 
 type ByteRange = std::ops::Range<u64>;
@@ -152,7 +152,7 @@ fn describe_object(
 
 /// GetObject, or HeadObject with exactly the same status and headers.
 pub async fn read_object(api: &Api, request: &TransferRequest<'_>) -> S3Result<Response> {
-    let deadline = start_deadline();
+    let deadline = get_deadline();
     let bucket = api.resolve_bucket(request.bucket).await?;
     let object = ObjectKey { bucket_id: bucket.id, key: request.key.into() };
     let row = api.objects.get_row(&object, deadline).await;
@@ -172,7 +172,7 @@ pub async fn read_object(api: &Api, request: &TransferRequest<'_>) -> S3Result<R
 
 impl Api {
     pub async fn get_row(&self, bucket: &str, key: &str) -> S3Result<ObjectRow> {
-        Ok(self.objects.get_row(&self.resolve_object(bucket, key).await?, start_deadline()).await?)
+        Ok(self.objects.get_row(&self.resolve_object(bucket, key).await?, get_deadline()).await?)
     }
 }
 

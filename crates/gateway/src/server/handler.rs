@@ -12,7 +12,7 @@ use http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use tokio::time::{Instant, sleep_until};
 
 use crate::http1::{HeadError, RequestBody, Response, ResponseBody};
-use crate::objects::{ObjectStore, share_remaining_timeout};
+use crate::objects::{ObjectStore, share_timeout_since};
 use crate::s3::{self, format_header_value};
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-amz-request-id");
@@ -86,7 +86,8 @@ impl Handler {
             create_refusal()
         } else {
             let call = pin!(self.service.call(head, body));
-            TraceId::enter_scope(Some(request_id), share_remaining_timeout(queue_delay, call)).await
+            TraceId::enter_scope(Some(request_id), share_timeout_since(start - queue_delay, call))
+                .await
         };
 
         let status = response.status();

@@ -58,10 +58,6 @@ impl Workers {
         let gauge = get_state_gauge("active_workers");
         let mut scaler = Scaler::new(self.runtimes.len());
         let (mut time, mut busy_time) = (Instant::now(), self.sum_busy_time());
-        if std::env::var("FIXED").is_ok() {
-            self.active_count.store(self.runtimes.len(), Relaxed);
-            std::future::pending::<()>().await;
-        }
         loop {
             sleep(SCALING_INTERVAL).await;
             let (previous_time, previous_busy_time) = (time, busy_time);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use groupstore_checker::history::{Outcome, State, Version};
-use groupstore_gateway::objects::{ObjectStore, start_deadline};
+use groupstore_gateway::objects::{ObjectStore, get_deadline, share_timeout};
 use groupstore_gateway::operations::{
     self, BodySource, CompletedPart, CompletionRequest, CopyOptions, CopySource, PartTarget,
     ReadConditions,
@@ -181,8 +181,8 @@ impl Gateway {
             self.objects.create_upload(start_request(), Attributes::default(), None).await?;
         for (part_number, body) in (1..).zip(parts.clone()) {
             let target = PartTarget { upload_id, part_number };
-            self.objects
-                .upload_part(start_request(), target, BodySource::from_bytes(body), |_| Ok(()))
+            let source = BodySource::from_bytes(body);
+            share_timeout(self.objects.upload_part(start_request(), target, source, |_| Ok(())))
                 .await?;
         }
         Ok(Change::CompleteUpload { upload_id, parts })
@@ -193,7 +193,7 @@ impl Gateway {
         key: String,
         reads_body: bool,
     ) -> anyhow::Result<(State, Option<Vec<u8>>)> {
-        let deadline = start_deadline();
+        let deadline = get_deadline();
         let find_object = async |uses_cache| {
             let object = self.resolve_key(&key, uses_cache).await?;
             Ok((self.objects.get_row(&object, deadline).await?.value, object))
