@@ -180,7 +180,7 @@ pub struct ReplicaStatus {
     pub leader_id: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The log index of the committed entry that set `voters` and `learners`.
+    /// The log index of the durably committed entry that set `voters` and `learners`.
     pub membership_index: u64,
     pub term: u64,
     pub first_index: u64,

@@ -5,6 +5,7 @@
 //! index nodes lose synced data. The promises cover exactly that.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ use crate::world::{Directory, World};
 /// Enough for a new leader to be elected and to acknowledge writes.
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
 const COLLECTION_TIME: Duration = Duration::from_secs(2);
+/// Enough for the controller to start and finish the move of a replica.
+const MOVE_TIME: Duration = Duration::from_millis(500);
 const MAX_CLOCK_JUMP_MS: u64 = 3 * 24 * 3_600_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -37,6 +40,9 @@ pub enum Fault {
     StaleLeader,
     /// Stalls the syncs of all hosts of a role, and then cuts their power.
     PowerLossDuringSync,
+    /// Drains an index node, and meanwhile stalls the index nodes' syncs one by one and cuts
+    /// their power.
+    PowerLossDuringMove,
     /// Suspends a gateway, with its uncommitted locations, while every group is collected.
     SuspensionAcrossCollection,
     ConnectionReset,
@@ -179,14 +185,22 @@ impl FaultInjector {
                 let role = self.random.choose_value(&[Role::Index, Role::Storage]);
                 tracing::warn!(?role, "stalling syncs before a power loss");
                 for host_index in world.list_hosts(role) {
-                    let condition =
-                        DiskCondition { stalls_syncs: true, ..DiskCondition::default() };
-                    let disk = world.hosts[host_index].directory.disk.clone();
-                    disk.set_condition(condition);
-                    self.schedule_action(world.now + duration / 4, move |world| {
-                        disk.set_condition(DiskCondition::default());
-                        world.cut_power(host_index, Duration::ZERO);
-                    });
+                    self.stall_syncs_until_power_loss(
+                        world,
+                        host_index,
+                        world.now..world.now + duration / 4,
+                    );
+                }
+                true
+            }
+            Fault::PowerLossDuringMove => {
+                let hosts = world.list_hosts(Role::Index);
+                let name = world.hosts[self.random.choose_value(&hosts)].name.clone();
+                world.spawn_client_task(Operator(world.create_node(0)).drain_node(name, MOVE_TIME));
+                let end = world.now + self.random.draw_number(MOVE_TIME / 10..MOVE_TIME);
+                for host_index in hosts {
+                    let start = end - self.random.draw_duration(4..128);
+                    self.stall_syncs_until_power_loss(world, host_index, start..end);
                 }
                 true
             }
@@ -255,7 +269,7 @@ impl FaultInjector {
             }
             Fault::Rollback => self.schedule_rollback(world, host_index, end),
             Fault::Wipe => {
-                (host.directory, host.has_new_identity) = (Directory::new(&self.random), true);
+                host.directory = Directory::new(&self.random);
                 world.kill_process(host_index, duration);
             }
             Fault::Drain if host.role == Some(Role::Gateway) => return false,
@@ -273,6 +287,22 @@ impl FaultInjector {
             _ => unreachable!("fault={fault:?} is not a fault of one host"),
         }
         true
+    }
+
+    fn stall_syncs_until_power_loss(
+        &mut self,
+        world: &World,
+        host_index: usize,
+        period: Range<Duration>,
+    ) {
+        let [disk, stalled_disk] = [(); 2].map(|()| world.hosts[host_index].directory.disk.clone());
+        self.schedule_action(period.start, move |_| {
+            disk.set_condition(DiskCondition { stalls_syncs: true, ..DiskCondition::default() });
+        });
+        self.schedule_action(period.end, move |world| {
+            stalled_disk.set_condition(DiskCondition::default());
+            world.cut_power(host_index, Duration::ZERO);
+        });
     }
 
     fn block_links(&mut self, links: Vec<Link>, start: Duration, duration: Duration) {

@@ -21,4 +21,4 @@ mod world;
 
 pub use faults::Fault;
 pub use scenario::{Counters, Summary, run_seed};
-pub use world::NOW;
+pub use world::{Directory, NOW};

@@ -48,7 +48,6 @@ impl Parameters {
             down_timeout: random.draw_duration(512..2048),
             repair_delay: random.draw_duration(128..8192),
             grace_period: random.draw_duration(32..1024),
-
             hot_key_count: random.choose_value(&[1, 3, 10]),
         }
     }

@@ -16,7 +16,7 @@ use crate::parameters::Parameters;
 use crate::production::{Operator, list_event_counts};
 use crate::random::Random;
 use crate::workload::Workload;
-use crate::world::{Host, World};
+use crate::world::World;
 
 const FAULT_ROUND_COUNT: usize = 2;
 const FAULT_ROUND_DURATION: Duration = Duration::from_secs(5);
@@ -89,16 +89,11 @@ impl Scenario {
     fn wait_for_service(&mut self) -> anyhow::Result<()> {
         let intervention_time = self.world.now + OPERATOR_DELAY;
         self.wait_until("the index did not recover", |Self { world, .. }| {
-            // A restarted replica waits for a peer that lost its replica, until told not to.
             let hosts = world.hosts.iter().filter(|host| host.role == Some(Role::Index));
-            let can_move_replicas =
-                world.parameters.index_count > world.parameters.index_replica_count.into();
-            let may_lack_replica =
-                |host: &Host| host.has_new_identity || host.is_damaged && can_move_replicas;
-            if world.now > intervention_time && hosts.clone().any(may_lack_replica) {
+            if world.now > intervention_time && hosts.clone().any(|host| host.is_damaged) {
                 let addresses = hosts.filter(|host| !host.is_damaged).map(|host| host.name.clone());
                 let operator = Operator(world.create_node(0));
-                world.spawn_client_task(operator.declare_intact(addresses.collect()));
+                world.spawn_client_task(operator.resolve_double_faults(addresses.collect()));
             }
             Operator(world.create_node(0)).check_replicas()
         })?;
@@ -121,7 +116,7 @@ impl Scenario {
             Operator(scenario.world.create_node(0)).check_fragments()
         })?;
         for host in &mut self.world.hosts {
-            (host.is_damaged, host.has_new_identity) = (false, false);
+            host.is_damaged = false;
         }
         Ok(())
     }

@@ -54,8 +54,6 @@ pub struct Host {
     pub gateway: GatewaySlot,
     /// Whether it has lost synced data since the cluster was last fully redundant.
     pub is_damaged: bool,
-    /// Whether that damage gave it a new identity.
-    pub has_new_identity: bool,
     pub has_bit_rot: bool,
     network: Arc<SimulatedNetwork>,
     process: Option<Process>,
@@ -101,7 +99,6 @@ impl World {
                     system: Arc::new(SimulatedSystem { random: random.clone(), unix_time_ms }),
                     gateway: GatewaySlot::default(),
                     is_damaged: false,
-                    has_new_identity: false,
                     has_bit_rot: false,
                     network: SimulatedNetwork { fabric, host_index, random: random.clone() }.into(),
                     process: None,
@@ -171,7 +168,6 @@ impl World {
                 return result.context(format!("{} rejected its undamaged disk", host.name));
             }
             host.directory = Directory::new(&self.random);
-            host.has_new_identity = true;
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ pub async fn force_membership(
         let reason = "it is installing a snapshot or has another node ID".into();
         return Err(RecoveryError::Refused { group_id, address: source.address.clone(), reason });
     }
-    // A membership takes effect only once it is durable.
+    // The status reports a membership once it is durable.
     while get_status(source).await?.is_none_or(|new| new.membership_index <= status.last_index) {
         sleep(TICK_INTERVAL).await;
     }

@@ -4,11 +4,15 @@
 //! The answers give it a [`Floor`], which bounds every vote and acknowledgement that it may have
 //! forgotten. It then adopts the floor's term, counts as having voted in it, and acknowledges
 //! leaders again. Until its own log reaches the floor, it does not campaign and votes only for a
-//! log that does. `model.rs` checks the rule exhaustively.
+//! log that does.
+//!
+//! A log counts toward a floor exactly if its replica may campaign, so after a restart of all
+//! replicas the most advanced one can win. The `model` module checks the rule exhaustively.
 
 #[cfg(test)]
 mod model;
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use groupstore_types::NodeId;
@@ -38,7 +42,7 @@ pub struct RejoinRequest {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RejoinAnswer {
     pub request: RejoinRequest,
-    /// The sender's term and last entry.
+    /// The sender's term and, if it is a possible voter by its own log, its last entry.
     pub state: Floor,
     /// An entry that the sender appended as leader after it received the nonce, and then
     /// committed. The silent replica was therefore no part of that quorum.
@@ -50,6 +54,32 @@ pub struct RejoinAnswer {
 pub struct KnownMemberships {
     pub committed: Membership,
     pub uncommitted: Vec<Membership>,
+}
+
+impl KnownMemberships {
+    pub fn list_possible_voters(&self) -> impl Iterator<Item = NodeId> {
+        let memberships = self.uncommitted.iter().chain([&self.committed]);
+        memberships.flat_map(|membership| &membership.voters).copied()
+    }
+
+    /// `uncommitted` must come from the log that has `commit_index`.
+    pub fn commit_up_to(mut self, commit_index: u64) -> Self {
+        let newer = self.uncommitted.extract_if(.., |membership| membership.index <= commit_index);
+        Self { committed: newer.last().unwrap_or(self.committed), ..self }
+    }
+
+    /// A log has an uncommitted membership only once it knows the preceding one as committed. In a
+    /// log that lacks a later commit, that membership is therefore replaced or can never commit.
+    fn merge(&mut self, mut other: Self) {
+        match other.committed.index.cmp(&self.committed.index) {
+            Ordering::Less => {}
+            Ordering::Equal => {
+                other.uncommitted.retain(|membership| !self.uncommitted.contains(membership));
+                self.uncommitted.extend(other.uncommitted);
+            }
+            Ordering::Greater => *self = other,
+        }
+    }
 }
 
 pub struct Rejoin {
@@ -94,9 +124,7 @@ impl Rejoin {
 
     /// The possible voters that have not answered the current round.
     pub fn list_missing_peers(&self) -> BTreeSet<NodeId> {
-        let KnownMemberships { committed, uncommitted } = &self.memberships;
-        let newer = uncommitted.iter().filter(|membership| membership.index > committed.index);
-        let voters = newer.chain([committed]).flat_map(|membership| &membership.voters).copied();
+        let voters = self.memberships.list_possible_voters();
         voters.filter(|voter| *voter != self.node_id && !self.answered.contains(voter)).collect()
     }
 
@@ -106,7 +134,7 @@ impl Rejoin {
         if answer.request != self.request {
             return None;
         }
-        self.merge_memberships(answer.memberships);
+        self.memberships.merge(answer.memberships);
         self.answered.insert(sender_id);
         self.current_round = self.current_round.merge(answer.state);
         let floor = match answer.barrier {
@@ -124,17 +152,8 @@ impl Rejoin {
         self.request.round += 1;
         self.answered.clear();
         let completed = std::mem::take(&mut self.current_round);
-        Some(self.previous_round.replace(completed)?.merge(completed))
-    }
-
-    fn merge_memberships(&mut self, other: KnownMemberships) {
-        if other.committed.index > self.memberships.committed.index {
-            self.memberships.committed = other.committed;
-        }
-        for membership in other.uncommitted {
-            if !self.memberships.uncommitted.contains(&membership) {
-                self.memberships.uncommitted.push(membership);
-            }
-        }
+        // The only voter has nobody to ask in a second round.
+        let empty_round = self.list_missing_peers().is_empty().then(Floor::default);
+        Some(self.previous_round.replace(completed).or(empty_round)?.merge(completed))
     }
 }

@@ -41,7 +41,7 @@ impl Replica {
         let has_applied_snapshot = self.node.snap().is_none()
             && self.node.raft.raft_log.applied >= self.log().base().index;
         self.rejoin.is_none()
-            && self.node.raft.promotable()
+            && self.is_possible_voter()
             && has_applied_snapshot
             && !context.is_stopping
             && !self.is_congested()
@@ -70,8 +70,16 @@ impl Replica {
             let timeout_ticks = self.compute_election_timeout(context);
             self.node.raft.set_randomized_election_timeout(timeout_ticks);
             self.node.tick();
+            // `raft` lets only a voter time out. It does not count a learner's vote for itself.
+            if !self.node.raft.promotable() && self.node.raft.pass_election_timeout() {
+                self.node.raft.election_elapsed = 0;
+                self.node.campaign().expect("`raft` accepts every MsgHup");
+            }
         } else if self.node.raft.state == StateRole::Follower {
             self.node.raft.election_elapsed += 1;
+            if self.node.raft.election_elapsed > 2 * ELECTION_TICKS {
+                self.node.raft.leader_id = raft::INVALID_ID;
+            }
         }
         self.observe_leadership();
         let reason = if context.is_stopping {

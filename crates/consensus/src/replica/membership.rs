@@ -132,6 +132,15 @@ impl Replica {
         Ok(())
     }
 
+    /// The status reports only a durable membership, because the controller then destroys a removed
+    /// replica, for which voters that forgot the removal would wait forever.
+    pub(super) fn record_durable_commit(&mut self, commit_index: u64) {
+        let membership = &self.node.store().membership;
+        if (self.durable_membership.index + 1..=commit_index).contains(&membership.index) {
+            self.durable_membership = membership.clone();
+        }
+    }
+
     /// Commits the whole local log, followed by a membership of `voters`, without a quorum.
     /// Returns false if this replica is empty or not one of `voters`.
     pub fn force_membership(&mut self, voters: Vec<NodeId>) -> bool {

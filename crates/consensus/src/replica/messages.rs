@@ -45,8 +45,8 @@ impl Replica {
     fn receive_raft_message(&mut self, context: &mut Context, mut message: Message) {
         let sender_id = NodeId(message.from);
         let is_admitted = match message.msg_type {
-            MessageType::MsgHeartbeat if self.is_silent() => {
-                // An old or empty replica may not know this leader from its membership.
+            MessageType::MsgHeartbeat | MessageType::MsgRequestPreVote if self.is_silent() => {
+                // An old or empty replica may not know the sender from its membership.
                 return self.send_rejoin_requests(context, [sender_id]);
             }
             _ if self.is_silent() => false,

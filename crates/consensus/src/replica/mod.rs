@@ -26,7 +26,7 @@ use crate::rejoin::Rejoin;
 use crate::replica_log::ReplicaLog;
 use crate::snapshot::ChunkId;
 use crate::throttle::ThrottleState;
-use crate::wire::EntryId;
+use crate::wire::{EntryId, Membership};
 use crate::{RaftGroupId, ReplicaThrottle};
 
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
@@ -46,6 +46,8 @@ pub struct Replica {
     /// For each rejoining peer, its nonce and the entry that this leader appended for it.
     barriers: BTreeMap<NodeId, ([u8; 16], EntryId)>,
     durable_term: u64,
+    /// The membership that this replica would know as committed after a power loss.
+    durable_membership: Membership,
     pending_writes: VecDeque<PendingWrite>,
     /// The last entry that was given to the apply worker.
     submitted_index: u64,
@@ -76,11 +78,13 @@ impl Replica {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let nonce = context.environment.generate_bytes();
+        let memberships = log.list_memberships().commit_up_to(log.hard_state.commit);
         Ok(Self {
             group_id,
             submitted_index: log.applied.index,
             durable_term: log.hard_state.term,
-            rejoin: Some(Rejoin::new(context.node_id, nonce, log.list_memberships())),
+            durable_membership: memberships.committed.clone(),
+            rejoin: Some(Rejoin::new(context.node_id, nonce, memberships)),
             node: RawNode::new(&config, log, &logger).map_err(io::Error::other)?,
             proposals: ProposalQueue::new(),
             reads: ReadQueue::new(context.environment.generate_bytes()),

@@ -19,6 +19,13 @@ impl Replica {
         self.rejoin.as_ref().is_none_or(|rejoin| rejoin.floor().is_some_and(is_reached))
     }
 
+    /// Includes a learner whose promotion is in its log: a leader may have counted its copies.
+    pub(super) fn is_possible_voter(&self) -> bool {
+        let node_id = NodeId(self.node.raft.id);
+        self.node.raft.promotable()
+            || self.log().list_memberships().list_possible_voters().any(|voter| voter == node_id)
+    }
+
     /// Trusts the disk on the operator's word. An empty replica has nothing to trust.
     pub fn declare_intact(&mut self) {
         if !self.log().is_empty() && self.rejoin.take().is_some() {
@@ -75,10 +82,12 @@ impl Replica {
         if self.log().is_empty() || self.is_installing_snapshot {
             return;
         }
-        let state = Floor { term: self.node.raft.term, last_entry: self.get_last_entry() };
+        let last_entry =
+            if self.is_possible_voter() { self.get_last_entry() } else { EntryId::default() };
+        let state = Floor { term: self.node.raft.term, last_entry };
         let barrier = self.advance_barrier(sender_id, request.nonce);
-        let answer =
-            RejoinAnswer { request, state, barrier, memberships: self.log().list_memberships() };
+        let memberships = self.log().list_memberships().commit_up_to(self.log().hard_state.commit);
+        let answer = RejoinAnswer { request, state, barrier, memberships };
         context.transport.queue_message(
             self.group_id,
             sender_id,

@@ -8,7 +8,7 @@ use crate::protocol::{FollowerStatus, ReplicaStatus, WaitReason};
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
-        let (raft, membership) = (&self.node.raft, &self.log().membership);
+        let (raft, membership) = (&self.node.raft, &self.durable_membership);
         ReplicaStatus {
             group_id: self.group_id,
             leader_id: self.get_leader_id(),
@@ -49,10 +49,11 @@ impl Replica {
         };
         Some(match rejoin.floor() {
             _ if self.log().is_empty() => WaitReason::Snapshot,
-            None => {
-                WaitReason::PeerAnswers { node_ids: Vec::from_iter(rejoin.list_missing_peers()) }
+            Some(floor) if self.get_leader_id().is_some() => {
+                WaitReason::CatchUp { index: floor.last_entry.index }
             }
-            Some(floor) => WaitReason::CatchUp { index: floor.last_entry.index },
+            // Without a leader, only the peers' answers can set or lower the floor.
+            _ => WaitReason::PeerAnswers { node_ids: Vec::from_iter(rejoin.list_missing_peers()) },
         })
     }
 }

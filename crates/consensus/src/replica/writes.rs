@@ -27,6 +27,7 @@ pub struct PendingWrite {
     entry_ids: Vec<EntryId>,
     messages: Vec<Message>,
     term: u64,
+    commit_index: u64,
     is_synced: bool,
     throttled_until: Option<Instant>,
 }
@@ -107,6 +108,7 @@ impl Replica {
             entry_ids: entries.iter().map(EntryId::from).collect(),
             messages: Vec::new(),
             term: self.log().hard_state.term,
+            commit_index: self.log().hard_state.commit,
             is_synced: false,
             throttled_until,
         });
@@ -137,6 +139,7 @@ impl Replica {
         };
         while let Some(write) = self.pending_writes.pop_front_if(is_complete) {
             self.durable_term = write.term;
+            self.record_durable_commit(write.commit_index);
             self.node.on_persist_ready(write.ready_number);
             for message in write.messages {
                 context.transport.queue_raft_message(self.group_id, message);

@@ -131,7 +131,6 @@ impl Node {
             fence_delay: grace_period,
             erasure_period: Duration::from_secs(10),
             scrub_period: Duration::from_secs(15),
-
             ..MaintenanceOptions::default()
         };
         let disks = vec![(node_id.0, Arc::new(self.directory.disk.clone()) as _)];

@@ -1,23 +1,26 @@
 //! What an operator does and sees.
 
-use futures::future::{join_all, try_join_all};
-use groupstore_consensus::protocol::{DeclareIntact, GetStatus};
-use groupstore_maintenance::fsck::run_fsck;
-use groupstore_maintenance::request_pass;
-use groupstore_storage::ScanMode;
-use tokio::time::Instant;
-
-use super::Node;
-
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use groupstore_consensus::protocol::{
+    DeclareIntact, GetStatus, NodeStatus, ReplicaStatus, WaitReason,
+};
 use groupstore_controller::catalog::Credential;
 use groupstore_controller::{
     ClusterSettings, ControllerClient, DiskState, MapChange, find_leaders, initialize_cluster,
     retry_until_available,
 };
+use groupstore_maintenance::fsck::run_fsck;
+use groupstore_maintenance::request_pass;
+use groupstore_storage::ScanMode;
+use groupstore_types::NodeId;
+use tokio::time::Instant;
+
+use super::Node;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The event counters of all nodes together, which show the code paths that a run reached.
 pub fn list_event_counts() -> Vec<(String, u64)> {
@@ -26,6 +29,27 @@ pub fn list_event_counts() -> Vec<(String, u64)> {
         Some((format!("event {name}"), count.parse().ok()?))
     };
     groupstore_runtime::metrics::render_metrics().lines().filter_map(parse_line).collect()
+}
+
+/// Whether `replica` is blocked by two failures: it restarted and waits for a peer whose damaged
+/// disk lost the replica, and the voters that did not restart are no majority.
+fn is_blocked_by_double_fault(
+    replica: &ReplicaStatus,
+    statuses: &[NodeStatus],
+    intact_ids: &[NodeId],
+) -> bool {
+    let Some(WaitReason::PeerAnswers { node_ids }) = &replica.waiting_for else { return false };
+    let find_peer = |node_id: &NodeId| {
+        let node = statuses.iter().find(|status| status.node_id == *node_id)?;
+        node.replicas
+            .iter()
+            .find(|peer| peer.group_id == replica.group_id && peer.applied_index > 0)
+    };
+    let can_vote =
+        |peer: &&ReplicaStatus| matches!(peer.waiting_for, None | Some(WaitReason::Leader));
+    node_ids.iter().any(|node_id| !intact_ids.contains(node_id) && find_peer(node_id).is_none())
+        && replica.voters.iter().filter_map(find_peer).filter(can_vote).count()
+            <= replica.voters.len() / 2
 }
 
 pub struct Operator(pub Node);
@@ -71,22 +95,35 @@ impl Operator {
         Ok(request_pass(&controller, &map, ScanMode::Headers).await?)
     }
 
-    pub async fn declare_intact(self, addresses: Vec<String>) {
+    async fn fetch_statuses(&self) -> anyhow::Result<Vec<NodeStatus>> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        join_all(addresses.iter().map(|address| {
-            self.0.client.call(address, &DeclareIntact { group_id: None }, deadline)
-        }))
-        .await;
+        let addresses = self.0.index_addresses.iter();
+        Ok(try_join_all(addresses.map(|address| self.0.client.call(address, &GetStatus, deadline)))
+            .await?)
+    }
+
+    /// Declares intact only the replicas that the rejoin rule is allowed to block.
+    pub async fn resolve_double_faults(self, intact_addresses: Vec<String>) -> anyhow::Result<()> {
+        let statuses = self.fetch_statuses().await?;
+        let mut intact_nodes = Vec::from_iter(self.0.index_addresses.iter().zip(&statuses));
+        intact_nodes.retain(|(address, _)| intact_addresses.contains(address));
+        let intact_ids = Vec::from_iter(intact_nodes.iter().map(|(_, status)| status.node_id));
+        for (address, status) in intact_nodes {
+            for replica in &status.replicas {
+                if is_blocked_by_double_fault(replica, &statuses, &intact_ids) {
+                    groupstore_runtime::metrics::get_event_counter("declared_intact").inc();
+                    let request = DeclareIntact { group_id: Some(replica.group_id) };
+                    self.0.client.call(address, &request, Instant::now() + REQUEST_TIMEOUT).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Succeeds if every group has a leader and exactly its voters, all of them taking part.
     pub async fn check_replicas(self) -> anyhow::Result<()> {
-        let Node { client, index_addresses, parameters, .. } = self.0;
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let statuses = try_join_all(
-            index_addresses.iter().map(|address| client.call(address, &GetStatus, deadline)),
-        )
-        .await?;
+        let statuses = self.fetch_statuses().await?;
+        let Node { index_addresses, parameters, .. } = self.0;
         tracing::debug!(?statuses);
         let leaders = find_leaders(&statuses);
         let mut replica_count = 0;

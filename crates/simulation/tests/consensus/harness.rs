@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use groupstore_consensus::protocol::{CreateReplicas, Peer, ReplicaStatus};
-use groupstore_consensus::store::MemoryStore;
 use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources, RaftGroupId};
 use groupstore_rpc::{Client, ClusterSecret, Method, Router};
 use groupstore_runtime::Environment;
-use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
+use groupstore_simulation::Directory;
+use groupstore_simulation::disk::DiskCondition;
 use groupstore_simulation::network::{Fabric, SimulatedNetwork};
 use groupstore_simulation::process::{Process, SimulatedSystem, check_for_panic};
 use groupstore_simulation::random::Random;
@@ -36,12 +36,6 @@ pub fn create_deadline() -> Instant {
 
 pub fn get_peer(host: usize) -> Peer {
     Peer { node_id: NodeId(host as u64 + 1), address: format!("host{host}") }
-}
-
-#[derive(Clone)]
-pub struct Directory {
-    pub disk: SimulatedDisk,
-    pub store: Arc<MemoryStore>,
 }
 
 pub struct Host {
@@ -70,10 +64,7 @@ impl Cluster {
         let (random, fabric) = (Random::new(seed), Arc::<Mutex<Fabric>>::default());
         fabric.lock().host_names = (0..=node_count).map(|host| get_peer(host).address).collect();
         let create_host = |host_index| Host {
-            directory: Directory {
-                disk: SimulatedDisk::new(random.clone()),
-                store: Arc::default(),
-            },
+            directory: Directory::new(&random),
             is_paused: false,
             failure: None,
             environment: Environment {

@@ -5,5 +5,6 @@ mod harness;
 mod log;
 mod membership;
 mod old_disks;
+mod power_loss;
 mod recovery;
 mod table;

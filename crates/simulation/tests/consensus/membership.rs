@@ -3,7 +3,9 @@
 use groupstore_consensus::protocol::MembershipChange::{
     self, AddLearner, Promote, Remove, TransferLeadership,
 };
-use groupstore_consensus::protocol::{CreateReplicas, DestroyReplica, MembershipError};
+use groupstore_consensus::protocol::{
+    CreateReplicas, DestroyReplica, MembershipError, ReplicaStatus,
+};
 use groupstore_consensus::store::{ScanStep, StoreReader};
 
 use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, SHORT_LOG, create_deadline, get_peer};
@@ -46,10 +48,15 @@ impl Cluster {
     fn move_replica(&mut self, source: usize, target: usize) {
         self.add_voter(target);
         self.change_membership(Remove(get_peer(source).node_id));
-        let membership_index = self.get_membership_index();
-        self.wait_until(|cluster| {
-            cluster.call_node(source, DestroyReplica { group_id: GROUP_ID, membership_index })
-        });
+        self.wait_until(|cluster| cluster.destroy_removed_replica(source));
+    }
+
+    /// Acts as the controller does, and returns whether the replica is gone.
+    pub fn destroy_removed_replica(&mut self, host: usize) -> bool {
+        let Some(leader) = self.find_leader(GROUP_ID) else { return false };
+        let ReplicaStatus { voters, learners, membership_index, .. } = self.get_status(leader);
+        ![voters, learners].concat().contains(&get_peer(host).node_id)
+            && self.call_node(host, DestroyReplica { group_id: GROUP_ID, membership_index })
     }
 
     fn count_leaderships(&mut self, host: usize) -> usize {
@@ -114,6 +121,7 @@ fn unsafe_changes_are_refused() {
     assert!(!cluster.call_node(1, DestroyReplica { group_id: GROUP_ID, membership_index: 1 }));
 
     cluster.change_membership(AddLearner(get_peer(3)));
+    cluster.wait_until(|cluster| cluster.get_membership_index() > 1);
     let (membership_index, node_id) = (cluster.get_membership_index(), get_peer(3).node_id);
     assert_eq!(
         cluster.request_change(membership_index, Promote(node_id)),

@@ -1,16 +1,14 @@
 //! Replicas that restart on a rolled-back disk. Host 0 is the first leader.
 
-use std::sync::Arc;
-
 use groupstore_consensus::protocol::{DeclareIntact, MembershipChange, WaitReason};
+use groupstore_simulation::Directory;
 
-use crate::harness::{Cluster, Directory, GROUP_ID, LONG_LOG, SECOND, get_peer};
+use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, get_peer};
 use crate::table::write_row;
 
 impl Cluster {
     fn copy_directory(&self, host: usize) -> Directory {
-        let Directory { disk, store } = &self.hosts[host].directory;
-        Directory { disk: disk.take_snapshot(), store: Arc::new(store.clone_flushed()) }
+        self.hosts[host].directory.take_snapshot()
     }
 
     fn restart_on_directory(&mut self, host: usize, directory: Directory) {
@@ -129,4 +127,20 @@ fn declaring_a_disk_intact_unblocks_the_group() {
     cluster.assert_unavailable(cluster.client.clone(), 0);
     cluster.call_node(1, DeclareIntact { group_id: None });
     cluster.assert_rows(0..3);
+}
+
+#[test]
+fn replica_below_its_floor_reports_the_loss_of_its_leader() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.kill_node(1);
+    cluster.write_rows(0..3);
+    cluster.start_node(1);
+    cluster.wait_until(|cluster| {
+        matches!(cluster.get_status(1).waiting_for, Some(WaitReason::CatchUp { .. }))
+    });
+    cluster.isolate_nodes(&[1]);
+    cluster.run_for(SECOND);
+    let status = cluster.get_status(1);
+    assert_eq!(status.leader_id, None);
+    assert!(matches!(status.waiting_for, Some(WaitReason::PeerAnswers { .. })), "{status:?}");
 }
