@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, HeartbeatResponse};
 use crate::protocol::Rejection;
-use crate::{ClusterMap, ControllerClient, DiskReport, NodeDescriptor};
+use crate::{ClusterMap, ControllerClient, NodeDescriptor};
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
 
@@ -60,7 +60,7 @@ impl Method for AnnounceMap {
 pub(crate) struct SoftState {
     pub leader_id: Option<NodeId>,
     /// Received since the last reconciliation pass.
-    pub heartbeats: BTreeMap<NodeId, Vec<DiskReport>>,
+    pub heartbeats: BTreeMap<NodeId, Heartbeat>,
 }
 
 pub struct ControllerService {
@@ -124,16 +124,14 @@ impl ControllerService {
     fn receive_heartbeat(&self, heartbeat: Heartbeat) -> HeartbeatResponse {
         let mut state = self.state.lock();
         let is_leader = state.leader_id == Some(self.node_id);
+        let known_version = heartbeat.known_version;
         if let Some(node_id) = heartbeat.node_id.filter(|_| is_leader) {
-            state.heartbeats.insert(node_id, heartbeat.disks);
+            state.heartbeats.insert(node_id, heartbeat);
         }
         HeartbeatResponse {
             is_leader,
             leader_id: state.leader_id,
-            newer_map: self
-                .controller
-                .get_cached_map()
-                .filter(|map| map.version > heartbeat.known_version),
+            newer_map: self.controller.get_cached_map().filter(|map| map.version > known_version),
             interval: self.options.down_timeout / HEARTBEATS_PER_TIMEOUT,
         }
     }

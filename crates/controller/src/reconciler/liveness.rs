@@ -9,6 +9,7 @@ use std::time::Duration;
 use groupstore_types::{DiskId, NodeId};
 use tokio::time::Instant;
 
+use crate::heartbeat::Heartbeat;
 use crate::{ClusterMap, DiskReport, DiskState, MapChange, Role};
 
 pub const PASSES_PER_TIMEOUT: u32 = 10;
@@ -80,7 +81,7 @@ impl LivenessTracker {
     pub fn plan_changes(
         &mut self,
         map: &ClusterMap,
-        mut heartbeats: BTreeMap<NodeId, Vec<DiskReport>>,
+        mut heartbeats: BTreeMap<NodeId, Heartbeat>,
         repair_delay: Duration,
     ) -> Vec<MapChange> {
         self.pass_count += 1;
@@ -90,7 +91,11 @@ impl LivenessTracker {
         for (&node_id, node) in &map.nodes {
             let last = self.last_heartbeats.entry(node_id).or_default();
             last.missed_pass_count += 1;
-            let disks = heartbeats.remove(&node_id);
+            // An earlier process's report would undo what the registration said about the disks.
+            let is_current =
+                |heartbeat: &Heartbeat| heartbeat.known_version >= node.registered_version;
+            let disks =
+                heartbeats.remove(&node_id).filter(is_current).map(|heartbeat| heartbeat.disks);
             let has_heartbeat = disks.is_some();
             if has_heartbeat || last.registered_version != node.registered_version {
                 *last = LastHeartbeat {

@@ -179,7 +179,7 @@ impl<'a> Planner<'a> {
         candidates.min_by_key(|id| self.rank_node(*id, neighbors))
     }
 
-    /// Lower is a better place for a replica of the group with `members`.
+    /// A lower rank is a better target for a replica of the group with `members`.
     fn rank_node(&self, node_id: NodeId, members: &[NodeId]) -> (ConflictCounts, isize) {
         let count_conflicts = |get_label: fn(&NodeEntry) -> &str| {
             let label = self.map.nodes.get(&node_id).map(get_label);

@@ -3,6 +3,7 @@ use std::time::Duration;
 use groupstore_types::DiskId;
 
 use super::TestState;
+use crate::heartbeat::Heartbeat;
 use crate::reconciler::liveness::LivenessTracker;
 use crate::{DiskReport, DiskSpace, DiskState};
 
@@ -14,6 +15,8 @@ struct TestLeader {
     state: TestState,
     tracker: LivenessTracker,
     reports: Vec<DiskReport>,
+    /// The map version that the senders of heartbeats have.
+    known_version: u64,
     update_count: u32,
 }
 
@@ -27,7 +30,13 @@ impl TestLeader {
             .keys()
             .map(|&disk_id| DiskReport { disk_id, space, has_failed: false })
             .collect();
-        Self { state, tracker: LivenessTracker::default(), reports, update_count: 0 }
+        Self {
+            known_version: state.map.version,
+            state,
+            tracker: LivenessTracker::default(),
+            reports,
+            update_count: 0,
+        }
     }
 
     /// The first `silent_count` nodes send no heartbeat. Returns the counts of down nodes and lost disks.
@@ -35,7 +44,10 @@ impl TestLeader {
         for _ in 0..pass_count {
             tokio::time::advance(PASS_INTERVAL).await;
             let senders = self.state.map.nodes.keys().zip(&self.reports).skip(silent_count);
-            let heartbeats = senders.map(|(node_id, report)| (*node_id, vec![*report])).collect();
+            let known_version = self.known_version;
+            let create_heartbeat =
+                |report| Heartbeat { node_id: None, disks: vec![report], known_version };
+            let heartbeats = senders.map(|(id, report)| (*id, create_heartbeat(*report))).collect();
             self.tracker.observe_map(&self.state.map);
             let changes = self.tracker.plan_changes(&self.state.map, heartbeats, REPAIR_DELAY);
             self.update_count += u32::from(!changes.is_empty());
@@ -89,6 +101,15 @@ async fn failed_disk_on_a_live_node_is_lost_after_the_delay() {
     leader.reports[3].has_failed = true;
     assert_eq!(leader.run_passes(90, 0).await, (0, 0));
     assert_eq!(leader.run_passes(15, 0).await, (0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_process_does_not_clear_the_failure_of_an_absent_disk() {
+    let mut leader = TestLeader::new(8);
+    leader.run_passes(1, 0).await;
+    leader.state.register_node(1, &[]);
+    leader.run_passes(1, 0).await;
+    assert!(leader.state.map.disks[&DiskId(1)].has_failed);
 }
 
 #[tokio::test(start_paused = true)]
