@@ -86,21 +86,26 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
     put_objects(cluster, ["newer"], bucket="newer")
     (old_bucket_id,) = read_bucket_ids(list_group_files(cluster), "newer")
     restore = ["restore", backup, "--accept-data-loss"]
+    offline_secret = cluster.secret_file.read_bytes()
 
-    # The second restore of one backup must not reuse the IDs that the first one issued.
-    for restore_index in range(2):
+    # No restore of one backup may reuse the IDs that an earlier one issued.
+    for restore_index, uses_offline_secret in enumerate([False, False, True]):
         old_status = get_status(cluster)
         cluster.kill_nodes(*cluster.processes)
         old_contents = {path: path.read_bytes() for path in list_group_files(cluster)}
         replace_index_nodes(cluster, *cluster.INDEX_NAMES)
         assert "prepare-restore" in get_refusal(cluster, *restore)
         cluster.kill_nodes(*cluster.INDEX_NAMES)
+        if uses_offline_secret:
+            cluster.secret_file.write_bytes(offline_secret)
         run_command("admin", "prepare-restore", "--secret-file", cluster.secret_file)
         cluster.start_nodes(*cluster.INDEX_NAMES)
         assert "undoes everything after the backup" in get_refusal(cluster, "restore", backup)
         cluster.run_on_index("admin", *restore)
-        cluster.start_nodes(*storage_names)
         cluster.start_nodes("gateway-0")
+        with expect_error("SlowDown"):
+            create_client(cluster, retries={"total_max_attempts": 1}).create_bucket(Bucket="early")
+        cluster.start_nodes(*storage_names)
 
         pages = cluster.client.get_paginator("list_objects_v2").paginate(Bucket="photos")
         listed_keys = set(pages.search("Contents[].Key"))
@@ -126,6 +131,30 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
         new_files = list_group_files(cluster) - set(old_contents)
         assert {path.parent.name for path in new_files} == set(storage_names)
         assert min(list_incarnations(new_files)) > max(list_incarnations(old_contents))
+
+
+def test_node_that_outlives_a_restore_with_its_key_frees_no_bytes(cluster, tmp_path):
+    def restore_with_prepared_secret():
+        cluster.secret_file.write_bytes(prepared_secret)
+        replace_index_nodes(cluster, *cluster.INDEX_NAMES)
+        cluster.run_on_index("admin", "restore", tmp_path / "backup", "--accept-data-loss")
+
+    def count_copies():
+        return sum(b"newer" * 100 in path.read_bytes() for path in list_group_files(cluster))
+
+    cluster.run_on_index("admin", "backup", tmp_path / "backup", flag="--join")
+    cluster.kill_nodes(*cluster.processes)
+    run_command("admin", "prepare-restore", "--secret-file", cluster.secret_file)
+    prepared_secret = cluster.secret_file.read_bytes()
+    restore_with_prepared_secret()
+    cluster.start_nodes(*cluster.STORAGE_NAMES, erasure_period="10s")
+    cluster.start_nodes("gateway-0")
+    cluster.run_on_index("admin", "release-reclamation", flag="--join")
+    put_objects(cluster, ["newer"])
+    cluster.kill_nodes(*cluster.INDEX_NAMES)
+    restore_with_prepared_secret()
+    wait_until(lambda: "on hold" in cluster.read_log("storage-0") or count_copies() < 3)
+    assert count_copies() >= 3
 
 
 def test_damaged_or_incomplete_backup_is_refused(cluster, tmp_path):

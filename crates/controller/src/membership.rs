@@ -20,7 +20,7 @@ pub struct Counters {
     pub map_version: u64,
     last_disk_id: u32,
     /// No directory that is missing from the map holds a group with a higher incarnation.
-    incarnation_floor: u32,
+    pub incarnation_floor: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

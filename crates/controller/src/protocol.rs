@@ -22,7 +22,8 @@ pub enum Command {
         changes: Vec<MapChange>,
     },
     /// Makes state that may be outdated safe to use: raises every counter, to at least `id_floor`,
-    /// and holds reclamation. `index_nodes` replace the existing ones. Returns the new [`ClusterMap`].
+    /// and holds reclamation. `index_nodes` replace the existing ones. Without them, a nonzero
+    /// `id_floor` that was already reached changes nothing. Returns the new [`ClusterMap`].
     Recover {
         id_floor: u32,
         index_nodes: Option<Vec<Peer>>,
@@ -43,6 +44,10 @@ pub enum Query {
         known_version: u64,
     },
     Catalog(catalog::Query),
+    /// Returns the `u32` that no incarnation of a directory outside the map exceeds.
+    GetIncarnationFloor,
+    /// Returns [`ClusterMap::reclamation_hold`].
+    GetReclamationHold,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -61,4 +66,6 @@ pub enum Rejection {
     NodeRemoved(NodeId),
     #[error(transparent)]
     Catalog(#[from] catalog::Rejection),
+    #[error("a restored cluster creates no bucket until one of its storage nodes has started")]
+    StorageNotStarted,
 }

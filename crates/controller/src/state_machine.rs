@@ -6,6 +6,7 @@
 //! | `m` | [`ClusterMap`] |
 //! | `n` | [`Counters`] |
 //! | `o`, node ID | empty; marks a removed node |
+//! | `p` | empty; exists from a restore until one of the map's directories registers |
 
 use std::io;
 
@@ -17,10 +18,12 @@ use crate::bootstrap::{describe_peer, set_index_nodes};
 use crate::catalog::{self, Credential};
 use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::protocol::{Command, Query, Rejection};
-use crate::{ClusterMap, Role};
+use crate::{ClusterMap, Registration, Role};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
+/// Only a storage directory can show that the restore's ID range was used before.
+const UNCHECKED_RESTORE_KEY: &[u8] = b"p";
 
 fn encode_removed_node_key(node_id: NodeId) -> Vec<u8> {
     codec::encode_after(b"o".to_vec(), &node_id)
@@ -59,6 +62,10 @@ impl StateMachine for ControllerStateMachine {
             }
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
             Query::Catalog(query) => catalog::run_query(reader, query)?,
+            Query::GetReclamationHold => {
+                encode_success(require_map(reader.get(MAP_KEY)?)?.reclamation_hold)
+            }
+            Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
         })
     }
 }
@@ -78,12 +85,7 @@ fn apply_command(
             initialize_state(transaction, &mut counters, map, root_credential)?
         }
         Command::RegisterNode(registration) => {
-            match transaction.get::<()>(&encode_removed_node_key(registration.node_id))? {
-                Some(()) => encode_rejection(Rejection::NodeRemoved(registration.node_id)),
-                None => codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
-                    registration.apply(map, counters)
-                })?),
-            }
+            codec::encode(&register_node(transaction, &mut counters, registration)?)
         }
         Command::UpdateMap { expected_version, .. } if expected_version != counters.map_version => {
             encode_rejection(Rejection::StaleMap)
@@ -93,7 +95,15 @@ fn apply_command(
                 changes.into_iter().try_for_each(|change| change.apply(map, counters))
             })?)
         }
+        Command::Recover { id_floor: id_floor @ 1.., index_nodes: None }
+            if id_floor <= counters.incarnation_floor =>
+        {
+            encode_success(load_map(transaction)?)
+        }
         Command::Recover { id_floor, index_nodes } => {
+            if index_nodes.is_some() && !load_map(transaction)?.disks.is_empty() {
+                transaction.put(UNCHECKED_RESTORE_KEY.to_vec(), &());
+            }
             catalog::raise_counters(transaction, |id| raise_identifier(id, id_floor))?;
             codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
                 counters.raise_identifiers(map, id_floor);
@@ -115,10 +125,44 @@ fn apply_command(
             })?;
             codec::encode(&result.map(drop))
         }
+        Command::Catalog(catalog::Command::CreateBucket { .. })
+            if transaction.get::<()>(UNCHECKED_RESTORE_KEY)?.is_some()
+                && load_map(transaction)?.reclamation_hold.is_some() =>
+        {
+            encode_rejection(Rejection::StorageNotStarted)
+        }
         Command::Catalog(command) => catalog::apply_command(transaction, time, command)?,
     };
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(response)
+}
+
+fn register_node(
+    transaction: &mut Transaction,
+    counters: &mut Counters,
+    registration: Registration,
+) -> io::Result<Result<ClusterMap, Rejection>> {
+    if transaction.get::<()>(&encode_removed_node_key(registration.node_id))?.is_some() {
+        return Ok(Err(Rejection::NodeRemoved(registration.node_id)));
+    }
+    let mut has_known_directory = false;
+    let result = edit_map(transaction, counters, |map, counters| {
+        has_known_directory =
+            registration.directory_ids.iter().any(|id| map.find_disk(*id).is_some());
+        registration.apply(map, counters)
+    })?;
+    if has_known_directory {
+        transaction.delete(UNCHECKED_RESTORE_KEY.to_vec());
+    }
+    Ok(result)
+}
+
+fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {
+    require_map(transaction.get(MAP_KEY)?)
+}
+
+fn require_map(row: Option<ClusterMap>) -> io::Result<ClusterMap> {
+    row.ok_or_else(|| io::Error::other("the cluster map is missing"))
 }
 
 /// Stores the edited map, unless `edit` fails or changes nothing.
@@ -127,8 +171,7 @@ fn edit_map(
     counters: &mut Counters,
     edit: impl FnOnce(&mut ClusterMap, &mut Counters) -> Result<(), Rejection>,
 ) -> io::Result<Result<ClusterMap, Rejection>> {
-    let previous: ClusterMap =
-        transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))?;
+    let previous = load_map(transaction)?;
     let mut map = previous.clone();
     let result = edit(&mut map, counters);
     if result.is_ok() && (map != previous || counters.map_version != map.version) {

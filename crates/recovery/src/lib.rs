@@ -5,6 +5,7 @@
 //! lost state may have issued.
 
 mod backup;
+mod id_ranges;
 mod quorum;
 mod restore;
 
@@ -15,6 +16,7 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
+pub use id_ranges::skip_used_ids;
 pub use quorum::{LostQuorum, Survivors};
 use tokio::time::Instant;
 

@@ -1,28 +1,31 @@
 //! Restores a backup onto empty index nodes.
 //!
 //! A restore needs a new secret, so no process that still has a map, a bucket ID or a reclamation
-//! pass from the lost cluster can reach the restored one. The secret also counts restores, and each
-//! restore issues IDs from its own range, even if one backup is restored twice. The controller's
-//! rows are rewritten before their import, so no node ever sees them without the reclamation hold.
+//! pass from the lost cluster can reach the restored one. The controller's rows are rewritten
+//! before their import, so no node ever sees them without the reclamation hold.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{GroupImport, Rows};
 use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowPrefix, Transaction};
-use groupstore_controller::protocol::{Command, Rejection};
+use groupstore_controller::protocol::{Command, Query, Rejection};
 use groupstore_controller::{
     BootstrapError, CONTROLLER_GROUP_ID, ClusterMap, select_state_machine,
 };
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_types::codec;
+use serde::de::DeserializeOwned;
 
 use crate::backup::ProgressCallback;
+use crate::id_ranges::{IDS_PER_RESTORE, find_next_range};
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
 
-/// The number of disk IDs, bucket IDs and incarnations that can be issued between two restores.
-const IDS_PER_RESTORE: u32 = 1 << 24;
 const CONTROLLER_ROWS_PER_PAGE: usize = 64;
+
+fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T, Error> {
+    Ok(codec::decode::<Result<T, Rejection>>(response).map_err(std::io::Error::from)??)
+}
 
 impl Backup {
     /// Checks that `secret` permits a restore, and returns the lowest ID to issue after it.
@@ -91,17 +94,17 @@ impl Backup {
             store.write(puts.collect())?;
         }
 
-        let node_count = peers.len();
+        let state_machine = select_state_machine(CONTROLLER_GROUP_ID);
+        let create_reader = || Reader::new(&store, CONTROLLER_GROUP_ID, 0);
+        let query = codec::encode(&Query::GetIncarnationFloor);
+        let backup_floor = decode_response(&state_machine.query(&create_reader(), &query)?)?;
+        let (id_floor, node_count) = (id_floor.max(find_next_range(backup_floor)?), peers.len());
         let command = codec::encode(&Command::Recover { id_floor, index_nodes: Some(peers) });
         let (elapsed_ms, unix_time_ms) = (group.elapsed_ms, self.manifest.started_unix_ms);
         let time = LogTime { elapsed_ms, previous_elapsed_ms: elapsed_ms, unix_time_ms };
-        let create_reader = || Reader::new(&store, CONTROLLER_GROUP_ID, 0);
         let mut transaction = Transaction::new(create_reader());
-        let responses =
-            select_state_machine(CONTROLLER_GROUP_ID).apply(&mut transaction, time, &[&command])?;
-        let response: Result<ClusterMap, Rejection> =
-            codec::decode(&responses[0]).map_err(std::io::Error::from)?;
-        let map = response?;
+        let map: ClusterMap =
+            decode_response(&state_machine.apply(&mut transaction, time, &[&command])?[0])?;
         let replica_count = map.settings.index_replica_count.into();
         if node_count < replica_count {
             return Err(BootstrapError::TooFewNodes { replica_count, node_count }.into());
