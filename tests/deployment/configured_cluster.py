@@ -46,6 +46,13 @@ class ConfiguredCluster(contextlib.ExitStack):
             self.addresses[name, service] = f"127.0.0.1:{next(self.ports)}"
         return self.addresses[name, service]
 
+    def get_named_address(self, name, service="rpc"):
+        """Nodes treat a host name as they do an address that is not on loopback."""
+        return self.get_address(name, service).replace("127.0.0.1", "localhost")
+
+    def get_status(self):
+        return json.loads(self.run_on_index("status", "--json", flag="--join"))
+
     def create_cluster(self, **gateway_keys):
         credential_file = self.directory / "root.json"
         run_command("cluster", "create-secret", "--secret-file", self.secret_file)
@@ -63,7 +70,7 @@ class ConfiguredCluster(contextlib.ExitStack):
         """Returns once each node serves requests."""
         for name in names:
             role = name.partition("-")[0]
-            keys = extra_keys | {
+            keys = {
                 "name": name,
                 "host": name,
                 "secret_file": str(self.secret_file),
@@ -76,6 +83,7 @@ class ConfiguredCluster(contextlib.ExitStack):
                 keys["s3_address"] = self.get_address(name, "s3")
             else:
                 keys["data_dir"] = str(self.directory / name)
+            keys |= extra_keys
             path = self.directory / f"{name}.toml"
             path.write_text("".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys))
             with path.with_suffix(".log").open("w") as log:

@@ -1,7 +1,6 @@
 """The procedures of docs/disaster-recovery.md, on real processes."""
 
 import itertools
-import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -23,10 +22,6 @@ def put_objects(cluster, keys, bucket="photos"):
 def assert_objects(cluster, keys, bucket="photos"):
     for key in keys:
         assert read_object(cluster.client, bucket, key) == key.encode() * 100
-
-
-def get_status(cluster):
-    return json.loads(cluster.run_on_index("status", "--json", flag="--join"))
 
 
 def find_max_disk_id(status):
@@ -90,7 +85,7 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
 
     # No restore of one backup may reuse the IDs that an earlier one issued.
     for restore_index, uses_offline_secret in enumerate([False, False, True]):
-        old_status = get_status(cluster)
+        old_status = cluster.get_status()
         cluster.kill_nodes(*cluster.processes)
         old_contents = {path: path.read_bytes() for path in list_group_files(cluster)}
         replace_index_nodes(cluster, *cluster.INDEX_NAMES)
@@ -123,7 +118,7 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
         refusal = cluster.run_on_index("admin", "reclaim", flag="--join", expected_status=1)
         assert "reclamation is on hold" in refusal
 
-        status = get_status(cluster)
+        status = cluster.get_status()
         assert "reclamation is on hold" in str(status["problems"])
         assert status["map_version"] > old_status["map_version"]
         assert find_max_disk_id(status) > find_max_disk_id(old_status)
@@ -183,10 +178,10 @@ def test_one_surviving_index_node_recovers_every_group(cluster):
     cluster.run_on_index("admin", "recover-quorum", "--accept-data-loss")
     assert_objects(cluster, INITIAL_KEYS)
     assert_objects(cluster, INITIAL_KEYS, bucket="latest")
-    assert "reclamation is on hold" in str(get_status(cluster)["problems"])
+    assert "reclamation is on hold" in str(cluster.get_status()["problems"])
 
     replace_index_nodes(cluster, "index-1", "index-2")
-    wait_until(lambda: all(len(group["voters"]) == 3 for group in get_status(cluster)["groups"]))
+    wait_until(lambda: all(len(group["voters"]) == 3 for group in cluster.get_status()["groups"]))
     put_objects(cluster, ["after"])
     cluster.kill_nodes("index-0")
     assert_objects(cluster, [*INITIAL_KEYS, "after"])

@@ -59,6 +59,15 @@ def test_every_original_index_node_can_be_removed(tmp_path):
             assert not is_running(node["pid"])
         assert cluster.get_status()["groups"][0]["voters"] == ["index-3", "index-4", "index-5"]
         cluster.wait_for_writes(cluster.add_node("storage"))
+        # The --join of this node lists only the removed nodes.
+        node = cluster.get_node("storage-0")
+        cluster.stop_node(node)
+        cluster.start_node(node)
+        cluster.stop_node(node)
+        Path(node["data_directory"], "index-addresses").unlink()
+        Path(node["log_file"]).unlink()
+        cluster.restart_node(node)
+        wait_until(lambda: "set --join" in Path(node["log_file"]).read_text())
 
 
 def test_nodes_find_the_controller_through_a_seed_that_does_not_host_it(tmp_path):

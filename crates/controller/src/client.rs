@@ -9,6 +9,7 @@ use groupstore_consensus::protocol::{Operation, Peer};
 use groupstore_consensus::{ExecuteError, GroupClient, RaftGroupId};
 use groupstore_index::IndexClient;
 use groupstore_rpc::Client;
+use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -44,7 +45,7 @@ pub struct ControllerClient {
 
 #[derive(Default)]
 struct Shared {
-    seed_addresses: Vec<String>,
+    seed_addresses: Arc<Mutex<Vec<String>>>,
     map: Mutex<Option<Arc<ClusterMap>>>,
     discovery_lock: tokio::sync::Mutex<()>,
     is_restart_requested: watch::Sender<bool>,
@@ -78,10 +79,25 @@ where
 impl ControllerClient {
     /// `seed_addresses` are the RPC addresses of any index nodes.
     pub fn new(client: Client, seed_addresses: &[String]) -> Self {
+        let controller = Self { groups: GroupClient::new(client), shared: Arc::default() };
+        controller.add_seed_addresses(seed_addresses);
+        controller
+    }
+
+    pub fn add_seed_addresses(&self, addresses: &[String]) {
+        let known = self.list_seed_addresses();
+        let new_addresses = addresses.iter().filter(|address| !known.contains(address));
+        self.shared.seed_addresses.lock().extend(new_addresses.cloned());
+        let peers = self.list_controller_peers(self.get_cached_map().as_deref());
+        self.groups.set_replicas(CONTROLLER_GROUP_ID, peers);
+    }
+
+    /// Returns a client on other connections, which shares this one's present and future seeds.
+    pub fn with_rpc_client(&self, client: Client) -> Self {
         let shared =
-            Arc::new(Shared { seed_addresses: seed_addresses.to_vec(), ..Shared::default() });
-        let controller = Self { groups: GroupClient::new(client), shared };
-        controller.groups.set_replicas(CONTROLLER_GROUP_ID, controller.list_controller_peers(None));
+            Shared { seed_addresses: self.shared.seed_addresses.clone(), ..Shared::default() };
+        let controller = Self { groups: GroupClient::new(client), shared: Arc::new(shared) };
+        controller.add_seed_addresses(&[]);
         controller
     }
 
@@ -93,8 +109,8 @@ impl ControllerClient {
         &self.groups
     }
 
-    pub fn seed_addresses(&self) -> &[String] {
-        &self.shared.seed_addresses
+    pub fn list_seed_addresses(&self) -> Vec<String> {
+        self.shared.seed_addresses.lock().clone()
     }
 
     /// The returned client shares this one's routes, which [`Self::watch_map`] keeps current.
@@ -139,23 +155,33 @@ impl ControllerClient {
         let _discovery = self.shared.discovery_lock.lock().await;
         loop {
             sleep(DISCOVERY_INTERVAL).await;
-            self.discover_map(Instant::now() + 2 * DISCOVERY_INTERVAL).await;
+            if !self.poll_index_nodes(Instant::now() + 2 * DISCOVERY_INTERVAL).await {
+                warn_rate_limited!(
+                    addresses = self.list_seed_addresses().join(","),
+                    "no index node answers; if they were replaced, set --join to the current ones"
+                );
+            }
         }
     }
 
     /// Returns the newest map that any known index node has cached. It needs no quorum.
     pub async fn discover_map(&self, deadline: Instant) -> Option<Arc<ClusterMap>> {
+        self.poll_index_nodes(deadline).await;
+        self.get_cached_map()
+    }
+
+    /// Installs the index nodes' cached maps, and returns whether any node answered.
+    async fn poll_index_nodes(&self, deadline: Instant) -> bool {
         let map = self.get_cached_map();
         let request = &Heartbeat {
             known_version: map.as_ref().map_or(0, |map| map.version),
             ..Heartbeat::default()
         };
-        join_all(self.list_controller_peers(map.as_deref()).into_iter().map(|peer| async move {
+        let calls = self.list_controller_peers(map.as_deref()).into_iter().map(|peer| async move {
             let response = self.rpc_client().call(&peer.address, request, deadline).await;
-            response.ok()?.newer_map.map(|map| self.install_map(map))
-        }))
-        .await;
-        self.get_cached_map()
+            response.map(|response| response.newer_map.map(|map| self.install_map(map))).is_ok()
+        });
+        join_all(calls).await.contains(&true)
     }
 
     /// Waits for the controller, and returns the map that holds this registration.
@@ -248,9 +274,9 @@ impl ControllerClient {
             peers.extend(nodes.filter_map(|(node_id, _)| map.find_peer(node_id)));
             peers.sort_by_key(|peer| !is_voter(peer.node_id));
         }
-        for address in &self.shared.seed_addresses {
-            if peers.iter().all(|peer| peer.address != *address) {
-                peers.push(Peer { node_id: NodeId(0), address: address.clone() });
+        for address in self.list_seed_addresses() {
+            if peers.iter().all(|peer| peer.address != address) {
+                peers.push(Peer { node_id: NodeId(0), address });
             }
         }
         peers

@@ -27,6 +27,8 @@ pub enum Command {
     Add(local::AddOptions),
     /// Create the secret that the nodes of a new cluster share
     CreateSecret(CreateSecretOptions),
+    /// Print the password of the status page's user `status`
+    ShowStatusPassword(SecretOptions),
     /// Create a cluster from running, empty index nodes
     Init {
         #[command(flatten)]
@@ -91,6 +93,10 @@ impl Command {
             Self::Up(options) => options.run().await,
             Self::Add(options) => options.run().await,
             Self::CreateSecret(options) => options.run(),
+            Self::ShowStatusPassword(secret) => {
+                println!("{}", secret.create_client()?.secret().derive_status_password());
+                Ok(())
+            }
             Self::Init { secret, index_nodes, credential_file, settings } => {
                 let client = secret.create_client()?;
                 let credential = read_or_create_secret_file(&credential_file, || {

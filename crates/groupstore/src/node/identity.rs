@@ -15,7 +15,9 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use super::quarantine::is_foreign_entry;
+use super::mounts::{NotMounted, is_unmounted};
+use super::quarantine::{is_foreign_entry, is_quarantine_entry};
+use super::seeds::{SEEDS_FILE_NAME, track_index_addresses};
 
 const FILE_NAME: &str = "identity";
 
@@ -32,11 +34,27 @@ pub fn generate_node_id(environment: &Environment) -> NodeId {
     NodeId(environment.generate_in_range(1..1 << 48))
 }
 
+fn is_disk_failure(error: &anyhow::Error) -> bool {
+    error.is::<NotMounted>() || error.downcast_ref().and_then(io::Error::raw_os_error).is_some()
+}
+
 impl Node {
+    fn check_new_directory(&self, path: &Path, names: &[String]) -> anyhow::Result<()> {
+        let is_ignorable = |name: &String| {
+            is_foreign_entry(name)
+                || name.starts_with(FILE_NAME)
+                || name.starts_with(SEEDS_FILE_NAME)
+        };
+        ensure!(names.iter().all(is_ignorable), "it is not empty and has no {FILE_NAME} file");
+        let was_in_use = names.iter().any(|name| is_quarantine_entry(name));
+        ensure!(self.allows_root_filesystem || was_in_use || !is_unmounted(path)?, NotMounted);
+        Ok(())
+    }
+
     /// Locks the directories. An empty one gets a new identity, under the others' node ID.
     ///
-    /// A directory that fails with an OS error is omitted if another one identifies the node. The
-    /// controller then treats it as a failed disk.
+    /// A directory that fails with an OS error, or is not mounted, is omitted if another one
+    /// identifies the node. The controller then treats it as a failed disk.
     pub(super) async fn open_directories(
         &self,
         paths: &[impl AsRef<Path>],
@@ -68,21 +86,14 @@ impl Node {
                         found.node_id
                     );
                 } else {
-                    let is_ignorable =
-                        |name: &String| is_foreign_entry(name) || name.starts_with(FILE_NAME);
-                    ensure!(
-                        disk.list_files().await?.iter().all(is_ignorable),
-                        "it is not empty and has no {FILE_NAME} file"
-                    );
+                    self.check_new_directory(path, &disk.list_files().await?)?;
                 }
                 Ok((disk, identity))
             };
             let describe_failure = || format!("cannot open data directory {}", path.display());
             match open.await.with_context(describe_failure) {
                 Ok(directory) => opened.push(directory),
-                Err(error) if error.downcast_ref().and_then(io::Error::raw_os_error).is_some() => {
-                    disk_errors.push(error)
-                }
+                Err(error) if is_disk_failure(&error) => disk_errors.push(error),
                 Err(error) => return Err(error),
             }
         }
@@ -103,13 +114,16 @@ impl Node {
             if found.is_none() {
                 write_state_file(&*disk, FILE_NAME, &identity).await?;
             }
+            tokio::spawn(track_index_addresses(self.controller.clone(), disk.clone()));
+            directories.push((disk, identity));
+        }
+        for (disk, identity) in &directories {
             // A disk that cannot be listed fails when its volume opens.
-            let file_ids = list_file_ids(&*disk, GROUP_FILE_EXTENSION).await.unwrap_or_default();
+            let file_ids = list_file_ids(&**disk, GROUP_FILE_EXTENSION).await.unwrap_or_default();
             if let Some(group_id) = file_ids.last().copied().map(GroupId::from) {
                 skip_used_ids(&self.controller, identity.directory_id, group_id.incarnation)
                     .await?;
             }
-            directories.push((disk, identity));
         }
         Ok(directories)
     }

@@ -5,7 +5,9 @@ pub mod gateway;
 mod identity;
 pub mod index;
 pub mod lifecycle;
+mod mounts;
 mod quarantine;
+mod seeds;
 pub mod storage;
 
 use std::net::SocketAddr;
@@ -15,6 +17,7 @@ use std::path::PathBuf;
 use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
 use groupstore_rpc::{Client, Router};
 use groupstore_runtime::Listener;
+use groupstore_tls::is_loopback_address;
 
 use crate::logging::LogFormat;
 use crate::security::SecretOptions;
@@ -39,7 +42,7 @@ pub struct NodeOptions {
     /// The RPC address that other nodes use [default: --rpc-address]
     #[arg(long, value_name = "HOST:PORT")]
     advertise_address: Option<String>,
-    /// Where to serve the status page, /metrics, /livez and /readyz
+    /// Where to serve /metrics, /livez, /readyz and the status page, which needs a password off loopback
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
     /// The node's name in reports [default: the advertised address]
@@ -51,6 +54,9 @@ pub struct NodeOptions {
     /// The machine's rack; if set, the rack is the node's failure domain instead of the host
     #[arg(long, value_parser = parse_label)]
     rack: Option<String>,
+    /// Accept an empty --data-dir on the root file system, as is done below /var/lib/groupstore and on loopback
+    #[arg(long)]
+    allow_root_filesystem: bool,
     /// Network and protocol threads [default: gateway one per core, storage 2, index 1]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -70,6 +76,7 @@ fn parse_label(text: &str) -> Result<String, String> {
 struct Node {
     descriptor: NodeDescriptor,
     controller: ControllerClient,
+    allows_root_filesystem: bool,
 }
 
 impl NodeOptions {
@@ -85,12 +92,14 @@ impl NodeOptions {
         let listener = network.listen(&self.rpc_address).await?;
         let mut seeds = self.join;
         seeds.extend((role == Role::Index).then(|| address.clone()));
+        let controller = ControllerClient::new(client, &seeds);
         if let Some(address) = &self.metrics_address {
             status::start_http_thread(
                 address,
-                ControllerClient::new(self.secret.create_client()?, &seeds),
+                controller.with_rpc_client(self.secret.create_client()?),
             )?;
         }
+        let allows_root_filesystem = self.allow_root_filesystem || is_loopback_address(&address);
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let descriptor = NodeDescriptor {
             role,
@@ -99,7 +108,7 @@ impl NodeOptions {
             rack: self.rack,
             address,
         };
-        Ok((Node { descriptor, controller: ControllerClient::new(client, &seeds) }, listener))
+        Ok((Node { descriptor, controller, allows_root_filesystem }, listener))
     }
 }
 

@@ -15,7 +15,11 @@ const PENDING_NAME: &str = "damaged-pending";
 
 /// Whether a directory that holds only entries like `name` counts as empty.
 pub fn is_foreign_entry(name: &str) -> bool {
-    name == "lost+found" || name.starts_with(PREFIX)
+    name == "lost+found" || is_quarantine_entry(name)
+}
+
+pub fn is_quarantine_entry(name: &str) -> bool {
+    name.starts_with(PREFIX)
 }
 
 pub fn begin_quarantine(directory: &Path) -> io::Result<()> {

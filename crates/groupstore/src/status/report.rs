@@ -73,8 +73,8 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
         Err(_) => controller.discover_map(Instant::now() + RESPONSE_TIMEOUT).await,
     };
     let addresses: BTreeSet<_> = match &map {
-        Some(map) => map.list_nodes(Role::Index).map(|(_, node)| &node.address).collect(),
-        None => controller.seed_addresses().iter().collect(),
+        Some(map) => map.list_nodes(Role::Index).map(|(_, node)| node.address.clone()).collect(),
+        None => controller.list_seed_addresses().into_iter().collect(),
     };
     let deadline = Instant::now() + RESPONSE_TIMEOUT;
     let calls = Vec::from_iter(

@@ -1,0 +1,83 @@
+"""What a node refuses once it is not on loopback."""
+
+import base64
+import tempfile
+from http.client import HTTPConnection
+from pathlib import Path
+
+import pytest
+from configured_cluster import ConfiguredCluster, run_command
+
+MAX_STATUS_CONNECTIONS = 256
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with ConfiguredCluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        cluster.create_cluster()
+        yield cluster
+
+
+def fetch_status_code(address, path, password=None):
+    credentials = base64.b64encode(f"status:{password}".encode()).decode()
+    headers = {} if password is None else {"Authorization": f"Basic {credentials}"}
+    connection = HTTPConnection(address, timeout=60)
+    connection.request("GET", path, headers=headers)
+    return connection.getresponse().status
+
+
+def test_status_page_needs_the_password_but_health_checks_do_not(cluster):
+    address = cluster.get_named_address("gateway-1", "metrics")
+    cluster.start_nodes("gateway-1", metrics_address=address)
+    output = run_command("cluster", "show-status-password", "--secret-file", cluster.secret_file)
+    password = output.strip()
+    assert password not in cluster.secret_file.read_text()
+    for path in "/", "/status.json":
+        passwords = None, "", password[:-1], password
+        assert [fetch_status_code(address, path, text) for text in passwords] == [401] * 3 + [200]
+    for path in "/metrics", "/livez", "/readyz":
+        assert fetch_status_code(address, path) == 200
+
+
+def test_idle_status_connections_are_bounded_and_block_no_health_check(cluster):
+    address = cluster.get_address("storage-0", "metrics")
+    connections = [HTTPConnection(address, timeout=20) for _ in range(MAX_STATUS_CONNECTIONS)]
+    for connection in connections:
+        connection.connect()
+    assert fetch_status_code(address, "/readyz") == 200
+    assert connections[0].sock.recv(1) == b""
+
+
+def test_empty_mount_point_is_a_failed_disk_instead_of_a_new_one(cluster, tmp_path):
+    def restart_node(**keys):
+        cluster.kill_nodes(*cluster.processes.keys() & {"storage-3"})
+        address = cluster.get_named_address("storage-3")
+        data_directories = [str(path) for path in mount_points]
+        cluster.start_nodes("storage-3", rpc_address=address, data_dir=data_directories, **keys)
+        (node,) = (node for node in cluster.get_status()["nodes"] if node["name"] == "storage-3")
+        return [disk["has_failed"] for disk in node["disks"] if disk["state"] == "active"]
+
+    def unmount_disk(mount_point):
+        mount_point.unlink()
+        mount_point.mkdir()
+
+    if tmp_path.stat().st_dev != Path("/").stat().st_dev:
+        pytest.skip("tmp_path is not on the root file system")
+    mount_points = tmp_path / "first", tmp_path / "second"
+    for path in mount_points:
+        path.symlink_to(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    assert restart_node() == [False, False]
+    second_disk = mount_points[1].readlink()
+    unmount_disk(mount_points[0])
+    assert restart_node() == [True, False]
+
+    cluster.kill_nodes("storage-3")
+    unmount_disk(mount_points[1])
+    configuration_file = cluster.directory / "storage-3.toml"
+    output = run_command("storage", "--config", configuration_file, expected_status=1)
+    assert str(mount_points[0]) in output and "mount its disk" in output
+    assert list(tmp_path.glob("*/*")) == []
+
+    mount_points[1].rmdir()
+    mount_points[1].symlink_to(second_disk)
+    assert restart_node(allow_root_filesystem=True) == [False, False]
