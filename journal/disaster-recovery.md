@@ -20,10 +20,24 @@ therefore start at the raised incarnation floor too, instead of at 1.
 A restore applies to the whole index. Restoring one shard under a running cluster would need the same
 exclusion of old reclamation passes, without the new key.
 
+## An outdated secret
+
+The restore count is only as current as the secret file. The deployment guide recommends an offline copy,
+and preparing a second restore from that copy selected the first one's ID range again.
+
+| Option | Verdict |
+|---|---|
+| Choose the range at random | There are 255 ranges, so two restores collide once in 255 times. |
+| Ask the storage nodes during the restore | They are stopped then, and cannot start without a controller. |
+| Each storage node compares its group files with the controller before it registers | Chosen. A file's incarnation that the controller has not issued raises every counter to the next range. |
+
+A gateway could create a bucket before that check, so CreateBucket waits for one known storage directory.
+A backup that was taken after a restore also raises the range by itself.
+
 ## What remains
 
-- The restore count is only as current as the secret file: preparing two restores from two copies of one
-  old file selects the same ID range.
+- A storage node that was down for the whole life of the earlier restore shows nothing. If it starts first,
+  IDs of the used range can be issued until another node starts.
 - Quorum recovery cannot rewrite a live controller offline, so it raises the counters just after forcing
   the controller. A registration in that interval can get an ID that only lost entries had issued.
 - Records name their owner, so a scan could re-link fragments that moved after the backup. It is not built.

@@ -46,8 +46,6 @@ pub enum Query {
     Catalog(catalog::Query),
     /// Returns the `u32` that no incarnation of a directory outside the map exceeds.
     GetIncarnationFloor,
-    /// Returns [`ClusterMap::reclamation_hold`].
-    GetReclamationHold,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

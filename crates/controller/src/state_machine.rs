@@ -62,9 +62,6 @@ impl StateMachine for ControllerStateMachine {
             }
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
             Query::Catalog(query) => catalog::run_query(reader, query)?,
-            Query::GetReclamationHold => {
-                encode_success(require_map(reader.get(MAP_KEY)?)?.reclamation_hold)
-            }
             Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
         })
     }
@@ -158,11 +155,7 @@ fn register_node(
 }
 
 fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {
-    require_map(transaction.get(MAP_KEY)?)
-}
-
-fn require_map(row: Option<ClusterMap>) -> io::Result<ClusterMap> {
-    row.ok_or_else(|| io::Error::other("the cluster map is missing"))
+    transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))
 }
 
 /// Stores the edited map, unless `edit` fails or changes nothing.

@@ -54,7 +54,7 @@ pub struct NodeOptions {
     /// The machine's rack; if set, the rack is the node's failure domain instead of the host
     #[arg(long, value_parser = parse_label)]
     rack: Option<String>,
-    /// Accept an empty --data-dir on the root file system, as is done below /var/lib/groupstore and on loopback
+    /// Accept an empty --data-dir on the root file system [default: only below /var/lib/groupstore, or on loopback]
     #[arg(long)]
     allow_root_filesystem: bool,
     /// Network and protocol threads [default: gateway one per core, storage 2, index 1]
