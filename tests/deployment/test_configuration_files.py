@@ -69,7 +69,7 @@ def test_production_example_is_valid_and_spreads_each_role_over_all_racks(tmp_pa
     for role, nodes_per_rack in {"storage": 6, "index": 1, "gateway": 2}.items():
         nodes = [check_file(path, role) for path in tmp_path.glob(f"*/{role}.toml")]
         assert list(Counter(node["rack"] for node in nodes).values()) == [nodes_per_rack] * 10
-        assert len({node["advertise_address"] for node in nodes}) == len(nodes)
+        assert len({node["rpc_address"] for node in nodes}) == len(nodes)
 
 
 @pytest.mark.parametrize("shell", ["bash", "zsh", "fish"])

@@ -145,6 +145,8 @@ def test_node_that_outlives_a_restore_with_its_key_frees_no_bytes(cluster, tmp_p
     cluster.start_nodes(*cluster.STORAGE_NAMES, erasure_period="10s")
     cluster.start_nodes("gateway-0")
     cluster.run_on_index("admin", "release-reclamation", flag="--join")
+    # Returns only once every storage node has the map without the hold.
+    cluster.run_on_index("admin", "reclaim", flag="--join")
     put_objects(cluster, ["newer"])
     cluster.kill_nodes(*cluster.INDEX_NAMES)
     restore_with_prepared_secret()
