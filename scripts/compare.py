@@ -34,6 +34,10 @@ class GoodputRow:
     # Where the search starts, for as many of `SYSTEMS` as are measured.
     start_rates: tuple[int, ...]
     parent_directory: str = Setup.parent_directory
+    peer_arguments: str = ""
+
+    def get_arguments(self, system: str) -> str:
+        return f"{self.arguments} {self.peer_arguments if system in PEERS else ''}"
 
 
 GOODPUT_ROWS = {
@@ -45,7 +49,10 @@ GOODPUT_ROWS = {
     "sequential": GoodputRow("--keys=sequential", (14_000, 1500, 1800)),
     "zipf": GoodputRow("--keys=zipf", (14_000, 500, 1800)),
     "real-disk": GoodputRow("", (3000, 500, 1200), "/var/tmp"),
-    "get": GoodputRow(f"{GET} --keys=zipf", (22_000, 4000, 10_000)),
+    # The peers get fewer keys, because they take minutes to write 50,000.
+    "get": GoodputRow(
+        f"{GET} --keys=zipf", (22_000, 4000, 10_000), peer_arguments="--key-count=5000"
+    ),
     "get-uniform": GoodputRow(GET, (22_000,)),
 }
 
@@ -120,8 +127,9 @@ class Comparison:
         start_rate = dict(zip(SYSTEMS, row.start_rates, strict=False)).get(setup.system)
         if start_rate and (name, setup.system) not in self.goodputs:
             setup = replace(setup, parent_directory=row.parent_directory)
+            arguments = row.get_arguments(setup.system)
             goodput = search_goodput(
-                lambda rate: run_once(name, setup, row.arguments, rate)["meets_limit"],
+                lambda rate: run_once(name, setup, arguments, rate)["meets_limit"],
                 max(round(start_rate * self.rate_scale), 1),
                 SEARCH_PRECISION if name == "photo" else SEARCH_PRECISION**2,
             )
@@ -137,7 +145,8 @@ class Comparison:
         for name, fractions in (("photo", (0.05, 0.25, 0.5, 0.75)), ("get", (0.5,))):
             for fraction in fractions:
                 if rate := round(self.find_goodput(name, setup) * fraction):
-                    run_once(f"latency-{name}", setup, GOODPUT_ROWS[name].arguments, rate)
+                    arguments = GOODPUT_ROWS[name].get_arguments(setup.system)
+                    run_once(f"latency-{name}", setup, arguments, rate)
 
     def measure_large_object(self, setup: Setup) -> None:
         for operation in ("put", "get"):
