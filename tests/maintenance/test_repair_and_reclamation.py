@@ -120,6 +120,23 @@ def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_pa
         assert "fsck" in cluster.run_admin("scrub").stderr
 
 
+@pytest.mark.parametrize("command", ["scrub", "reclaim"])
+def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path, command):
+    with PopulatedCluster(tmp_path, 3, repair_delay="1s") as cluster:
+        node = cluster.list_nodes("storage")[0]
+        cluster.kill_nodes([node])
+        shutil.rmtree(node["data_directory"])
+        wait_until(lambda: '"lost"' in cluster.check_admin("show-map"))
+        cluster.corrupt_fragments("first/0", relative_offset=-10)
+        cluster.check_admin(command)
+        assert cluster.run_fsck()["corrupt_fragment_count"] == 0
+
+        cluster.corrupt_fragments("first/2", copy_count=None, relative_offset=-10)
+        result = cluster.run_admin(command)
+        assert result.returncode != 0
+        assert 'cannot repair key="first/2"' in result.stderr
+
+
 def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
     with PopulatedCluster(tmp_path / "cluster", 3) as cluster:
         node = cluster.list_nodes("storage")[0]

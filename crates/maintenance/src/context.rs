@@ -15,6 +15,7 @@ use groupstore_index::{IndexClient, protocol};
 use groupstore_rpc::RpcError;
 use groupstore_storage::protocol::StorageError;
 use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, ShardId};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -25,7 +26,7 @@ use crate::pacer::Pacer;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_REBUILD_BYTES_IN_PROGRESS: u32 = 32 << 20;
 /// Limits a scan to 200,000 rows a second, about a tenth of a core on the shard's leader.
-const SCAN_DELAY_PER_ROW: Duration = Duration::from_micros(5);
+pub const SCAN_DELAY_PER_ROW: Duration = Duration::from_micros(5);
 
 /// After any of these the work is incomplete, nothing referenced was freed, and a retry is safe.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +50,8 @@ pub enum MaintenanceError {
     #[error("fewer than data_count={data_count} fragments are on nodes that are up")]
     TooFewFragments { data_count: u8 },
     #[error("the group has damaged bytes that the index may still reference")]
+    DamageNotVerified,
+    #[error("the group has damaged bytes, and the repair of the references to its disk fails")]
     DamageNotRepaired,
     #[error("the corrupt record at {0:?} cannot be rebuilt: {1}")]
     CorruptRecord(Location, Box<MaintenanceError>),
@@ -69,7 +72,10 @@ pub struct Context {
     pub blobs: BlobClient,
     pub options: MaintenanceOptions,
     pub repair_pacer: Pacer,
+    pub verify_pacer: Pacer,
     pub rebuild_memory: Semaphore,
+    /// The latest since a pass was requested, for the command that waits for it.
+    pub last_repair_error: Mutex<Option<String>>,
 }
 
 impl Context {
@@ -82,7 +88,9 @@ impl Context {
             maps,
             options,
             repair_pacer: Pacer::new(options.repair_bytes_per_second),
+            verify_pacer: Pacer::new(options.repair_bytes_per_second),
             rebuild_memory: Semaphore::new(MAX_REBUILD_BYTES_IN_PROGRESS as usize),
+            last_repair_error: Mutex::default(),
         }
     }
 

@@ -1,12 +1,9 @@
 //! Confirms that every fragment that the index references exists. Changes nothing.
-//!
-//! It runs beside writes and compaction: a defect counts only if the index still references the
-//! fragment after the disk has answered.
 
 use futures::future::try_join_all;
 use groupstore_controller::{ClusterMap, ControllerClient};
 use groupstore_storage::ScanMode;
-use groupstore_types::{Chunk, ChunkOwner, ObjectKey, ShardId};
+use groupstore_types::{Chunk, ObjectKey, ShardId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
@@ -85,9 +82,13 @@ pub async fn run_fsck(
         let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
             let page = context.index.scan_page(shard_id, cursor, None).await?;
-            check_chunks(context, &page.chunks, mode, report).await?;
+            let defects = context.find_defects(&page.chunks, mode, |_| true).await?;
             next_cursor = page.next_cursor;
             let mut report = report.lock();
+            for (owner, chunk) in &page.chunks {
+                let defects = chunk.locations.iter().filter_map(|location| defects.get(location));
+                report.add_chunk(&owner.object, chunk, &defects.copied().collect::<Vec<_>>());
+            }
             page.incomplete_objects.iter().for_each(|object| report.add_unreadable(object));
             report.finished_shard_count += u64::from(next_cursor.is_none());
             report_progress(&report);
@@ -96,26 +97,4 @@ pub async fn run_fsck(
     };
     try_join_all(context.index.0.list_shards().map(check_shard)).await?;
     Ok(report.lock().clone())
-}
-
-async fn check_chunks(
-    context: &Context,
-    chunks: &[(ChunkOwner, Chunk)],
-    mode: ScanMode,
-    report: &Mutex<FsckReport>,
-) -> Result {
-    let defects = &context.find_defects(chunks, mode, |_| true).await;
-    let list_defects = |chunk: &Chunk| -> Vec<_> {
-        chunk.locations.iter().filter_map(|location| defects.get(location).copied()).collect()
-    };
-    let checks = chunks.iter().map(|(owner, chunk)| async move {
-        let mut defects = list_defects(chunk);
-        if defects.iter().any(|defect| *defect != Defect::Unreachable) {
-            let current = context.index.find_chunk(owner).await?;
-            defects = current.as_ref().map(list_defects).unwrap_or_default();
-        }
-        report.lock().add_chunk(&owner.object, chunk, &defects);
-        Ok(())
-    });
-    try_join_all(checks).await.map(drop)
 }

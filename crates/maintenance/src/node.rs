@@ -14,7 +14,7 @@ use groupstore_types::{DiskId, NodeId};
 use crate::MaintenanceOptions;
 use crate::context::{Context, Result};
 use crate::disk::DiskWorker;
-use crate::protocol::{GetDiskProgress, ReportDamage, ReportDeadBytes, RequestPass};
+use crate::protocol::{GetDiskProgress, ListErrors, ReportDamage, ReportDeadBytes, RequestPass};
 use crate::shard::supervise_shard;
 
 type Workers = Arc<BTreeMap<DiskId, Arc<DiskWorker>>>;
@@ -94,6 +94,7 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
     router.add_async_handler(
         state,
         |(context, workers), request: Request<RequestPass>| async move {
+            *context.last_repair_error.lock() = None;
             for worker in workers.values() {
                 worker.lock_table(&context).request_pass(request.message.0);
                 worker.schedule_save();
@@ -105,6 +106,10 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
             .iter()
             .map(|(id, worker)| (*id, worker.lock_table(&context).get_progress()))
             .collect()
+    });
+    router.add_async_handler(state, |(context, workers), _: Request<ListErrors>| async move {
+        let errors = workers.values().filter_map(|worker| worker.lock_table(&context).find_error());
+        errors.chain(context.last_repair_error.lock().clone()).collect()
     });
     router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {
         if let Err(error) = context.repair_damage(request.message).await {

@@ -64,6 +64,16 @@ pub struct DiskProgress {
     pub group_count: u64,
     /// The groups that a [`RequestPass`] has yet to finish.
     pub requested_group_count: u64,
-    /// The requested groups whose collection keeps failing. The node's log has the errors.
+    /// The requested groups whose collection keeps failing.
     pub failing_group_count: u64,
+}
+
+/// Returns the node's last failure to repair a chunk, and one failing collection of each disk.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListErrors;
+
+impl Method for ListErrors {
+    const ID: u16 = 0x0505;
+    const LANE: Lane = Lane::Control;
+    type Response = Vec<String>;
 }

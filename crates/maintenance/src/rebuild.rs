@@ -9,8 +9,9 @@ use groupstore_controller::{ClusterMap, DiskState, MapWatch};
 use groupstore_index::maintenance::{Command, Relocation};
 use groupstore_rpc::Client;
 use groupstore_runtime::metrics::get_event_counter;
+use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
-use groupstore_types::{Chunk, ChunkOwner, DiskId};
+use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -25,11 +26,39 @@ pub const MIN_OPERATION_BYTES: u32 = 64 << 10;
 /// A rebuild takes the path of a PUT, so when it is slower than this, PUTs are too, and repair yields.
 const TARGET_LATENCY: Duration = Duration::from_millis(50);
 const TARGET_LATENCY_PER_BYTE: Duration = Duration::from_nanos(20);
+const MAX_REPAIR_ATTEMPTS: usize = 4;
 const MAX_DAMAGE_REPORTS_IN_PROGRESS: usize = 32;
 
 impl Context {
-    /// Success means that the index no longer references the old locations of `fragment_indexes`.
-    pub async fn rebuild_fragments(
+    /// Success means that the index references none of the locations that `is_selected` accepts.
+    /// Compaction may have moved fragments since `chunk` was read, so a failure rereads the row.
+    pub async fn repair_chunk(
+        &self,
+        owner: &ChunkOwner,
+        mut chunk: Chunk,
+        is_selected: impl Fn(&Location) -> bool,
+        excluded_disks: &[DiskId],
+    ) -> Result {
+        for attempt in 1.. {
+            let fragments = (0..).zip(&chunk.locations);
+            let indexes: Vec<_> = fragments
+                .filter_map(|(index, location)| is_selected(location).then_some(index))
+                .collect();
+            if indexes.is_empty() {
+                break;
+            }
+            let rebuild = self.rebuild_fragments(owner, &chunk, &indexes, excluded_disks);
+            let Err(error) = rebuild.await else { break };
+            let Some(current) = self.index.find_chunk(owner).await? else { break };
+            if current == chunk || attempt == MAX_REPAIR_ATTEMPTS {
+                return Err(error);
+            }
+            chunk = current;
+        }
+        Ok(())
+    }
+
+    async fn rebuild_fragments(
         &self,
         owner: &ChunkOwner,
         chunk: &Chunk,
@@ -42,30 +71,30 @@ impl Context {
         if sources.count() < data_count.into() {
             return Err(MaintenanceError::TooFewFragments { data_count });
         }
-        let domain_count = count_active_domains(&map);
+        let is_on_active_disk = |index: &u8| {
+            let disk = map.disks.get(&chunk.locations[usize::from(*index)].disk_id);
+            disk.is_some_and(|disk| disk.state == DiskState::Active)
+        };
         let min_fragment_count = usize::from(chunk.layout.parity_count) + 1;
-        if domain_count < min_fragment_count {
+        if fragment_indexes.iter().all(is_on_active_disk)
+            || has_active_domains(&map, chunk.locations.len())
+        {
+            let write = |deadline| {
+                self.blobs.relocate_fragments(
+                    owner,
+                    chunk,
+                    fragment_indexes,
+                    excluded_disks,
+                    deadline,
+                )
+            };
+            self.replace_chunk(owner, chunk, write).await?;
+        } else if has_active_domains(&map, min_fragment_count) {
+            // The cluster has shrunk. A narrower layout keeps the fault tolerance.
+            self.reencode_chunk(owner, chunk).await?;
+        } else {
             return Err(BlobError::TooFewDomains { fragment_count: min_fragment_count }.into());
         }
-        let cost = chunk.length.clamp(MIN_OPERATION_BYTES, MAX_REBUILD_BYTES_IN_PROGRESS);
-        let _memory = self.rebuild_memory.acquire_many(cost).await;
-        self.repair_pacer.consume_units(cost.into()).await;
-
-        let (blobs, start, deadline) = (&self.blobs, Instant::now(), start_deadline());
-        let relocated = if domain_count < chunk.locations.len() {
-            // The cluster has shrunk. A narrower layout keeps the fault tolerance.
-            let data = blobs.read_range(owner, chunk, 0..chunk.length as usize, deadline).await?;
-            blobs.write_chunk(owner, data, deadline).await?
-        } else {
-            blobs
-                .relocate_fragments(owner, chunk, fragment_indexes, excluded_disks, deadline)
-                .await?
-        };
-        let relocation = Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
-        let shard_id = self.index.0.find_shard(&owner.object);
-        self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await?;
-        let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
-        self.repair_pacer.record_operation(start.elapsed() > target_latency);
         let fragment_count = fragment_indexes.len() as u64;
         get_event_counter("rebuilt_fragments").inc_by(fragment_count);
         get_event_counter("rebuilt_bytes")
@@ -73,31 +102,65 @@ impl Context {
         Ok(())
     }
 
+    /// Re-encodes the chunk if a PUT would now give it more data fragments, and so less overhead.
+    pub async fn widen_chunk(&self, owner: &ChunkOwner, chunk: &Chunk) -> Result {
+        if chunk.layout.data_count < self.blobs.choose_layout(chunk.length as usize).data_count
+            && self.get_map().reclamation_hold.is_none()
+        {
+            self.reencode_chunk(owner, chunk).await?;
+            get_event_counter("widened_chunks").inc();
+        }
+        Ok(())
+    }
+
+    async fn reencode_chunk(&self, owner: &ChunkOwner, chunk: &Chunk) -> Result {
+        let write = |deadline| async move {
+            let data = self.blobs.read_range(owner, chunk, 0..chunk.length as usize, deadline);
+            self.blobs.write_chunk(owner, data.await?, deadline).await
+        };
+        self.replace_chunk(owner, chunk, write).await
+    }
+
+    /// Calls `write` with a deadline, within the repair rate, and commits the chunk that it synced.
+    async fn replace_chunk<F: Future<Output = Result<Chunk, BlobError>>>(
+        &self,
+        owner: &ChunkOwner,
+        chunk: &Chunk,
+        write: impl FnOnce(Instant) -> F,
+    ) -> Result {
+        let cost = chunk.length.clamp(MIN_OPERATION_BYTES, MAX_REBUILD_BYTES_IN_PROGRESS);
+        let _memory = self.rebuild_memory.acquire_many(cost).await;
+        self.repair_pacer.consume_units(cost.into()).await;
+
+        let start = Instant::now();
+        let relocated = write(start_deadline()).await?;
+        let relocation = Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
+        let shard_id = self.index.0.find_shard(&owner.object);
+        self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await?;
+        let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
+        self.repair_pacer.record_operation(start.elapsed() > target_latency);
+        Ok(())
+    }
+
     /// Does nothing unless the fragment is still referenced and is really damaged.
     pub async fn repair_damage(&self, ReportDamage { owner, location }: ReportDamage) -> Result {
         let Some(chunk) = self.index.find_chunk(&owner).await? else { return Ok(()) };
-        let Some(index) = chunk.locations.iter().position(|other| *other == location) else {
-            return Ok(());
-        };
-        let chunks = [(owner, chunk)];
-        if self
-            .find_defects(&chunks, ScanMode::Payloads, |other| *other == location)
-            .await
-            .is_empty()
-        {
+        let (chunks, is_reported) = ([(owner, chunk)], |other: &Location| *other == location);
+        if self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?.is_empty() {
             return Ok(());
         }
-        groupstore_runtime::warn_rate_limited!(
-            ?location,
-            "repairing a fragment that a read found damaged"
-        );
-        self.rebuild_fragments(&chunks[0].0, &chunks[0].1, &[index as u8], &[]).await
+        warn_rate_limited!(?location, "repairing a fragment that a read found damaged");
+        let [(owner, chunk)] = chunks;
+        self.repair_chunk(&owner, chunk, is_reported, &[]).await
     }
 }
 
-fn count_active_domains(map: &ClusterMap) -> usize {
-    let disks = map.disks.values().filter(|disk| disk.state == DiskState::Active);
-    disks.map(|disk| map.get_failure_domain(disk)).collect::<BTreeSet<_>>().len()
+fn has_active_domains(map: &ClusterMap, min_domain_count: usize) -> bool {
+    let mut domains = BTreeSet::new();
+    let mut disks = map.disks.values().filter(|disk| disk.state == DiskState::Active);
+    disks.any(|disk| {
+        domains.insert(map.get_failure_domain(disk)) && domains.len() >= min_domain_count
+    })
 }
 
 /// Returns a handler for `BlobClient::with_damage_handler` that has the fragment's node repair it.

@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 
 use futures::future::{join, join_all, try_join_all};
 use groupstore_controller::{ClusterMap, ControllerClient, NodeEntry, Role};
-use groupstore_index::maintenance::Command;
+use groupstore_index::maintenance::{Command, GroupRanges};
 use groupstore_storage::ScanMode;
 use groupstore_types::{DiskId, NodeId};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::MaintenanceError;
-use crate::context::{MaintenanceIndex, Result, select_disk_ranges, start_deadline};
-use crate::protocol::{DiskProgress, GetDiskProgress, RequestPass};
-use crate::shard::{ShardProgress, Urgency, needs_evacuation};
+use crate::context::{MaintenanceIndex, Result, start_deadline};
+use crate::protocol::{DiskProgress, GetDiskProgress, ListErrors, RequestPass};
+use crate::shard::{SCRUB_REQUEST, ShardProgress, Urgency, needs_evacuation};
 
 #[derive(Debug, Default, Clone, Copy, Serialize)]
 pub struct Progress {
@@ -31,8 +31,10 @@ pub struct MaintenanceStatus {
     pub min_spare_fragment_count: Option<i8>,
     /// The evacuation of lost and draining disks, while there is one.
     pub repair: Option<Progress>,
-    /// The shards that are verifying references after a restart, damage or a requested scrub.
+    /// The shards that are verifying references for a scrub, or after a crash or damage.
     pub verifying_shard_count: u64,
+    /// The verifying shards in which a whole scan has left chunks unverified or unrepaired.
+    pub failing_shard_count: u64,
     pub unreachable_shard_count: u64,
     /// The disks whose nodes answered.
     pub disks: BTreeMap<DiskId, DiskProgress>,
@@ -41,7 +43,11 @@ pub struct MaintenanceStatus {
 impl MaintenanceStatus {
     fn add_shard(&mut self, shard: &ShardProgress, repair: &mut Progress) {
         let checkpoint = &shard.checkpoint;
-        self.verifying_shard_count += u64::from(shard.list_suspect_disks().next().is_some());
+        self.verifying_shard_count += u64::from(
+            shard.list_suspect_disks().next().is_some() || !checkpoint.scrub.is_finished(),
+        );
+        self.failing_shard_count +=
+            u64::from(shard.is_verification_failing() || checkpoint.scrub.is_failing());
         repair.done_count += checkpoint.evacuation.repaired_count;
         repair.remaining_count += checkpoint.evacuation.list_pending().values().sum::<u64>();
         let passes = [&checkpoint.evacuation, &checkpoint.verification, &checkpoint.scrub];
@@ -93,6 +99,15 @@ pub async fn fetch_status(
     status
 }
 
+/// Returns why a pass fails, as far as the storage nodes that answer know.
+pub async fn fetch_errors(controller: &ControllerClient, map: &ClusterMap) -> Vec<String> {
+    let calls = list_up_storage_nodes(map).map(async |(_, node)| {
+        let errors = controller.rpc_client().call(&node.address, &ListErrors, start_deadline());
+        errors.await.into_iter().flatten().map(|error| format!("{}: {error}", node.name))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
 /// Has every storage node that is up collect all its groups. [`ScanMode::Payloads`] makes that a
 /// scrub, in which the shards also verify their references to those nodes.
 pub async fn request_pass(
@@ -108,7 +123,7 @@ pub async fn request_pass(
         .map(|(_, node)| client.call(&node.address, &request, start_deadline()));
     try_join_all(calls).await?;
     if mode == ScanMode::Payloads {
-        let ranges = select_disk_ranges(map, |_, disk| map.nodes[&disk.node_id].is_up);
+        let ranges = GroupRanges([(SCRUB_REQUEST, Default::default())].into());
         let index = MaintenanceIndex(controller.create_index_client(map));
         index.broadcast_command(Command::AddSuspects(ranges)).await?;
     }

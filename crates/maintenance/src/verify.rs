@@ -1,13 +1,16 @@
 //! Asks disks whether the fragments that the index references exist.
+//!
+//! Invariant: a fragment counts as missing or corrupt only if the index still references it after
+//! its disk has answered. Any other may have been deleted or relocated since its row was read.
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use groupstore_storage::ScanMode;
 use groupstore_storage::protocol::{MAX_VERIFY_COUNT, ReadFragment, StorageError};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 
-use crate::context::{Context, find_up_address, start_deadline};
+use crate::context::{Context, Result, find_up_address, start_deadline};
 
 /// Keeps a request that reads payloads within its deadline.
 const MAX_PAYLOADS_PER_REQUEST: usize = 16;
@@ -28,7 +31,7 @@ impl Context {
         chunks: &[(ChunkOwner, Chunk)],
         mode: ScanMode,
         is_selected: impl Fn(&Location) -> bool,
-    ) -> BTreeMap<Location, Defect> {
+    ) -> Result<BTreeMap<Location, Defect>> {
         let mut disks = BTreeMap::<_, Vec<_>>::new();
         for (owner, chunk) in chunks {
             for (index, location) in (0..).zip(&chunk.locations) {
@@ -41,7 +44,20 @@ impl Context {
         let requests = disks
             .into_iter()
             .map(|(disk_id, fragments)| self.verify_disk(disk_id, fragments, mode));
-        join_all(requests).await.into_iter().flatten().collect()
+        let mut defects: BTreeMap<_, _> = join_all(requests).await.into_iter().flatten().collect();
+        let unconfirmed: BTreeMap<_, _> =
+            defects.extract_if(.., |_, defect| *defect != Defect::Unreachable).collect();
+        let mut lookups = Vec::new();
+        for (owner, chunk) in chunks {
+            if chunk.locations.iter().any(|location| unconfirmed.contains_key(location)) {
+                lookups.push(self.index.find_chunk(owner));
+            }
+        }
+        let current_chunks = try_join_all(lookups).await?.into_iter().flatten();
+        for location in current_chunks.flat_map(|chunk| chunk.locations) {
+            defects.extend(unconfirmed.get_key_value(&location));
+        }
+        Ok(defects)
     }
 
     async fn verify_disk(

@@ -8,7 +8,9 @@ use groupstore_controller::ClusterMap;
 use groupstore_controller::catalog::{self, BucketSummary};
 use groupstore_controller::protocol::Query;
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
-use groupstore_maintenance::{MaintenanceStatus, fetch_status, request_pass};
+use groupstore_maintenance::{
+    MaintenanceError, MaintenanceStatus, fetch_errors, fetch_status, request_pass,
+};
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -18,6 +20,8 @@ use super::ClusterOptions;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A pass that has been failing for this long ends the command.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -138,18 +142,30 @@ fn sum_allocated_bytes(status: &MaintenanceStatus) -> ByteSize {
     ByteSize(status.disks.values().map(|disk| disk.allocated_bytes).sum())
 }
 
-/// Fails unless every disk in service has reported success.
-fn check_all_finished(map: &ClusterMap, status: &MaintenanceStatus) -> anyhow::Result<()> {
+/// Returns what keeps the pass from finishing.
+fn find_failure(map: &ClusterMap, status: &MaintenanceStatus, mode: ScanMode) -> Option<String> {
+    let group_count: u64 = status.disks.values().map(|disk| disk.failing_group_count).sum();
+    let shard_count = status.failing_shard_count;
+    if let Some(reason) = &map.reclamation_hold {
+        Some(MaintenanceError::ReclamationHeld(reason.clone()).to_string())
+    } else if let count @ 1.. = status.unreachable_shard_count {
+        Some(format!("{count} shards do not answer; see `groupstore status`"))
+    } else if group_count > 0 || (mode == ScanMode::Payloads && shard_count > 0) {
+        Some(format!(
+            "the pass keeps failing in {group_count} groups and {shard_count} shards; see \
+             `groupstore status` and `groupstore admin fsck --read-data`"
+        ))
+    } else {
+        None
+    }
+}
+
+fn check_all_disks_answered(map: &ClusterMap, status: &MaintenanceStatus) -> anyhow::Result<()> {
     for (disk_id, disk) in &map.disks {
-        let name = &map.nodes[&disk.node_id].name;
-        anyhow::ensure!(
-            status.disks.get(disk_id).is_none_or(|progress| progress.failing_group_count == 0),
-            "the pass keeps failing on disk {disk_id} of node {name}; see that node's log and \
-             `groupstore admin fsck --read-data`"
-        );
         anyhow::ensure!(
             status.disks.contains_key(disk_id) || !disk.provides_redundancy(),
-            "the pass is incomplete: node {name} did not answer; repeat it when the node is up"
+            "the pass is incomplete: node {} did not answer; repeat it when the node is up",
+            map.nodes[&disk.node_id].name
         );
     }
     Ok(())
@@ -166,25 +182,24 @@ impl PassOptions {
             return Ok(());
         }
         let (progress, mut total_count) = (create_progress_bar(0, "groups")?, 0);
+        let (maps, mut failing_since) = (controller.watch_map(map.clone()), None);
         let status = loop {
             let status = fetch_progress().await;
             let group_count: u64 =
                 status.disks.values().map(|disk| disk.requested_group_count).sum();
             let shard_count = status.verifying_shard_count + status.unreachable_shard_count;
-            if status
-                .disks
-                .values()
-                .all(|disk| disk.requested_group_count == disk.failing_group_count)
-            {
-                check_all_finished(&map, &status)?;
+            if group_count == 0 {
+                check_all_disks_answered(&map, &status)?;
                 if mode == ScanMode::Headers || shard_count == 0 {
                     break status;
                 }
             }
-            anyhow::ensure!(
-                mode == ScanMode::Headers || status.min_spare_fragment_count.unwrap_or(0) >= 0,
-                "some objects cannot be repaired; `groupstore admin fsck` lists them"
-            );
+            let failure = find_failure(&maps.borrow(), &status, mode);
+            failing_since = failure.as_ref().and(failing_since.or(Some(Instant::now())));
+            if failing_since.is_some_and(|time| time.elapsed() >= FAILURE_TIMEOUT) {
+                let lines = failure.into_iter().chain(fetch_errors(&controller, &map).await);
+                anyhow::bail!(lines.collect::<Vec<_>>().join("\n"));
+            }
             total_count = group_count.max(total_count);
             progress.set_length(total_count);
             progress.set_position(total_count - group_count);

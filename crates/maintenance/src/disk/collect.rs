@@ -186,20 +186,21 @@ impl Collection<'_> {
                 }
             }
         }
-        if self.is_damage_unreferenced(&reader.damage).await? {
-            survey.dead_extents.extend(reader.damage);
-            survey.dead_extents.sort_by_key(|extent| extent.start);
-        } else {
-            survey.damage_error.get_or_insert(MaintenanceError::DamageNotRepaired);
+        match self.check_damage_unreferenced(&reader.damage).await {
+            Ok(()) => {
+                survey.dead_extents.extend(reader.damage);
+                survey.dead_extents.sort_by_key(|extent| extent.start);
+            }
+            Err(error) => survey.damage_error = survey.damage_error.or(Some(error)),
         }
         Ok(survey)
     }
 
     /// Damaged bytes name no owner, so only a scan of every shard can find references to them.
-    async fn is_damage_unreferenced(&self, damage: &Vec<Extent>) -> Result<bool> {
+    async fn check_damage_unreferenced(&self, damage: &Vec<Extent>) -> Result {
         let (index, reported) = (&self.context.index, &self.worker.reported_damage);
         if damage.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         if reported.lock().get(&self.group_id) != Some(damage) {
             tracing::warn!(%self.disk_id, ?self.group_id, first_range = ?damage[0], "torn or corrupt bytes");
@@ -208,13 +209,15 @@ impl Collection<'_> {
                 .await?;
             reported.lock().insert(self.group_id, damage.clone());
         }
-        let shards = ShardProgress::fetch_all(index).await?;
-        let is_verified =
-            shards.iter().flat_map(ShardProgress::list_suspect_disks).all(|id| *id != self.disk_id);
-        if is_verified {
-            reported.lock().remove(&self.group_id);
+        let mut shards = ShardProgress::fetch_all(index).await?;
+        shards.retain(|shard| shard.list_suspect_disks().any(|id| *id == self.disk_id));
+        if shards.iter().any(ShardProgress::is_verification_failing) {
+            return Err(MaintenanceError::DamageNotRepaired);
+        } else if !shards.is_empty() {
+            return Err(MaintenanceError::DamageNotVerified);
         }
-        Ok(is_verified)
+        reported.lock().remove(&self.group_id);
+        Ok(())
     }
 
     /// Returns the verdicts in file order.
@@ -275,7 +278,7 @@ impl Collection<'_> {
         }
         match reader.damage.iter().all(|range| survey.dead_extents.contains(range)) {
             true => Ok(()),
-            false => Err(MaintenanceError::DamageNotRepaired),
+            false => Err(MaintenanceError::DamageNotVerified),
         }
     }
 
@@ -319,10 +322,8 @@ impl Collection<'_> {
     ) -> Result<Option<Relocation>> {
         let (header, volume) = (&record.header, &self.worker.volume);
         let Some(payload) = record.payload.clone() else {
-            let indexes = [header.fragment_index];
-            self.context
-                .rebuild_fragments(&header.owner, &expected, &indexes, excluded_disks)
-                .await?;
+            let is_selected = |location: &_| *location == record.location;
+            self.context.repair_chunk(&header.owner, expected, is_selected, excluded_disks).await?;
             return Ok(None);
         };
         self.worker.copied_bytes.inc_by(payload.len() as u64);

@@ -47,8 +47,9 @@ pub struct Group {
     retry_at: Option<Instant>,
     #[serde(skip)]
     failure_count: u32,
+    /// Present while its collection keeps failing.
     #[serde(skip)]
-    is_failing: bool,
+    error: Option<String>,
     #[serde(skip)]
     is_running: bool,
 }
@@ -161,7 +162,7 @@ impl GroupTable {
     pub fn request_pass(&mut self, mode: ScanMode) {
         self.request_count += 1;
         for group in self.groups.values_mut() {
-            (group.retry_at, group.failure_count, group.is_failing) = (None, 0, false);
+            (group.retry_at, group.failure_count, group.error) = (None, 0, None);
             if group.requested_mode != Some(ScanMode::Payloads) {
                 group.requested_mode = Some(mode);
             }
@@ -176,10 +177,14 @@ impl GroupTable {
             progress.group_count += 1;
             if group.requested_mode.is_some() {
                 progress.requested_group_count += 1;
-                progress.failing_group_count += u64::from(group.is_failing);
+                progress.failing_group_count += u64::from(group.error.is_some());
             }
         }
         progress
+    }
+
+    pub fn find_error(&self) -> Option<String> {
+        self.groups.values().find_map(|group| group.error.clone())
     }
 
     fn list_idle_groups(&self) -> impl Iterator<Item = (GroupId, &Group)> {
@@ -284,7 +289,7 @@ impl GroupTable {
         let group = self.insert_group(job.group_id, job.start_unix_ms);
         group.dead_bytes = group.dead_bytes.saturating_sub(job.hinted_bytes);
         group.allocated_bytes = status.allocated_bytes;
-        (group.is_running, group.is_failing, group.failure_count) = (false, false, 0);
+        (group.is_running, group.error, group.failure_count) = (false, None, 0);
         if job.offsets.is_empty() {
             group.collected_unix_ms = job.start_unix_ms;
             // An empty group stays open.
@@ -303,7 +308,8 @@ impl GroupTable {
         group.is_running = false;
         group.retry_at = Some(Instant::now() + options.compute_retry_delay(group.failure_count));
         group.failure_count += 1;
-        let is_waiting = matches!(error, MaintenanceError::DamageNotRepaired);
-        group.is_failing = group.failure_count >= MIN_REPORTED_FAILURE_COUNT && !is_waiting;
+        let is_waiting = matches!(error, MaintenanceError::DamageNotVerified);
+        group.error = (group.failure_count >= MIN_REPORTED_FAILURE_COUNT && !is_waiting)
+            .then(|| format!("cannot collect {:?}: {error}", job.group_id));
     }
 }

@@ -3,25 +3,31 @@
 //! Shards are divided among the storage nodes that are up. A worker keeps its progress in the
 //! shard, so any node can resume it. Two workers for one shard only repeat work.
 
+mod page;
 mod pass;
 mod releases;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use groupstore_controller::protocol::Command as ControllerCommand;
 use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
 use groupstore_index::maintenance::{Command, GroupRanges, Query, RepairState};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, NodeId, ShardId, codec};
-pub use pass::Urgency;
-use pass::{Goal, Pass};
+use page::Goal;
+pub use page::Urgency;
+use pass::Pass;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::context::{Context, MaintenanceIndex, Result, select_disk_ranges, start_deadline};
 use crate::status::list_up_storage_nodes;
+
+/// No disk has this ID. As a suspect it requests a scrub, which has a pass of its own because it
+/// can take days, and the repair of a rolled-back disk must not wait for it.
+pub const SCRUB_REQUEST: DiskId = DiskId(0);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -58,6 +64,11 @@ impl ShardProgress {
     /// The disks with suspect groups whose verification has not finished.
     pub fn list_suspect_disks(&self) -> impl Iterator<Item = &DiskId> {
         self.stored.suspects.0.keys().chain(self.checkpoint.verification.ranges.0.keys())
+    }
+
+    /// Whether the verification has failed, and no new suspects will start it over.
+    pub fn is_verification_failing(&self) -> bool {
+        self.stored.suspects.0.is_empty() && self.checkpoint.verification.is_failing()
     }
 
     fn is_evacuated(&self, disk_id: DiskId, disk: &DiskEntry) -> bool {
@@ -103,7 +114,7 @@ impl Worker<'_> {
         }
     }
 
-    /// Loads the state, works for about two poll intervals, and saves the progress.
+    /// Loads the state, works for about four poll intervals, and saves the progress.
     async fn run_round(&mut self) -> Result {
         let (context, shard_id) = (self.context, self.shard_id);
         let latest = ShardProgress::fetch(&context.index, shard_id).await?;
@@ -115,8 +126,8 @@ impl Worker<'_> {
         self.plan_evacuation().await?;
         self.plan_verification().await?;
 
-        let end = Instant::now() + context.options.poll_interval * 2;
-        while self.run_pages().await? && Instant::now() < end {}
+        let end = Instant::now() + context.options.poll_interval * 4;
+        while self.run_passes(end).await? && Instant::now() < end {}
         self.save_checkpoint(GroupRanges::default()).await?;
         if shard_id == ShardId(0) {
             self.report_evacuated_disks().await?;
@@ -146,43 +157,59 @@ impl Worker<'_> {
 
     async fn plan_verification(&mut self) -> Result {
         let (checkpoint, now_ms) = (&mut self.progress.checkpoint, self.context.get_unix_time_ms());
+        let mut suspects = self.progress.stored.suspects.clone();
+        let mut taken = GroupRanges(suspects.0.remove_entry(&SCRUB_REQUEST).into_iter().collect());
+        let is_requested = !taken.0.is_empty();
         let scrub_start_ms = checkpoint.scrub_start_unix_ms.get_or_insert(now_ms);
-        if checkpoint.scrub.is_between_scans()
-            && u128::from(now_ms.abs_diff(*scrub_start_ms))
-                >= self.context.options.scrub_period.as_millis()
-        {
+        let is_due = u128::from(now_ms.abs_diff(*scrub_start_ms))
+            >= self.context.options.scrub_period.as_millis();
+        if is_requested || (is_due && checkpoint.scrub.is_between_scans()) {
             *scrub_start_ms = now_ms;
-            checkpoint.scrub = Pass::new(select_disk_ranges(&self.context.get_map(), |_, _| true));
+            let map = self.context.get_map();
+            checkpoint.scrub = Pass::new(select_disk_ranges(&map, |_, disk| {
+                !is_requested || map.is_disk_available(disk)
+            }));
         }
-        let suspects = self.progress.stored.suspects.clone();
         if checkpoint.verification.is_between_scans() && !suspects.0.is_empty() {
             let mut ranges = suspects.clone();
             ranges.merge_ranges(checkpoint.verification.ranges.clone());
             checkpoint.verification = Pass::new(ranges);
+            taken.merge_ranges(suspects);
+        }
+        if !taken.0.is_empty() {
             // Before the scan starts, so that a suspect that is reported again during it is kept.
-            self.save_checkpoint(suspects).await?;
+            self.save_checkpoint(taken).await?;
         }
         Ok(())
     }
 
-    /// Advances each runnable pass by a page, and returns whether there was one.
-    async fn run_pages(&mut self) -> Result<bool> {
+    /// Advances each runnable pass, and returns whether there was one.
+    async fn run_passes(&mut self, end: Instant) -> Result<bool> {
         let (context, shard_id, map) = (self.context, self.shard_id, self.context.get_map());
         let Checkpoint { evacuation, verification, scrub, evacuated_incarnations, .. } =
             &mut self.progress.checkpoint;
         let is_evacuating = evacuation.is_runnable(&map);
-        if is_evacuating {
-            for (disk_id, range) in evacuation.run_page(context, shard_id, Goal::Evacuate).await?.0
-            {
-                evacuated_incarnations.insert(disk_id, range.end.incarnation - 1);
+        let evacuate = async {
+            if is_evacuating {
+                let finished = evacuation.run_pages(context, shard_id, Goal::Evacuate, end).await?;
+                for (disk_id, range) in finished.0 {
+                    evacuated_incarnations.insert(disk_id, range.end.incarnation - 1);
+                }
             }
-        }
-        let pass =
-            if is_evacuating || verification.is_runnable(&map) { verification } else { scrub };
+            Result::<()>::Ok(())
+        };
+        let (pass, goal) = match is_evacuating || verification.is_runnable(&map) {
+            true => (verification, Goal::Verify),
+            false => (scrub, Goal::Scrub),
+        };
         let is_verifying = pass.is_runnable(&map);
-        if is_verifying {
-            pass.run_page(context, shard_id, Goal::Verify).await?;
-        }
+        let verify = async {
+            if is_verifying {
+                pass.run_pages(context, shard_id, goal, end).await?;
+            }
+            Ok(())
+        };
+        try_join(evacuate, verify).await?;
         Ok(is_evacuating || is_verifying)
     }
 

@@ -6,43 +6,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::pin::pin;
 
-use futures::future::join_all;
-use groupstore_controller::{ClusterMap, DiskEntry};
+use futures::TryStreamExt;
+use futures::stream::try_unfold;
+use groupstore_controller::ClusterMap;
 use groupstore_index::maintenance::GroupRanges;
-use groupstore_runtime::warn_rate_limited;
-use groupstore_storage::ScanMode;
-use groupstore_types::{Chunk, DiskId, Location, ShardId};
+use groupstore_types::{DiskId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::context::{Context, Result};
-use crate::rebuild::MIN_OPERATION_BYTES;
-use crate::verify::Defect;
+use super::page::{Goal, PageRepair, Urgency};
+use crate::context::{Context, Result, SCAN_DELAY_PER_ROW};
 
 /// The first scan of an evacuation only counts, so that progress has a total. Past this many rows
 /// the count takes too long, and it also repairs the chunks that have no spare fragment.
 const MAX_COUNT_ONLY_ROWS: u64 = 1_000_000;
-
-/// Chunks are repaired in this order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Urgency {
-    Degraded {
-        spare_fragment_count: u8,
-    },
-    /// Fully redundant, with a fragment on a draining disk.
-    Draining,
-    /// Repairable only if a lost disk still answers.
-    Unreadable,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Goal {
-    /// Removes every reference into the ranges.
-    Evacuate,
-    /// Repairs the references into the ranges whose fragments are missing.
-    Verify,
-}
+/// The next page keeps the pacer busy while the last repairs of a page commit.
+const CONCURRENT_PAGE_COUNT: usize = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Pass {
@@ -50,8 +31,10 @@ pub struct Pass {
     pub ranges: GroupRanges,
     pub repaired_count: u64,
     cursor: Vec<u8>,
+    /// By the current scan.
     visited_row_count: u64,
-    /// The current scan of an evacuation defers the chunks that are less urgent than this.
+    /// The current scan of an evacuation defers the chunks that are less urgent than this. For a
+    /// verification, it is `None` exactly during the first scan.
     max_urgency: Option<Urgency>,
     /// The chunks that the previous scan deferred and this one has not repaired yet.
     backlog: BTreeMap<Urgency, u64>,
@@ -81,6 +64,11 @@ impl Pass {
         self.cursor.is_empty()
     }
 
+    /// Whether a whole scan of this verification has left chunks unverified or unrepaired.
+    pub fn is_failing(&self) -> bool {
+        !self.is_finished() && self.max_urgency.is_some()
+    }
+
     pub fn is_runnable(&self, map: &ClusterMap) -> bool {
         let is_over =
             |backoff: &Backoff| backoff.end <= Instant::now() || backoff.map_version != map.version;
@@ -98,98 +86,65 @@ impl Pass {
         pending
     }
 
-    /// Processes one page. Returns the ranges that are thereby finished.
-    pub async fn run_page(
+    /// Processes at least one page, and continues until `end` or the end of the scan. Returns the
+    /// ranges that are thereby finished.
+    pub async fn run_pages(
         &mut self,
         context: &Context,
         shard_id: ShardId,
         goal: Goal,
+        end: Instant,
     ) -> Result<GroupRanges> {
-        let ranges = &self.ranges;
-        let page =
-            context.index.scan_page(shard_id, self.cursor.clone(), Some(ranges.clone())).await?;
-        self.visited_row_count += page.visited_row_count;
-        let mut defects = BTreeMap::new();
-        if goal == Goal::Verify {
-            let locations = page.chunks.iter().flat_map(|(_, chunk)| &chunk.locations);
-            let count = locations.filter(|location| ranges.contains(location)).count() as u64;
-            context.repair_pacer.consume_units(count * u64::from(MIN_OPERATION_BYTES)).await;
-            let is_selected = |location: &Location| ranges.contains(location);
-            defects = context.find_defects(&page.chunks, ScanMode::Headers, is_selected).await;
-            self.max_urgency = Some(Urgency::Unreadable);
-        } else if self.visited_row_count > MAX_COUNT_ONLY_ROWS {
+        if goal == Goal::Evacuate && self.visited_row_count > MAX_COUNT_ONLY_ROWS {
             self.max_urgency.get_or_insert(Urgency::Degraded { spare_fragment_count: 0 });
         }
-        for (location, _) in defects.extract_if(.., |_, defect| *defect == Defect::Unreachable) {
-            self.unfinished_disks.insert(location.disk_id);
-        }
-
-        let (map, mut repairs) = (context.get_map(), Vec::new());
-        for (owner, chunk) in &page.chunks {
-            let must_move = |location: &_| goal == Goal::Evacuate && ranges.contains(location);
-            let Some((urgency, indexes)) = plan_repair(&map, chunk, &defects, must_move) else {
-                continue;
-            };
-            let is_due = Some(urgency) <= self.max_urgency;
-            repairs.push(async move {
-                let log_error = |error| warn_rate_limited!(?owner, %error, "cannot repair a chunk");
-                let rebuild = context.rebuild_fragments(owner, chunk, &indexes, &[]);
-                (chunk, urgency, is_due && rebuild.await.map_err(log_error).is_ok())
-            });
-        }
-        for (chunk, urgency, is_repaired) in join_all(repairs).await {
-            if is_repaired {
+        let (ranges, map_version) = (&self.ranges.clone(), context.get_map().version);
+        let repair = PageRepair { context, goal, ranges, max_urgency: self.max_urgency };
+        let pages = try_unfold(Some(self.cursor.clone()), |cursor| async move {
+            let Some(cursor) = cursor else { return Ok(None) };
+            let page = context.index.scan_page(shard_id, cursor, Some(ranges.clone())).await?;
+            let next_cursor = page.next_cursor.clone().filter(|_| Instant::now() < end);
+            Ok(Some((page, next_cursor)))
+        });
+        let mut outcomes =
+            pin!(pages.map_ok(|page| repair.repair_page(page)).try_buffered(CONCURRENT_PAGE_COUNT));
+        while let Some((page, outcome)) = outcomes.try_next().await? {
+            for urgency in outcome.repaired {
                 self.repaired_count += 1;
                 self.backlog.entry(urgency).and_modify(|count| *count = count.saturating_sub(1));
-            } else {
-                *self.deferred.entry(urgency).or_default() += 1;
-                self.unfinished_disks
-                    .extend(chunk.locations.iter().map(|location| location.disk_id));
             }
+            for urgency in outcome.deferred {
+                *self.deferred.entry(urgency).or_default() += 1;
+            }
+            self.unfinished_disks.extend(outcome.unfinished_disks);
+            self.visited_row_count += page.visited_row_count;
+            self.cursor = page.next_cursor.unwrap_or_default();
         }
-        self.cursor = page.next_cursor.unwrap_or_default();
         Ok(if self.is_between_scans() {
-            self.finish_scan(context, &map)
+            self.finish_scan(context, map_version)
         } else {
             GroupRanges::default()
         })
     }
 
-    fn finish_scan(&mut self, context: &Context, map: &ClusterMap) -> GroupRanges {
+    fn finish_scan(&mut self, context: &Context, map_version: u64) -> GroupRanges {
         self.backlog = take(&mut self.deferred);
+        let scan_duration = SCAN_DELAY_PER_ROW.mul_f64(take(&mut self.visited_row_count) as f64);
         let next_urgency = self.backlog.keys().find(|urgency| Some(**urgency) > self.max_urgency);
         if next_urgency.is_none() {
             let failure_count =
                 self.backoff.as_ref().map_or(0, |backoff| backoff.failure_count + 1);
-            let end = Instant::now() + context.options.compute_retry_delay(failure_count);
-            self.backoff = Some(Backoff { failure_count, end, map_version: map.version });
+            // Redundancy is reduced meanwhile, so the delay grows only as far as a scan is costly.
+            let max_delay = context.options.compute_retry_delay(4) + 4 * scan_duration;
+            let delay = context.options.compute_retry_delay(failure_count).min(max_delay);
+            self.backoff =
+                Some(Backoff { failure_count, end: Instant::now() + delay, map_version });
         }
-        self.max_urgency = next_urgency.or(self.backlog.keys().next()).copied();
+        let max_urgency = next_urgency.or(self.backlog.keys().next());
+        self.max_urgency = Some(*max_urgency.unwrap_or(&Urgency::Unreadable));
         let unfinished = take(&mut self.unfinished_disks);
         GroupRanges(
             self.ranges.0.extract_if(.., |disk_id, _| !unfinished.contains(disk_id)).collect(),
         )
     }
-}
-
-/// Returns the chunk's urgency and the indexes of the fragments to rebuild, if there are any.
-fn plan_repair(
-    map: &ClusterMap,
-    chunk: &Chunk,
-    defects: &BTreeMap<Location, Defect>,
-    must_move: impl Fn(&Location) -> bool,
-) -> Option<(Urgency, Vec<u8>)> {
-    let (mut indexes, mut lost_count) = (Vec::new(), 0);
-    for (index, location) in (0..).zip(&chunk.locations) {
-        let is_lost = defects.contains_key(location)
-            || !map.disks.get(&location.disk_id).is_some_and(DiskEntry::provides_redundancy);
-        lost_count += u8::from(is_lost);
-        indexes.extend((is_lost || must_move(location)).then_some(index));
-    }
-    let urgency = match chunk.layout.parity_count.checked_sub(lost_count) {
-        _ if lost_count == 0 => Urgency::Draining,
-        Some(spare_fragment_count) => Urgency::Degraded { spare_fragment_count },
-        None => Urgency::Unreadable,
-    };
-    (!indexes.is_empty()).then_some((urgency, indexes))
 }

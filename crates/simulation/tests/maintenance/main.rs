@@ -3,3 +3,4 @@
 mod harness;
 mod reclamation;
 mod repair;
+mod restart;

@@ -5,6 +5,7 @@ use groupstore_controller::{DiskState, MapChange};
 use groupstore_index::maintenance::{self, Relocation};
 use groupstore_index::protocol::{Command, Receipt, Rejection};
 use groupstore_maintenance::MaintenanceOptions;
+use groupstore_storage::ScanMode;
 
 use crate::harness::{Body, Cluster, create_options, start_deadline};
 
@@ -119,6 +120,20 @@ fn periodic_scrub_repairs_bit_rot_and_removed_files() {
     cluster.hosts.cut_power(1);
     cluster.hosts.start_node(1);
     cluster.wait_until(|| cluster.fetch_status().disks.len() == 5);
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn scrub_widens_chunks_that_were_written_while_few_domains_existed() {
+    let cluster = Cluster::start(6, 3, 4, create_options());
+    let bodies = cluster.put_objects(20, 8000);
+    assert_eq!(cluster.run_fsck().fragment_bytes, 20 * 8000 * 3);
+    (3..7).for_each(|index| cluster.hosts.start_node(index));
+    cluster.hosts.advance_time(2000);
+    cluster.request_pass(ScanMode::Payloads);
+    cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
+    assert_eq!(cluster.run_fsck().fragment_bytes, 20 * 8000 * 6 / 4);
+    cluster.collect_all_groups();
     cluster.assert_intact(&bodies);
 }
 

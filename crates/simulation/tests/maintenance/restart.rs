@@ -1,0 +1,72 @@
+use groupstore_maintenance::MaintenanceOptions;
+use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
+use groupstore_storage::ScanMode;
+
+use crate::harness::{Cluster, create_options};
+
+fn restart_with_disk(cluster: &mut Cluster, disk: SimulatedDisk) {
+    cluster.hosts.cut_power(2);
+    cluster.hosts.disks[2] = disk;
+    cluster.hosts.start_node(2);
+}
+
+#[test]
+fn rolled_back_disk_is_repaired_before_a_running_scrub_ends() {
+    let options = MaintenanceOptions { repair_bytes_per_second: 32 << 20, ..create_options() };
+    let mut cluster = Cluster::start(3, 3, 1, options);
+    cluster.put_objects(3000, 200);
+    cluster.request_pass(ScanMode::Payloads);
+    cluster.hosts.advance_time(3000);
+    let snapshot = cluster.hosts.disks[2].take_snapshot();
+    let bodies = cluster.put_objects(20, 200);
+    restart_with_disk(&mut cluster, snapshot);
+    for body in bodies {
+        cluster.wait_until(|| cluster.hosts.run(cluster.find_chunk(&body.owner)) != body.chunk);
+    }
+    cluster.hosts.advance_time(1000);
+    assert_eq!(cluster.fetch_status().verifying_shard_count, 2);
+}
+
+#[test]
+fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
+    // At this rate a page waits for seconds between its scan and its verification.
+    let options = MaintenanceOptions { repair_bytes_per_second: 8 << 20, ..create_options() };
+    let cluster = Cluster::start(1, 3, 1, options);
+    let (mut live, mut deleted) = (Vec::new(), Vec::new());
+    for bodies in cluster.put_objects(700, 20).chunks(35) {
+        live.push(bodies[0].clone());
+        deleted.extend_from_slice(&bodies[1..]);
+    }
+    cluster.hosts.cut_power(2);
+    cluster.hosts.start_node(2);
+    cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 2);
+    cluster.hosts.advance_time(150);
+    cluster.delete_objects(&deleted);
+    cluster.request_pass(ScanMode::Headers);
+    cluster.wait_until(|| {
+        let status = cluster.fetch_status();
+        assert_eq!(status.degraded_chunk_count, 0);
+        status.verifying_shard_count == 0
+    });
+    assert!(!cluster.has_remains(&deleted), "the verification ended before the collection");
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn rolled_back_disk_is_repaired_soon_after_a_long_series_of_failed_scans() {
+    let mut cluster = Cluster::start_replicated(2, 3);
+    let snapshot = cluster.hosts.disks[2].take_snapshot();
+    let bodies = cluster.put_objects(4, 1000);
+    restart_with_disk(&mut cluster, snapshot);
+    let set_source_error_probability = |error_probability| {
+        for disk in &cluster.hosts.disks[..2] {
+            disk.set_condition(DiskCondition { error_probability, ..Default::default() });
+        }
+    };
+    set_source_error_probability(1.0);
+    cluster.hosts.advance_time(80_000);
+    assert_eq!(cluster.fetch_status().degraded_chunk_count, 4);
+    set_source_error_probability(0.0);
+    cluster.hosts.advance_time(3000);
+    cluster.assert_intact(&bodies);
+}
