@@ -1,16 +1,19 @@
 import contextlib
 import json
+import os
 import random
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, is_running, wait_until
 from s3_clients import create_client, read_object
 
 BUCKET = "photos"
+REBUILT_METRIC = 'groupstore_events_total{event="rebuilt_fragments"}'
 # Replicated, erasure-coded, and several chunks.
 SIZES = [3000, 200 << 10] * 20 + [9 << 20]
 
@@ -120,21 +123,20 @@ def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_pa
         assert "fsck" in cluster.run_admin("scrub").stderr
 
 
-@pytest.mark.parametrize("command", ["scrub", "reclaim"])
-def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path, command):
-    with PopulatedCluster(tmp_path, 3, repair_delay="1s") as cluster:
+def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path):
+    with PopulatedCluster(tmp_path, 3, repair_delay="1s") as cluster, ThreadPoolExecutor() as pool:
         node = cluster.list_nodes("storage")[0]
         cluster.kill_nodes([node])
         shutil.rmtree(node["data_directory"])
         wait_until(lambda: '"lost"' in cluster.check_admin("show-map"))
         cluster.corrupt_fragments("first/0", relative_offset=-10)
-        cluster.check_admin(command)
+        list(pool.map(cluster.check_admin, ["scrub", "reclaim"]))
         assert cluster.run_fsck()["corrupt_fragment_count"] == 0
 
         cluster.corrupt_fragments("first/2", copy_count=None, relative_offset=-10)
-        result = cluster.run_admin(command)
-        assert result.returncode != 0
-        assert 'cannot repair key="first/2"' in result.stderr
+        for result in pool.map(cluster.run_admin, ["scrub", "reclaim"]):
+            assert result.returncode != 0
+            assert 'cannot repair key="first/2"' in result.stderr
 
 
 def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
@@ -148,10 +150,23 @@ def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
         (tmp_path / "snapshot").rename(directory)
         cluster.restart_node(node)
         wait_until(cluster.is_fully_redundant)
-        metric = 'groupstore_events_total{event="rebuilt_fragments"}'
-        assert 0 < cluster.sum_metrics("storage")[metric] < cluster.run_fsck()["chunk_count"]
+        assert (
+            0 < cluster.sum_metrics("storage")[REBUILT_METRIC] < cluster.run_fsck()["chunk_count"]
+        )
         cluster.kill_nodes(cluster.list_nodes("storage")[1:])
         cluster.verify_objects()
+
+
+def test_brief_restart_records_its_shutdown_and_rebuilds_nothing(tmp_path):
+    with PopulatedCluster(tmp_path, 4) as cluster:
+        node = cluster.list_nodes("storage")[0]
+        os.kill(node["pid"], signal.SIGTERM)
+        wait_until(lambda: not is_running(node["pid"]))
+        assert Path(node["data_directory"], "shutdown").exists()
+        wait_until(lambda: '"is_up": false' in cluster.check_admin("show-map"))
+        cluster.restart_node(node)
+        wait_until(cluster.is_fully_redundant)
+        assert cluster.sum_metrics("storage")[REBUILT_METRIC] == 0
 
 
 @pytest.mark.parametrize("erasure_period", ["7d", "10s"])

@@ -17,7 +17,7 @@ mod status;
 mod verify;
 
 pub use context::MaintenanceError;
-pub use node::start_storage_node;
+pub use node::{StorageNode, start_storage_node};
 pub use options::MaintenanceOptions;
 pub use rebuild::create_damage_handler;
 pub use status::{MaintenanceStatus, Progress, fetch_errors, fetch_status, request_pass};

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use groupstore_commit_log::Disk;
 use groupstore_controller::{ControllerClient, ControllerError, DiskReport, NodeDescriptor};
 use groupstore_rpc::{Request, Router};
 use groupstore_runtime::warn_rate_limited;
-use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_storage::{VolumeOptions, add_storage_handlers};
 use groupstore_types::{DiskId, NodeId};
+use tokio::time::timeout;
 
 use crate::MaintenanceOptions;
 use crate::context::{Context, Result};
@@ -17,7 +20,25 @@ use crate::disk::DiskWorker;
 use crate::protocol::{GetDiskProgress, ListErrors, ReportDamage, ReportDeadBytes, RequestPass};
 use crate::shard::supervise_shard;
 
+/// A stuck disk must not keep the process from exiting.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
 type Workers = Arc<BTreeMap<DiskId, Arc<DiskWorker>>>;
+
+pub struct StorageNode(Workers);
+
+impl StorageNode {
+    /// Stops acknowledging appends and records that on each disk. The caller then exits.
+    pub async fn shut_down(self) {
+        let shutdowns = self.0.iter().map(async |(disk_id, worker)| {
+            let result = timeout(SHUTDOWN_TIMEOUT, worker.record_shutdown()).await;
+            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!(%disk_id, %error, "cannot record the shutdown; the next start scans the index");
+            }
+        });
+        join_all(shutdowns).await;
+    }
+}
 
 /// Registers the node, opens `disks` (each with its directory ID), adds every storage and
 /// maintenance handler to `router`, and spawns the heartbeats and the workers. Fails if no disk opens.
@@ -31,7 +52,7 @@ pub async fn start_storage_node(
     volume_options: VolumeOptions,
     options: MaintenanceOptions,
     router: &mut Router,
-) -> Result<Vec<Arc<Volume>>> {
+) -> Result<StorageNode> {
     let directory_ids = disks.iter().map(|(directory_id, _)| *directory_id).collect();
     let registration = controller.register_node(node_id, descriptor, directory_ids);
     let map = registration.await.map_err(ControllerError::from)?;
@@ -74,10 +95,9 @@ pub async fn start_storage_node(
     for shard_id in context.index.0.list_shards() {
         tokio::spawn(supervise_shard(context.clone(), node_id, shard_id));
     }
-    let volumes: Vec<_> = workers.values().map(|worker| worker.volume.clone()).collect();
-    add_storage_handlers(router, volumes.clone());
-    add_maintenance_handlers(router, &(context, workers));
-    Ok(volumes)
+    add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
+    add_maintenance_handlers(router, &(context, workers.clone()));
+    Ok(StorageNode(workers))
 }
 
 fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)) {

@@ -1,6 +1,6 @@
-//! What maintenance does to the group files of a volume: list, seal, scan, erase and delete.
+//! What maintenance does to the group files of a volume: list, seal, scan, erase, pack and delete.
 //!
-//! Invariant: only a sealed group is scanned, erased or deleted.
+//! Invariant: only a sealed group is scanned, erased, packed or deleted.
 
 use std::io;
 use std::ops::Range;
@@ -13,6 +13,7 @@ use groupstore_commit_log::{
 };
 use groupstore_types::{DiskId, GroupId, Location, codec};
 
+use crate::packed::{open_any_format, write_packed_file};
 use crate::protocol::FragmentHeader;
 use crate::volume::format_group_name;
 use crate::{GROUP_FILE_EXTENSION, Volume};
@@ -44,6 +45,8 @@ pub enum GroupEntry {
 }
 
 pub struct GroupScanner {
+    /// Packing shortens the file, but does not change this.
+    pub group_length: u64,
     disk_id: DiskId,
     group_id: GroupId,
     records: SparseScanner,
@@ -75,6 +78,10 @@ impl GroupScanner {
             ScannedFragment { location, extent, header, payload_crc, payload, is_corrupt };
         GroupEntry::Fragment(fragment)
     }
+}
+
+fn format_copy_name(group_id: GroupId) -> String {
+    format_group_name(group_id) + ".tmp"
 }
 
 impl Volume {
@@ -113,13 +120,45 @@ impl Volume {
     }
 
     pub async fn scan_group(&self, group_id: GroupId, mode: ScanMode) -> io::Result<GroupScanner> {
-        let records = SparseScanner::open(self.open_sealed_group(group_id).await?, mode).await?;
-        Ok(GroupScanner { disk_id: self.disk_id(), group_id, records })
+        let file = self.open_sealed_group(group_id).await?;
+        let (group_length, records) =
+            (file.get_length().await?, SparseScanner::open(file, mode).await?);
+        Ok(GroupScanner { group_length, disk_id: self.disk_id(), group_id, records })
     }
 
     /// Durably erases the records at `extents`, which come from a scan, in ascending order.
     pub async fn erase_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
         erase_records(self.open_sealed_group(group_id).await?, extents).await
+    }
+
+    /// Durably replaces the group's file with a packed one that lacks the ascending `extents`.
+    /// Returns the old file: closing it frees its blocks, which blocks the thread.
+    pub async fn pack_group(
+        &self,
+        group_id: GroupId,
+        extents: &[Range<u64>],
+    ) -> io::Result<Arc<dyn DiskFile>> {
+        let (source, copy_name) =
+            (self.open_sealed_group(group_id).await?, format_copy_name(group_id));
+        let replace = async {
+            let target = self.disk.create_direct_file(&copy_name).await?;
+            write_packed_file(&*source, extents, &*target).await?;
+            self.disk.rename_file(&copy_name, &format_group_name(group_id)).await
+        };
+        if let Err(error) = replace.await {
+            return self.remove_partial_copy(group_id).await.and(Err(error));
+        }
+        self.open_files.lock().evict_group(group_id);
+        self.disk.sync_directory().await.map(|()| source)
+    }
+
+    /// Durably removes what an interrupted [`Self::pack_group`] left, if anything.
+    pub async fn remove_partial_copy(&self, group_id: GroupId) -> io::Result<()> {
+        match self.disk.remove_file(&format_copy_name(group_id)).await {
+            Ok(()) => self.disk.sync_directory().await,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Durably removes the group's file.
@@ -140,7 +179,7 @@ impl Volume {
     }
 
     pub(crate) async fn open_group_file(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
-        self.disk.open_file(&format_group_name(group_id)).await
+        open_any_format(self.disk.open_file(&format_group_name(group_id)).await?).await
     }
 
     fn check_sealed(&self, group_id: GroupId) -> io::Result<()> {

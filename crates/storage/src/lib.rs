@@ -4,6 +4,7 @@
 //! so start-up scans nothing and memory does not grow with the object count.
 
 mod groups;
+mod packed;
 pub mod protocol;
 mod recent;
 mod service;
@@ -12,5 +13,6 @@ mod volume;
 
 pub use groups::{GroupEntry, GroupScanner, GroupStatus, ScannedFragment};
 pub use groupstore_commit_log::{AppendError, Priority, ScanMode};
+pub use packed::GRANULE_LENGTH;
 pub use service::add_storage_handlers;
 pub use volume::{GROUP_FILE_EXTENSION, Volume, VolumeOptions};

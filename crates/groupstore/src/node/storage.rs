@@ -30,7 +30,7 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = parse_period)]
     scrub_period: Duration,
     /// A disk is reclaimed while more than this share of its used space is deleted data; small
-    /// objects, which must be copied, may reach 1.5 times it
+    /// objects, which must be copied, may reach 1.25 times it
     #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=50))]
     max_dead_percent: u8,
@@ -90,7 +90,7 @@ impl Options {
             (identity.directory_id, injector.wrap_disk(node.client().environment(), disk))
         });
         let mut router = Router::default();
-        start_storage_node(
+        let storage = start_storage_node(
             &node.controller,
             node_id,
             node.descriptor.clone(),
@@ -104,6 +104,7 @@ impl Options {
         let shutdown = node.wait_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
         shutdown.await;
+        storage.shut_down().await;
         Ok(())
     }
 }

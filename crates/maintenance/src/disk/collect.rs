@@ -1,21 +1,22 @@
-//! Collects one group: seal, fence, classify the records, then erase or move.
+//! Collects one group: seal, fence, classify the records, then punch, pack or relocate.
 //!
 //! Invariant: a record is freed only after one snapshot of its shard showed both that the group is
 //! fenced and that nothing references the record. Nothing else is remembered between the steps, so
 //! after an error or a crash the collection simply starts again.
 
 use std::io::ErrorKind;
-use std::ops::Range;
 
 use futures::future::{join_all, try_join_all};
 use groupstore_controller::{ClusterMap, DiskState, protocol};
 use groupstore_index::maintenance::{Command, Query, References, Relocation};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
-use groupstore_storage::{GroupEntry, GroupScanner, GroupStatus, ScanMode, ScannedFragment};
+use groupstore_storage::{GroupEntry, GroupStatus, ScanMode, ScannedFragment};
 use groupstore_types::{Chunk, DiskId, GroupId, ShardId};
 use tokio::time::{Instant, sleep_until};
 
+use super::reader::{BatchReader, MAX_BATCH_RECORDS};
+use super::survey::{Extent, ReclaimMethod, Survey};
 use super::table::{Job, Purpose};
 use super::{DiskWorker, rebalance};
 use crate::MaintenanceError;
@@ -23,13 +24,8 @@ use crate::context::{Context, Result, start_deadline};
 use crate::pacer::Pacer;
 use crate::shard::ShardProgress;
 
-/// The unit in which a hole frees space, and what a read of one head counts toward the scrub rate.
-const BLOCK_LENGTH: u64 = 4096;
-const MAX_BATCH_RECORDS: usize = 4096;
 /// The part of the file whose payloads one batch holds in memory.
 const MAX_BATCH_BYTES: u64 = 8 << 20;
-
-type Extent = Range<u64>;
 
 /// Returns the group's status afterward, or `None` if it no longer exists.
 pub async fn collect_group(
@@ -47,6 +43,7 @@ pub async fn collect_group(
         return Ok(before);
     }
     sleep_until(job.sealed_at.unwrap_or_else(Instant::now) + context.options.fence_delay).await;
+    volume.remove_partial_copy(group_id).await?;
     let Some(status) = before else {
         tracing::warn!(disk_id = volume.disk_id().0, ?group_id, "a group file has disappeared");
         // Closes any cached descriptor, through which its records would still verify.
@@ -90,26 +87,6 @@ struct Collection<'a> {
 /// A record, with the chunk that references it. Without a chunk, the record may be freed.
 type Verdict = (ScannedFragment, Option<Chunk>);
 
-#[derive(Default)]
-struct Survey {
-    /// Ascending.
-    dead_extents: Vec<Extent>,
-    live_bytes: u64,
-    /// The size of the blocks that hold a live byte, which holes cannot free.
-    pinned_bytes: u64,
-    /// Present if the index may reference bytes that cannot be read.
-    damage_error: Option<MaintenanceError>,
-}
-
-impl Survey {
-    /// Holes cost no write and no index update, but free nothing between small live records, and
-    /// keep a file for however few remain. See `journal/reclamation-method.md`.
-    fn should_copy(&self, file_length: u64) -> bool {
-        self.pinned_bytes > self.live_bytes + self.live_bytes / 8 + 2 * BLOCK_LENGTH
-            || self.live_bytes < file_length / 16
-    }
-}
-
 impl Collection<'_> {
     /// Costs one read and one lookup per offset, however many records of the group are live.
     async fn punch_records(&self, offsets: &[u64]) -> Result {
@@ -136,17 +113,39 @@ impl Collection<'_> {
             return Err(error);
         }
         let state = self.context.get_map().disks.get(&self.disk_id).map(|disk| disk.state);
-        let should_move = survey.should_copy(status.length) || self.purpose == Purpose::Rebalance;
-        if survey.live_bytes > 0 {
+        let method = match self.purpose {
             // A disk in any other state is fenced against its own copies.
-            if state != Some(DiskState::Active) || !should_move {
-                return self.erase_extents(&survey.dead_extents).await;
-            }
-            if let Err(error) = self.move_live_records(&survey).await {
-                self.erase_extents(&survey.dead_extents).await?;
-                return Err(error);
-            }
+            _ if state != Some(DiskState::Active) => ReclaimMethod::Punch,
+            Purpose::Rebalance => ReclaimMethod::Relocate,
+            _ => survey.choose_method(status.allocated_bytes),
+        };
+        if survey.get_live_bytes() == 0 {
+            return self.delete_group().await;
+        } else if method == ReclaimMethod::Punch {
+            return self.erase_extents(&survey.dead_extents).await;
         }
+        // Other collections and the writer share the free space.
+        let usable_bytes = self.worker.volume.get_space().await?.available_bytes / 8;
+        let result = match method == ReclaimMethod::Pack && usable_bytes >= survey.get_live_bytes()
+        {
+            true => self.pack_group(&survey).await,
+            false => self.relocate_group(&survey, usable_bytes).await,
+        };
+        if result.is_err() {
+            self.erase_extents(&survey.dead_extents).await?;
+        }
+        result
+    }
+
+    async fn pack_group(&self, survey: &Survey) -> Result {
+        self.check_hold().await?;
+        let old_file = self.worker.volume.pack_group(self.group_id, &survey.dead_extents).await?;
+        self.context.controller.rpc_client().environment().run_blocking(|| drop(old_file)).await;
+        get_event_counter("packed_bytes").inc_by(survey.get_live_bytes());
+        Ok(())
+    }
+
+    async fn delete_group(&self) -> Result {
         self.check_hold().await?;
         Ok(self.worker.volume.delete_group(self.group_id).await?)
     }
@@ -159,35 +158,31 @@ impl Collection<'_> {
         };
         let mut reader = self.open_reader(mode, &[]).await?;
         let max_batch_bytes = if mode == ScanMode::Payloads { MAX_BATCH_BYTES } else { u64::MAX };
-        let (mut survey, mut pinned_end) = (Survey::default(), 0);
+        let mut survey = Survey::new(reader.scanner.group_length);
         while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
             for (record, chunk) in self.classify_records(batch).await? {
-                let Range { start, end } = record.extent;
+                let extent = record.extent.clone();
                 match chunk {
-                    None => survey.dead_extents.push(start..end),
+                    None => survey.dead_extents.push(extent),
                     Some(chunk) if record.is_corrupt => {
                         let location = record.location;
                         warn_rate_limited!(?location, "repairing a corrupt record");
                         get_event_counter("corrupt_records").inc();
                         match self.move_records(vec![(record, Some(chunk))]).await {
-                            Ok(()) => survey.dead_extents.push(start..end),
+                            Ok(()) => survey.dead_extents.push(extent),
                             Err(error) => {
                                 survey.damage_error =
                                     Some(MaintenanceError::CorruptRecord(location, error.into()));
                             }
                         }
                     }
-                    Some(_) => {
-                        let pinned_start = (start - start % BLOCK_LENGTH).max(pinned_end);
-                        pinned_end = end.next_multiple_of(BLOCK_LENGTH);
-                        survey.pinned_bytes += pinned_end - pinned_start;
-                        survey.live_bytes += end - start;
-                    }
+                    Some(_) => survey.add_live_extent(&extent),
                 }
             }
         }
         match self.check_damage_unreferenced(&reader.damage).await {
             Ok(()) => {
+                survey.has_dead_damage = !reader.damage.is_empty();
                 survey.dead_extents.extend(reader.damage);
                 survey.dead_extents.sort_by_key(|extent| extent.start);
             }
@@ -256,14 +251,12 @@ impl Collection<'_> {
         }
     }
 
-    /// Success means that no record of the group is referenced.
-    async fn move_live_records(&self, survey: &Survey) -> Result {
+    /// Moves every live record, and deletes the group.
+    async fn relocate_group(&self, survey: &Survey, usable_bytes: u64) -> Result {
         let is_local = self.purpose != Purpose::Rebalance;
         let mode = if is_local { ScanMode::Payloads } else { ScanMode::Headers };
-        // Other collections and the writer share the free space.
-        let usable_bytes = self.worker.volume.get_space().await?.available_bytes / 8;
         // Without room for all copies, each batch is erased before the next one is copied.
-        let is_incremental = is_local && usable_bytes < survey.live_bytes;
+        let is_incremental = is_local && usable_bytes < survey.get_live_bytes();
         let (skipped_extents, max_batch_bytes) = match is_incremental {
             true => (&[][..], usable_bytes.min(MAX_BATCH_BYTES)),
             false => (&survey.dead_extents[..], MAX_BATCH_BYTES),
@@ -277,7 +270,7 @@ impl Collection<'_> {
             }
         }
         match reader.damage.iter().all(|range| survey.dead_extents.contains(range)) {
-            true => Ok(()),
+            true => self.delete_group().await,
             false => Err(MaintenanceError::DamageNotVerified),
         }
     }
@@ -361,46 +354,5 @@ impl Collection<'_> {
     ) -> Result<BatchReader<'a>> {
         let scanner = self.worker.volume.scan_group(self.group_id, mode).await?;
         Ok(BatchReader { scanner, skipped_extents, pacer: self.pacer.as_ref(), damage: Vec::new() })
-    }
-}
-
-struct BatchReader<'a> {
-    scanner: GroupScanner,
-    /// Ascending.
-    skipped_extents: &'a [Extent],
-    pacer: Option<&'a Pacer>,
-    damage: Vec<Extent>,
-}
-
-impl BatchReader<'_> {
-    /// Returns the next records, which span about `max_bytes` of the file at most.
-    async fn read_batch(&mut self, max_bytes: u64) -> Result<Option<Vec<ScannedFragment>>> {
-        let (mut batch, mut read_bytes) = (Vec::<ScannedFragment>::new(), 0);
-        while let Some(entry) = self.scanner.read_next().await? {
-            match entry {
-                GroupEntry::Damage(range) => self.damage.push(range),
-                GroupEntry::Fragment(record) => {
-                    let Range { start, end } = record.extent;
-                    read_bytes += (end - start)
-                        .min(record.payload.as_ref().map_or(BLOCK_LENGTH, |_| u64::MAX));
-                    if self
-                        .skipped_extents
-                        .binary_search_by_key(&start, |extent| extent.start)
-                        .is_err()
-                    {
-                        batch.push(record);
-                        if batch.len() == MAX_BATCH_RECORDS
-                            || end - batch[0].extent.start >= max_bytes
-                        {
-                            break;
-                        }
-                    }
-                }
-            }
-        }
-        if let Some(pacer) = self.pacer {
-            pacer.consume_units(read_bytes).await;
-        }
-        Ok((!batch.is_empty()).then_some(batch))
     }
 }

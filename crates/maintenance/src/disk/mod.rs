@@ -1,7 +1,10 @@
 //! The worker of one disk: it schedules the collection of groups.
 
 mod collect;
+mod reader;
 mod rebalance;
+mod restart;
+mod survey;
 mod table;
 
 use std::collections::BTreeMap;
@@ -64,12 +67,10 @@ impl DiskWorker {
             (volume.get_min_open_group_id(), volume.list_groups().await?);
         groups.retain(|group| group.group_id < open_group_id);
         table.restore_groups(&groups, open_group_id, unix_time_ms);
+        let suspects =
+            restart::find_suspects(&*disk, &groups, table.reported_incarnation, incarnation);
         let worker = Self {
-            restart_suspects: find_restart_suspects(
-                &groups,
-                table.reported_incarnation,
-                incarnation,
-            ),
+            restart_suspects: suspects.await,
             volume,
             disk,
             max_group_bytes: options.max_group_bytes,
@@ -110,6 +111,15 @@ impl DiskWorker {
         }
         self.table.lock().reported_incarnation = self.volume.get_min_open_group_id().incarnation;
         self.schedule_save();
+    }
+
+    /// Spares the next start its scan of the index, unless this start's is not yet requested.
+    pub async fn record_shutdown(&self) -> io::Result<()> {
+        if self.table.lock().reported_incarnation != self.volume.get_min_open_group_id().incarnation
+        {
+            return Ok(());
+        }
+        restart::write_shutdown_marker(&*self.disk, &self.volume).await
     }
 
     pub async fn run(self: Arc<Self>, context: Arc<Context>) {
@@ -169,20 +179,6 @@ impl DiskWorker {
             warn_rate_limited!(disk_id = self.volume.disk_id().0, %error, "cannot save the group table");
         }
     }
-}
-
-/// A rollback removes a suffix of the disk's records. So at each start after
-/// `reported_incarnation`, the loss began in or after the last nonempty group that survived.
-fn find_restart_suspects(
-    groups: &[GroupStatus],
-    reported_incarnation: u32,
-    incarnation: u32,
-) -> Option<Range<GroupId>> {
-    let is_reported = |group: &&GroupStatus| {
-        group.length > 0 && group.group_id.incarnation <= reported_incarnation
-    };
-    let start = groups.iter().rfind(is_reported).map(|group| group.group_id).unwrap_or_default();
-    (incarnation > 1).then_some(start..GroupId { incarnation, sequence: 0 })
 }
 
 /// Runs up to [`MAX_RECLAIM_JOBS`] reclamations, and beside them one audit or rebalance.

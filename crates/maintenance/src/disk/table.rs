@@ -16,8 +16,10 @@ use crate::{MaintenanceError, MaintenanceOptions};
 /// A group with no new hint for this many poll intervals is reclaimed once half of it is dead.
 /// While hints keep coming, waiting may let the whole file be deleted.
 const SETTLED_POLL_COUNT: u32 = 2;
-/// Scanning and copying cost far more than punching, so they wait for this many times the limit.
-const SCAN_LIMIT_RATIO: f64 = 1.5;
+/// Scanning and packing cost more than punching, so they wait for this many times the limit.
+const SCAN_LIMIT_RATIO: f64 = 1.25;
+/// The syncs and queries of one collection cost about as much as scanning this many bytes.
+const JOB_COST_BYTES: u64 = 1 << 20;
 const MIN_REPORTED_FAILURE_COUNT: u32 = 4;
 /// A group is punched once it has its share of this many hinted records, which bounds memory.
 const MAX_LISTED_RECORDS: usize = 2 << 20;
@@ -61,6 +63,13 @@ impl Group {
 
     fn get_dead_permille(&self) -> u64 {
         self.get_dead_bytes() * 1000 / self.allocated_bytes.max(1)
+    }
+
+    /// The bytes that a collection frees, per thousand that it processes.
+    fn compute_benefit(&self) -> u64 {
+        let processed_bytes =
+            if self.is_punchable() { self.get_dead_bytes() } else { self.allocated_bytes };
+        self.get_dead_bytes() * 1000 / (JOB_COST_BYTES + processed_bytes)
     }
 
     /// Whether most dead bytes are listed, and too much stays live to remove the file.
@@ -226,9 +235,7 @@ impl GroupTable {
             group.get_dead_permille() >= min_permille.max(1)
                 && (group.sealed_at.is_some() || can_seal)
         });
-        candidates
-            .max_by_key(|(_, group)| group.get_dead_permille() * group.get_dead_bytes())
-            .map(|(group_id, _)| group_id)
+        candidates.max_by_key(|(_, group)| group.compute_benefit()).map(|(group_id, _)| group_id)
     }
 
     /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing.

@@ -107,15 +107,19 @@ impl Worker<'_> {
     async fn run(mut self) {
         loop {
             let round_end = Instant::now() + self.context.options.poll_interval * 2;
-            if let Err(error) = self.run_round().await {
-                warn_rate_limited!(shard_id = self.shard_id.0, %error, "repair is delayed");
+            match self.run_round().await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => {
+                    warn_rate_limited!(shard_id = self.shard_id.0, %error, "repair is delayed")
+                }
             }
             sleep_until(round_end).await;
         }
     }
 
-    /// Loads the state, works for about four poll intervals, and saves the progress.
-    async fn run_round(&mut self) -> Result {
+    /// Loads the state, advances the passes and saves the progress. Returns whether there was work.
+    async fn run_round(&mut self) -> Result<bool> {
         let (context, shard_id) = (self.context, self.shard_id);
         let latest = ShardProgress::fetch(&context.index, shard_id).await?;
         if latest.stored.version == self.progress.stored.version {
@@ -126,13 +130,12 @@ impl Worker<'_> {
         self.plan_evacuation().await?;
         self.plan_verification().await?;
 
-        let end = Instant::now() + context.options.poll_interval * 4;
-        while self.run_passes(end).await? && Instant::now() < end {}
+        let had_work = self.run_passes().await?;
         self.save_checkpoint(GroupRanges::default()).await?;
         if shard_id == ShardId(0) {
             self.report_evacuated_disks().await?;
         }
-        Ok(())
+        Ok(had_work)
     }
 
     /// Starts over whenever the set of disks changes, because that changes which chunks are urgent.
@@ -183,8 +186,9 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// Advances each runnable pass, and returns whether there was one.
-    async fn run_passes(&mut self, end: Instant) -> Result<bool> {
+    /// Advances each runnable pass for about four poll intervals, and returns whether there was one.
+    async fn run_passes(&mut self) -> Result<bool> {
+        let end = Instant::now() + self.context.options.poll_interval * 4;
         let (context, shard_id, map) = (self.context, self.shard_id, self.context.get_map());
         let Checkpoint { evacuation, verification, scrub, evacuated_incarnations, .. } =
             &mut self.progress.checkpoint;

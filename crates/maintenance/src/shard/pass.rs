@@ -6,10 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::pin::pin;
 
-use futures::TryStreamExt;
 use futures::stream::try_unfold;
+use futures::{StreamExt, TryStreamExt};
 use groupstore_controller::ClusterMap;
 use groupstore_index::maintenance::GroupRanges;
 use groupstore_types::{DiskId, ShardId};
@@ -106,8 +105,10 @@ impl Pass {
             let next_cursor = page.next_cursor.clone().filter(|_| Instant::now() < end);
             Ok(Some((page, next_cursor)))
         });
-        let mut outcomes =
-            pin!(pages.map_ok(|page| repair.repair_page(page)).try_buffered(CONCURRENT_PAGE_COUNT));
+        let mut outcomes = pages
+            .map_ok(|page| repair.repair_page(page))
+            .try_buffered(CONCURRENT_PAGE_COUNT)
+            .boxed();
         while let Some((page, outcome)) = outcomes.try_next().await? {
             for urgency in outcome.repaired {
                 self.repaired_count += 1;

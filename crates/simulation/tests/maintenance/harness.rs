@@ -34,6 +34,7 @@ use groupstore_simulation::random::Random;
 use groupstore_storage::{ScanMode, VolumeOptions};
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, NodeId, ObjectKey, RequestId};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -70,6 +71,7 @@ pub struct Hosts {
     fabric: Arc<Mutex<Fabric>>,
     system: Arc<SimulatedSystem>,
     secret: OnceLock<ClusterSecret>,
+    shutdown_signals: [Arc<Notify>; MAX_STORAGE_NODE_COUNT],
 }
 
 async fn serve_requests(client: Client, address: &str, router: Router) -> anyhow::Result<()> {
@@ -92,6 +94,7 @@ impl Hosts {
             storage_processes: Mutex::new((0..MAX_STORAGE_NODE_COUNT).map(|_| None).collect()),
             main_process: Mutex::new(Process::start(std::future::pending())),
             secret: OnceLock::new(),
+            shutdown_signals: Default::default(),
             fabric: Arc::new(Mutex::new(fabric)),
             system: Arc::new(SimulatedSystem { random, unix_time_ms: (1 << 40).into() }),
         }
@@ -143,14 +146,33 @@ impl Hosts {
         let (controller, options) = (self.create_controller_client(index), self.options);
         let (id, name) = (index as u64 + 1, format!("storage-{index}"));
         let disks = vec![(id, Arc::new(self.disks[index].clone()) as Arc<dyn Disk>)];
+        let shutdown_signal = self.shutdown_signals[index].clone();
         self.storage_processes.lock()[index] = Some(Process::start(async move {
             let (node, mut router) =
                 (NodeDescriptor::new(Role::Storage, &name, &name), Router::default());
             let sizes = VolumeOptions { max_group_bytes: 128 << 10, ..Default::default() };
-            start_storage_node(&controller, NodeId(id), node, disks, sizes, options, &mut router)
-                .await?;
+            let node = start_storage_node(
+                &controller,
+                NodeId(id),
+                node,
+                disks,
+                sizes,
+                options,
+                &mut router,
+            )
+            .await?;
+            tokio::spawn(async move {
+                shutdown_signal.notified().await;
+                node.shut_down().await;
+            });
             serve_requests(controller.rpc_client().clone(), &name, router).await
         }));
+    }
+
+    /// Leaves the process running, as it is just before its exit.
+    pub fn shut_down_node(&self, index: usize) {
+        self.shutdown_signals[index].notify_one();
+        self.advance_time(200);
     }
 
     pub fn cut_power(&self, index: usize) {
@@ -303,6 +325,13 @@ impl Cluster {
     pub fn delete_objects<'a>(&self, bodies: impl IntoIterator<Item = &'a Body>) {
         let delete = |body| self.mutate_object(body, Mutation::Delete).map(Result::unwrap);
         self.hosts.run(join_all(bodies.into_iter().map(delete)));
+    }
+
+    /// Deletes the others, and returns the live and the deleted bodies.
+    pub fn keep_every_nth(&self, bodies: &[Body], step: usize) -> (Vec<Body>, Vec<Body>) {
+        let deleted: Vec<_> = bodies.chunks(step).flat_map(|run| run[1..].to_vec()).collect();
+        self.delete_objects(&deleted);
+        (bodies.iter().step_by(step).cloned().collect(), deleted)
     }
 
     pub async fn find_chunk(&self, owner: &ChunkOwner) -> Chunk {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use groupstore_commit_log::Disk;
 use groupstore_controller::MapChange;
 use groupstore_index::protocol::{Command, Completion, Mutation, NewPart, Receipt, Rejection};
 use groupstore_index::rows::{BlobExtent, Content, ObjectValue};
@@ -12,14 +13,6 @@ use crate::harness::{Body, Cluster, create_options};
 
 /// Too small for a hole to free a block.
 const COPIED_LENGTH: usize = 1000;
-
-/// Deletes every second body, and returns the live and the deleted ones.
-fn delete_half(cluster: &Cluster, bodies: Vec<Body>) -> (Vec<Body>, Vec<Body>) {
-    let (live, deleted): (_, Vec<_>) =
-        bodies.chunks(2).map(|pair| (pair[0].clone(), pair[1].clone())).unzip();
-    cluster.delete_objects(&deleted);
-    (live, deleted)
-}
 
 fn create_blob_value(body: &Body) -> ObjectValue {
     let (blob_id, chunk_length) = (body.owner.blob_id, body.chunk.length);
@@ -79,7 +72,9 @@ fn slow_upload_commits_after_its_first_chunk_was_fenced_and_moved() {
 #[test]
 fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
     let cluster = Cluster::start_replicated(4, 3);
-    let bodies: Vec<_> = cluster.write_bodies(200, 400).into_iter().step_by(2).collect();
+    // Records are relocated only from a group of which under a sixteenth is live.
+    let batches = (0..10).flat_map(|_| cluster.write_bodies(300, 400));
+    let bodies: Vec<_> = batches.step_by(30).collect();
     let upload_part = async |body: &Body| {
         let create =
             Mutation::CreateUpload { attributes: Default::default(), checksum_scheme: None };
@@ -119,12 +114,13 @@ fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
 /// Each round cuts the power of three disks, which are at different steps.
 #[test]
 fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones() {
-    for (count, length) in [(40, COPIED_LENGTH), (2, 50_000)] {
+    // Packing, punching and relocation.
+    for (count, length, step) in [(40, COPIED_LENGTH, 2), (2, 50_000, 2), (120, 900, 24)] {
         let mut interrupted_count = 0;
         let delays_ms = (200..700).step_by(10);
         for delay_ms in delays_ms.clone() {
             let cluster = Cluster::start_replicated(delay_ms, 3);
-            let (live, deleted) = delete_half(&cluster, cluster.put_objects(count, length));
+            let (live, deleted) = cluster.keep_every_nth(&cluster.put_objects(count, length), step);
             cluster.hosts.advance_time(delay_ms);
             (0..3).for_each(|index| cluster.hosts.cut_power(index));
             interrupted_count += usize::from(cluster.has_remains(&deleted));
@@ -143,6 +139,47 @@ fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones(
 }
 
 #[test]
+fn small_records_are_packed_repeatedly_without_changing_their_locations() {
+    let cluster = Cluster::start_replicated(8, 3);
+    let mut live = cluster.put_objects(400, COPIED_LENGTH);
+    for _ in 0..3 {
+        let deleted;
+        (live, deleted) = cluster.keep_every_nth(&live, 2);
+        cluster.wait_until(|| !cluster.has_remains(&deleted));
+        let live_bytes = (live.len() * COPIED_LENGTH) as u64;
+        assert!(cluster.hosts.disks[0].count_allocated_bytes() < live_bytes * 5 / 4);
+    }
+    for body in &live {
+        assert_eq!(cluster.hosts.run(cluster.find_chunk(&body.owner)), body.chunk);
+    }
+    // One record does not justify another copy, so it is punched out of the packed file.
+    let deleted = [live.remove(7)];
+    cluster.delete_objects(&deleted);
+    cluster.collect_all_groups();
+    assert!(!cluster.has_remains(&deleted));
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn packed_file_with_a_corrupt_header_or_map_is_repaired() {
+    for is_header in [true, false] {
+        let cluster = Cluster::start_replicated(9, 3);
+        let (live, _) = cluster.keep_every_nth(&cluster.put_objects(100, COPIED_LENGTH), 2);
+        cluster.collect_all_groups();
+        cluster.hosts.run(async {
+            let disk = &cluster.hosts.disks[0];
+            let oldest_group = disk.list_files().await.unwrap().into_iter().min().unwrap();
+            let file = disk.open_file(&oldest_group).await.unwrap();
+            let offset = if is_header { 4 } else { file.get_length().await.unwrap() - 100 };
+            file.write_at(offset, vec!["corrupt".into()]).await.unwrap();
+        });
+        assert_eq!(cluster.run_fsck().degraded_chunk_count, 50);
+        cluster.collect_all_groups();
+        cluster.assert_intact(&live);
+    }
+}
+
+#[test]
 fn nearly_full_disk_is_compacted_without_room_for_a_group() {
     let cluster = Cluster::start_replicated(5, 3);
     let bodies = cluster.put_objects(600, 200);
@@ -153,7 +190,7 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
             cluster.hosts.disks[index].count_allocated_bytes() + used_bytes / 12,
         );
     }
-    let (live, deleted) = delete_half(&cluster, bodies);
+    let (live, deleted) = cluster.keep_every_nth(&bodies, 2);
     cluster.wait_until(|| !cluster.has_remains(&deleted));
     cluster.wait_until(|| cluster.hosts.disks[0].count_allocated_bytes() < used_bytes * 2 / 3);
     cluster.assert_intact(&live);

@@ -32,16 +32,12 @@ fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
     // At this rate a page waits for seconds between its scan and its verification.
     let options = MaintenanceOptions { repair_bytes_per_second: 8 << 20, ..create_options() };
     let cluster = Cluster::start(1, 3, 1, options);
-    let (mut live, mut deleted) = (Vec::new(), Vec::new());
-    for bodies in cluster.put_objects(700, 20).chunks(35) {
-        live.push(bodies[0].clone());
-        deleted.extend_from_slice(&bodies[1..]);
-    }
+    let bodies = cluster.put_objects(700, 200);
     cluster.hosts.cut_power(2);
     cluster.hosts.start_node(2);
     cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 2);
     cluster.hosts.advance_time(150);
-    cluster.delete_objects(&deleted);
+    let (live, deleted) = cluster.keep_every_nth(&bodies, 35);
     cluster.request_pass(ScanMode::Headers);
     cluster.wait_until(|| {
         let status = cluster.fetch_status();
@@ -69,4 +65,26 @@ fn rolled_back_disk_is_repaired_soon_after_a_long_series_of_failed_scans() {
     set_source_error_probability(0.0);
     cluster.hosts.advance_time(3000);
     cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn restart_scans_the_index_unless_the_disk_is_as_a_clean_shutdown_left_it() {
+    let mut cluster = Cluster::start_replicated(4, 4);
+    let mut bodies = cluster.put_objects(20, 1000);
+    cluster.hosts.shut_down_node(2);
+    let snapshot = cluster.hosts.disks[2].take_snapshot();
+    // The snapshot lacks these, so the stopping node must not acknowledge them.
+    bodies.extend(cluster.put_objects(20, 1000));
+    restart_with_disk(&mut cluster, snapshot.take_snapshot());
+    for _ in 0..100 {
+        assert_eq!(cluster.fetch_status().verifying_shard_count, 0);
+        cluster.hosts.advance_time(10);
+    }
+    cluster.assert_intact(&bodies);
+
+    bodies.extend(cluster.put_objects(20, 1000));
+    cluster.hosts.shut_down_node(2);
+    restart_with_disk(&mut cluster, snapshot);
+    cluster.wait_until(|| cluster.run_fsck().missing_fragment_count > 0);
+    cluster.wait_until(|| cluster.run_fsck().is_clean());
 }

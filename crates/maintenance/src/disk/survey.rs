@@ -1,0 +1,83 @@
+//! What a scan found in one group, and so how to free its dead bytes. Performs no I/O.
+
+use std::ops::Range;
+
+use groupstore_storage::GRANULE_LENGTH;
+
+use crate::MaintenanceError;
+
+/// The unit in which a hole frees space, and what a read of one head counts toward the scrub rate.
+pub const BLOCK_LENGTH: u64 = 4096;
+
+pub type Extent = Range<u64>;
+
+/// In order of cost. See `journal/reclamation-method.md`.
+#[derive(PartialEq, Eq)]
+pub enum ReclaimMethod {
+    /// Writes nothing, but frees nothing between small live records.
+    Punch,
+    /// Copies the live bytes, and leaves the index as it is.
+    Pack,
+    /// Also rewrites an index row for each live record, and removes the file.
+    Relocate,
+}
+
+/// The size of the aligned units that hold a live byte.
+#[derive(Default)]
+struct Footprint<const UNIT_LENGTH: u64> {
+    byte_count: u64,
+    end_offset: u64,
+}
+
+impl<const UNIT_LENGTH: u64> Footprint<UNIT_LENGTH> {
+    fn add_extent(&mut self, extent: &Extent) {
+        let start_offset = (extent.start - extent.start % UNIT_LENGTH).max(self.end_offset);
+        self.end_offset = extent.end.next_multiple_of(UNIT_LENGTH);
+        self.byte_count += self.end_offset - start_offset;
+    }
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// Ascending.
+    pub dead_extents: Vec<Extent>,
+    /// Whether `dead_extents` includes bytes that are not records.
+    pub has_dead_damage: bool,
+    /// Present if the index may reference bytes that cannot be read.
+    pub damage_error: Option<MaintenanceError>,
+    group_length: u64,
+    blocks: Footprint<BLOCK_LENGTH>,
+    granules: Footprint<GRANULE_LENGTH>,
+}
+
+impl Survey {
+    pub fn new(group_length: u64) -> Self {
+        Self { group_length, ..Self::default() }
+    }
+
+    /// Extents must be added in ascending order.
+    pub fn add_live_extent(&mut self, extent: &Extent) {
+        self.blocks.add_extent(extent);
+        self.granules.add_extent(extent);
+    }
+
+    pub fn get_live_bytes(&self) -> u64 {
+        self.granules.byte_count
+    }
+
+    pub fn choose_method(&self, allocated_bytes: u64) -> ReclaimMethod {
+        let live_bytes = self.get_live_bytes();
+        // A file that is packed already has fewer blocks than its offsets suggest.
+        let punched_bytes = self.blocks.byte_count.min(allocated_bytes);
+        if live_bytes < self.group_length / 16 {
+            ReclaimMethod::Relocate
+        } else if punched_bytes > live_bytes + live_bytes / 8 + 2 * BLOCK_LENGTH
+            // A hole cannot remove damage to the map of a packed file.
+            || self.has_dead_damage
+        {
+            ReclaimMethod::Pack
+        } else {
+            ReclaimMethod::Punch
+        }
+    }
+}

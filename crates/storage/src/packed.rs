@@ -1,0 +1,278 @@
+//! A packed file holds a sealed group without its zeros, in units far smaller than a block.
+//!
+//! Invariant: it reads exactly like the group file that it replaces, with the dropped extents as
+//! zeros. Every record keeps its offset, so packing changes nothing in the index.
+//!
+//! The file is a header, the nonzero granules in order, padding, and a map. The map has one
+//! fixed-length page per 256 KiB of the group, so a read finds its page by arithmetic and no part
+//! of the map is kept in memory. Integers are little-endian.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::{Buf, BufMut, Bytes};
+use groupstore_commit_log::DiskFile;
+use groupstore_types::{Payload, compute_crc};
+
+pub const GRANULE_LENGTH: u64 = 64;
+/// A plain group file starts with a record's tag or with zeros.
+const TAG: &[u8; 4] = b"GSP\x01";
+/// The tag, the group's length (8) and a CRC (4).
+const HEADER_LENGTH: usize = 16;
+const BITMAP_LENGTH: usize = 512;
+/// The file offset of its first stored granule (8), a bit for each granule, and a CRC (4).
+const PAGE_LENGTH: usize = 8 + BITMAP_LENGTH + 4;
+/// The bytes of the group that one page describes.
+const PAGE_SPAN: u64 = BITMAP_LENGTH as u64 * 8 * GRANULE_LENGTH;
+const MIN_WRITE_LENGTH: usize = 1 << 20;
+/// What the span of a corrupt page reads as. A scan reports it as damage, which starts its repair.
+const DAMAGE_BYTE: u8 = 0xff;
+
+/// `seed` ties the CRC to one position in the file.
+fn append_crc(mut bytes: Vec<u8>, seed: u64) -> Bytes {
+    bytes.put_u32_le(compute_crc(&bytes) ^ seed as u32);
+    bytes.into()
+}
+
+fn strip_crc(bytes: &[u8], seed: u64) -> Option<&[u8]> {
+    let (body, crc) = bytes.split_last_chunk()?;
+    (compute_crc(body) ^ seed as u32 == u32::from_le_bytes(*crc)).then_some(body)
+}
+
+/// Moves the nonzero granules of one page's span to its start, and returns their bitmap.
+fn remove_zeros(span: &mut Vec<u8>) -> [u8; BITMAP_LENGTH] {
+    const LENGTH: usize = GRANULE_LENGTH as usize;
+    span.resize(span.len().next_multiple_of(LENGTH), 0);
+    let (granules, _) = span.as_chunks_mut::<LENGTH>();
+    let (mut bitmap, mut stored_count) = ([0; BITMAP_LENGTH], 0);
+    for index in 0..granules.len() {
+        if granules[index].iter().fold(0, |any, byte| any | byte) != 0 {
+            bitmap[index / 8] |= 1 << (index % 8);
+            granules[stored_count] = granules[index];
+            stored_count += 1;
+        }
+    }
+    span.truncate(stored_count * LENGTH);
+    bitmap
+}
+
+/// Writes and syncs a packed copy of `source` without the ascending `dropped_extents`.
+pub async fn write_packed_file(
+    source: &dyn DiskFile,
+    dropped_extents: &[Range<u64>],
+    target: &dyn DiskFile,
+) -> io::Result<()> {
+    let (length, alignment) = (source.get_length().await?, target.get_write_alignment());
+    let mut pending = Payload::from(append_crc([&TAG[..], &length.to_le_bytes()].concat(), 0));
+    let (mut map, mut written_length) = (Vec::new(), 0);
+    for page_index in 0..length.div_ceil(PAGE_SPAN) {
+        let start = page_index * PAGE_SPAN;
+        let end = length.min(start + PAGE_SPAN);
+        let mut span = Vec::from(source.read_at(start, (end - start) as usize).await?);
+        if span.len() as u64 != end - start {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let first_index = dropped_extents.partition_point(|extent| extent.end <= start);
+        for extent in dropped_extents[first_index..].iter().take_while(|extent| extent.start < end)
+        {
+            let (from, to) = (extent.start.max(start) - start, extent.end.min(end) - start);
+            span[from as usize..to as usize].fill(0);
+        }
+        let file_offset = written_length + pending.len() as u64;
+        let page = [&file_offset.to_le_bytes()[..], &remove_zeros(&mut span)].concat();
+        map.put(append_crc(page, page_index));
+        span.shrink_to_fit();
+        pending.push(span.into());
+        if pending.len() >= MIN_WRITE_LENGTH {
+            let aligned_length = pending.len() - pending.len() % alignment;
+            let segments = pending.slice(0..aligned_length).into_segments().collect();
+            target.write_at(written_length, segments).await?;
+            written_length += aligned_length as u64;
+            pending = pending.slice(aligned_length..pending.len());
+        }
+    }
+    let tail_length = pending.len() + map.len();
+    pending.push(vec![0; tail_length.next_multiple_of(alignment) - tail_length].into());
+    pending.push(map.into());
+    target.write_at(written_length, pending.into_segments().collect()).await?;
+    target.sync_data().await
+}
+
+/// Returns the group that `file` stores, whether or not it is packed. A packed file with a corrupt
+/// header is returned as it is, and its records then count as damage.
+pub async fn open_any_format(file: Arc<dyn DiskFile>) -> io::Result<Arc<dyn DiskFile>> {
+    let header = file.read_at(0, HEADER_LENGTH).await?;
+    let length_bytes =
+        strip_crc(&header, 0).and_then(|body| body.strip_prefix(TAG)?.try_into().ok());
+    let Some(length) = length_bytes.map(u64::from_le_bytes) else { return Ok(file) };
+    let map_length = length.div_ceil(PAGE_SPAN) * PAGE_LENGTH as u64;
+    Ok(match file.get_length().await?.checked_sub(map_length) {
+        Some(map_offset) => Arc::new(PackedFile { file, length, map_offset }),
+        None => file,
+    })
+}
+
+struct PackedFile {
+    file: Arc<dyn DiskFile>,
+    length: u64,
+    map_offset: u64,
+}
+
+/// Bytes of the group that are contiguous in the file.
+struct Run {
+    range: Range<u64>,
+    /// `None` if the page is corrupt.
+    file_offset: Option<u64>,
+}
+
+impl Run {
+    fn get_file_range(&self) -> Option<Range<u64>> {
+        self.file_offset.map(|offset| offset..offset + (self.range.end - self.range.start))
+    }
+}
+
+impl PackedFile {
+    /// Returns the parts of `range` that are not known to be zeros, in ascending order.
+    async fn find_runs(&self, range: Range<u64>) -> io::Result<Vec<Run>> {
+        let (start, end) = (range.start.min(self.length), range.end.min(self.length));
+        let page_indexes = start / PAGE_SPAN..end.div_ceil(PAGE_SPAN);
+        let pages_offset = self.map_offset + page_indexes.start * PAGE_LENGTH as u64;
+        let pages =
+            self.file.read_at(pages_offset, page_indexes.clone().count() * PAGE_LENGTH).await?;
+        let mut runs = Vec::<Run>::new();
+        for (page_index, page) in page_indexes.zip(pages.chunks(PAGE_LENGTH)) {
+            let span_start = page_index * PAGE_SPAN;
+            let span = start.max(span_start)..end.min(span_start + PAGE_SPAN);
+            let Some(mut page) = strip_crc(page, page_index) else {
+                runs.push(Run { range: span, file_offset: None });
+                continue;
+            };
+            let mut file_offset = page.get_u64_le();
+            for word_start in (span_start..span.end).step_by(64 * GRANULE_LENGTH as usize) {
+                let (mut word, mut run_end) = (page.get_u64_le(), word_start);
+                while word != 0 {
+                    let run_start = run_end + u64::from(word.trailing_zeros()) * GRANULE_LENGTH;
+                    word >>= word.trailing_zeros();
+                    run_end = run_start + u64::from(word.trailing_ones()) * GRANULE_LENGTH;
+                    word = word.unbounded_shr(word.trailing_ones());
+                    let range = run_start.max(span.start)..run_end.min(span.end);
+                    if !range.is_empty() {
+                        let file_offset = Some(file_offset + (range.start - run_start));
+                        runs.push(Run { range, file_offset });
+                    }
+                    file_offset += run_end - run_start;
+                }
+            }
+        }
+        Ok(runs)
+    }
+}
+
+#[async_trait]
+impl DiskFile for PackedFile {
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let length = self.length.saturating_sub(offset).min(length as u64);
+        let runs = self.find_runs(offset..offset + length).await?;
+        let file_ranges = runs.iter().filter_map(Run::get_file_range);
+        let file_range =
+            file_ranges.reduce(|first, last| first.start..last.end).unwrap_or_default();
+        let stored = self.file.read_at(file_range.start, file_range.clone().count()).await?;
+        let mut bytes = Vec::with_capacity(length as usize);
+        for run in runs {
+            bytes.resize((run.range.start - offset) as usize, 0);
+            let part = run.get_file_range().and_then(|range| {
+                stored
+                    .get(range.start.checked_sub(file_range.start)? as usize..)?
+                    .get(..range.count())
+            });
+            bytes.extend_from_slice(part.unwrap_or_default());
+            bytes.resize((run.range.end - offset) as usize, DAMAGE_BYTE);
+        }
+        bytes.resize(length as usize, 0);
+        Ok(bytes.into())
+    }
+
+    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.punch_holes(vec![range]).await
+    }
+
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        let mut holes = Vec::<Range<u64>>::new();
+        for range in ranges {
+            for hole in self.find_runs(range).await?.iter().filter_map(Run::get_file_range) {
+                let previous = holes.pop_if(|previous| previous.end == hole.start);
+                holes.push(previous.map_or(hole.start, |previous| previous.start)..hole.end);
+            }
+        }
+        self.file.punch_holes(holes).await
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data().await
+    }
+
+    async fn get_length(&self) -> io::Result<u64> {
+        Ok(self.length)
+    }
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.file.get_allocated_bytes().await
+    }
+
+    async fn write_at(&self, _: u64, _: Vec<Bytes>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    async fn set_length(&self, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use groupstore_commit_log::{Disk, LocalDisk};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn packed_and_punched_file_reads_like_its_source_with_zeros() {
+        const LENGTH: u64 = 11 * PAGE_SPAN + 1234;
+        let directory = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::open(directory.path()).unwrap();
+        let mut numbers = (0u64..).map(|index| u64::from(compute_crc(&index.to_le_bytes())));
+        let mut expected: Vec<_> =
+            numbers.by_ref().take(LENGTH as usize).map(|number| number as u8).collect();
+        let mut draw_ranges = |count: usize| {
+            let mut offsets: Vec<_> =
+                numbers.by_ref().take(3 * count).map(|number| number % LENGTH).collect();
+            offsets.sort();
+            offsets.dedup();
+            Vec::from_iter(offsets.as_chunks().0.iter().map(|[start, end, _]| *start..*end))
+        };
+        let mut file = disk.create_file("source").await.unwrap();
+        file.write_at(0, vec![expected.clone().into()]).await.unwrap();
+        for extent_count in [3000, 2, 100] {
+            let (dropped, punched) = (draw_ranges(extent_count), draw_ranges(300));
+            let name = extent_count.to_string();
+            let target = disk.create_direct_file(&name).await.unwrap();
+            write_packed_file(&*file, &dropped, &*target).await.unwrap();
+            let nonzero_count = expected.iter().filter(|byte| **byte != 0).count();
+            assert!(target.get_length().await.unwrap() < nonzero_count as u64 * 5 / 4);
+            file = open_any_format(disk.open_file(&name).await.unwrap()).await.unwrap();
+            file.punch_holes(punched.clone()).await.unwrap();
+            dropped
+                .into_iter()
+                .chain(punched)
+                .flatten()
+                .for_each(|offset| expected[offset as usize] = 0);
+            assert!(file.read_at(0, 2 * LENGTH as usize).await.unwrap() == expected);
+            assert!(file.read_at(LENGTH + 1, 10).await.unwrap().is_empty());
+            for Range { start, end } in draw_ranges(200) {
+                let bytes = file.read_at(start, (end - start) as usize).await.unwrap();
+                assert!(bytes == expected[start as usize..end as usize], "start={start} end={end}");
+            }
+        }
+    }
+}
