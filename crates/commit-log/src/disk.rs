@@ -10,8 +10,8 @@ use groupstore_types::{codec, compute_crc};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The version of every on-disk format: state files, log files and index rows.
-pub const FORMAT_VERSION: u8 = 1;
+/// Starts each state file, and covers its whole directory. Every earlier version is a subset.
+pub const FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, Clone, Copy)]
 pub struct DiskSpace {
@@ -111,10 +111,10 @@ pub async fn read_state_file<T: DeserializeOwned>(
     let verified =
         contents.split_last_chunk().filter(|(body, crc)| compute_crc(body).to_le_bytes() == **crc);
     let message = match verified {
-        Some(([FORMAT_VERSION, value @ ..], _)) => return Ok(Some(codec::decode(value)?)),
+        Some(([1..=FORMAT_VERSION, value @ ..], _)) => return Ok(Some(codec::decode(value)?)),
         Some(([version, ..], _)) => {
             format!(
-                "file {name} has format_version={version}; this build supports {FORMAT_VERSION}"
+                "file {name} has format_version={version}; this build supports 1 to {FORMAT_VERSION}"
             )
         }
         _ => format!("file {name} is corrupt: CRC mismatch"),

@@ -14,13 +14,13 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::Position;
-use crate::disk::FORMAT_VERSION;
 
 pub const RECORD_PREFIX_LENGTH: usize = 16;
 pub const MARKER_LENGTH: usize = 32;
 const HEAD_CRC_RANGE: std::ops::Range<usize> = 2..6;
-pub const RECORD_TAG: [u8; 2] = [b'R', FORMAT_VERSION];
-const MARKER_TAG: [u8; 4] = [b'G', b'S', b'B', FORMAT_VERSION];
+const RECORD_VERSION: u8 = 1;
+pub const RECORD_TAG: [u8; 2] = [b'R', RECORD_VERSION];
+const MARKER_TAG: [u8; 4] = [b'G', b'S', b'B', RECORD_VERSION];
 
 pub fn format_file_name(file_id: u64, extension: &str) -> String {
     format!("{file_id:016x}.{extension}")

@@ -13,7 +13,7 @@ mod sparse;
 mod sync_latency;
 mod writer;
 
-pub use disk::{Disk, DiskFile, DiskSpace, read_state_file, write_state_file};
+pub use disk::{Disk, DiskFile, DiskSpace, FORMAT_VERSION, read_state_file, write_state_file};
 pub use format::{Record, format_file_name};
 pub use local_disk::LocalDisk;
 pub use queue::Priority;
