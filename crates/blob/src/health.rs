@@ -2,6 +2,7 @@
 //!
 //! Every value is a hint, so concurrent updates may overwrite one another.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,8 +17,6 @@ const LATENCY_LIFETIME: Duration = Duration::from_secs(1);
 const INITIAL_WINDOW: u64 = 4;
 const MAX_WINDOW: u64 = 1 << 16;
 
-/// Aligned so that two disks share no cache line.
-#[repr(align(128))]
 pub struct DiskHealth {
     /// The origin of the times below.
     created_at: Instant,
@@ -33,12 +32,15 @@ pub struct DiskHealth {
     avoided_until_us: AtomicU64,
 }
 
-pub struct InFlightGuard<'a>(&'a DiskHealth, u64);
+pub struct InFlightGuard {
+    pub health: Arc<DiskHealth>,
+    byte_count: u64,
+}
 
-impl Drop for InFlightGuard<'_> {
+impl Drop for InFlightGuard {
     fn drop(&mut self) {
-        self.0.in_flight_count.fetch_sub(1, Relaxed);
-        self.0.in_flight_bytes.fetch_sub(self.1, Relaxed);
+        self.health.in_flight_count.fetch_sub(1, Relaxed);
+        self.health.in_flight_bytes.fetch_sub(self.byte_count, Relaxed);
     }
 }
 
@@ -62,10 +64,10 @@ impl DiskHealth {
         (time - self.created_at).as_micros() as u64
     }
 
-    pub fn track_request(&self, byte_count: usize) -> InFlightGuard<'_> {
+    pub fn track_request(self: &Arc<Self>, byte_count: usize) -> InFlightGuard {
         self.in_flight_count.fetch_add(1, Relaxed);
         self.in_flight_bytes.fetch_add(byte_count as u64, Relaxed);
-        InFlightGuard(self, byte_count as u64)
+        InFlightGuard { health: self.clone(), byte_count: byte_count as u64 }
     }
 
     pub fn get_in_flight_bytes(&self) -> u64 {

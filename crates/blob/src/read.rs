@@ -13,7 +13,7 @@ use groupstore_types::{Chunk, ChunkOwner, Payload, compute_crc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::erasure::reconstruct_fragments;
-use crate::requests::RequestSet;
+use crate::requests::{RequestSet, Response};
 use crate::topology::{DiskTarget, Topology};
 use crate::{BlobClient, BlobError, DamageReport, FragmentError, PerFragment};
 
@@ -138,7 +138,7 @@ impl ChunkRead<'_> {
             }
             tokio::select! {
                 biased;
-                (index, _, result) = in_flight.wait_for_response() => {
+                Response { slot: index, result, .. } = in_flight.wait_for_response() => {
                     match result.and_then(|(crc, bytes)| verify_payload(bytes, crc, length)) {
                         Ok(bytes) => fragments[index] = Some(bytes),
                         Err(error) => {

@@ -1,52 +1,127 @@
 //! The concurrent requests of one chunk. Their outcomes update the disks' health.
+//!
+//! Responses are collected on the connections' tasks. While all goes well, the chunk's task is woken
+//! only by the last one; after a failure or a hedge, by each.
 
 use std::future::poll_fn;
-use std::task::Poll;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use groupstore_rpc::{Client, Method, RpcError};
+use groupstore_rpc::{CallResult, Client, Method};
 use groupstore_storage::Priority;
 use groupstore_storage::protocol::{Background, StorageError};
 use groupstore_types::Payload;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::FragmentError;
-use crate::health::{DiskHealth, InFlightGuard};
-use crate::topology::{DiskObservations, DiskTarget, Topology};
+use crate::health::InFlightGuard;
+use crate::topology::{DiskTarget, HealthSelector, Topology};
+use crate::{FragmentError, PerFragment};
 
 const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 
-struct PendingRequest<'a, M: Method> {
+type Outcome<T> = Result<(T, Bytes), FragmentError>;
+
+struct PendingRequest<'a> {
+    /// The index in [`Inbox::guards`].
+    request_index: usize,
     /// The caller's name for the fragment.
     slot: usize,
     disk: &'a DiskTarget,
     started_at: Instant,
-    response: BoxFuture<'a, Result<(M::Response, Bytes), RpcError>>,
-    _in_flight: InFlightGuard<'a>,
 }
 
-pub struct RequestSet<'a, M: Method> {
+pub struct Response<'a, T> {
+    pub slot: usize,
+    pub disk: &'a DiskTarget,
+    pub received_at: Instant,
+    pub result: Outcome<T>,
+}
+
+struct Inbox<T> {
+    /// One per request. `None` once it is answered or cancelled.
+    guards: PerFragment<Option<InFlightGuard>>,
+    /// Request indexes, arrival times and outcomes, oldest first.
+    responses: PerFragment<(usize, Instant, Outcome<T>)>,
+    waker: Option<Waker>,
+    wakes_on_each_response: bool,
+}
+
+fn deliver_response<T>(
+    inbox: &Mutex<Inbox<T>>,
+    request_index: usize,
+    started_at: Instant,
+    result: Outcome<T>,
+) {
+    let mut inbox = inbox.lock();
+    let Some(guard) = inbox.guards.get_mut(request_index).and_then(Option::take) else { return };
+    let now = Instant::now();
+    match &result {
+        Ok(_) => guard.health.record_success(now - started_at, now),
+        Err(error) if error.is_disk_failure() => guard.health.record_failure(now),
+        Err(_) => {}
+    }
+    let should_wake =
+        result.is_err() || inbox.wakes_on_each_response || inbox.guards.iter().all(Option::is_none);
+    inbox.responses.push((request_index, now, result));
+    let waker = inbox.waker.take_if(|_| should_wake);
+    drop((guard, inbox));
+    if let Some(waker) = waker {
+        waker.wake();
+    }
+}
+
+/// `T` is the value of a successful response.
+pub struct RequestSet<'a, T> {
     client: &'a Client,
     priority: Priority,
     deadline: Instant,
-    select_health: fn(&DiskObservations) -> &DiskHealth,
+    select_health: HealthSelector,
     /// Oldest first.
-    requests: Vec<PendingRequest<'a, M>>,
+    requests: PerFragment<PendingRequest<'a>>,
+    inbox: SharedInbox<T>,
+    has_waited: bool,
     /// The latest start time of a request that succeeded.
     latest_successful_start: Option<Instant>,
 }
 
-impl<'a, T, M: Method<Response = Result<T, StorageError>>> RequestSet<'a, M> {
+/// Cancels all requests when dropped.
+struct SharedInbox<T>(Arc<Mutex<Inbox<T>>>);
+
+impl<T> Drop for SharedInbox<T> {
+    fn drop(&mut self) {
+        let mut inbox = self.0.lock();
+        inbox.guards.clear();
+        inbox.responses.clear();
+        inbox.waker = None;
+    }
+}
+
+impl<'a, T: Send + 'static> RequestSet<'a, T> {
     pub fn new(
         client: &'a Client,
         priority: Priority,
         deadline: Instant,
-        select_health: fn(&DiskObservations) -> &DiskHealth,
+        select_health: HealthSelector,
     ) -> Self {
-        let requests = Vec::with_capacity(6);
-        Self { client, priority, deadline, select_health, requests, latest_successful_start: None }
+        let inbox = Inbox {
+            guards: PerFragment::new(),
+            responses: PerFragment::new(),
+            waker: None,
+            wakes_on_each_response: false,
+        };
+        Self {
+            client,
+            priority,
+            deadline,
+            select_health,
+            requests: PerFragment::new(),
+            inbox: SharedInbox(Arc::new(Mutex::new(inbox))),
+            has_waited: false,
+            latest_successful_start: None,
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &'a DiskTarget)> {
@@ -54,7 +129,7 @@ impl<'a, T, M: Method<Response = Result<T, StorageError>>> RequestSet<'a, M> {
     }
 
     /// `byte_count` is the length of the fragment, which travels in either direction.
-    pub fn start_request(
+    pub fn start_request<M: Method<Response = Result<T, StorageError>>>(
         &mut self,
         slot: usize,
         disk: &'a DiskTarget,
@@ -63,54 +138,69 @@ impl<'a, T, M: Method<Response = Result<T, StorageError>>> RequestSet<'a, M> {
         payload: Payload,
         started_at: Instant,
     ) {
-        let (client, address, deadline) = (self.client, &disk.address, self.deadline);
-        let response: BoxFuture<_> = match self.priority {
-            Priority::Foreground => Box::pin(async move {
-                client.call_with_payload(address, &message, payload, deadline).await
-            }),
-            Priority::Background => Box::pin(async move {
-                client.call_with_payload(address, &Background(message), payload, deadline).await
-            }),
+        let request_index = {
+            let mut inbox = self.inbox.0.lock();
+            inbox.wakes_on_each_response = self.has_waited;
+            inbox.guards.push(Some((self.select_health)(&disk.observed).track_request(byte_count)));
+            inbox.guards.len() - 1
         };
-        let _in_flight = (self.select_health)(&disk.observed).track_request(byte_count);
-        self.requests.push(PendingRequest { slot, disk, started_at, response, _in_flight });
-    }
-
-    /// Returns the slot, disk and outcome of the next request to end. Cancellation-safe.
-    pub async fn wait_for_response(
-        &mut self,
-    ) -> (usize, &'a DiskTarget, Result<(T, Bytes), FragmentError>) {
-        let (index, response) = poll_fn(|context| {
-            let requests = self.requests.iter_mut().enumerate();
-            let mut polls = requests.map(|(index, request)| {
-                request.response.as_mut().poll(context).map(|response| (index, response))
-            });
-            polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
-        })
-        .await;
-        let PendingRequest { slot, disk, started_at, .. } = self.requests.remove(index);
-        let result = response
-            .map_err(FragmentError::Rpc)
-            .and_then(|(response, payload)| Ok((response?, payload)));
-        let (health, now) = ((self.select_health)(&disk.observed), Instant::now());
-        match &result {
-            Ok(_) => {
-                health.record_success(now - started_at, now);
-                self.latest_successful_start = self.latest_successful_start.max(Some(started_at));
+        self.requests.push(PendingRequest { request_index, slot, disk, started_at });
+        let inbox = self.inbox.0.clone();
+        let completion = move |result: CallResult<M>| {
+            let result = result
+                .map_err(FragmentError::Rpc)
+                .and_then(|(response, payload)| Ok((response?, payload)));
+            deliver_response(&inbox, request_index, started_at, result);
+        };
+        let (client, address, deadline) = (self.client, &disk.address, self.deadline);
+        match self.priority {
+            Priority::Foreground => {
+                client.start_call(address, message, payload, deadline, completion)
             }
-            Err(error) => {
-                tracing::debug!(disk_id = disk.disk_id.0, %error, "fragment request failed");
-                if error.is_disk_failure() {
-                    health.record_failure(now);
-                }
+            Priority::Background => {
+                client.start_call(address, Background(message), payload, deadline, completion)
             }
         }
-        (slot, disk, result)
+    }
+
+    /// Returns the next request to end. Cancellation-safe.
+    pub async fn wait_for_response(&mut self) -> Response<'a, T> {
+        self.has_waited = true;
+        poll_fn(|context| {
+            let mut inbox = self.inbox.0.lock();
+            while !inbox.responses.is_empty() {
+                let (request_index, received_at, result) = inbox.responses.remove(0);
+                let mut requests = self.requests.iter();
+                let Some(index) =
+                    requests.position(|request| request.request_index == request_index)
+                else {
+                    continue;
+                };
+                let PendingRequest { slot, disk, started_at, .. } = self.requests.remove(index);
+                if let Err(error) = &result {
+                    tracing::debug!(disk_id = disk.disk_id.0, %error, "fragment request failed");
+                } else {
+                    self.latest_successful_start =
+                        self.latest_successful_start.max(Some(started_at));
+                }
+                return Poll::Ready(Response { slot, disk, received_at, result });
+            }
+            inbox.waker = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn cancel_request(&mut self, index: usize) -> PendingRequest<'a> {
+        let request = self.requests.remove(index);
+        self.inbox.0.lock().guards[request.request_index] = None;
+        request
     }
 
     /// Cancels the requests whose slot matches. One that a later request overtook counts as slow.
     pub fn cancel_requests(&mut self, topology: &Topology, is_match: impl Fn(usize) -> bool) {
-        for request in self.requests.extract_if(.., |request| is_match(request.slot)) {
+        while let Some(index) = self.requests.iter().position(|request| is_match(request.slot)) {
+            let request = self.cancel_request(index);
             let health = (self.select_health)(&request.disk.observed);
             if Some(request.started_at) < self.latest_successful_start
                 && (health.is_suspect() || topology.can_avoid_another_disk(self.select_health))
@@ -142,6 +232,6 @@ impl<'a, T, M: Method<Response = Result<T, StorageError>>> RequestSet<'a, M> {
             self.requests[..*index].iter().any(|older| older.slot == self.requests[*index].slot)
         };
         let index = (0..self.requests.len()).rfind(is_duplicate);
-        index.map(|index| self.requests.remove(index)).is_some()
+        index.map(|index| self.cancel_request(index)).is_some()
     }
 }

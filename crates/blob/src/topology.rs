@@ -18,11 +18,13 @@ const SPARE_DOMAINS_PER_SET: usize = 2;
 /// Kept across versions of the map.
 #[derive(Default)]
 pub struct DiskObservations {
-    pub appends: DiskHealth,
-    pub reads: DiskHealth,
+    pub appends: Arc<DiskHealth>,
+    pub reads: Arc<DiskHealth>,
     /// From the disk's last append receipt or report. 0 if unknown.
     pub free_bytes: AtomicU64,
 }
+
+pub type HealthSelector = fn(&DiskObservations) -> &Arc<DiskHealth>;
 
 pub struct DiskTarget {
     pub disk_id: DiskId,
@@ -155,7 +157,7 @@ impl Topology {
 
     /// Whether under a quarter of the disks are suspect. Beyond that, lateness is probably caused
     /// by load, and avoiding more disks would concentrate it.
-    pub fn can_avoid_another_disk(&self, select: fn(&DiskObservations) -> &DiskHealth) -> bool {
+    pub fn can_avoid_another_disk(&self, select: HealthSelector) -> bool {
         let is_suspect = |disk: &&DiskTarget| disk.is_up && select(&disk.observed).is_suspect();
         self.iter_active_disks().filter(is_suspect).count() < self.ring.len().div_ceil(4)
     }

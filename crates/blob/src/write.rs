@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_storage::Priority;
-use groupstore_storage::protocol::{AppendFragment, FragmentHeader};
+use groupstore_storage::protocol::{AppendFragment, AppendReceipt, FragmentHeader};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location, Payload};
 use tokio::time::{Instant, sleep_until};
 
 use crate::erasure::{Fragment, encode_chunk};
 use crate::placement::DiskChooser;
-use crate::requests::RequestSet;
+use crate::requests::{RequestSet, Response};
 use crate::topology::{DiskTarget, Topology};
 use crate::{BlobClient, BlobError, FragmentError, PerFragment};
 
@@ -76,7 +76,7 @@ impl BlobClient {
 struct Appends<'a> {
     write: ChunkWrite<'a>,
     chooser: DiskChooser<'a>,
-    in_flight: RequestSet<'a, AppendFragment>,
+    in_flight: RequestSet<'a, AppendReceipt>,
     synced: PerFragment<Option<(Location, &'a DiskTarget)>>,
 }
 
@@ -110,13 +110,13 @@ impl ChunkWrite<'_> {
         while synced_count < fragment_count {
             tokio::select! {
                 biased;
-                (slot, disk, result) = appends.in_flight.wait_for_response() => match result {
+                Response { slot, disk, received_at, result } = appends.in_flight.wait_for_response() => match result {
                     Ok((receipt, _)) => {
                         disk.observed.free_bytes.store(receipt.writable_bytes.max(1), Relaxed);
                         appends.complete_slot(slot, receipt.location, disk);
                         synced_count += 1;
                         if is_foreground && synced_count == fragment_count / 2 + 1 {
-                            policy.record_chunk(fragment_count, *majority_latency.insert(start.elapsed()));
+                            policy.record_chunk(fragment_count, *majority_latency.insert(received_at - start));
                         }
                     }
                     Err(error) => appends.handle_failure(slot, disk, error)?,

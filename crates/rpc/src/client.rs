@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use groupstore_runtime::{Environment, MAX_WORKER_COUNT, get_worker_index};
-use groupstore_types::{Payload, codec};
+use groupstore_runtime::{Environment, MAX_WORKER_COUNT, TraceId, get_worker_index};
+use groupstore_types::Payload;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::connection::Connection;
-use crate::frame::CODE_OK;
+use crate::connection::{CallResult, Connection};
 use crate::{ClusterSecret, Lane, Method, RpcError};
 
 #[derive(Clone)]
@@ -59,22 +58,37 @@ impl Client {
         message: &M,
         payload: Payload,
         deadline: Instant,
-    ) -> Result<(M::Response, Bytes), RpcError> {
+    ) -> CallResult<M> {
         let connection = self.get_connection(address, M::LANE);
         if !connection.is_settled() {
             // Boxed, to keep the future of the common case small.
             Box::pin(connection.wait_until_settled(deadline)).await?;
         }
-        let frame = connection.start_call(message, payload, deadline)?.wait_for_response().await?;
-        let reason = if frame.envelope.code == CODE_OK {
-            match codec::decode(&frame.header) {
-                Ok(response) => return Ok((response, frame.payload)),
-                Err(error) => error.to_string(),
+        let (sender, receiver) = oneshot::channel();
+        connection.start_call(message, payload, deadline, |result| drop(sender.send(result)));
+        receiver.await.unwrap_or_else(|_| Err(RpcError::Disconnected { address: address.into() }))
+    }
+
+    /// Like [`Self::call_with_payload`], but wakes no task. `completion` is called exactly once,
+    /// possibly before this returns, and must not block.
+    pub fn start_call<M: Method>(
+        &self,
+        address: &str,
+        message: M,
+        payload: Payload,
+        deadline: Instant,
+        completion: impl FnOnce(CallResult<M>) + Send + 'static,
+    ) {
+        let connection = self.get_connection(address, M::LANE);
+        if connection.is_settled() {
+            return connection.start_call(&message, payload, deadline, completion);
+        }
+        tokio::spawn(TraceId::enter_scope(TraceId::get_current(), async move {
+            match connection.wait_until_settled(deadline).await {
+                Ok(()) => connection.start_call(&message, payload, deadline, completion),
+                Err(error) => completion(Err(error)),
             }
-        } else {
-            codec::decode(&frame.header).unwrap_or_else(|error| error.to_string())
-        };
-        Err(RpcError::Failed { address: address.into(), reason })
+        }));
     }
 
     /// Queues a message that has no response and may be lost.

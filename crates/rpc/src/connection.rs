@@ -7,16 +7,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use groupstore_runtime::{Environment, Stream, TraceId};
-use groupstore_types::Payload;
+use groupstore_types::{Payload, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::io::AsyncRead;
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::frame::{CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
+use crate::frame::{CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
 use crate::{ClusterSecret, Lane, Method, RpcError};
@@ -39,9 +40,14 @@ pub struct Connection {
     expiry_advanced: Notify,
 }
 
+/// Takes the connection's address and the outcome. Never called under a lock.
+type Completion = Box<dyn FnOnce(&str, Result<Frame, RpcError>) + Send>;
+
+/// The response and its payload.
+pub type CallResult<M> = Result<(<M as Method>::Response, Bytes), RpcError>;
+
 struct Waiter {
-    /// Receives `None` at the deadline.
-    sender: oneshot::Sender<Option<Frame>>,
+    completion: Completion,
     deadline: Instant,
 }
 
@@ -57,29 +63,16 @@ struct State {
     unanswered_ping_count: u32,
 }
 
-/// A sent request. Dropping it discards the response.
-pub struct PendingCall<'a> {
-    connection: &'a Connection,
-    call_id: u64,
-    response: oneshot::Receiver<Option<Frame>>,
-}
-
-impl PendingCall<'_> {
-    pub async fn wait_for_response(&mut self) -> Result<Frame, RpcError> {
-        match (&mut self.response).await {
-            Ok(Some(frame)) => Ok(frame),
-            Ok(None) => Err(RpcError::Timeout { address: self.connection.address.clone() }),
-            Err(_) => Err(RpcError::Disconnected { address: self.connection.address.clone() }),
+fn decode_response<M: Method>(address: &str, frame: Frame) -> CallResult<M> {
+    let reason = if frame.envelope.code == CODE_OK {
+        match codec::decode(&frame.header) {
+            Ok(response) => return Ok((response, frame.payload)),
+            Err(error) => error.to_string(),
         }
-    }
-}
-
-impl Drop for PendingCall<'_> {
-    fn drop(&mut self) {
-        if !self.response.is_terminated() {
-            self.connection.state.lock().waiters.remove(&self.call_id);
-        }
-    }
+    } else {
+        codec::decode(&frame.header).unwrap_or_else(|error| error.to_string())
+    };
+    Err(RpcError::Failed { address: address.into(), reason })
 }
 
 impl Connection {
@@ -137,13 +130,19 @@ impl Connection {
         header: &M,
         payload: Payload,
         deadline: Instant,
-    ) -> Result<PendingCall<'_>, RpcError> {
-        let (sender, response) = oneshot::channel();
+        completion: impl FnOnce(CallResult<M>) + Send + 'static,
+    ) {
         let mut state = self.state.lock();
-        self.check_writable(&state)?;
+        if let Err(error) = self.check_writable(&state) {
+            drop(state);
+            return completion(Err(error));
+        }
+        let completion: Completion = Box::new(move |address, result| {
+            completion(result.and_then(|frame| decode_response::<M>(address, frame)))
+        });
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        state.waiters.insert(call_id, Waiter { sender, deadline });
+        state.waiters.insert(call_id, Waiter { completion, deadline });
         if deadline < state.next_expiry {
             state.next_expiry = deadline;
             self.expiry_advanced.notify_one();
@@ -156,7 +155,6 @@ impl Connection {
         let envelope =
             Envelope { code: M::ID, call_id, server_time_us, trace_id: TraceId::get_current() };
         self.outbox.push_frame(envelope, header, payload, delivery);
-        Ok(PendingCall { connection: self, call_id, response })
     }
 
     pub fn send_one_way(
@@ -191,12 +189,12 @@ impl Connection {
         self.state.lock().received_at = Instant::now();
         self.settled.set(()).expect("a connection is established once");
         tokio::select! {
-                   biased;
-                   result = self.outbox.write_frames(writer) => result,
-                   result = self.read_responses(reader) => result,
-                   result = self.send_pings() => result,
-        result = self.expire_calls() => result,
-               }
+            biased;
+            result = self.outbox.write_frames(writer) => result,
+            result = self.read_responses(reader) => result,
+            result = self.send_pings() => result,
+            result = self.expire_calls() => result,
+        }
     }
 
     async fn read_responses(&self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
@@ -216,7 +214,7 @@ impl Connection {
             let waiter = state.waiters.remove(&frame.envelope.call_id);
             drop(state);
             if let Some(waiter) = waiter {
-                drop(waiter.sender.send(Some(frame)));
+                (waiter.completion)(&self.address, Ok(frame));
             }
         }
     }
@@ -231,14 +229,26 @@ impl Connection {
     /// Returns the time at which to call it again.
     fn remove_expired_waiters(&self) -> Instant {
         let (now, mut state) = (Instant::now(), self.state.lock());
+        let mut expired_waiters = Vec::new();
         if state.next_expiry <= now {
-            for (_, waiter) in state.waiters.extract_if(|_, waiter| waiter.deadline <= now) {
-                drop(waiter.sender.send(None));
-            }
+            expired_waiters.extend(state.waiters.extract_if(|_, waiter| waiter.deadline <= now));
             let deadlines = state.waiters.values().map(|waiter| waiter.deadline);
             state.next_expiry = deadlines.fold(now + PING_INTERVAL, Instant::min);
         }
-        state.next_expiry
+        let next_expiry = state.next_expiry;
+        drop(state);
+        self.fail_waiters(expired_waiters, |address| RpcError::Timeout { address });
+        next_expiry
+    }
+
+    fn fail_waiters(
+        &self,
+        waiters: impl IntoIterator<Item = (u64, Waiter)>,
+        create_error: fn(String) -> RpcError,
+    ) {
+        for (_, waiter) in waiters {
+            (waiter.completion)(&self.address, Err(create_error(self.address.clone())));
+        }
     }
 
     /// Detects a peer that vanished without closing the connection.
@@ -259,7 +269,9 @@ impl Connection {
         tracing::debug!(address = self.address, reason, "connection closed");
         let mut state = self.state.lock();
         state.failure = Some((Instant::now(), reason));
-        state.waiters.clear();
+        let waiters = std::mem::take(&mut state.waiters);
+        drop(state);
+        self.fail_waiters(waiters, |address| RpcError::Disconnected { address });
         self.outbox.discard_frames();
         if !self.settled.initialized() {
             self.settled.set(()).expect("only the connection's task sets it");

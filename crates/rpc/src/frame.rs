@@ -44,11 +44,17 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
-/// Encodes everything that precedes `payload`.
-pub fn encode_head(envelope: Envelope, header: &impl Serialize, payload: &Payload) -> Vec<u8> {
-    let mut head = Vec::with_capacity(192);
-    head.resize(PREFIX_LENGTH, 0);
-    let mut head = codec::encode_after(head, header);
+/// Appends everything that precedes `payload` to `output`.
+pub fn encode_head(
+    output: &mut Vec<u8>,
+    envelope: Envelope,
+    header: &impl Serialize,
+    payload: &Payload,
+) {
+    let start = output.len();
+    output.extend_from_slice(&[0; PREFIX_LENGTH]);
+    *output = codec::encode_after(std::mem::take(output), header);
+    let head = &mut output[start..];
     let header_length = head.len() - PREFIX_LENGTH;
     let mut prefix = &mut head[4..PREFIX_LENGTH];
     prefix.put_u32_le(header_length as u32);
@@ -59,7 +65,6 @@ pub fn encode_head(envelope: Envelope, header: &impl Serialize, payload: &Payloa
     prefix.put_u64_le(envelope.trace_id.map_or(0, |trace_id| trace_id.0.get()));
     let crc = compute_crc(&head[4..]);
     head[..4].copy_from_slice(&crc.to_le_bytes());
-    head
 }
 
 /// The fixed-length start of a frame. Untrusted until [`Prefix::is_head_valid`] confirms it.

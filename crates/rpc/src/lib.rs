@@ -12,6 +12,7 @@ mod outbox;
 mod server;
 
 pub use client::Client;
+pub use connection::CallResult;
 pub use frame::find_frame_length;
 pub use handshake::ClusterSecret;
 use serde::Serialize;

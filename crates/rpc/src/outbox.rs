@@ -20,6 +20,10 @@ use crate::frame::{Envelope, encode_head};
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// This many queued bytes are worth a write of their own.
 const MAX_COALESCED_BYTES: usize = 256 << 10;
+/// Copying a shorter segment costs less than its own element of a vectored write.
+const MIN_SHARED_SEGMENT_LENGTH: usize = 1024;
+/// Bounds the buffer that a connection keeps after a burst.
+const MAX_RETAINED_CAPACITY: usize = 64 << 10;
 /// Tokio rounds this up to its next millisecond tick.
 const COALESCING_DELAY: Duration = Duration::from_micros(1);
 /// A connection is busy while it sends this many frames per [`RATE_WINDOW`].
@@ -40,10 +44,58 @@ pub struct Outbox {
     drained: Notify,
 }
 
+/// The frames of one write.
+#[derive(Default)]
+struct Batch {
+    /// Frame heads and short segments.
+    copied_bytes: Vec<u8>,
+    /// Each with the offset in `copied_bytes` that it precedes.
+    shared_segments: Vec<(usize, Bytes)>,
+}
+
+impl Batch {
+    /// Returns the length of the frame.
+    fn push_frame(
+        &mut self,
+        envelope: Envelope,
+        header: &impl Serialize,
+        payload: Payload,
+    ) -> usize {
+        let start = self.copied_bytes.len();
+        encode_head(&mut self.copied_bytes, envelope, header, &payload);
+        let frame_length = self.copied_bytes.len() - start + payload.len();
+        for segment in payload.into_segments() {
+            if segment.len() < MIN_SHARED_SEGMENT_LENGTH {
+                self.copied_bytes.extend_from_slice(&segment);
+            } else {
+                self.shared_segments.push((self.copied_bytes.len(), segment));
+            }
+        }
+        frame_length
+    }
+
+    fn list_slices(&self) -> Vec<IoSlice<'_>> {
+        let (mut slices, mut start) = (Vec::with_capacity(2 * self.shared_segments.len() + 1), 0);
+        for (end, segment) in &self.shared_segments {
+            slices.extend([&self.copied_bytes[start..*end], segment].map(IoSlice::new));
+            start = *end;
+        }
+        slices.push(IoSlice::new(&self.copied_bytes[start..]));
+        slices.retain(|slice| !slice.is_empty());
+        slices
+    }
+
+    fn clear(&mut self) {
+        self.shared_segments.clear();
+        self.copied_bytes.clear();
+        self.copied_bytes.shrink_to(MAX_RETAINED_CAPACITY);
+    }
+}
+
 #[derive(Default)]
 struct Queue {
-    segments: Vec<Bytes>,
-    /// Includes the segments that are being written.
+    batch: Batch,
+    /// Includes the batch that is being written.
     byte_count: usize,
     frame_count: u32,
     is_urgent: bool,
@@ -89,12 +141,9 @@ impl Outbox {
         payload: Payload,
         delivery: Delivery,
     ) {
-        let head = Bytes::from(encode_head(envelope, header, &payload));
         let mut queue = self.queue.lock();
-        let was_empty = queue.segments.is_empty();
-        queue.byte_count += head.len() + payload.len();
-        queue.segments.push(head);
-        queue.segments.extend(payload.into_segments());
+        let was_empty = queue.frame_count == 0;
+        queue.byte_count += queue.batch.push_frame(envelope, header, payload);
         queue.frame_count += 1;
         let is_urgent = delivery == Delivery::Immediate || queue.byte_count >= MAX_COALESCED_BYTES;
         let became_urgent = is_urgent && !std::mem::replace(&mut queue.is_urgent, true);
@@ -113,7 +162,7 @@ impl Outbox {
 
     /// Writes queued frames to `stream` until it fails.
     pub async fn write_frames(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut segments = Vec::new();
+        let mut batch = Batch::default();
         let now = Instant::now();
         let mut rate = FrameRate { window_start: now, frame_count: 0, busy_until: now };
         loop {
@@ -124,11 +173,11 @@ impl Outbox {
             }
             {
                 let mut queue = self.queue.lock();
-                std::mem::swap(&mut segments, &mut queue.segments);
+                std::mem::swap(&mut batch, &mut queue.batch);
                 queue.is_urgent = false;
                 rate.record_frames(std::mem::take(&mut queue.frame_count), now);
             }
-            let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
+            let mut slices = batch.list_slices();
             let mut remaining = &mut slices[..];
             while !remaining.is_empty() {
                 let written_length = stream.write_vectored(remaining).await?;
@@ -140,7 +189,7 @@ impl Outbox {
                 self.drained.notify_one();
             }
             stream.flush().await?;
-            segments.clear();
+            batch.clear();
         }
     }
 }

@@ -23,7 +23,8 @@ fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
         let mut envelope = Envelope::new(random.random(), random.random(), random.random());
         envelope.trace_id = NonZeroU64::new(random.random_range(0..3)).map(TraceId);
         let (header, payload) = (generate_bytes(random), generate_bytes(random));
-        let head = encode_head(envelope, &header, &payload.clone().into());
+        let mut head = Vec::new();
+        encode_head(&mut head, envelope, &header, &payload.clone().into());
         assert_eq!(find_frame_length(&head), Some(head.len() + payload.len()));
         stream.extend(head.iter().chain(&payload));
         messages.push((envelope, codec::encode(&header), payload));
