@@ -1,8 +1,10 @@
 //! The client side of one connection. It is never reopened: the client replaces it.
 //!
 //! Invariant: every call is resolved by its response, its deadline or the connection's failure.
-//! One timer serves the deadlines of all calls.
+//! One timer serves the deadlines of all calls. A payload that the socket may reference stays
+//! allocated until the server has answered it or a later call, or the socket is closed.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,14 +19,15 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::batch::MIN_ZERO_COPY_LENGTH;
 use crate::frame::{CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
+use crate::socket::split_stream;
 use crate::{ClusterSecret, Lane, Method, RpcError};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PINGS: u32 = 3;
-const PING_CALL_ID: u64 = u64::MAX;
 /// For this long after a failure, calls fail at once instead of reconnecting.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// Small, because a response payload may stay referenced until a slow client has downloaded it.
@@ -49,6 +52,7 @@ pub type CallResult<M> = Result<(<M as Method>::Response, Bytes), RpcError>;
 struct Waiter {
     completion: Completion,
     deadline: Instant,
+    zero_copy_payload: Option<Box<Payload>>,
 }
 
 struct State {
@@ -61,6 +65,8 @@ struct State {
     server_time_us: u64,
     received_at: Instant,
     unanswered_ping_count: u32,
+    /// The zero-copy payloads of expired calls, each with the `last_call_id` at its expiry.
+    expired_payloads: VecDeque<(u64, Box<Payload>)>,
 }
 
 fn decode_response<M: Method>(address: &str, frame: Frame) -> CallResult<M> {
@@ -90,6 +96,7 @@ impl Connection {
                 server_time_us: 0,
                 received_at: Instant::now(),
                 unanswered_ping_count: 0,
+                expired_payloads: VecDeque::new(),
             }),
         });
         let owner = connection.clone();
@@ -142,18 +149,19 @@ impl Connection {
         });
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        state.waiters.insert(call_id, Waiter { completion, deadline });
+        let allows_zero_copy = M::HAS_PAYLOAD_CRC && payload.len() >= MIN_ZERO_COPY_LENGTH;
+        let zero_copy_payload = allows_zero_copy.then(|| Box::new(payload.clone()));
+        state.waiters.insert(call_id, Waiter { completion, deadline, zero_copy_payload });
         if deadline < state.next_expiry {
             state.next_expiry = deadline;
             self.expiry_advanced.notify_one();
         }
         let server_time_us =
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
-        drop(state);
-        let delivery =
-            if M::LANE == Lane::Data { Delivery::Coalesced } else { Delivery::Immediate };
+        let delivery = Delivery { allows_coalescing: M::LANE == Lane::Data, allows_zero_copy };
         let envelope =
             Envelope { code: M::ID, call_id, server_time_us, trace_id: TraceId::get_current() };
+        // Under the lock, so that frames are sent in the order of their IDs.
         self.outbox.push_frame(envelope, header, payload, delivery);
     }
 
@@ -165,7 +173,7 @@ impl Connection {
     ) -> Result<(), RpcError> {
         self.check_writable(&self.state.lock())?;
         let envelope = Envelope::new(code, ONE_WAY_CALL_ID, 0);
-        self.outbox.push_frame(envelope, header, payload, Delivery::Immediate);
+        self.outbox.push_frame(envelope, header, payload, Delivery::IMMEDIATE);
         Ok(())
     }
 
@@ -185,7 +193,7 @@ impl Connection {
             perform_handshake(&mut stream, Side::Client, secret, environment).await?;
             io::Result::Ok(stream)
         };
-        let (reader, writer) = tokio::io::split(timeout(HANDSHAKE_TIMEOUT, connect).await??);
+        let (reader, writer) = split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??);
         self.state.lock().received_at = Instant::now();
         self.settled.set(()).expect("a connection is established once");
         tokio::select! {
@@ -211,7 +219,11 @@ impl Connection {
                 state.received_at = now;
             }
             state.unanswered_ping_count = 0;
-            let waiter = state.waiters.remove(&frame.envelope.call_id);
+            let call_id = frame.envelope.call_id;
+            while state.expired_payloads.pop_front_if(|(last_id, _)| *last_id <= call_id).is_some()
+            {
+            }
+            let waiter = state.waiters.remove(&call_id);
             drop(state);
             if let Some(waiter) = waiter {
                 (waiter.completion)(&self.address, Ok(frame));
@@ -232,6 +244,11 @@ impl Connection {
         let mut expired_waiters = Vec::new();
         if state.next_expiry <= now {
             expired_waiters.extend(state.waiters.extract_if(|_, waiter| waiter.deadline <= now));
+            let last_call_id = state.last_call_id;
+            for (_, waiter) in &mut expired_waiters {
+                let payload = waiter.zero_copy_payload.take();
+                state.expired_payloads.extend(payload.map(|payload| (last_call_id, payload)));
+            }
             let deadlines = state.waiters.values().map(|waiter| waiter.deadline);
             state.next_expiry = deadlines.fold(now + PING_INTERVAL, Instant::min);
         }
@@ -260,8 +277,9 @@ impl Connection {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "no response to pings"));
             }
             state.unanswered_ping_count += 1;
-            let envelope = Envelope::new(CODE_PING, PING_CALL_ID, 0);
-            self.outbox.push_frame(envelope, &(), Payload::default(), Delivery::Immediate);
+            state.last_call_id += 1;
+            let envelope = Envelope::new(CODE_PING, state.last_call_id, 0);
+            self.outbox.push_frame(envelope, &(), Payload::default(), Delivery::IMMEDIATE);
         }
     }
 

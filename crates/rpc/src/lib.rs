@@ -4,12 +4,14 @@
 //! out. All frames queued for one peer leave in one vectored write, so batching grows with load.
 //! Each request is answered separately, in any order.
 
+mod batch;
 mod client;
 mod connection;
 mod frame;
 mod handshake;
 mod outbox;
 mod server;
+mod socket;
 
 pub use client::Client;
 pub use connection::CallResult;
@@ -40,6 +42,9 @@ impl Lane {
 pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ID: u16;
     const LANE: Lane;
+    /// Whether the handler verifies the request payload against a CRC in the message. Only then
+    /// may it be sent without a copy, because its pages can be reused after a connection fails.
+    const HAS_PAYLOAD_CRC: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 
     /// The error in `response` that the server logs with the ID of the S3 request, if any.

@@ -6,34 +6,36 @@
 use std::io::{self, IoSlice};
 use std::time::Duration;
 
-use bytes::Bytes;
 use groupstore_types::Payload;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::frame::{Envelope, encode_head};
+use crate::batch::Batch;
+use crate::frame::Envelope;
+use crate::socket::SocketWriter;
 
 /// Above this many unsent bytes, a client refuses new calls and a server stops reading requests.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// This many queued bytes are worth a write of their own.
 const MAX_COALESCED_BYTES: usize = 256 << 10;
-/// Copying a shorter segment costs less than its own element of a vectored write.
-const MIN_SHARED_SEGMENT_LENGTH: usize = 1024;
-/// Bounds the buffer that a connection keeps after a burst.
-const MAX_RETAINED_CAPACITY: usize = 64 << 10;
 /// Tokio rounds this up to its next millisecond tick.
 const COALESCING_DELAY: Duration = Duration::from_micros(1);
 /// A connection is busy while it sends this many frames per [`RATE_WINDOW`].
 const MIN_BUSY_FRAME_COUNT: u32 = 16;
 const RATE_WINDOW: Duration = Duration::from_millis(16);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Delivery {
-    Immediate,
-    Coalesced,
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub allows_coalescing: bool,
+    /// The sender keeps the payload allocated until the peer has read it.
+    pub allows_zero_copy: bool,
+}
+
+impl Delivery {
+    pub const IMMEDIATE: Self = Self { allows_coalescing: false, allows_zero_copy: false };
 }
 
 #[derive(Default)]
@@ -42,54 +44,6 @@ pub struct Outbox {
     filled: Notify,
     urged: Notify,
     drained: Notify,
-}
-
-/// The frames of one write.
-#[derive(Default)]
-struct Batch {
-    /// Frame heads and short segments.
-    copied_bytes: Vec<u8>,
-    /// Each with the offset in `copied_bytes` that it precedes.
-    shared_segments: Vec<(usize, Bytes)>,
-}
-
-impl Batch {
-    /// Returns the length of the frame.
-    fn push_frame(
-        &mut self,
-        envelope: Envelope,
-        header: &impl Serialize,
-        payload: Payload,
-    ) -> usize {
-        let start = self.copied_bytes.len();
-        encode_head(&mut self.copied_bytes, envelope, header, &payload);
-        let frame_length = self.copied_bytes.len() - start + payload.len();
-        for segment in payload.into_segments() {
-            if segment.len() < MIN_SHARED_SEGMENT_LENGTH {
-                self.copied_bytes.extend_from_slice(&segment);
-            } else {
-                self.shared_segments.push((self.copied_bytes.len(), segment));
-            }
-        }
-        frame_length
-    }
-
-    fn list_slices(&self) -> Vec<IoSlice<'_>> {
-        let (mut slices, mut start) = (Vec::with_capacity(2 * self.shared_segments.len() + 1), 0);
-        for (end, segment) in &self.shared_segments {
-            slices.extend([&self.copied_bytes[start..*end], segment].map(IoSlice::new));
-            start = *end;
-        }
-        slices.push(IoSlice::new(&self.copied_bytes[start..]));
-        slices.retain(|slice| !slice.is_empty());
-        slices
-    }
-
-    fn clear(&mut self) {
-        self.shared_segments.clear();
-        self.copied_bytes.clear();
-        self.copied_bytes.shrink_to(MAX_RETAINED_CAPACITY);
-    }
 }
 
 #[derive(Default)]
@@ -143,9 +97,10 @@ impl Outbox {
     ) {
         let mut queue = self.queue.lock();
         let was_empty = queue.frame_count == 0;
-        queue.byte_count += queue.batch.push_frame(envelope, header, payload);
+        queue.byte_count +=
+            queue.batch.push_frame(envelope, header, payload, delivery.allows_zero_copy);
         queue.frame_count += 1;
-        let is_urgent = delivery == Delivery::Immediate || queue.byte_count >= MAX_COALESCED_BYTES;
+        let is_urgent = !delivery.allows_coalescing || queue.byte_count >= MAX_COALESCED_BYTES;
         let became_urgent = is_urgent && !std::mem::replace(&mut queue.is_urgent, true);
         drop(queue);
         if was_empty {
@@ -160,9 +115,9 @@ impl Outbox {
         *self.queue.lock() = Queue::default();
     }
 
-    /// Writes queued frames to `stream` until it fails.
-    pub async fn write_frames(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut batch = Batch::default();
+    /// Writes queued frames to `socket` until it fails.
+    pub async fn write_frames(&self, mut socket: SocketWriter) -> io::Result<()> {
+        let (mut batch, mut discards_on_close) = (Batch::default(), false);
         let now = Instant::now();
         let mut rate = FrameRate { window_start: now, frame_count: 0, busy_until: now };
         loop {
@@ -177,10 +132,15 @@ impl Outbox {
                 queue.is_urgent = false;
                 rate.record_frames(std::mem::take(&mut queue.frame_count), now);
             }
-            let mut slices = batch.list_slices();
+            let (mut slices, is_zero_copy) = batch.list_slices();
+            if !discards_on_close && is_zero_copy.contains(&true) {
+                socket.discard_on_close()?;
+                discards_on_close = true;
+            }
             let mut remaining = &mut slices[..];
             while !remaining.is_empty() {
-                let written_length = stream.write_vectored(remaining).await?;
+                let is_zero_copy = &is_zero_copy[is_zero_copy.len() - remaining.len()..];
+                let written_length = socket.send_slices(remaining, is_zero_copy).await?;
                 if written_length == 0 {
                     return Err(io::ErrorKind::WriteZero.into());
                 }
@@ -188,7 +148,7 @@ impl Outbox {
                 self.queue.lock().byte_count -= written_length;
                 self.drained.notify_one();
             }
-            stream.flush().await?;
+            socket.as_stream().flush().await?;
             batch.clear();
         }
     }

@@ -20,6 +20,7 @@ use crate::frame::{
 };
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
+use crate::socket::split_stream;
 use crate::{ClusterSecret, Method};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -56,7 +57,7 @@ impl Reply {
                 Envelope::new(code, call_id, server_time_us),
                 header,
                 payload,
-                Delivery::Immediate,
+                Delivery::IMMEDIATE,
             );
         }
     }
@@ -190,7 +191,7 @@ impl Router {
             perform_handshake(&mut stream, Side::Server, secret, environment),
         )
         .await??;
-        let (reader, writer) = tokio::io::split(stream);
+        let (reader, writer) = split_stream(stream);
         tokio::select! {
             biased;
             result = session.outbox.write_frames(writer) => result,

@@ -15,6 +15,7 @@ enum Probe {
 impl Method for Probe {
     const ID: u16 = 1;
     const LANE: Lane = Lane::Data;
+    const HAS_PAYLOAD_CRC: bool = true;
     type Response = usize;
 }
 

@@ -1,5 +1,6 @@
 //! Byte streams between processes. Addresses are `host:port`.
 
+use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
 
@@ -9,9 +10,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 const LISTEN_BACKLOG: u32 = 16_384;
 
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Stream for T {}
 
 #[async_trait]
 pub trait Network: Send + Sync {
