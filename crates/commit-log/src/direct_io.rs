@@ -10,12 +10,17 @@ use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 /// A page: appending in smaller units would make the filesystem rewrite a synced block.
 const MIN_ALIGNMENT: usize = 4096;
-const BUFFER_LENGTH: usize = 8 << 20;
 
 pub struct DirectWriter {
     pub alignment: usize,
-    /// Reused by every write. Contains an aligned range of `BUFFER_LENGTH` bytes.
-    buffer: Mutex<Vec<u8>>,
+    /// Reused by every write, and as long as the longest one.
+    spare_buffer: Mutex<Vec<u8>>,
+}
+
+/// The bytes of one write, at an aligned address.
+pub struct AlignedBytes {
+    buffer: Vec<u8>,
+    start: usize,
 }
 
 impl DirectWriter {
@@ -28,23 +33,22 @@ impl DirectWriter {
         }
         rustix::fs::fcntl_setfl(file, OFlags::DIRECT)?;
         let alignment = MIN_ALIGNMENT.max(status.stx_dio_offset_align as usize);
-        Ok(Some(Self { alignment, buffer: Mutex::new(vec![0; BUFFER_LENGTH + alignment]) }))
+        Ok(Some(Self { alignment, spare_buffer: Mutex::default() }))
     }
 
-    pub fn write_at(&self, file: &File, mut offset: u64, segments: &[Bytes]) -> io::Result<()> {
-        let mut buffer = self.buffer.lock();
+    pub fn copy_segments(&self, segments: &[Bytes]) -> AlignedBytes {
+        let mut buffer = std::mem::take(&mut *self.spare_buffer.lock());
+        buffer.clear();
+        buffer.reserve(self.alignment + segments.iter().map(Bytes::len).sum::<usize>());
         let start = buffer.as_ptr().align_offset(self.alignment);
-        let buffer = &mut buffer[start..start + BUFFER_LENGTH];
-        let mut filled_length = 0;
-        for mut segment in segments.iter().map(|segment| &segment[..]) {
-            while !segment.is_empty() {
-                filled_length += io::Read::read(&mut segment, &mut buffer[filled_length..])?;
-                if filled_length == BUFFER_LENGTH {
-                    file.write_all_at(buffer, offset)?;
-                    offset += std::mem::take(&mut filled_length) as u64;
-                }
-            }
-        }
-        file.write_all_at(&buffer[..filled_length], offset)
+        buffer.resize(start, 0);
+        segments.iter().for_each(|segment| buffer.extend_from_slice(segment));
+        AlignedBytes { buffer, start }
+    }
+
+    pub fn write_at(&self, file: &File, offset: u64, bytes: AlignedBytes) -> io::Result<()> {
+        file.write_all_at(&bytes.buffer[bytes.start..], offset)?;
+        *self.spare_buffer.lock() = bytes.buffer;
+        Ok(())
     }
 }

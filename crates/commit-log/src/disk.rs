@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -55,6 +56,12 @@ pub trait DiskFile: Send + Sync {
 
     async fn sync_data(&self) -> io::Result<()>;
 
+    /// Like [`Self::sync_data`] on a device that is slower by `delay`.
+    async fn sync_data_after(&self, delay: Duration) -> io::Result<()> {
+        tokio::time::sleep(delay).await;
+        self.sync_data().await
+    }
+
     async fn get_length(&self) -> io::Result<u64>;
 
     async fn set_length(&self, length: u64) -> io::Result<()>;
@@ -71,6 +78,11 @@ pub trait DiskFile: Send + Sync {
     }
 
     async fn get_allocated_bytes(&self) -> io::Result<u64>;
+
+    /// Whether written bytes stay in the page cache.
+    fn is_buffered(&self) -> bool {
+        false
+    }
 
     /// The offset and total length of each write must be multiples of this.
     fn get_write_alignment(&self) -> usize {

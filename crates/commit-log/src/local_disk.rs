@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use crate::{Disk, DiskFile, DiskSpace};
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const MAX_INLINE_READ_LENGTH: usize = 512 << 10;
+const MAX_INLINE_WRITE_LENGTH: usize = 4 << 20;
 
 pub struct LocalDisk {
     is_in_memory: bool,
@@ -27,7 +29,7 @@ pub struct LocalDisk {
 }
 
 struct LocalFile {
-    /// tmpfs refuses `RWF_NOWAIT`, but its reads wait for no device.
+    /// tmpfs refuses `RWF_NOWAIT`, but its reads and writes wait for no device.
     is_in_memory: bool,
     file: Arc<File>,
     direct_writer: Option<Arc<DirectWriter>>,
@@ -142,9 +144,20 @@ impl Disk for LocalDisk {
 impl DiskFile for LocalFile {
     async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
         let (file, direct_writer) = (self.file.clone(), self.direct_writer.clone());
+        // The bytes of a short write are still in this core's cache, so this thread copies them,
+        // and another thread only waits for the device.
+        if segments.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_LENGTH {
+            if let Some(writer) = direct_writer {
+                let bytes = writer.copy_segments(&segments);
+                drop(segments);
+                return run_blocking(move || writer.write_at(&file, offset, bytes)).await;
+            } else if self.is_in_memory {
+                return write_vectored(&file, offset, &segments);
+            }
+        }
         let write = move || {
             match direct_writer {
-                Some(writer) => writer.write_at(&file, offset, &segments)?,
+                Some(writer) => writer.write_at(&file, offset, writer.copy_segments(&segments))?,
                 None => write_vectored(&file, offset, &segments)?,
             }
             // Freeing the segments is cheaper on the thread that allocated them.
@@ -174,8 +187,17 @@ impl DiskFile for LocalFile {
     }
 
     async fn sync_data(&self) -> io::Result<()> {
+        self.sync_data_after(Duration::ZERO).await
+    }
+
+    async fn sync_data_after(&self, delay: Duration) -> io::Result<()> {
         let file = self.file.clone();
-        run_blocking(move || file.sync_data()).await
+        // Like a slow device, this blocks one thread once. Tokio's timer would add up to 2 ms.
+        let sync = move || {
+            std::thread::sleep(delay);
+            file.sync_data()
+        };
+        run_blocking(sync).await
     }
 
     async fn get_length(&self) -> io::Result<u64> {
@@ -203,6 +225,10 @@ impl DiskFile for LocalFile {
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         let file = self.file.clone();
         run_blocking(move || Ok(file.metadata()?.blocks() * 512)).await
+    }
+
+    fn is_buffered(&self) -> bool {
+        self.direct_writer.is_none()
     }
 
     fn get_write_alignment(&self) -> usize {

@@ -70,17 +70,15 @@ impl Delay {
         }
     }
 
-    async fn run_sync(&self, sync: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    /// Calls `sync` with its delay, once the device is free.
+    async fn run_sync<F: Future>(&self, sync: impl FnOnce(Duration) -> F) -> F::Output {
         let SyncLatency { min_ms, max_ms } = *self.latency.lock();
         if max_ms == 0 {
-            return sync.await;
+            return sync(Duration::ZERO).await;
         }
         let _device = self.device.lock().await;
         let range_us = u64::from(min_ms) * 1000..u64::from(max_ms) * 1000 + 1;
-        let delay = Duration::from_micros(self.environment.generate_in_range(range_us));
-        // Tokio's timer would add up to 2 ms of rounding to each delay.
-        self.environment.run_blocking(move || std::thread::sleep(delay)).await;
-        sync.await
+        sync(Duration::from_micros(self.environment.generate_in_range(range_us))).await
     }
 }
 
@@ -148,7 +146,11 @@ impl Disk for DelayedDisk {
     }
 
     async fn sync_directory(&self) -> io::Result<()> {
-        self.delay.run_sync(self.inner.sync_directory()).await
+        let sync = async |delay| {
+            self.delay.environment.run_blocking(move || std::thread::sleep(delay)).await;
+            self.inner.sync_directory().await
+        };
+        self.delay.run_sync(sync).await
     }
 
     async fn get_space(&self) -> io::Result<DiskSpace> {
@@ -170,7 +172,7 @@ impl DiskFile for DelayedFile {
     }
 
     async fn sync_data(&self) -> io::Result<()> {
-        self.delay.run_sync(self.inner.sync_data()).await
+        self.delay.run_sync(|delay| self.inner.sync_data_after(delay)).await
     }
 
     async fn get_length(&self) -> io::Result<u64> {
@@ -191,6 +193,10 @@ impl DiskFile for DelayedFile {
 
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.inner.get_allocated_bytes().await
+    }
+
+    fn is_buffered(&self) -> bool {
+        self.inner.is_buffered()
     }
 
     fn get_write_alignment(&self) -> usize {
