@@ -3,6 +3,7 @@
 //! Group files are not replicas of one another. The writer chooses the disks for each chunk, so
 //! any healthy disk can stand in for a failed one, and adding a node moves no data.
 
+mod cache;
 mod erasure;
 mod health;
 mod hedging;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use cache::ChunkCache;
 use groupstore_controller::MapWatch;
 use groupstore_rpc::{Client, RpcError};
 use groupstore_storage::AppendError;
@@ -98,6 +100,7 @@ pub struct BlobClient {
     topology: Arc<ArcSwap<Topology>>,
     append_hedging: Arc<HedgePolicy>,
     read_hedging: Arc<HedgePolicy>,
+    cache: Option<Arc<ChunkCache>>,
     damage_handler: Option<Arc<dyn Fn(DamageReport) + Send + Sync>>,
 }
 
@@ -120,6 +123,7 @@ impl BlobClient {
             topology,
             append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),
             read_hedging: Arc::new(HedgePolicy::new("read_hedge", MIN_READ_HEDGE_DELAY)),
+            cache: None,
             damage_handler: None,
         }
     }
@@ -127,6 +131,14 @@ impl BlobClient {
     /// The layout that a new chunk of `chunk_length` bytes would get.
     pub fn choose_layout(&self, chunk_length: usize) -> Layout {
         self.topology.load().choose_layout(chunk_length)
+    }
+
+    /// Makes reads of whole chunks use a cache, which holds at most `get_capacity()` bytes.
+    pub fn with_chunk_cache(
+        self,
+        get_capacity: impl Fn() -> usize + Send + Sync + 'static,
+    ) -> Self {
+        Self { cache: Some(ChunkCache::start(Box::new(get_capacity))), ..self }
     }
 
     /// Makes reads call `handler`, which must not block.

@@ -12,6 +12,7 @@ use groupstore_storage::protocol::{ReadFragment, StorageError};
 use groupstore_types::{Chunk, ChunkOwner, Payload, compute_crc};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::cache::MAX_CACHED_CHUNK_LENGTH;
 use crate::erasure::reconstruct_fragments;
 use crate::requests::{RequestSet, Response};
 use crate::topology::{DiskTarget, Topology};
@@ -47,6 +48,12 @@ impl BlobClient {
         if range.is_empty() {
             return Ok(data);
         }
+        let is_cacheable =
+            range.len() == chunk.length as usize && range.len() <= MAX_CACHED_CHUNK_LENGTH;
+        let cache = self.cache.as_ref().filter(|_| is_cacheable);
+        if let Some(bytes) = cache.and_then(|cache| cache.find_chunk(owner)) {
+            return Ok(bytes.into());
+        }
         let length = chunk.get_fragment_length() as usize;
         let indexes: PerFragment<_> =
             ((range.start / length) as u8..range.end.div_ceil(length) as u8).collect();
@@ -57,6 +64,9 @@ impl BlobClient {
             data.push(
                 bytes.slice(range.start.saturating_sub(offset)..length.min(range.end - offset)),
             );
+        }
+        if let Some(cache) = cache {
+            cache.record_read(owner, &data);
         }
         Ok(data)
     }

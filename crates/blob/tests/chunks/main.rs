@@ -1,3 +1,4 @@
+mod cache;
 mod cluster;
 
 use std::collections::BTreeSet;

@@ -97,6 +97,17 @@ impl MemoryPools {
     }
 }
 
+/// Returns a function for the capacity of a cache that borrows half of the unreserved memory of
+/// `pools`, up to `max_bytes`.
+pub fn lend_free_memory(
+    pools: [&MemoryPools; 2],
+    max_bytes: usize,
+) -> impl Fn() -> usize + Send + Sync + use<> {
+    let pools = pools.iter().flat_map(|pools| [&pools.short_bodies, &pools.long_bodies]);
+    let free_bytes: Vec<_> = pools.map(|pool| pool.free_bytes.clone()).collect();
+    move || max_bytes.min(free_bytes.iter().map(|free| free.available_permits() / 2).sum())
+}
+
 #[derive(Default)]
 pub struct Reservation(Option<OwnedSemaphorePermit>);
 

@@ -23,8 +23,8 @@ use groupstore_maintenance::create_damage_handler;
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use hashing::Md5Batcher;
-use memory::MemoryPools;
 pub(crate) use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
+use memory::{MemoryPools, lend_free_memory};
 pub use put::{BodyGuard, StoredBody};
 pub(crate) use receive::ProgressMonitor;
 use tokio::time::Instant;
@@ -70,17 +70,22 @@ impl ObjectStore {
         options: StoreOptions,
     ) -> Arc<Self> {
         let sixteenth = options.body_memory_bytes / 16;
+        let upload_memory = MemoryPools::new(5 * sixteenth, 4 * sixteenth);
+        let download_memory = MemoryPools::new(2 * sixteenth, 3 * sixteenth);
+        let get_cache_capacity =
+            lend_free_memory([&upload_memory, &download_memory], 4 * sixteenth);
         let client = controller.rpc_client();
         let index = controller.create_index_client(&maps.borrow());
         Arc::new(Self {
             environment: client.environment().clone(),
             blobs: BlobClient::start(client.clone(), maps.clone())
+                .with_chunk_cache(get_cache_capacity)
                 .with_damage_handler(create_damage_handler(client.clone(), maps)),
             md5_batcher: Md5Batcher::new(client.environment().clone()),
             admission: Admission::new(options.target_latency, index.list_shards().count()),
             index,
-            upload_memory: MemoryPools::new(5 * sixteenth, 4 * sixteenth),
-            download_memory: MemoryPools::new(2 * sixteenth, 3 * sixteenth),
+            upload_memory,
+            download_memory,
             buffer_memory: MemoryPool::new(2 * sixteenth),
             chunk_length: options.chunk_length,
         })
