@@ -3,6 +3,7 @@
 //! Invariant: at most one worker holds a group at a time, which keeps its jobs in order. A worker
 //! turns the jobs of several groups into one store write. More workers start only while a backlog
 //! remains, so a low load costs one wakeup, and under a high one the store's disk reads overlap.
+//! Nobody waits for a follower's entries, so they are applied once per tick, after urgent jobs.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -15,7 +16,7 @@ use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
 use crate::driver::{Event, EventSender, GroupEvent};
-use crate::keyspace::GroupMeta;
+use crate::keyspace::{GroupMeta, RowCache};
 use crate::proposals::Call;
 use crate::protocol::MembershipError;
 use crate::store::{Mutation, Store};
@@ -38,8 +39,8 @@ enum Job {
 struct GroupWork {
     jobs: Vec<Job>,
     entry_bytes: usize,
-    cached_meta: Option<GroupMeta>,
-    /// Whether the group is in `ready_groups` or held by a worker.
+    cache: Option<(GroupMeta, RowCache)>,
+    /// Whether the group is ready, deferred or held by a worker.
     is_scheduled: bool,
 }
 
@@ -47,25 +48,30 @@ struct GroupWork {
 struct Queue {
     groups: BTreeMap<RaftGroupId, GroupWork>,
     ready_groups: VecDeque<RaftGroupId>,
+    /// They start no further worker, unless they are still waiting at the next tick.
+    deferred_groups: VecDeque<RaftGroupId>,
     worker_count: usize,
 }
 
 impl Queue {
-    fn push_job(&mut self, group_id: RaftGroupId, job: Job) {
+    fn push_job(&mut self, group_id: RaftGroupId, job: Job, is_urgent: bool) {
         let group = self.groups.entry(group_id).or_default();
         if let Job::Apply(entry, _) = &job {
             group.entry_bytes += entry.data.len();
         }
         group.jobs.push(job);
         if !std::mem::replace(&mut group.is_scheduled, true) {
-            self.ready_groups.push_back(group_id);
+            let groups = if is_urgent { &mut self.ready_groups } else { &mut self.deferred_groups };
+            groups.push_back(group_id);
         }
     }
 
     fn acquire_groups(&mut self) -> Vec<(RaftGroupId, GroupWork)> {
         let (mut batch, mut entry_bytes) = (Vec::new(), 0);
+        let is_idle = self.ready_groups.is_empty();
+        let groups = if is_idle { &mut self.deferred_groups } else { &mut self.ready_groups };
         while entry_bytes < MAX_BATCH_BYTES
-            && let Some(group_id) = self.ready_groups.pop_front()
+            && let Some(group_id) = groups.pop_front()
         {
             let held = GroupWork { is_scheduled: true, ..GroupWork::default() };
             let work = self.groups.insert(group_id, held).expect("a ready group has jobs");
@@ -78,7 +84,7 @@ impl Queue {
     fn release_groups(&mut self, batch: Vec<(RaftGroupId, GroupWork)>) {
         for (group_id, finished) in batch {
             let group = self.groups.entry(group_id).or_default();
-            group.cached_meta = finished.cached_meta;
+            group.cache = finished.cache;
             group.is_scheduled = !group.jobs.is_empty();
             self.ready_groups.extend(group.is_scheduled.then_some(group_id));
         }
@@ -96,8 +102,9 @@ struct Output {
 /// The queues are bounded by each replica's limit on unapplied bytes.
 pub struct ApplyPool {
     workers: Arc<Workers>,
-    undispatched: Vec<(RaftGroupId, Job)>,
-    has_urgent_job: bool,
+    urgent_jobs: Vec<(RaftGroupId, Job)>,
+    /// Each is later than the urgent jobs of its group.
+    deferred_jobs: BTreeMap<RaftGroupId, Vec<Job>>,
 }
 
 struct Workers {
@@ -127,10 +134,10 @@ impl ApplyPool {
             max_worker_count,
             queue: Mutex::default(),
         };
-        Self { workers: Arc::new(workers), undispatched: Vec::new(), has_urgent_job: false }
+        Self { workers: Arc::new(workers), urgent_jobs: Vec::new(), deferred_jobs: BTreeMap::new() }
     }
 
-    /// An entry that is not urgent may wait for the next tick, to share a wakeup and a write.
+    /// An entry that is not urgent waits for the next tick, to share a wakeup and a write.
     pub fn submit_entry(
         &mut self,
         group_id: RaftGroupId,
@@ -138,8 +145,15 @@ impl ApplyPool {
         calls: Vec<Call>,
         is_urgent: bool,
     ) {
-        self.undispatched.push((group_id, Job::Apply(entry, calls)));
-        self.has_urgent_job |= is_urgent;
+        self.submit_job(group_id, Job::Apply(entry, calls), is_urgent);
+    }
+
+    fn submit_job(&mut self, group_id: RaftGroupId, job: Job, is_urgent: bool) {
+        let jobs = self.deferred_jobs.entry(group_id).or_default();
+        jobs.push(job);
+        if is_urgent {
+            self.urgent_jobs.extend(jobs.drain(..).map(|job| (group_id, job)));
+        }
     }
 
     /// Runs `task` after the group's earlier jobs. Its event is sent once its writes are durable.
@@ -148,24 +162,32 @@ impl ApplyPool {
         group_id: RaftGroupId,
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send + 'static,
     ) {
-        self.undispatched.push((group_id, Job::Run(Box::new(task))));
-        self.has_urgent_job = true;
+        self.submit_job(group_id, Job::Run(Box::new(task)), true);
     }
 
     pub fn dispatch_jobs(&mut self, is_tick: bool) {
-        if std::mem::take(&mut self.has_urgent_job) || is_tick {
-            let mut queue = self.workers.queue.lock();
-            self.undispatched.drain(..).for_each(|(group_id, job)| queue.push_job(group_id, job));
-            if is_tick || queue.worker_count < MAX_EAGER_WORKER_COUNT {
-                self.workers.start_worker_for_backlog(queue);
+        if self.urgent_jobs.is_empty() && !is_tick {
+            return;
+        }
+        let mut queue = self.workers.queue.lock();
+        self.urgent_jobs.drain(..).for_each(|(group_id, job)| queue.push_job(group_id, job, true));
+        if is_tick {
+            let Queue { ready_groups, deferred_groups, .. } = &mut *queue;
+            ready_groups.append(deferred_groups);
+            for (group_id, jobs) in &mut self.deferred_jobs {
+                jobs.drain(..).for_each(|job| queue.push_job(*group_id, job, false));
             }
+        }
+        let has_work = !queue.ready_groups.is_empty() || !queue.deferred_groups.is_empty();
+        if has_work && (is_tick || queue.worker_count < MAX_EAGER_WORKER_COUNT) {
+            self.workers.start_worker(queue);
         }
     }
 }
 
 impl Workers {
-    fn start_worker_for_backlog(self: &Arc<Self>, mut queue: MutexGuard<Queue>) {
-        if !queue.ready_groups.is_empty() && queue.worker_count < self.max_worker_count {
+    fn start_worker(self: &Arc<Self>, mut queue: MutexGuard<Queue>) {
+        if queue.worker_count < self.max_worker_count {
             queue.worker_count += 1;
             drop(queue);
             let workers = self.clone();
@@ -185,7 +207,10 @@ impl Workers {
                 queue.worker_count -= 1;
                 return Ok(());
             }
-            self.start_worker_for_backlog(queue);
+            match queue.ready_groups.is_empty() {
+                true => drop(queue),
+                false => self.start_worker(queue),
+            }
             let (start, mut output) = (Instant::now(), Output::default());
             for (group_id, work) in &mut batch {
                 self.run_jobs(*group_id, work, &mut output)?;
@@ -208,7 +233,7 @@ impl Workers {
                 Job::Run(task) => {
                     self.apply_entries(group_id, work, std::mem::take(&mut entries), output)?;
                     self.write_output(std::mem::take(output))?;
-                    work.cached_meta = None;
+                    work.cache = None;
                     if let Some(event) = task(&*self.store)? {
                         let store = self.store.clone();
                         self.events.spawn_blocking(&self.environment, move || {
@@ -231,18 +256,21 @@ impl Workers {
         if entries.is_empty() {
             return Ok(());
         }
-        let mut meta =
-            work.cached_meta.take().map_or_else(|| GroupMeta::load(&*self.store, group_id), Ok)?;
-        let mut transaction =
-            Transaction::new(Reader::new(&*self.store, group_id, meta.generation));
+        let (mut meta, rows) = match work.cache.take() {
+            Some(cache) => cache,
+            None => (GroupMeta::load(&*self.store, group_id)?, RowCache::default()),
+        };
+        let reader = Reader::new(&*self.store, group_id, meta.generation);
+        let mut transaction = Transaction::with_cache(reader, rows);
         for (entry, calls) in entries {
             let responses = self.apply_entry(group_id, &mut meta, &mut transaction, &entry)?;
             output.responses.extend(calls.into_iter().zip(responses));
         }
+        let rows = transaction.take_cache();
         output.mutations.extend(transaction.into_mutations());
         output.mutations.push(meta.to_mutation(group_id));
         output.events.push(Event::Group(group_id, GroupEvent::Applied(meta.applied)));
-        work.cached_meta = Some(meta);
+        work.cache = Some((meta, rows));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A leader's recent average delay is compared with a follower's slowly decaying peak. So noise
 //! that affects all replicas moves no leader, and leadership does not return to a slow replica.
+//! Saturated nodes stall in turn, each for seconds, so a peak lasts longer the more often it recurs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,8 +11,12 @@ use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 const AVERAGE_WEIGHT: f32 = 1.0 / 8.0;
-/// Halves the peak in about 90 ticks.
-const PEAK_DECAY: f32 = 127.0 / 128.0;
+/// The part of the peak that is lost per tick after a single stall. Halves it in about 90 ticks.
+const PEAK_DECAY_RATE: f32 = 1.0 / 128.0;
+/// Halves the count of recent stalls in about two minutes.
+const STALL_COUNT_DECAY_RATE: f32 = 1.0 / 7000.0;
+/// The peak decays more slowly by the square of the count.
+const MAX_STALL_COUNT: f32 = 6.0;
 /// Delays below this count as equal.
 const NORMAL_DELAY_MS: f32 = 10.0;
 const SLOW_LEADER_FACTOR: f32 = 3.0;
@@ -58,6 +63,7 @@ pub struct HealthTracker {
     average_delay_ms: f32,
     peak_delay_ms: f32,
     slow_ticks: u32,
+    recent_stall_count: f32,
     /// Only the responsive followers.
     followers: BTreeMap<NodeId, FollowerHealth>,
 }
@@ -67,9 +73,13 @@ impl HealthTracker {
     pub fn tick(&mut self, delay: Duration) {
         let delay_ms = delay.as_secs_f32() * 1000.0;
         self.average_delay_ms += (delay_ms - self.average_delay_ms) * AVERAGE_WEIGHT;
-        self.peak_delay_ms = delay_ms.max(self.peak_delay_ms * PEAK_DECAY);
+        let decay_rate = PEAK_DECAY_RATE / self.recent_stall_count.max(1.0).powi(2);
+        self.peak_delay_ms = delay_ms.max(self.peak_delay_ms * (1.0 - decay_rate));
         let is_slow = self.average_delay_ms > 2.0 * NORMAL_DELAY_MS;
         self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
+        let new_stall_count = f32::from(self.slow_ticks == SLOW_LEADER_TICKS);
+        self.recent_stall_count = MAX_STALL_COUNT
+            .min(self.recent_stall_count * (1.0 - STALL_COUNT_DECAY_RATE) + new_stall_count);
         self.followers.retain(|_, follower| {
             follower.age_ticks += 1;
             let is_stable =
@@ -125,5 +135,57 @@ impl HealthTracker {
                 (!is_as_fast(report), report.leader_count)
             })
             .map(|(node_id, _)| *node_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::driver::TICK_INTERVAL;
+
+    const TICKS_PER_MINUTE: u32 = 2400;
+
+    /// Runs three replicas for an hour. `get_delay_ticks` takes the tick and the replica's index.
+    fn list_transfer_ticks(get_delay_ticks: impl Fn(u32, u32) -> u32) -> Vec<u32> {
+        let (mut trackers, mut leader_index) = (<[HealthTracker; 3]>::default(), 0);
+        let run_tick = |tick: &u32| {
+            for index in 0..3 {
+                trackers[index].tick(TICK_INTERVAL * get_delay_ticks(*tick, index as u32));
+                let peak_delay_ms = trackers[index].peak_delay_ms();
+                let report = HealthReport { peak_delay_ms, can_lead: true, ..Default::default() };
+                if index != leader_index {
+                    trackers[leader_index].record_report(NodeId(index as u64), report);
+                }
+            }
+            let successor =
+                trackers[leader_index].select_successor(TransferReason::SlowLeader, |_| true);
+            successor.inspect(|node_id| leader_index = node_id.0 as usize).is_some()
+        };
+        (0..60 * TICKS_PER_MINUTE).filter(run_tick).collect()
+    }
+
+    /// Every ten seconds the next replica stalls for a second.
+    fn stall_in_turn(tick: u32, index: u32) -> u32 {
+        if tick / 400 % 3 == index && tick % 400 < 40 { tick % 400 } else { 0 }
+    }
+
+    #[test]
+    fn leadership_stops_moving_among_replicas_that_stall_in_turn() {
+        let ticks = list_transfer_ticks(stall_in_turn);
+        assert!(ticks.last().is_some_and(|tick| *tick < 2 * TICKS_PER_MINUTE), "{ticks:?}");
+    }
+
+    #[test]
+    fn stuck_leader_is_replaced_within_three_seconds_even_if_its_followers_stall_in_turn() {
+        let stuck_tick = 10 * TICKS_PER_MINUTE;
+        let ticks = list_transfer_ticks(stall_in_turn);
+        let is_replaced = |stuck_index| {
+            let later_ticks = list_transfer_ticks(|tick, index| match tick.checked_sub(stuck_tick) {
+                Some(delay_ticks) if index == stuck_index => delay_ticks,
+                _ => stall_in_turn(tick, index),
+            });
+            later_ticks.get(ticks.len()).is_some_and(|tick| *tick < stuck_tick + 120)
+        };
+        assert_eq!((0..3).filter(|index| is_replaced(*index)).count(), 1);
     }
 }

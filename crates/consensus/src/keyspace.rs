@@ -10,6 +10,7 @@
 //! An incoming snapshot is staged under the unused generation, and installed by one write of
 //! [`GroupMeta`], so a crash leaves either the old state or the new one.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
@@ -127,7 +128,11 @@ impl<'a> Reader<'a> {
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        decode_row(self.store.get(&self.prefix.encode_key(key))?.as_deref())
+        decode_row(self.get_bytes(key)?.as_deref())
+    }
+
+    fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.store.get(&self.prefix.encode_key(key))
     }
 
     /// Visits the rows in `start..end` in key order.
@@ -146,27 +151,58 @@ fn decode_row<T: DeserializeOwned>(value: Option<&[u8]>) -> io::Result<Option<T>
     Ok(value.map(codec::decode).transpose()?)
 }
 
+/// The stored values of one group's rows that [`Transaction::get_cached`] has read.
+#[derive(Default)]
+pub struct RowCache(Vec<(Vec<u8>, Option<Vec<u8>>)>);
+
+const MAX_CACHED_ROW_COUNT: usize = 32;
+
 /// Buffered writes to the rows of one group. Reads see them.
 pub struct Transaction<'a> {
     reader: Reader<'a>,
     deleted_ranges: Vec<Range<Vec<u8>>>,
     /// Newer than `deleted_ranges`. `None` is a deletion.
     writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    cache: RefCell<RowCache>,
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(reader: Reader<'a>) -> Self {
-        Self { reader, deleted_ranges: Vec::new(), writes: BTreeMap::new() }
+        Self::with_cache(reader, RowCache::default())
+    }
+
+    /// `cache` must come from the group's previous transaction, with no other write in between.
+    pub(crate) fn with_cache(reader: Reader<'a>, cache: RowCache) -> Self {
+        Self { reader, deleted_ranges: Vec::new(), writes: BTreeMap::new(), cache: cache.into() }
+    }
+
+    /// Returns the cached rows that this transaction leaves unchanged.
+    pub(crate) fn take_cache(&mut self) -> RowCache {
+        let mut cache = self.cache.take();
+        cache.0.retain(|(key, _)| self.find_write(key).is_none());
+        cache
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        if let Some(value) = self.writes.get(key) {
-            decode_row(value.as_deref())
-        } else if self.is_in_deleted_range(key) {
-            Ok(None)
-        } else {
-            self.reader.get(key)
+        self.find_write(key).map_or_else(|| self.reader.get(key), decode_row)
+    }
+
+    /// Like [`Self::get`], for the few rows that nearly every log entry reads.
+    pub fn get_cached<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
+        let rows = &mut self.cache.borrow_mut().0;
+        let find_cached = || Some(rows.iter().find(|row| row.0 == key)?.1.as_deref());
+        if let Some(value) = self.find_write(key).or_else(find_cached) {
+            return decode_row(value);
         }
+        rows.truncate(MAX_CACHED_ROW_COUNT - 1);
+        rows.insert(0, (key.to_vec(), self.reader.get_bytes(key)?));
+        decode_row(rows[0].1.as_deref())
+    }
+
+    /// `Some(None)` is a deletion.
+    fn find_write(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let write = self.writes.get(key).map(Option::as_deref);
+        write.or_else(|| self.is_in_deleted_range(key).then_some(None))
     }
 
     fn is_in_deleted_range(&self, key: &[u8]) -> bool {
@@ -209,7 +245,7 @@ impl<'a> Transaction<'a> {
             io::Result::Ok(ScanStep::Stop)
         };
         self.reader.scan(start, end, &mut |key, value| {
-            if self.writes.contains_key(key) || self.is_in_deleted_range(key) {
+            if self.find_write(key).is_some() {
                 return Ok(ScanStep::Next);
             }
             visit_through(Some((key, value)))

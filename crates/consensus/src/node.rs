@@ -4,17 +4,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use groupstore_commit_log::Disk;
 use groupstore_rpc::{Client, Method, Request, Responder, Router};
 use groupstore_runtime::Environment;
-use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::apply::ApplyPool;
 use crate::driver::{Context, Driver, Event, EventSender, GroupEvent, TICK_INTERVAL};
 use crate::keyspace::{GroupMeta, load_address_book};
+use crate::memory::{GroupQuota, MemoryPool};
+use crate::queries::QueryRunner;
 use crate::proposals::Call;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
@@ -29,10 +32,8 @@ use crate::transport::{Deliver, Transport};
 use crate::{MAX_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector};
 
 const HAND_OFF_TIMEOUT: Duration = Duration::from_secs(2);
-/// The bound on one group's unanswered commands, and separately on its unanswered queries.
-const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// What a call is charged besides its input.
-const CALL_OVERHEAD_BYTES: u32 = 256;
+const CALL_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 pub struct NodeOptions {
@@ -42,11 +43,19 @@ pub struct NodeOptions {
     pub retained_log_file_count: u64,
     /// An upper bound. Workers start as the backlog grows.
     pub apply_worker_count: usize,
+    /// The capacity of each of the node's [`Self::POOL_COUNT`] memory pools.
+    pub pool_bytes: usize,
+}
+
+impl NodeOptions {
+    /// Commands, queries, cached log entries, their log records, their store writes, unsent
+    /// messages, and the file offsets of older entries.
+    pub const POOL_COUNT: usize = 7;
 }
 
 impl Default for NodeOptions {
     fn default() -> Self {
-        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 16 }
+        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 16, pool_bytes: 64 << 20 }
     }
 }
 
@@ -64,7 +73,7 @@ pub struct ConsensusNode {
     exports: Arc<ExportService>,
     events: EventSender,
     /// Indexed by group ID and `Operation::is_write`.
-    queue_budgets: Vec<[Arc<Semaphore>; 2]>,
+    queue_quotas: Vec<[Arc<GroupQuota>; 2]>,
     creation_lock: Mutex<()>,
 }
 
@@ -87,9 +96,8 @@ impl ConsensusNode {
             node_id: local.node_id,
             events: events.clone(),
             store: store.clone(),
-            select_state_machine,
             shared_log: recovered.shared_log,
-            transport: Transport::new(client.clone(), local, load_address_book(&*store)?),
+            transport: Transport::new(client.clone(), local, load_address_book(&*store)?, options.pool_bytes),
             apply_pool: ApplyPool::new(
                 &environment,
                 &store,
@@ -98,7 +106,9 @@ impl ConsensusNode {
                 options.apply_worker_count,
             ),
             snapshot_sender: Arc::new(SnapshotSender::new(client, store.clone())),
-            runnable_queries: Vec::new(),
+            queries: QueryRunner::new(&store, select_state_machine),
+            log_memory: MemoryPool::new(options.pool_bytes),
+            max_released_bytes: 0,
             disk_delay: Duration::ZERO,
             leader_count: 0,
             is_stopping: false,
@@ -110,11 +120,11 @@ impl ConsensusNode {
             options.retained_log_file_count,
         )?;
         let exports = ExportService::start(environment.clone(), store);
-        let create_budget = |_| Arc::new(Semaphore::new(MAX_QUEUED_BYTES));
-        let queue_budgets =
-            (0..MAX_GROUP_COUNT).map(|_| std::array::from_fn(create_budget)).collect();
+        let pools = std::array::from_fn(|_| MemoryPool::new(options.pool_bytes));
+        let create_quotas = |_| pools.each_ref().map(MemoryPool::create_quota);
+        let queue_quotas = (0..MAX_GROUP_COUNT).map(create_quotas).collect();
         let node =
-            Self { environment, exports, events, queue_budgets, creation_lock: Mutex::default() };
+            Self { environment, exports, events, queue_quotas, creation_lock: Mutex::default() };
         Ok((Arc::new(node), tokio::spawn(driver.run(receiver))))
     }
 
@@ -185,22 +195,21 @@ impl ConsensusNode {
     fn admit_call(&self, request: Request<Execute>, responder: Responder<Execute>) {
         let Request { message: Execute { group_id, operation }, payload: input, deadline } =
             request;
-        let Some(budgets) = self.queue_budgets.get(usize::from(group_id.0)) else {
+        let Some(quotas) = self.queue_quotas.get(usize::from(group_id.0)) else {
             return responder.respond(&Err(GroupError::NotLeader));
         };
-        let cost = input.len() as u32 + CALL_OVERHEAD_BYTES;
-        let Ok(permit) =
-            budgets[usize::from(operation.is_write())].clone().try_acquire_many_owned(cost)
-        else {
+        let quota = &quotas[usize::from(operation.is_write())];
+        let Some(memory) = quota.try_reserve(input.len() + CALL_OVERHEAD_BYTES) else {
             return responder.respond(&Err(GroupError::QueueFull));
         };
         let call = Call {
             operation,
-            input,
+            // The original keeps the connection's whole read buffer allocated.
+            input: Bytes::copy_from_slice(&input),
             received_at: Instant::now(),
             deadline,
             responder,
-            _queue_permit: permit,
+            _memory: memory,
         };
         self.events.send(Event::Call(group_id, call));
     }

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use groupstore_rpc::Responder;
 use groupstore_runtime::observe_stage;
 use groupstore_types::codec;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::memory::Reservation;
 use crate::protocol::{Execute, GroupError, Operation};
 use crate::wire::{CommandBatch, EntryId};
 
@@ -25,7 +25,7 @@ pub struct Call {
     pub received_at: Instant,
     pub deadline: Instant,
     pub responder: Responder<Execute>,
-    pub _queue_permit: OwnedSemaphorePermit,
+    pub _memory: Reservation,
 }
 
 impl Call {

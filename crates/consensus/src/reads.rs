@@ -5,17 +5,12 @@
 //! Rounds do not use the heartbeats of `raft`, each of which also costs an append and its response.
 
 use std::collections::VecDeque;
-use std::io;
 
-use groupstore_runtime::observe_stage;
-use groupstore_types::{NodeId, codec};
+use groupstore_types::NodeId;
 use tokio::time::Instant;
 
-use crate::keyspace::GroupMeta;
 use crate::proposals::{Call, fail_calls};
-use crate::protocol::{GroupError, Operation};
-use crate::store::Store;
-use crate::{CorruptionError, RaftGroupId, Reader, StateMachineSelector};
+use crate::protocol::GroupError;
 
 #[derive(Default)]
 pub struct ReadQueue {
@@ -97,44 +92,4 @@ impl ReadQueue {
         let calls = rounds.flat_map(|(_, calls)| calls).chain(self.queued.drain(..));
         fail_calls(calls, &GroupError::NotLeader);
     }
-}
-
-pub struct RunnableQuery {
-    pub group_id: RaftGroupId,
-    /// An index that the store has reached, unless the replica was destroyed meanwhile.
-    pub applied_index: u64,
-    pub call: Call,
-}
-
-/// Answers confirmed queries from one snapshot. Blocks. Fails only if the store is corrupt.
-pub fn run_queries(
-    store: &dyn Store,
-    select_state_machine: StateMachineSelector,
-    queries: Vec<RunnableQuery>,
-) -> io::Result<()> {
-    let snapshot = store.create_snapshot();
-    let run_query = |RunnableQuery { group_id, applied_index, call }: &RunnableQuery| {
-        if call.deadline <= Instant::now() {
-            return Ok(Err(GroupError::Expired));
-        }
-        let meta = GroupMeta::find(&*snapshot, *group_id)?;
-        let Some(meta) = meta.filter(|meta| meta.applied.index >= *applied_index) else {
-            return Ok(Err(GroupError::NotLeader));
-        };
-        if call.operation == Operation::ReadIndex {
-            return Ok(Ok(codec::encode(&meta.applied.index)));
-        }
-        let reader = Reader::new(&*snapshot, *group_id, meta.generation);
-        select_state_machine(*group_id).query(&reader, &call.input).map(Ok)
-    };
-    for query in queries {
-        let result = match run_query(&query) {
-            Ok(result) => result,
-            Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
-            Err(error) => Err(GroupError::QueryFailed(error.to_string())),
-        };
-        observe_stage!("index_query", query.call.received_at);
-        query.call.complete(result);
-    }
-    Ok(())
 }

@@ -6,17 +6,19 @@
 use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use groupstore_commit_log::Position;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::keyspace::GroupMeta;
+use crate::memory::{MemoryPool, Reservation};
 use crate::rejoin::KnownMemberships;
 use crate::snapshot::create_raft_snapshot;
 use crate::wire::{EntryId, Membership};
 
-const MAX_APPLIED_CACHE_BYTES: usize = 1 << 20;
+const MIN_CACHE_CAPACITY: usize = 256;
 const MAX_ENTRIES_PER_FETCH: usize = 1024;
 
 /// A run-length encoded value per log index. Each run is its first index and its value.
@@ -71,6 +73,8 @@ pub struct ReplicaLog {
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
+    /// `None` during recovery.
+    memory: Option<Reservation>,
     /// Consecutive applied entries, held only while `raft` retries the read that missed them.
     pub fetched: Vec<Entry>,
     pub fetch_request: RefCell<Option<FetchRequest>>,
@@ -94,7 +98,8 @@ impl ReplicaLog {
 
     /// `index` must be at least `released_index`.
     pub fn list_entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.cache.range(self.cache.partition_point(|entry| entry.index <= index)..)
+        let later_count = self.get_last_index().saturating_sub(index) as usize;
+        self.cache.range(self.cache.len().saturating_sub(later_count)..)
     }
 
     pub fn list_memberships(&self) -> KnownMemberships {
@@ -110,8 +115,12 @@ impl ReplicaLog {
         self.base
     }
 
-    pub fn cached_bytes(&self) -> usize {
-        self.cached_bytes
+    pub fn charge_memory(&mut self, pool: &Arc<MemoryPool>) {
+        self.memory.get_or_insert_with(|| pool.create_quota().reserve(0)).resize(self.cached_bytes);
+    }
+
+    pub fn exceeds_memory_quota(&self) -> bool {
+        self.memory.as_ref().is_some_and(|memory| !memory.can_hold(self.cached_bytes))
     }
 
     pub fn get_last_index(&self) -> u64 {
@@ -157,9 +166,12 @@ impl ReplicaLog {
         }
     }
 
-    pub fn evict_released_entries(&mut self) {
-        while self.cached_bytes > MAX_APPLIED_CACHE_BYTES && self.evict_oldest(self.released_index)
-        {
+    /// Keeps released entries only after `replicated_index`, and while the cache is within `max_bytes`.
+    pub fn evict_released_entries(&mut self, replicated_index: u64, max_bytes: usize) {
+        while self.evict_oldest(self.released_index.min(replicated_index)) {}
+        while self.cached_bytes > max_bytes && self.evict_oldest(self.released_index) {}
+        if self.cache.capacity() > MIN_CACHE_CAPACITY.max(4 * self.cache.len()) {
+            self.cache.shrink_to(MIN_CACHE_CAPACITY.max(2 * self.cache.len()));
         }
     }
 

@@ -222,7 +222,7 @@ fn replay_record(
         log.append_entry(entry);
         log.set_position(id, position);
     }
-    log.evict_released_entries();
+    log.evict_released_entries(u64::MAX, 0);
 }
 
 /// Makes `log` agree with the store, which may be ahead of it: the commit index is not synced on

@@ -46,6 +46,8 @@ struct PendingFrame {
 pub struct Transport {
     client: Client,
     local: Peer,
+    /// Bounds the unsent entries of all peers together.
+    max_queued_bytes: usize,
     pub addresses: AddressBook,
     next_announcements: BTreeMap<NodeId, Instant>,
     /// Keyed by recipient and `IS_DATA`.
@@ -55,10 +57,11 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(client: Client, local: Peer, addresses: AddressBook) -> Self {
+    pub fn new(client: Client, local: Peer, addresses: AddressBook, max_queued_bytes: usize) -> Self {
         Self {
             client,
             local,
+            max_queued_bytes,
             addresses,
             next_announcements: BTreeMap::new(),
             frames: BTreeMap::new(),
@@ -83,10 +86,11 @@ impl Transport {
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgAppendResponse);
         let frame = self.frames.entry((NodeId(message.to), is_data)).or_default();
         frame.entry_bytes += message.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
-        frame.messages.extend(
-            WireMessage::from_message(message)
-                .map(|message| (group_id, GroupMessage::Raft(message))),
-        );
+        let Some(message) = WireMessage::from_message(message).map(GroupMessage::Raft) else {
+            return;
+        };
+        frame.messages.pop_if(|(id, earlier)| *id == group_id && message.supersedes(earlier));
+        frame.messages.push((group_id, message));
         if frame.entry_bytes >= MAX_FRAME_ENTRY_BYTES {
             self.send_frames();
         }
@@ -96,6 +100,10 @@ impl Transport {
     pub fn send_frames(&mut self) {
         while let Some(((recipient_id, is_data), frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
+            let max_peer_bytes = self.max_queued_bytes / self.addresses.len();
+            if is_data && self.client.get_queued_bytes(address, Lane::Data) > max_peer_bytes {
+                continue;
+            }
             let mut known_peers = Vec::new();
             if !is_data {
                 let now = Instant::now();

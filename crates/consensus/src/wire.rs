@@ -107,6 +107,19 @@ impl GroupMessage {
     pub fn is_heartbeat(&self) -> bool {
         matches!(self, Self::Raft(message) if message.get_type() == Some(MessageType::MsgHeartbeat))
     }
+
+    /// Whether both messages acknowledge appends of one term, and this one covers `earlier`.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        let (Self::Raft(later), Self::Raft(earlier)) = (self, earlier) else { return false };
+        let is_acknowledgement = |message: &WireMessage| {
+            message.get_type() == Some(MessageType::MsgAppendResponse)
+                && message.reject_hint.is_none()
+        };
+        is_acknowledgement(later)
+            && is_acknowledgement(earlier)
+            && later.term == earlier.term
+            && later.entry_id.index >= earlier.entry_id.index
+    }
 }
 
 /// The message types that may cross the network; a type's index here is its wire code.

@@ -12,28 +12,28 @@ use super::{Event, EventSender, GroupEvent};
 use crate::apply::ApplyPool;
 use crate::keyspace::encode_peer;
 use crate::protocol::Peer;
-use crate::reads::{RunnableQuery, run_queries};
+use crate::memory::MemoryPool;
+use crate::queries::QueryRunner;
 use crate::replica_log::FetchRequest;
 use crate::shared_log::SharedLog;
 use crate::snapshot::SnapshotSender;
 use crate::store::Store;
 use crate::transport::Transport;
-use crate::{CorruptionError, RaftGroupId, StateMachineSelector};
-
-/// Waking a thread costs more than a cached lookup, so queries of all groups share one. A larger
-/// batch is split, so that its disk reads overlap.
-const MAX_QUERIES_PER_THREAD: usize = 16;
+use crate::{CorruptionError, RaftGroupId};
 
 pub struct Context {
     pub environment: Environment,
     pub node_id: NodeId,
     pub events: EventSender,
     pub store: Arc<dyn Store>,
-    pub select_state_machine: StateMachineSelector,
     pub shared_log: SharedLog,
     pub transport: Transport,
     pub apply_pool: ApplyPool,
-    pub runnable_queries: Vec<RunnableQuery>,
+    pub queries: QueryRunner,
+    /// Holds the cached log entries of all replicas.
+    pub log_memory: Arc<MemoryPool>,
+    /// How many bytes of entries a replica may cache only for lagging followers.
+    pub max_released_bytes: usize,
     pub snapshot_sender: Arc<SnapshotSender>,
     /// The age of the node's oldest unsynced log write at the last tick.
     pub disk_delay: Duration,
@@ -44,17 +44,6 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn dispatch_queries(&mut self) {
-        while !self.runnable_queries.is_empty() {
-            let kept_count = self.runnable_queries.len().saturating_sub(MAX_QUERIES_PER_THREAD);
-            let queries = self.runnable_queries.split_off(kept_count);
-            let (store, select_state_machine) = (self.store.clone(), self.select_state_machine);
-            self.events.spawn_blocking(&self.environment, move || {
-                run_queries(&*store, select_state_machine, queries).map(|()| None)
-            });
-        }
-    }
-
     pub fn start_fetch(&self, group_id: RaftGroupId, request: FetchRequest) {
         let shared_log = self.shared_log.clone();
         self.events.spawn_critical(async move {

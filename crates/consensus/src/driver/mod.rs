@@ -89,8 +89,8 @@ impl Driver {
             }
         }
         self.context.transport.send_frames();
-        self.context.dispatch_queries();
         self.context.apply_pool.dispatch_jobs(is_tick);
+        self.context.queries.dispatch_queries(&self.context.environment, &self.context.events)?;
         for (group_id, request) in std::mem::take(&mut self.context.transport.snapshot_requests) {
             self.context.start_snapshot_transfer(group_id, request);
         }
@@ -103,6 +103,8 @@ impl Driver {
             self.replicas.values().filter_map(Replica::find_oldest_unsynced_write).min();
         self.context.disk_delay = oldest_write.map_or(Duration::ZERO, |time| time.elapsed());
         self.context.leader_count = self.replicas.values().filter_map(Replica::leader_term).count();
+        self.context.max_released_bytes =
+ self.context.log_memory.capacity_bytes() / 4 / self.replicas.len().max(1);
         self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.context));
         self.active_groups.extend(self.replicas.keys());
         if self.tick_count.is_multiple_of(BALANCE_INTERVAL_TICKS) {

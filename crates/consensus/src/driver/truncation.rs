@@ -12,6 +12,8 @@ use crate::shared_log::encode_record;
 /// While a responsive follower catches up, the retention grows by up to this factor. Otherwise a
 /// long snapshot transfer would end behind the start of the log, and be repeated forever.
 const CATCH_UP_RETENTION_FACTOR: u64 = 16;
+/// The memory of an uncached entry: its file offset, in a queue that grows by doubling.
+const UNCACHED_ENTRY_BYTES: u64 = 8;
 
 impl Driver {
     /// Flushes the store if there are log files beyond the retention whose entries are all applied.
@@ -25,7 +27,11 @@ impl Driver {
             last_file_id.saturating_sub(self.retained_log_file_count * CATCH_UP_RETENTION_FACTOR);
         let unreplicated =
             self.replicas.values().filter_map(Replica::find_first_unreplicated_file_id);
-        end_file_id = unreplicated.fold(end_file_id, u64::min).max(catch_up_limit);
+        let logs = self.replicas.values().map(Replica::log);
+        let entry_count: u64 = logs.map(|log| log.get_last_index() - log.base().index).sum();
+        if entry_count * UNCACHED_ENTRY_BYTES < self.context.log_memory.capacity_bytes() as u64 {
+            end_file_id = unreplicated.fold(end_file_id, u64::min).max(catch_up_limit);
+        }
         for replica in self.replicas.values_mut() {
             replica.rewrite_uncommitted_entries(&mut self.context, end_file_id);
         }

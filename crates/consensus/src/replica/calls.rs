@@ -8,12 +8,9 @@ use super::Replica;
 use crate::driver::Context;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{GroupError, Operation};
-use crate::reads::RunnableQuery;
+use crate::queries::RunnableQuery;
 use crate::wire::GroupMessage;
 
-/// Beyond either limit a leader proposes nothing, and a follower discards appends and asks its
-/// leader to send none.
-const MAX_CACHED_BYTES: usize = 8 << 20;
 const MAX_PENDING_WRITES: usize = 256;
 
 impl Replica {
@@ -26,11 +23,12 @@ impl Replica {
         }
     }
 
-    /// True only while the local disk or store has work that ends the congestion.
+    /// A congested leader proposes nothing. A congested follower discards appends and asks its
+    /// leader to send none. True only while the local disk or store has work that ends the congestion.
     pub(super) fn is_congested(&self) -> bool {
         let has_backlog = self.node.raft.raft_log.committed > self.log().applied.index
             || !self.pending_writes.is_empty();
-        (has_backlog && self.log().cached_bytes() > MAX_CACHED_BYTES)
+        (has_backlog && self.log().exceeds_memory_quota())
             || self.pending_writes.len() >= MAX_PENDING_WRITES
     }
 
@@ -52,8 +50,8 @@ impl Replica {
         if released_index > self.node.raft.raft_log.applied {
             self.node.advance_apply_to(released_index);
             self.log_mut().released_index = released_index;
-            self.log_mut().evict_released_entries();
         }
+        self.update_log_memory(context);
         self.advance_reads(context);
         if let Some(request) = self.log().fetch_request.take()
             && !std::mem::replace(&mut self.is_fetching, true)
@@ -61,6 +59,13 @@ impl Replica {
             context.start_fetch(self.group_id, request);
         }
         Ok(())
+    }
+
+    fn update_log_memory(&mut self, context: &Context) {
+        let followers = self.leader_term.iter().flat_map(|_| self.node.raft.prs().iter());
+        let replicated_index = followers.fold(u64::MAX, |index, (_, peer)| index.min(peer.matched));
+        self.log_mut().evict_released_entries(replicated_index, context.max_released_bytes);
+        self.log_mut().charge_memory(&context.log_memory);
     }
 
     /// During a leadership transfer, commands stay queued until it succeeds or times out.
@@ -94,9 +99,9 @@ impl Replica {
         }
         let applied_index = self.log().applied.index;
         while let Some(calls) = self.reads.take_runnable(applied_index) {
-            let create_query =
-                |call| RunnableQuery { group_id: self.group_id, applied_index, call };
-            context.runnable_queries.extend(calls.into_iter().map(create_query));
+            for call in calls {
+                context.queries.push(RunnableQuery { group_id: self.group_id, applied_index, call });
+            }
         }
     }
 

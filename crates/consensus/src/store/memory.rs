@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Mutation, RowVisitor, ScanStep, Store, StoreReader};
+use super::{Mutation, PointReader, RowVisitor, ScanStep, Store, StoreReader};
 
 type Rows = BTreeMap<Bytes, Bytes>;
 
@@ -70,5 +70,14 @@ impl Store for MemoryStore {
 
     fn create_snapshot(&self) -> Arc<dyn StoreReader> {
         Arc::new(Self { current: Mutex::new(self.current.lock().clone()), ..Self::default() })
+    }
+
+    /// Models a cache that holds the keys with an even last byte.
+    fn create_nonblocking_snapshot(&self) -> Box<dyn StoreReader + '_> {
+        let snapshot = self.create_snapshot();
+        Box::new(PointReader(move |key: &[u8]| match key.last() {
+            Some(byte) if byte % 2 == 0 => snapshot.get(key),
+            _ => Err(io::ErrorKind::WouldBlock.into()),
+        }))
     }
 }

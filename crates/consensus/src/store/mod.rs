@@ -1,4 +1,4 @@
-//! The ordered key-value store under all state machines of a node. Every call may block.
+//! The ordered key-value store under all state machines of a node. Calls may block.
 
 mod memory;
 mod rocks;
@@ -41,4 +41,20 @@ pub trait Store: StoreReader {
     fn flush(&self) -> io::Result<()>;
 
     fn create_snapshot(&self) -> Arc<dyn StoreReader>;
+
+    /// Its scans, and its lookups that need the disk, fail with [`io::ErrorKind::WouldBlock`].
+    fn create_nonblocking_snapshot(&self) -> Box<dyn StoreReader + '_>;
+}
+
+/// A reader that can only look rows up.
+struct PointReader<F>(F);
+
+impl<F: Fn(&[u8]) -> io::Result<Option<Vec<u8>>> + Send + Sync> StoreReader for PointReader<F> {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.0(key)
+    }
+
+    fn scan(&self, _start: &[u8], _end: &[u8], _visit: &mut RowVisitor) -> io::Result<()> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
 }

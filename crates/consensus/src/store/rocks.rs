@@ -9,11 +9,14 @@ use std::sync::Arc;
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Options,
-    ReadOptions, Snapshot, WriteBatch,
+    ReadOptions, ReadTier, Snapshot, WriteBatch, WriteBufferManager,
 };
 
-use super::{Mutation, RowVisitor, ScanStep, Store, StoreReader};
+use super::{Mutation, PointReader, RowVisitor, ScanStep, Store, StoreReader};
 use crate::CorruptionError;
+
+const MAX_MEMTABLE_BYTES: usize = 64 << 20;
+const MAX_MEMTABLE_COUNT: usize = 4;
 
 pub struct RocksStore(Arc<DB>);
 
@@ -26,9 +29,12 @@ self_cell::self_cell! {
 }
 
 impl RocksStore {
-    pub fn open(path: &Path, cache_bytes: usize) -> io::Result<Self> {
+    /// `memory_bytes` covers memtables, filters, indexes and data blocks, which share one cache.
+    pub fn open(path: &Path, memory_bytes: usize) -> io::Result<Self> {
+        let cache = if std::env::var("X_LRU").is_ok() { Cache::new_lru_cache(memory_bytes) } else { Cache::new_hyper_clock_cache(memory_bytes, 0) };
+        let memtable_bytes = MAX_MEMTABLE_BYTES.min(memory_bytes / 2 / MAX_MEMTABLE_COUNT);
         let mut table = BlockBasedOptions::default();
-        table.set_block_cache(&Cache::new_lru_cache(cache_bytes));
+        table.set_block_cache(&cache);
         // Each insert probes about ten filters, and each false positive is a disk read. Above
         // level 0, Ribbon filters give the rate of a 15-bit Bloom filter in about 11 bits.
         table.set_hybrid_ribbon_filter(15.0, 1);
@@ -41,13 +47,17 @@ impl RocksStore {
         options.create_if_missing(true);
         options.set_block_based_table_factory(&table);
         options.set_compression_type(DBCompressionType::Lz4);
-        options.set_write_buffer_size(64 << 20);
-        options.set_max_write_buffer_number(4);
+        options.set_write_buffer_size(memtable_bytes);
+        options.set_max_write_buffer_number(MAX_MEMTABLE_COUNT as i32);
+        // Without a limit of its own, the manager only charges memtables to the cache.
+        let manager = WriteBufferManager::new_write_buffer_manager_with_cache(0, false, cache);
+        options.set_write_buffer_manager(&manager);
         options.set_memtable_prefix_bloom_ratio(0.02);
         options.set_memtable_whole_key_filtering(true);
         options.set_max_background_jobs(4);
         options.set_bytes_per_sync(1 << 20);
         options.set_keep_log_file_num(4);
+        let options = options.get_options_from_string(std::env::var("X_ROCKS").unwrap_or_default()).unwrap();
         Ok(Self(Arc::new(DB::open(&options, path).map_err(convert_error)?)))
     }
 }
@@ -55,6 +65,7 @@ impl RocksStore {
 fn convert_error(error: rocksdb::Error) -> io::Error {
     match error.kind() {
         rocksdb::ErrorKind::Corruption => CorruptionError(error.to_string()).into(),
+        rocksdb::ErrorKind::Incomplete => io::ErrorKind::WouldBlock.into(),
         _ => io::Error::other(error),
     }
 }
@@ -116,5 +127,14 @@ impl Store for RocksStore {
 
     fn create_snapshot(&self) -> Arc<dyn StoreReader> {
         Arc::new(RocksSnapshot::new(self.0.clone(), |database| database.snapshot()))
+    }
+
+    fn create_nonblocking_snapshot(&self) -> Box<dyn StoreReader + '_> {
+        let snapshot = self.0.snapshot();
+        Box::new(PointReader(move |key: &[u8]| {
+            let mut options = ReadOptions::default();
+            options.set_read_tier(ReadTier::BlockCache);
+            snapshot.get_opt(key, options).map_err(convert_error)
+        }))
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
-use groupstore_consensus::{ConsensusNode, CorruptionError, NodeResources};
+use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions as ConsensusOptions, NodeResources};
 use groupstore_controller::{ControllerService, Role, ServiceOptions};
 use groupstore_rpc::Router;
 
@@ -20,15 +20,25 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than an election or a leadership transfer.
 const UNREADY_DELAY: Duration = Duration::from_secs(5);
 const MIN_DOWN_TIMEOUT: Duration = Duration::from_millis(100);
-/// What write buffers, recent Raft entries and queues take from the memory budget.
-const RESERVED_MEMORY: ByteSize = ByteSize::mib(768);
+const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(384);
+/// Code, stacks, connections, the controller, and the buffers of compactions and snapshots.
+const FIXED_MEMORY_BYTES: usize = 128 << 20;
+const MAX_POOL_BYTES: usize = 512 << 20;
+
+/// Returns the size of each memory pool of the Raft driver, and the store's memory. An eighth is
+/// left for the allocator's fragmentation (`journal/index-memory.md`).
+fn divide_memory_budget(budget_bytes: usize) -> (usize, usize) {
+    let pool_bytes = MAX_POOL_BYTES.min(budget_bytes / 32);
+    let driver_bytes = ConsensusOptions::POOL_COUNT * pool_bytes;
+    (pool_bytes, budget_bytes - budget_bytes / 8 - driver_bytes - FIXED_MEMORY_BYTES)
+}
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The directory for the Raft log and the index
     #[arg(long = "data-dir", value_name = "DIR")]
     data_directory: PathBuf,
-    /// The node's memory; write buffers and queues take 768 MiB, and the rest caches the index
+    /// The node's memory, at least 384MiB; most of it caches the index
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     memory_budget: ByteSize,
     /// Mark a node down after this long without a heartbeat
@@ -49,8 +59,8 @@ pub struct Options {
 impl Options {
     pub async fn run(self) -> anyhow::Result<()> {
         ensure!(
-            self.memory_budget > RESERVED_MEMORY,
-            "--memory-budget={} must exceed {RESERVED_MEMORY}",
+            self.memory_budget >= MIN_MEMORY_BUDGET,
+            "--memory-budget is {}; the minimum is {MIN_MEMORY_BUDGET}",
             self.memory_budget
         );
         ensure!(
@@ -75,15 +85,16 @@ impl Options {
         let (node, listener) = self.node.bind_node(Role::Index).await?;
         let (disk, identity) = node.open_directories(&[directory]).await?.remove(0);
         let mut injector = FaultInjector::new(self.faults);
-        let cache_bytes = (self.memory_budget - RESERVED_MEMORY).as_u64() as usize;
+        let (pool_bytes, store_bytes) = divide_memory_budget(self.memory_budget.as_u64() as usize);
         let resources = NodeResources {
             client: node.client().clone(),
             local: Peer { node_id: identity.node_id, address: node.descriptor.address.clone() },
             log_disk: injector.wrap_disk(node.client().environment(), disk),
-            store: Arc::new(RocksStore::open(&directory.join("store"), cache_bytes)?),
+            store: Arc::new(RocksStore::open(&directory.join("store"), store_bytes)?),
             select_state_machine: groupstore_controller::select_state_machine,
         };
-        let (consensus, failure) = ConsensusNode::start(resources, Default::default()).await?;
+        let options = ConsensusOptions { pool_bytes, ..Default::default() };
+        let (consensus, failure) = ConsensusNode::start(resources, options).await?;
         let service = ControllerService::new(
             node.controller.clone(),
             consensus.clone(),

@@ -38,7 +38,7 @@ pub struct Applier<'a, 'store> {
 
 impl<'a, 'store> Applier<'a, 'store> {
     pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
-        let settings = transaction.get(SETTINGS_KEY)?.unwrap_or_default();
+        let settings = transaction.get_cached(SETTINGS_KEY)?.unwrap_or_default();
         let requests = RequestTable::open(transaction, settings, time);
         let locations = LocationTracker::default();
         Ok(Self { transaction, time, requests, locations, writable_bucket_id: None })
@@ -91,7 +91,7 @@ impl<'a, 'store> Applier<'a, 'store> {
 
     fn check_bucket(&mut self, bucket_id: BucketId) -> ApplyResult {
         if self.writable_bucket_id != Some(bucket_id) {
-            match self.transaction.get(&encode_bucket_key(bucket_id))? {
+            match self.transaction.get_cached(&encode_bucket_key(bucket_id))? {
                 Some(BucketState::Deleted) => return Err(Rejection::BucketDeleted.into()),
                 Some(BucketState::Deleting { is_cancelled: false, .. }) => {
                     return Err(Rejection::BucketFenced.into());

@@ -1,0 +1,100 @@
+//! Shares a fixed amount of memory among a node's groups.
+//!
+//! Invariant: a group takes no more than the pool has free. So `n` backlogged groups hold
+//! `1 / (n + 1)` of the pool each, and as much remains for the others.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A longer backlog would only expire.
+const MAX_GROUP_BYTES: usize = 8 << 20;
+
+pub struct MemoryPool {
+    capacity_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl MemoryPool {
+    pub fn new(capacity_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { capacity_bytes, used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn create_quota(self: &Arc<Self>) -> Arc<GroupQuota> {
+        Arc::new(GroupQuota { pool: self.clone(), used_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.capacity_bytes
+    }
+}
+
+/// One group's part of a pool.
+pub struct GroupQuota {
+    pool: Arc<MemoryPool>,
+    used_bytes: AtomicUsize,
+}
+
+impl GroupQuota {
+    /// Concurrent callers can each pass the check, and exceed the limit by one reservation.
+    pub fn try_reserve(self: &Arc<Self>, byte_count: usize) -> Option<Reservation> {
+        self.has_capacity(byte_count).then(|| self.reserve(byte_count))
+    }
+
+    /// For memory that cannot be refused.
+    pub fn reserve(self: &Arc<Self>, byte_count: usize) -> Reservation {
+        let mut reservation = Reservation { quota: self.clone(), byte_count: 0 };
+        reservation.resize(byte_count);
+        reservation
+    }
+
+    fn has_capacity(&self, byte_count: usize) -> bool {
+        let free_bytes = self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes.load(Relaxed));
+        self.used_bytes.load(Relaxed) + byte_count <= free_bytes.min(MAX_GROUP_BYTES)
+    }
+}
+
+/// Returns its bytes when it is dropped.
+pub struct Reservation {
+    quota: Arc<GroupQuota>,
+    byte_count: usize,
+}
+
+impl Reservation {
+    /// Ignores the limit.
+    pub fn resize(&mut self, byte_count: usize) {
+        let change = byte_count.wrapping_sub(std::mem::replace(&mut self.byte_count, byte_count));
+        self.quota.used_bytes.fetch_add(change, Relaxed);
+        self.quota.pool.used_bytes.fetch_add(change, Relaxed);
+    }
+
+    /// Whether the group would be within its limit if this reservation had `byte_count` bytes.
+    pub fn can_hold(&self, byte_count: usize) -> bool {
+        self.quota.has_capacity(byte_count.saturating_sub(self.byte_count))
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backlogged_groups_stay_within_the_pool_and_leave_capacity_for_another() {
+        const CALL_BYTES: usize = 500;
+        let pool = MemoryPool::new(4 << 20);
+        let quotas: Vec<_> = (0..255).map(|_| pool.create_quota()).collect();
+        let offers = quotas.iter().cycle().take(100_000);
+        let backlog: Vec<_> = offers.filter_map(|quota| quota.try_reserve(CALL_BYTES)).collect();
+        assert!((3 << 20..4 << 20).contains(&(backlog.len() * CALL_BYTES)));
+        assert!(pool.create_quota().try_reserve(CALL_BYTES).is_some());
+        assert!(quotas[0].try_reserve(CALL_BYTES).is_none());
+        drop(backlog);
+        assert!(quotas[0].try_reserve(4 << 20).is_some());
+    }
+}
