@@ -2,6 +2,8 @@
 //!
 //! The nodes are the production ones: TCP, RocksDB, the object state machine and synced logs.
 
+mod common;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,18 +15,17 @@ use groupstore_commit_log::{DelayedDisk, LocalDisk, SyncLatency};
 use groupstore_consensus::protocol::{CreateReplicas, Peer};
 use groupstore_consensus::store::RocksStore;
 use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources};
-use groupstore_index::protocol::{Command, Mutation};
-use groupstore_index::rows::{Content, ObjectValue, RequestIdentity};
+use groupstore_index::protocol::Command;
 use groupstore_index::{IndexClient, ShardStateMachine, get_shard_group_id};
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
-use groupstore_types::{
-    BlobId, BucketId, Chunk, DiskId, Layout, Location, NodeId, ObjectKey, RequestId, ShardId,
-};
-use rustix::time::{ClockId, clock_gettime};
+use groupstore_types::{BucketId, NodeId, ObjectKey, ShardId};
+use rustix::time::ClockId;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
+
+use self::common::{generate_put, generate_request, read_clock};
 
 const NODE_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const CLIENT_COUNT: u32 = 2;
@@ -101,7 +102,7 @@ async fn connect_client(
     Ok(index)
 }
 
-/// Inserts the row of a 4+2 photo. Returns its latency, and that of the read that verified it.
+/// Returns the latency of the insert, and that of the read that verified it.
 async fn insert_object(
     index: IndexClient,
     key: String,
@@ -109,27 +110,8 @@ async fn insert_object(
     is_read_back: bool,
     is_unique: bool,
 ) -> anyhow::Result<(Duration, Option<Duration>)> {
-    let environment = index.groups().rpc_client().environment();
-    let create_location = |disk| Location {
-        disk_id: DiskId(disk),
-        group_id: 1.into(),
-        offset: environment.generate_in_range(0..1 << 30),
-    };
-    let layout = Layout { data_count: 4, parity_count: 2 };
-    let chunk =
-        Chunk { length: 200 << 10, layout, locations: (0..6).map(create_location).collect() };
-    let content = Content::Inline { blob_id: BlobId(environment.generate_bytes()), chunk };
-    let mut value = ObjectValue { content, ..ObjectValue::default() };
-    value.digest.etag.md5 = environment.generate_bytes();
-    let request = RequestIdentity {
-        id: RequestId(environment.generate_bytes()),
-        fingerprint: environment.generate_bytes(),
-        needs_summary: false,
-    };
-    let object = ObjectKey { bucket_id: BucketId(1), key };
-    let mutation = Mutation::Put(Box::new(value));
-    let command =
-        Command::Mutate { object: object.clone(), request, conditions: Vec::new(), mutation };
+    let (object, request) = (ObjectKey { bucket_id: BucketId(1), key }, generate_request());
+    let command = generate_put(object.clone(), request);
     index.run_command(index.find_shard(&object), &command, start + REQUEST_TIMEOUT).await??;
     let inserted_at = Instant::now();
     if is_read_back {
@@ -177,10 +159,6 @@ async fn offer_load(
         }
     }
     report.client_cpu_time += read_clock(ClockId::ThreadCPUTime);
-}
-
-fn read_clock(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }
 
 fn format_latencies(mut latencies: Vec<Duration>, duration: Duration) -> String {
@@ -238,6 +216,3 @@ fn main() -> anyhow::Result<()> {
     );
     report.errors.pop().map_or(Ok(()), Err)
 }
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

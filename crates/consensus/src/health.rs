@@ -180,10 +180,11 @@ mod tests {
         let stuck_tick = 10 * TICKS_PER_MINUTE;
         let ticks = list_transfer_ticks(stall_in_turn);
         let is_replaced = |stuck_index| {
-            let later_ticks = list_transfer_ticks(|tick, index| match tick.checked_sub(stuck_tick) {
-                Some(delay_ticks) if index == stuck_index => delay_ticks,
-                _ => stall_in_turn(tick, index),
-            });
+            let later_ticks =
+                list_transfer_ticks(|tick, index| match tick.checked_sub(stuck_tick) {
+                    Some(delay_ticks) if index == stuck_index => delay_ticks,
+                    _ => stall_in_turn(tick, index),
+                });
             later_ticks.get(ticks.len()).is_some_and(|tick| *tick < stuck_tick + 120)
         };
         assert_eq!((0..3).filter(|index| is_replaced(*index)).count(), 1);

@@ -279,3 +279,36 @@ impl<'a> Transaction<'a> {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::store::{MemoryStore, Store};
+
+    #[test]
+    fn cached_reads_agree_with_uncached_ones_across_transactions() {
+        let (mut random, store) = (StdRng::seed_from_u64(0), MemoryStore::default());
+        let mut cache = RowCache::default();
+        for value in 0..2000_u32 {
+            let reader = Reader::new(&store, RaftGroupId(1), 0);
+            let mut transaction = Transaction::with_cache(reader, cache);
+            for _ in 0..8 {
+                let key = random.random_range(0..MAX_CACHED_ROW_COUNT as u8 + 8);
+                match random.random_range(0..12) {
+                    0 => transaction.delete_range(vec![key]..vec![key + 3]),
+                    1 => transaction.delete(vec![key]),
+                    2..5 => transaction.put(vec![key], &value),
+                    _ => {
+                        let expected: Option<u32> = transaction.get(&[key]).unwrap();
+                        assert_eq!(transaction.get_cached(&[key]).unwrap(), expected);
+                    }
+                }
+            }
+            cache = transaction.take_cache();
+            store.write(transaction.into_mutations().collect()).unwrap();
+        }
+    }
+}

@@ -49,7 +49,8 @@ impl GroupQuota {
     }
 
     fn has_capacity(&self, byte_count: usize) -> bool {
-        let free_bytes = self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes.load(Relaxed));
+        let free_bytes =
+            self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes.load(Relaxed));
         self.used_bytes.load(Relaxed) + byte_count <= free_bytes.min(MAX_GROUP_BYTES)
     }
 }

@@ -17,12 +17,12 @@ use crate::apply::ApplyPool;
 use crate::driver::{Context, Driver, Event, EventSender, GroupEvent, TICK_INTERVAL};
 use crate::keyspace::{GroupMeta, load_address_book};
 use crate::memory::{GroupQuota, MemoryPool};
-use crate::queries::QueryRunner;
 use crate::proposals::Call;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
     GroupError, NodeStatus, Peer,
 };
+use crate::queries::QueryRunner;
 use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
 use crate::replica::Replica;
 use crate::shared_log::SharedLog;
@@ -55,7 +55,12 @@ impl NodeOptions {
 
 impl Default for NodeOptions {
     fn default() -> Self {
-        Self { max_log_file_bytes: 128 << 20, retained_log_file_count: 8, apply_worker_count: 16, pool_bytes: 64 << 20 }
+        Self {
+            max_log_file_bytes: 128 << 20,
+            retained_log_file_count: 8,
+            apply_worker_count: 16,
+            pool_bytes: 64 << 20,
+        }
     }
 }
 
@@ -97,7 +102,12 @@ impl ConsensusNode {
             events: events.clone(),
             store: store.clone(),
             shared_log: recovered.shared_log,
-            transport: Transport::new(client.clone(), local, load_address_book(&*store)?, options.pool_bytes),
+            transport: Transport::new(
+                client.clone(),
+                local,
+                load_address_book(&*store)?,
+                options.pool_bytes,
+            ),
             apply_pool: ApplyPool::new(
                 &environment,
                 &store,

@@ -57,7 +57,12 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn new(client: Client, local: Peer, addresses: AddressBook, max_queued_bytes: usize) -> Self {
+    pub fn new(
+        client: Client,
+        local: Peer,
+        addresses: AddressBook,
+        max_queued_bytes: usize,
+    ) -> Self {
         Self {
             client,
             local,

@@ -104,7 +104,7 @@ impl Driver {
         self.context.disk_delay = oldest_write.map_or(Duration::ZERO, |time| time.elapsed());
         self.context.leader_count = self.replicas.values().filter_map(Replica::leader_term).count();
         self.context.max_released_bytes =
- self.context.log_memory.capacity_bytes() / 4 / self.replicas.len().max(1);
+            self.context.log_memory.capacity_bytes() / 4 / self.replicas.len().max(1);
         self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.context));
         self.active_groups.extend(self.replicas.keys());
         if self.tick_count.is_multiple_of(BALANCE_INTERVAL_TICKS) {

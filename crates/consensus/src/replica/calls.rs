@@ -100,7 +100,11 @@ impl Replica {
         let applied_index = self.log().applied.index;
         while let Some(calls) = self.reads.take_runnable(applied_index) {
             for call in calls {
-                context.queries.push(RunnableQuery { group_id: self.group_id, applied_index, call });
+                context.queries.push(RunnableQuery {
+                    group_id: self.group_id,
+                    applied_index,
+                    call,
+                });
             }
         }
     }

@@ -31,7 +31,11 @@ self_cell::self_cell! {
 impl RocksStore {
     /// `memory_bytes` covers memtables, filters, indexes and data blocks, which share one cache.
     pub fn open(path: &Path, memory_bytes: usize) -> io::Result<Self> {
-        let cache = if std::env::var("X_LRU").is_ok() { Cache::new_lru_cache(memory_bytes) } else { Cache::new_hyper_clock_cache(memory_bytes, 0) };
+        let cache = if std::env::var("X_LRU").is_ok() {
+            Cache::new_lru_cache(memory_bytes)
+        } else {
+            Cache::new_hyper_clock_cache(memory_bytes, 0)
+        };
         let memtable_bytes = MAX_MEMTABLE_BYTES.min(memory_bytes / 2 / MAX_MEMTABLE_COUNT);
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&cache);
@@ -57,7 +61,8 @@ impl RocksStore {
         options.set_max_background_jobs(4);
         options.set_bytes_per_sync(1 << 20);
         options.set_keep_log_file_num(4);
-        let options = options.get_options_from_string(std::env::var("X_ROCKS").unwrap_or_default()).unwrap();
+        let options =
+            options.get_options_from_string(std::env::var("X_ROCKS").unwrap_or_default()).unwrap();
         Ok(Self(Arc::new(DB::open(&options, path).map_err(convert_error)?)))
     }
 }
@@ -136,5 +141,27 @@ impl Store for RocksStore {
             options.set_read_tier(ReadTier::BlockCache);
             snapshot.get_opt(key, options).map_err(convert_error)
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nonblocking_lookup_of_an_uncached_row_fails_instead_of_returning_an_older_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(directory.path(), 64 << 20).unwrap();
+        let keys = || (0..100_000_u32).map(|number| number.to_be_bytes().to_vec());
+        for version in [vec![1; 50], vec![2; 50]] {
+            store.write(keys().map(|key| Mutation::Put(key, version.clone())).collect()).unwrap();
+            store.flush().unwrap();
+            let snapshot = store.create_nonblocking_snapshot();
+            for key in keys().step_by(1000) {
+                assert_eq!(snapshot.get(&key).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+                assert_eq!(store.get(&key).unwrap().as_ref(), Some(&version));
+                assert_eq!(snapshot.get(&key).unwrap().as_ref(), Some(&version));
+            }
+        }
     }
 }

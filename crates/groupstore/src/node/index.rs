@@ -8,7 +8,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
-use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions as ConsensusOptions, NodeResources};
+use groupstore_consensus::{
+    ConsensusNode, CorruptionError, NodeOptions as ConsensusOptions, NodeResources,
+};
 use groupstore_controller::{ControllerService, Role, ServiceOptions};
 use groupstore_rpc::Router;
 

@@ -109,7 +109,7 @@ impl LocationTracker {
         let (key, index) = locate_fence(disk_id);
         let page = match self.fence_pages.entry(key) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(transaction.get(&key)?.unwrap_or_default()),
+            Entry::Vacant(entry) => entry.insert(transaction.get_cached(&key)?.unwrap_or_default()),
         };
         page.resize(page.len().max(index + 1), GroupId::default());
         Ok(&mut page[index])
