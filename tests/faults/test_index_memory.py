@@ -72,7 +72,6 @@ def test_overload_with_a_paused_follower_and_then_a_slow_one(tmp_path):
         cluster.wait_until_healthy()
         wait_until(is_caught_up)
         peaks_mib = [read_peak_memory_mib(node) for node in nodes]
-        print(peaks_mib)
     assert 503 in stalled_statuses
     assert set(statuses + stalled_statuses) == {200, 503}
     assert max(peaks_mib) <= BUDGET_MIB, peaks_mib

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use groupstore_consensus::store::{RocksStore, Store};
-use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
+use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowCache, StateMachine, Transaction};
 use groupstore_index::ShardStateMachine;
 use groupstore_types::{BucketId, ObjectKey, codec};
+use parking_lot::Mutex;
 use rustix::time::ClockId;
 
 use self::common::{generate_put, generate_request, read_clock};
@@ -35,7 +36,11 @@ struct Options {
 }
 
 /// Returns the duration of the slowest write, including its lookups.
-fn insert_entries(store: &RocksStore, remaining_count: &AtomicU64) -> std::io::Result<Duration> {
+fn insert_entries(
+    store: &RocksStore,
+    caches: &[Mutex<RowCache>],
+    remaining_count: &AtomicU64,
+) -> std::io::Result<Duration> {
     let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 1 << 40 };
     let generate_command = |_| {
         let key = format!("photos/00000000/{:016x}.jpg", rand::random::<u64>());
@@ -47,8 +52,11 @@ fn insert_entries(store: &RocksStore, remaining_count: &AtomicU64) -> std::io::R
         let commands: Vec<_> = (0..COMMANDS_PER_WRITE).map(generate_command).collect();
         let commands: Vec<_> = commands.iter().map(Vec::as_slice).collect();
         let (start, group_id) = (Instant::now(), RaftGroupId(rand::random_range(0..SHARD_COUNT)));
-        let mut transaction = Transaction::new(Reader::new(store, group_id, 0));
+        let mut cache = caches[usize::from(group_id.0)].lock();
+        let reader = Reader::new(store, group_id, 0);
+        let mut transaction = Transaction::with_cache(reader, std::mem::take(&mut cache));
         ShardStateMachine.apply(&mut transaction, time, &commands)?;
+        *cache = transaction.take_cache();
         store.write(transaction.into_mutations().collect())?;
         max_duration = max_duration.max(start.elapsed());
     }
@@ -58,11 +66,13 @@ fn insert_entries(store: &RocksStore, remaining_count: &AtomicU64) -> std::io::R
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let store = RocksStore::open(&options.directory, options.memory_mebibytes << 20)?;
+    let caches: Vec<_> = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
     for interval_number in 1..=options.entry_count / options.report_interval {
         let (start, start_cpu_time) = (Instant::now(), read_clock(ClockId::ProcessCPUTime));
         let remaining_count = AtomicU64::new(options.report_interval);
         let durations: std::io::Result<Vec<_>> = std::thread::scope(|scope| {
-            let start_thread = |_| scope.spawn(|| insert_entries(&store, &remaining_count));
+            let start_thread =
+                |_| scope.spawn(|| insert_entries(&store, &caches, &remaining_count));
             let threads: Vec<_> = (0..options.threads).map(start_thread).collect();
             threads.into_iter().map(|thread| thread.join().expect("a writer panicked")).collect()
         });

@@ -16,12 +16,12 @@ use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
 use crate::driver::{Event, EventSender, GroupEvent};
-use crate::keyspace::{GroupMeta, RowCache};
+use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::protocol::MembershipError;
 use crate::store::{Mutation, Store};
 use crate::wire::{CommandBatch, EntryId, Membership};
-use crate::{LogTime, RaftGroupId, Reader, StateMachineSelector, Transaction};
+use crate::{LogTime, RaftGroupId, Reader, RowCache, StateMachineSelector, Transaction};
 
 /// A worker takes no further group once it has this many bytes of entries.
 const MAX_BATCH_BYTES: usize = 32 << 10;

@@ -19,11 +19,11 @@ use groupstore_types::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::RaftGroupId;
 use crate::protocol::Peer;
 use crate::store::{Mutation, RowVisitor, ScanStep, StoreReader};
 use crate::transport::AddressBook;
 use crate::wire::{EntryId, Membership};
+use crate::{RaftGroupId, RowCache};
 
 pub fn encode_peer(peer: &Peer) -> Mutation {
     Mutation::Put([&b"a"[..], &peer.node_id.0.to_be_bytes()].concat(), codec::encode(peer))
@@ -131,7 +131,7 @@ impl<'a> Reader<'a> {
         decode_row(self.get_bytes(key)?.as_deref())
     }
 
-    fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    pub(crate) fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.store.get(&self.prefix.encode_key(key))
     }
 
@@ -151,12 +151,6 @@ fn decode_row<T: DeserializeOwned>(value: Option<&[u8]>) -> io::Result<Option<T>
     Ok(value.map(codec::decode).transpose()?)
 }
 
-/// The stored values of one group's rows that [`Transaction::get_cached`] has read.
-#[derive(Default)]
-pub struct RowCache(Vec<(Vec<u8>, Option<Vec<u8>>)>);
-
-const MAX_CACHED_ROW_COUNT: usize = 32;
-
 /// Buffered writes to the rows of one group. Reads see them.
 pub struct Transaction<'a> {
     reader: Reader<'a>,
@@ -172,14 +166,14 @@ impl<'a> Transaction<'a> {
     }
 
     /// `cache` must come from the group's previous transaction, with no other write in between.
-    pub(crate) fn with_cache(reader: Reader<'a>, cache: RowCache) -> Self {
+    pub fn with_cache(reader: Reader<'a>, cache: RowCache) -> Self {
         Self { reader, deleted_ranges: Vec::new(), writes: BTreeMap::new(), cache: cache.into() }
     }
 
-    /// Returns the cached rows that this transaction leaves unchanged.
-    pub(crate) fn take_cache(&mut self) -> RowCache {
+    /// Returns the cache for the next transaction. Must follow the last write.
+    pub fn take_cache(&mut self) -> RowCache {
         let mut cache = self.cache.take();
-        cache.0.retain(|(key, _)| self.find_write(key).is_none());
+        cache.record_writes(self.writes.keys(), |key| self.find_write(key).is_some());
         cache
     }
 
@@ -189,14 +183,23 @@ impl<'a> Transaction<'a> {
 
     /// Like [`Self::get`], for the few rows that nearly every log entry reads.
     pub fn get_cached<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        let rows = &mut self.cache.borrow_mut().0;
-        let find_cached = || Some(rows.iter().find(|row| row.0 == key)?.1.as_deref());
-        if let Some(value) = self.find_write(key).or_else(find_cached) {
-            return decode_row(value);
+        match self.find_write(key) {
+            Some(value) => decode_row(value),
+            None => decode_row(self.cache.borrow_mut().load_row(&self.reader, key)?),
         }
-        rows.truncate(MAX_CACHED_ROW_COUNT - 1);
-        rows.insert(0, (key.to_vec(), self.reader.get_bytes(key)?));
-        decode_row(rows[0].1.as_deref())
+    }
+
+    /// Like [`Self::get`], for a row that is usually absent. While few keys share the first
+    /// `prefix_length` bytes of `key`, its absence is known without a lookup.
+    pub fn get_filtered<T: DeserializeOwned>(
+        &self,
+        key: &[u8],
+        prefix_length: usize,
+    ) -> io::Result<Option<T>> {
+        match self.cache.borrow_mut().may_contain(&self.reader, &key[..prefix_length], key)? {
+            true => self.get(key),
+            false => decode_row(self.find_write(key).flatten()),
+        }
     }
 
     /// `Some(None)` is a deletion.
@@ -277,38 +280,5 @@ impl<'a> Transaction<'a> {
             Some(value) => Mutation::Put(prefix.encode_key(&key), value),
             None => Mutation::Delete(prefix.encode_key(&key)),
         }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::rngs::StdRng;
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-    use crate::store::{MemoryStore, Store};
-
-    #[test]
-    fn cached_reads_agree_with_uncached_ones_across_transactions() {
-        let (mut random, store) = (StdRng::seed_from_u64(0), MemoryStore::default());
-        let mut cache = RowCache::default();
-        for value in 0..2000_u32 {
-            let reader = Reader::new(&store, RaftGroupId(1), 0);
-            let mut transaction = Transaction::with_cache(reader, cache);
-            for _ in 0..8 {
-                let key = random.random_range(0..MAX_CACHED_ROW_COUNT as u8 + 8);
-                match random.random_range(0..12) {
-                    0 => transaction.delete_range(vec![key]..vec![key + 3]),
-                    1 => transaction.delete(vec![key]),
-                    2..5 => transaction.put(vec![key], &value),
-                    _ => {
-                        let expected: Option<u32> = transaction.get(&[key]).unwrap();
-                        assert_eq!(transaction.get_cached(&[key]).unwrap(), expected);
-                    }
-                }
-            }
-            cache = transaction.take_cache();
-            store.write(transaction.into_mutations().collect()).unwrap();
-        }
     }
 }

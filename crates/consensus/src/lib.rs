@@ -19,6 +19,7 @@ pub mod recovery;
 mod rejoin;
 mod replica;
 mod replica_log;
+mod row_cache;
 mod shared_log;
 mod snapshot;
 pub mod store;
@@ -31,6 +32,7 @@ use std::io;
 pub use client::{ExecuteError, GroupClient};
 pub use keyspace::{Reader, RowPrefix, Transaction};
 pub use node::{ConsensusNode, NodeOptions, NodeResources};
+pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};
 pub use throttle::ReplicaThrottle;
 

@@ -1,9 +1,9 @@
-//! A transaction's scan agrees with a sorted map that received the same writes.
+//! A transaction's reads agree with the writes that preceded them.
 
 use std::collections::BTreeMap;
 
 use groupstore_consensus::store::{MemoryStore, ScanStep, Store};
-use groupstore_consensus::{RaftGroupId, Reader, Transaction};
+use groupstore_consensus::{RaftGroupId, Reader, RowCache, Transaction};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -49,6 +49,52 @@ fn scan_merges_stored_rows_with_buffered_writes() {
             expected.retain(|key, _| !(seek_after + 1..seek_after + 4).contains(key));
         }
         assert_eq!(rows, Vec::from_iter(expected.into_iter().take(6)));
+        store.write(transaction.into_mutations().collect()).unwrap();
+    }
+}
+
+#[test]
+fn cached_and_filtered_reads_agree_with_plain_ones_across_transactions() {
+    let (mut random, store) = (StdRng::seed_from_u64(0), MemoryStore::default());
+    let mut cache = RowCache::default();
+    for value in 0..4000_u32 {
+        let mut transaction =
+            Transaction::with_cache(Reader::new(&store, RaftGroupId(1), 0), cache);
+        for _ in 0..8 {
+            let tag = if random.random_bool(0.02) { 2 } else { random.random_range(0..2) };
+            let key = vec![tag, 0xff, random.random_range(0..24)];
+            match random.random_range(0..12) {
+                0 => transaction.delete_range(key.clone()..vec![tag, 0xff, key[2] + 3]),
+                1 => transaction.delete(key),
+                2..5 => transaction.put(key, &value),
+                _ => {
+                    let expected: Option<u32> = transaction.get(&key).unwrap();
+                    assert_eq!(transaction.get_cached(&key).unwrap(), expected);
+                    assert_eq!(transaction.get_filtered(&key, 2).unwrap(), expected);
+                }
+            }
+        }
+        cache = transaction.take_cache();
+        store.write(transaction.into_mutations().collect()).unwrap();
+    }
+}
+
+#[test]
+fn filtered_reads_find_every_row_of_a_table_that_outgrows_its_filter() {
+    let (store, mut cache) = (MemoryStore::default(), RowCache::default());
+    let encode_key = |number: u32| [&b"q"[..], &number.to_be_bytes()].concat();
+    let create_reader = || Reader::new(&store, RaftGroupId(1), 0);
+    for row_count in (0..160_000).step_by(10_000) {
+        let mut transaction = Transaction::with_cache(create_reader(), cache);
+        for reader in [&transaction, &Transaction::new(create_reader())] {
+            for number in (0..=row_count).step_by(10) {
+                let expected = (number < row_count).then_some(number);
+                assert_eq!(reader.get_filtered(&encode_key(number), 1).unwrap(), expected);
+            }
+        }
+        (row_count..row_count + 10_000)
+            .for_each(|number| transaction.put(encode_key(number), &number));
+        cache = transaction.take_cache();
         store.write(transaction.into_mutations().collect()).unwrap();
     }
 }

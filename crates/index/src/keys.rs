@@ -24,6 +24,8 @@ pub const UPLOAD_TAG: u8 = b'u';
 pub const OBJECT_PREFIX_LENGTH: usize = 5;
 /// The length of an upload row's key after the object key.
 pub const UPLOAD_SUFFIX_LENGTH: usize = 33;
+/// The length of a request row's key before the request ID.
+pub const REQUEST_PREFIX_LENGTH: usize = 9;
 
 pub fn encode_blob_key(blob_id: BlobId) -> Vec<u8> {
     [&b"b"[..], &blob_id.0].concat()

@@ -11,7 +11,7 @@ use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::RequestId;
 use serde::{Deserialize, Serialize};
 
-use crate::keys::encode_request_key;
+use crate::keys::{REQUEST_PREFIX_LENGTH, encode_request_key};
 use crate::protocol::{Outcome, Receipt, Rejection};
 use crate::rows::{BodyDigest, ObjectRow, ObjectSummary, RequestIdentity, ShardSettings};
 
@@ -85,7 +85,8 @@ impl RequestTable {
         id: RequestId,
     ) -> io::Result<Option<RequestRow>> {
         (self.epoch.saturating_sub(1)..=self.epoch)
-            .find_map(|epoch| transaction.get(&encode_request_key(epoch, id)).transpose())
+            .map(|epoch| encode_request_key(epoch, id))
+            .find_map(|key| transaction.get_filtered(&key, REQUEST_PREFIX_LENGTH).transpose())
             .transpose()
     }
 

@@ -7,6 +7,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Options,
     ReadOptions, ReadTier, Snapshot, WriteBatch, WriteBufferManager,
@@ -18,7 +19,11 @@ use crate::CorruptionError;
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
 const MAX_MEMTABLE_COUNT: usize = 4;
 
-pub struct RocksStore(Arc<DB>);
+pub struct RocksStore {
+    database: Arc<DB>,
+    cache: Cache,
+    read_options: ReadOptions,
+}
 
 self_cell::self_cell! {
     struct RocksSnapshot {
@@ -31,11 +36,7 @@ self_cell::self_cell! {
 impl RocksStore {
     /// `memory_bytes` covers memtables, filters, indexes and data blocks, which share one cache.
     pub fn open(path: &Path, memory_bytes: usize) -> io::Result<Self> {
-        let cache = if std::env::var("X_LRU").is_ok() {
-            Cache::new_lru_cache(memory_bytes)
-        } else {
-            Cache::new_hyper_clock_cache(memory_bytes, 0)
-        };
+        let cache = Cache::new_lru_cache(memory_bytes);
         let memtable_bytes = MAX_MEMTABLE_BYTES.min(memory_bytes / 2 / MAX_MEMTABLE_COUNT);
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&cache);
@@ -54,16 +55,21 @@ impl RocksStore {
         options.set_write_buffer_size(memtable_bytes);
         options.set_max_write_buffer_number(MAX_MEMTABLE_COUNT as i32);
         // Without a limit of its own, the manager only charges memtables to the cache.
-        let manager = WriteBufferManager::new_write_buffer_manager_with_cache(0, false, cache);
+        let manager =
+            WriteBufferManager::new_write_buffer_manager_with_cache(0, false, cache.clone());
         options.set_write_buffer_manager(&manager);
         options.set_memtable_prefix_bloom_ratio(0.02);
         options.set_memtable_whole_key_filtering(true);
         options.set_max_background_jobs(4);
         options.set_bytes_per_sync(1 << 20);
         options.set_keep_log_file_num(4);
-        let options =
-            options.get_options_from_string(std::env::var("X_ROCKS").unwrap_or_default()).unwrap();
-        Ok(Self(Arc::new(DB::open(&options, path).map_err(convert_error)?)))
+        let database = Arc::new(DB::open(&options, path).map_err(convert_error)?);
+        Ok(Self { database, cache, read_options: ReadOptions::default() })
+    }
+
+    /// Evicts blocks beyond `memory_bytes`. Memtables keep the size that [`Self::open`] gave them.
+    pub fn set_memory_limit(&self, memory_bytes: usize) {
+        self.cache.clone().set_capacity(memory_bytes);
     }
 }
 
@@ -95,11 +101,13 @@ fn visit_rows(mut cursor: DBRawIterator, start: &[u8], visit: &mut RowVisitor) -
 
 impl StoreReader for RocksStore {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.0.get(key).map_err(convert_error)
+        // The level is per thread. The default updates counters at every key comparison.
+        set_perf_stats(PerfStatsLevel::Disable);
+        self.database.get_opt(key, &self.read_options).map_err(convert_error)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
-        visit_rows(self.0.raw_iterator_opt(create_scan_options(end)), start, visit)
+        visit_rows(self.database.raw_iterator_opt(create_scan_options(end)), start, visit)
     }
 }
 
@@ -123,19 +131,19 @@ impl Store for RocksStore {
                 Mutation::DeleteRange(range) => batch.delete_range(range.start, range.end),
             }
         }
-        self.0.write_without_wal(batch).map_err(convert_error)
+        self.database.write_without_wal(batch).map_err(convert_error)
     }
 
     fn flush(&self) -> io::Result<()> {
-        self.0.flush().map_err(convert_error)
+        self.database.flush().map_err(convert_error)
     }
 
     fn create_snapshot(&self) -> Arc<dyn StoreReader> {
-        Arc::new(RocksSnapshot::new(self.0.clone(), |database| database.snapshot()))
+        Arc::new(RocksSnapshot::new(self.database.clone(), |database| database.snapshot()))
     }
 
     fn create_nonblocking_snapshot(&self) -> Box<dyn StoreReader + '_> {
-        let snapshot = self.0.snapshot();
+        let snapshot = self.database.snapshot();
         Box::new(PointReader(move |key: &[u8]| {
             let mut options = ReadOptions::default();
             options.set_read_tier(ReadTier::BlockCache);

@@ -1,5 +1,7 @@
 //! `groupstore index`.
 
+mod memory;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +16,7 @@ use groupstore_consensus::{
 use groupstore_controller::{ControllerService, Role, ServiceOptions};
 use groupstore_rpc::Router;
 
+use self::memory::MemoryBudget;
 use super::faults::{FaultInjector, FaultOptions};
 use super::quarantine::{begin_quarantine, finish_quarantine};
 use super::{NodeOptions, lifecycle};
@@ -23,17 +26,6 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 const UNREADY_DELAY: Duration = Duration::from_secs(5);
 const MIN_DOWN_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(384);
-/// Code, stacks, connections, the controller, and the buffers of compactions and snapshots.
-const FIXED_MEMORY_BYTES: usize = 128 << 20;
-const MAX_POOL_BYTES: usize = 512 << 20;
-
-/// Returns the size of each memory pool of the Raft driver, and the store's memory. An eighth is
-/// left for the allocator's fragmentation (`journal/index-memory.md`).
-fn divide_memory_budget(budget_bytes: usize) -> (usize, usize) {
-    let pool_bytes = MAX_POOL_BYTES.min(budget_bytes / 32);
-    let driver_bytes = ConsensusOptions::POOL_COUNT * pool_bytes;
-    (pool_bytes, budget_bytes - budget_bytes / 8 - driver_bytes - FIXED_MEMORY_BYTES)
-}
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -87,15 +79,17 @@ impl Options {
         let (node, listener) = self.node.bind_node(Role::Index).await?;
         let (disk, identity) = node.open_directories(&[directory]).await?.remove(0);
         let mut injector = FaultInjector::new(self.faults);
-        let (pool_bytes, store_bytes) = divide_memory_budget(self.memory_budget.as_u64() as usize);
+        let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
+        let store = Arc::new(RocksStore::open(&directory.join("store"), budget.store_bytes)?);
+        tokio::spawn(budget.limit_store_memory(store.clone()));
         let resources = NodeResources {
             client: node.client().clone(),
             local: Peer { node_id: identity.node_id, address: node.descriptor.address.clone() },
             log_disk: injector.wrap_disk(node.client().environment(), disk),
-            store: Arc::new(RocksStore::open(&directory.join("store"), store_bytes)?),
+            store,
             select_state_machine: groupstore_controller::select_state_machine,
         };
-        let options = ConsensusOptions { pool_bytes, ..Default::default() };
+        let options = ConsensusOptions { pool_bytes: budget.pool_bytes, ..Default::default() };
         let (consensus, failure) = ConsensusNode::start(resources, options).await?;
         let service = ControllerService::new(
             node.controller.clone(),

@@ -24,8 +24,12 @@ use crate::table::Table;
 pub const GROUP_ID: RaftGroupId = RaftGroupId(0);
 pub const SECOND: Duration = Duration::from_secs(1);
 /// Truncates the log after about 50 rows.
-pub const SHORT_LOG: NodeOptions =
-    NodeOptions { max_log_file_bytes: 16 << 10, retained_log_file_count: 2, apply_worker_count: 2 };
+pub const SHORT_LOG: NodeOptions = NodeOptions {
+    max_log_file_bytes: 16 << 10,
+    retained_log_file_count: 2,
+    apply_worker_count: 2,
+    pool_bytes: 64 << 20,
+};
 pub const LONG_LOG: NodeOptions = NodeOptions { retained_log_file_count: 10_000, ..SHORT_LOG };
 const STEP_DURATION: Duration = Duration::from_millis(2);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
