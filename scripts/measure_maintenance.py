@@ -1,7 +1,7 @@
 """Measures background work under `groupstore bench`, on a new reference cluster.
 
 reclaim: disk use over the live fragments. Pass --delete, and a warm-up that reaches steady state.
-repair: the rebuild of one killed storage node, which starts with the measured load.
+repair: the rebuild of one killed storage node, for as long as it overlaps the measured load.
 double: adds as many nodes of each role as there are, and waits until the shards have moved.
 
 Unrecognized arguments are passed to `groupstore bench`.
@@ -109,16 +109,15 @@ class Experiment:
         wait_until(lambda: self.sum_event("rebuilt_fragments"))
         events = ("rebuilt_fragments", "rebuilt_bytes")
         start, before = time.monotonic(), {event: self.sum_event(event) for event in events}
-        while self.has_lost_disk():
+        while self.has_lost_disk() and not load.done():
             time.sleep(SAMPLE_SECONDS)
         end = time.monotonic()
         fragment_count, byte_count = (self.sum_event(event) - before[event] for event in events)
-        if load.done():
-            raise RuntimeError("the load ended before the repair; raise --duration-seconds")
         seconds = load.result()["by_second"][: math.ceil(end - load_start)]
+        wait_until(lambda: not self.has_lost_disk())
         self.run_admin("fsck", "--strict", "--json")
         print_values(
-            repair_seconds=end - start,
+            measured_seconds=end - start,
             fragments_per_second=fragment_count / (end - start),
             rebuilt_megabytes_per_second=byte_count / (end - start) / 1e6,
             worst_second_p99_ms=max(second["p99_ms"] for second in seconds),
