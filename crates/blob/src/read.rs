@@ -149,7 +149,7 @@ impl ChunkRead<'_> {
             tokio::select! {
                 biased;
                 Response { slot: index, result, .. } = in_flight.wait_for_response() => {
-                    match result.and_then(|(crc, bytes)| verify_payload(bytes, crc, length)) {
+                    match result.and_then(|(crc, bytes)| self.verify_payload(index, bytes, crc)) {
                         Ok(bytes) => fragments[index] = Some(bytes),
                         Err(error) => {
                             if error.is_damage() {
@@ -177,19 +177,16 @@ impl ChunkRead<'_> {
         Ok(())
     }
 
+    fn verify_payload(&self, index: usize, bytes: Bytes, crc: u32) -> Result<Bytes, FragmentError> {
+        let is_intact =
+            bytes.len() == self.chunk.get_fragment_length() as usize && compute_crc(&bytes) == crc;
+        is_intact.then_some(bytes).ok_or(StorageError::Corrupt(self.chunk.locations[index]).into())
+    }
+
     fn report_damage(&self, index: usize) {
         if let Some(handler) = &self.client.damage_handler {
             let (owner, chunk) = (self.owner.clone(), self.chunk.clone());
             handler(DamageReport { owner, chunk, fragment_index: index as u8 });
         }
     }
-}
-
-fn verify_payload(
-    bytes: Bytes,
-    expected_crc: u32,
-    expected_length: usize,
-) -> Result<Bytes, FragmentError> {
-    let is_intact = bytes.len() == expected_length && compute_crc(&bytes) == expected_crc;
-    is_intact.then_some(bytes).ok_or(StorageError::PayloadCrcMismatch.into())
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use groupstore_runtime::FileRange;
 use groupstore_types::{codec, compute_crc};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -53,6 +54,16 @@ pub trait DiskFile: Send + Sync {
 
     /// Returns fewer than `length` bytes only at the end of the file.
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    /// Reads only what is in memory, and returns its length. Reports no error.
+    fn read_cached(&self, _offset: u64, _buffer: &mut [u8]) -> usize {
+        0
+    }
+
+    /// Returns the nonempty range if the file contains it and all of it is in memory.
+    fn find_cached_range(&self, _offset: u64, _length: usize) -> Option<FileRange> {
+        None
+    }
 
     async fn sync_data(&self) -> io::Result<()>;
 

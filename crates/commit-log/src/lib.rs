@@ -7,6 +7,7 @@ mod direct_io;
 mod disk;
 mod format;
 mod local_disk;
+mod page_cache;
 mod queue;
 mod reader;
 mod sparse;
@@ -17,7 +18,10 @@ pub use disk::{Disk, DiskFile, DiskSpace, FORMAT_VERSION, read_state_file, write
 pub use format::{Record, format_file_name};
 pub use local_disk::LocalDisk;
 pub use queue::Priority;
-pub use reader::{ReadError, ScanEnd, Scanner, StoredRecord, list_file_ids, read_record};
+pub use reader::{
+    CachedRecord, ReadError, ScanEnd, Scanner, StoredRecord, find_cached_record, list_file_ids,
+    read_record,
+};
 pub use sparse::{ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records};
 pub use sync_latency::{DelayedDisk, SyncLatency};
 pub use writer::{AppendError, LogWriter, Position, WriterOptions};

@@ -6,15 +6,18 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use groupstore_runtime::FileRange;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{ReadWriteFlags, pread, preadv2, pwritev};
 
 use crate::direct_io::DirectWriter;
+use crate::page_cache::is_range_cached;
 use crate::{Disk, DiskFile, DiskSpace};
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
@@ -33,6 +36,8 @@ struct LocalFile {
     is_in_memory: bool,
     file: Arc<File>,
     direct_writer: Option<Arc<DirectWriter>>,
+    /// An unreadable page stays in the page cache, where it looks like any other.
+    has_failed_read: AtomicBool,
 }
 
 async fn run_blocking<T: Send + 'static>(
@@ -85,7 +90,12 @@ impl LocalDisk {
         let path = self.path.join(name);
         let open = move || File::options().read(true).write(true).create_new(create).open(path);
         let file = Arc::new(run_blocking(open).await?);
-        Ok(LocalFile { is_in_memory: self.is_in_memory, file, direct_writer: None })
+        Ok(LocalFile {
+            is_in_memory: self.is_in_memory,
+            file,
+            direct_writer: None,
+            has_failed_read: false.into(),
+        })
     }
 }
 
@@ -174,16 +184,29 @@ impl DiskFile for LocalFile {
                 return read_remainder(&self.file, offset, buffer);
             }
             buffer.resize(length, 0);
-            let slices = &mut [IoSliceMut::new(&mut buffer)];
-            let cached_length = preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT);
-            // The blocking read reports any error.
-            buffer.truncate(cached_length.unwrap_or(0));
+            let cached_length = self.read_cached(offset, &mut buffer);
+            buffer.truncate(cached_length);
             if buffer.len() == length {
                 return Ok(buffer.into());
             }
         }
         let file = self.file.clone();
-        run_blocking(move || read_remainder(&file, offset, buffer)).await
+        let result = run_blocking(move || read_remainder(&file, offset, buffer)).await;
+        result.inspect_err(|_| self.has_failed_read.store(true, Ordering::Relaxed))
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> usize {
+        let flags =
+            if self.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
+        preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, flags).unwrap_or(0)
+    }
+
+    fn find_cached_range(&self, offset: u64, length: usize) -> Option<FileRange> {
+        let last_offset = offset.checked_add(length.checked_sub(1)? as u64)?;
+        let is_cached = !self.has_failed_read.load(Ordering::Relaxed)
+            && is_range_cached(&self.file, offset, length as u64)
+            && self.read_cached(last_offset, &mut [0]) == 1;
+        is_cached.then(|| FileRange { file: self.file.clone(), offset, length })
     }
 
     async fn sync_data(&self) -> io::Result<()> {

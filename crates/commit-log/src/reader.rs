@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use groupstore_runtime::FileRange;
 
 use crate::format::{MARKER_LENGTH, Marker, RECORD_PREFIX_LENGTH, RecordPrefix};
 use crate::{Disk, DiskFile, Position};
@@ -46,6 +47,36 @@ pub async fn read_record(
     length_hint: usize,
 ) -> Result<StoredRecord, ReadError> {
     Window::new(offset, length_hint).take_record(file).await
+}
+
+/// A record whose head was verified, and whose unverified payload is in the page cache.
+pub struct CachedRecord<'a> {
+    pub header: &'a [u8],
+    pub payload: FileRange,
+    pub payload_crc: u32,
+}
+
+/// Never waits for the device. Returns `None` if only [`read_record`] can decide, as for a record
+/// at the end of the file or with a head that exceeds `head_buffer`.
+pub fn find_cached_record<'a>(
+    file: &dyn DiskFile,
+    offset: u64,
+    payload_length: usize,
+    head_buffer: &'a mut [u8],
+) -> Option<CachedRecord<'a>> {
+    let range = file.find_cached_range(offset, head_buffer.len() + payload_length)?;
+    let read_length = file.read_cached(offset, head_buffer);
+    let head = &head_buffer[..read_length];
+    let prefix = RecordPrefix::parse(head).filter(|prefix| prefix.verify_head(head, offset))?;
+    (prefix.record_length == prefix.head_length + payload_length).then(|| CachedRecord {
+        header: &head[RECORD_PREFIX_LENGTH..prefix.head_length],
+        payload: FileRange {
+            offset: offset + prefix.head_length as u64,
+            length: payload_length,
+            ..range
+        },
+        payload_crc: prefix.payload_crc,
+    })
 }
 
 /// Buffered file contents that start at `offset`.

@@ -9,7 +9,7 @@ use std::{fmt, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use groupstore_runtime::Environment;
+use groupstore_runtime::{Environment, FileRange};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -169,6 +169,15 @@ impl DiskFile for DelayedFile {
         let bytes = self.inner.read_at(offset, length).await?;
         self.delay.wait_for_transfer(bytes.len()).await;
         Ok(bytes)
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> usize {
+        self.inner.read_cached(offset, buffer)
+    }
+
+    fn find_cached_range(&self, offset: u64, length: usize) -> Option<FileRange> {
+        let is_capped = self.delay.bandwidth_cap.lock().is_some();
+        if is_capped { None } else { self.inner.find_cached_range(offset, length) }
     }
 
     async fn sync_data(&self) -> io::Result<()> {

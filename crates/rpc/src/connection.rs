@@ -19,7 +19,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::batch::MIN_ZERO_COPY_LENGTH;
+use crate::batch::{FramePayload, MIN_ZERO_COPY_LENGTH};
 use crate::frame::{CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
@@ -65,6 +65,7 @@ struct State {
     server_time_us: u64,
     received_at: Instant,
     unanswered_ping_count: u32,
+    is_plain_tcp: bool,
     /// The zero-copy payloads of expired calls, each with the `last_call_id` at its expiry.
     expired_payloads: VecDeque<(u64, Box<Payload>)>,
 }
@@ -96,6 +97,7 @@ impl Connection {
                 server_time_us: 0,
                 received_at: Instant::now(),
                 unanswered_ping_count: 0,
+                is_plain_tcp: false,
                 expired_payloads: VecDeque::new(),
             }),
         });
@@ -149,7 +151,8 @@ impl Connection {
         });
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        let allows_zero_copy = M::HAS_PAYLOAD_CRC && payload.len() >= MIN_ZERO_COPY_LENGTH;
+        let allows_zero_copy =
+            M::HAS_PAYLOAD_CRC && state.is_plain_tcp && payload.len() >= MIN_ZERO_COPY_LENGTH;
         let zero_copy_payload = allows_zero_copy.then(|| Box::new(payload.clone()));
         state.waiters.insert(call_id, Waiter { completion, deadline, zero_copy_payload });
         if deadline < state.next_expiry {
@@ -158,7 +161,12 @@ impl Connection {
         }
         let server_time_us =
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
-        let delivery = Delivery { allows_coalescing: M::LANE == Lane::Data, allows_zero_copy };
+        let delivery =
+            if M::LANE == Lane::Data { Delivery::Coalesced } else { Delivery::Immediate };
+        let payload = match allows_zero_copy {
+            true => FramePayload::ZeroCopy(payload),
+            false => FramePayload::Copied(payload),
+        };
         let envelope =
             Envelope { code: M::ID, call_id, server_time_us, trace_id: TraceId::get_current() };
         // Under the lock, so that frames are sent in the order of their IDs.
@@ -173,7 +181,12 @@ impl Connection {
     ) -> Result<(), RpcError> {
         self.check_writable(&self.state.lock())?;
         let envelope = Envelope::new(code, ONE_WAY_CALL_ID, 0);
-        self.outbox.push_frame(envelope, header, payload, Delivery::IMMEDIATE);
+        self.outbox.push_frame(
+            envelope,
+            header,
+            FramePayload::Copied(payload),
+            Delivery::Immediate,
+        );
         Ok(())
     }
 
@@ -194,7 +207,10 @@ impl Connection {
             io::Result::Ok(stream)
         };
         let (reader, writer) = split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??);
-        self.state.lock().received_at = Instant::now();
+        {
+            let mut state = self.state.lock();
+            (state.received_at, state.is_plain_tcp) = (Instant::now(), writer.is_plain_tcp());
+        }
         self.settled.set(()).expect("a connection is established once");
         tokio::select! {
             biased;
@@ -279,7 +295,7 @@ impl Connection {
             state.unanswered_ping_count += 1;
             state.last_call_id += 1;
             let envelope = Envelope::new(CODE_PING, state.last_call_id, 0);
-            self.outbox.push_frame(envelope, &(), Payload::default(), Delivery::IMMEDIATE);
+            self.outbox.push_frame(envelope, &(), FramePayload::default(), Delivery::Immediate);
         }
     }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use groupstore_runtime::TraceId;
-use groupstore_types::{Payload, codec, compute_crc};
+use groupstore_types::{codec, compute_crc};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -44,12 +44,12 @@ pub struct Frame {
     pub payload: Bytes,
 }
 
-/// Appends everything that precedes `payload` to `output`.
+/// Appends everything that precedes the payload to `output`.
 pub fn encode_head(
     output: &mut Vec<u8>,
     envelope: Envelope,
     header: &impl Serialize,
-    payload: &Payload,
+    payload_length: usize,
 ) {
     let start = output.len();
     output.extend_from_slice(&[0; PREFIX_LENGTH]);
@@ -58,7 +58,7 @@ pub fn encode_head(
     let header_length = head.len() - PREFIX_LENGTH;
     let mut prefix = &mut head[4..PREFIX_LENGTH];
     prefix.put_u32_le(header_length as u32);
-    prefix.put_u32_le(payload.len() as u32);
+    prefix.put_u32_le(payload_length as u32);
     prefix.put_u16_le(envelope.code);
     prefix.put_u64_le(envelope.call_id);
     prefix.put_u64_le(envelope.server_time_us);

@@ -3,17 +3,15 @@
 //! A write costs both peers far more than a small frame does. So on a busy connection, a frame
 //! that is not urgent waits for the next timer tick and shares its write with other frames.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::time::Duration;
 
-use groupstore_types::Payload;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, FramePayload};
 use crate::frame::Envelope;
 use crate::socket::SocketWriter;
 
@@ -27,15 +25,10 @@ const COALESCING_DELAY: Duration = Duration::from_micros(1);
 const MIN_BUSY_FRAME_COUNT: u32 = 16;
 const RATE_WINDOW: Duration = Duration::from_millis(16);
 
-#[derive(Clone, Copy)]
-pub struct Delivery {
-    pub allows_coalescing: bool,
-    /// The sender keeps the payload allocated until the peer has read it.
-    pub allows_zero_copy: bool,
-}
-
-impl Delivery {
-    pub const IMMEDIATE: Self = Self { allows_coalescing: false, allows_zero_copy: false };
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    Immediate,
+    Coalesced,
 }
 
 #[derive(Default)]
@@ -92,15 +85,14 @@ impl Outbox {
         &self,
         envelope: Envelope,
         header: &impl Serialize,
-        payload: Payload,
+        payload: FramePayload,
         delivery: Delivery,
     ) {
         let mut queue = self.queue.lock();
         let was_empty = queue.frame_count == 0;
-        queue.byte_count +=
-            queue.batch.push_frame(envelope, header, payload, delivery.allows_zero_copy);
+        queue.byte_count += queue.batch.push_frame(envelope, header, payload);
         queue.frame_count += 1;
-        let is_urgent = !delivery.allows_coalescing || queue.byte_count >= MAX_COALESCED_BYTES;
+        let is_urgent = delivery == Delivery::Immediate || queue.byte_count >= MAX_COALESCED_BYTES;
         let became_urgent = is_urgent && !std::mem::replace(&mut queue.is_urgent, true);
         drop(queue);
         if was_empty {
@@ -117,7 +109,7 @@ impl Outbox {
 
     /// Writes queued frames to `socket` until it fails.
     pub async fn write_frames(&self, mut socket: SocketWriter) -> io::Result<()> {
-        let (mut batch, mut discards_on_close) = (Batch::default(), false);
+        let mut batch = Batch::default();
         let now = Instant::now();
         let mut rate = FrameRate { window_start: now, frame_count: 0, busy_until: now };
         loop {
@@ -132,23 +124,11 @@ impl Outbox {
                 queue.is_urgent = false;
                 rate.record_frames(std::mem::take(&mut queue.frame_count), now);
             }
-            let (mut slices, is_zero_copy) = batch.list_slices();
-            if !discards_on_close && is_zero_copy.contains(&true) {
-                socket.discard_on_close()?;
-                discards_on_close = true;
-            }
-            let mut remaining = &mut slices[..];
-            while !remaining.is_empty() {
-                let is_zero_copy = &is_zero_copy[is_zero_copy.len() - remaining.len()..];
-                let written_length = socket.send_slices(remaining, is_zero_copy).await?;
-                if written_length == 0 {
-                    return Err(io::ErrorKind::WriteZero.into());
-                }
-                IoSlice::advance_slices(&mut remaining, written_length);
+            let record_progress = |written_length| {
                 self.queue.lock().byte_count -= written_length;
                 self.drained.notify_one();
-            }
-            socket.as_stream().flush().await?;
+            };
+            socket.send_batch(&batch, record_progress).await?;
             batch.clear();
         }
     }

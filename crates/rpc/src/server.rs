@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_runtime::{Environment, Listener, Stream, TraceId, warn_rate_limited};
+use groupstore_runtime::{Environment, FileRange, Listener, Stream, TraceId, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -15,6 +15,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::batch::{FramePayload, MIN_ZERO_COPY_LENGTH};
 use crate::frame::{
     CODE_FAILED, CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID,
 };
@@ -39,6 +40,7 @@ pub struct Request<M> {
 struct Session {
     outbox: Outbox,
     accepted_at: Instant,
+    is_plain_tcp: bool,
 }
 
 /// The obligation to answer one call. Dropping it sends an error, so no caller is left waiting.
@@ -49,7 +51,7 @@ struct Reply {
 }
 
 impl Reply {
-    fn send(&mut self, code: u16, header: &impl Serialize, payload: Payload) {
+    fn send(&mut self, code: u16, header: &impl Serialize, payload: FramePayload) {
         let call_id = std::mem::replace(&mut self.call_id, ONE_WAY_CALL_ID);
         if call_id != ONE_WAY_CALL_ID {
             let server_time_us = self.session.accepted_at.elapsed().as_micros() as u64;
@@ -57,7 +59,7 @@ impl Reply {
                 Envelope::new(code, call_id, server_time_us),
                 header,
                 payload,
-                Delivery::IMMEDIATE,
+                Delivery::Immediate,
             );
         }
     }
@@ -65,7 +67,7 @@ impl Reply {
     fn send_failure(&mut self, reason: &str) {
         if self.call_id != ONE_WAY_CALL_ID {
             self.log_failure(&reason);
-            self.send(CODE_FAILED, &reason, Payload::default());
+            self.send(CODE_FAILED, &reason, FramePayload::default());
         }
     }
 
@@ -95,7 +97,18 @@ impl<M: Method> Responder<M> {
         if let Some(error) = M::find_failure(response) {
             self.0.log_failure(error);
         }
-        self.0.send(CODE_OK, response, payload);
+        self.0.send(CODE_OK, response, FramePayload::Copied(payload));
+    }
+
+    /// Whether [`Self::respond_with_file`] is possible, and cheaper than a copy of `length` bytes.
+    pub fn prefers_file(&self, length: usize) -> bool {
+        self.0.session.is_plain_tcp && length >= MIN_ZERO_COPY_LENGTH
+    }
+
+    /// The payload is whatever `range` holds when it is transmitted, so the caller must verify it.
+    /// If the range cannot be read, the connection closes.
+    pub fn respond_with_file(mut self, response: &M::Response, range: FileRange) {
+        self.0.send(CODE_OK, response, FramePayload::File(range));
     }
 }
 
@@ -185,13 +198,15 @@ impl Router {
         environment: &Environment,
         secret: &ClusterSecret,
     ) -> io::Result<()> {
-        let session = Arc::new(Session { outbox: Outbox::default(), accepted_at: Instant::now() });
+        let accepted_at = Instant::now();
         timeout(
             HANDSHAKE_TIMEOUT,
             perform_handshake(&mut stream, Side::Server, secret, environment),
         )
         .await??;
         let (reader, writer) = split_stream(stream);
+        let is_plain_tcp = writer.is_plain_tcp();
+        let session = Arc::new(Session { outbox: Outbox::default(), accepted_at, is_plain_tcp });
         tokio::select! {
             biased;
             result = session.outbox.write_frames(writer) => result,
@@ -212,7 +227,7 @@ impl Router {
             let mut reply = Reply { session: session.clone(), call_id, trace_id };
             match self.handlers.get(&code) {
                 Some(handler) => handler(frame, reply),
-                None if code == CODE_PING => reply.send(CODE_OK, &(), Payload::default()),
+                None if code == CODE_PING => reply.send(CODE_OK, &(), FramePayload::default()),
                 None => {
                     reply.send_failure(&format!("this node does not serve method_id={code:#x}"))
                 }

@@ -3,16 +3,21 @@
 //! A zero-copy send gives the socket references to the caller's pages. The peer receives whatever
 //! they hold when they are transmitted, so the caller keeps them until the peer has read them.
 
-use std::any::Any;
 use std::cell::Cell;
 use std::io::{self, IoSlice, PipeReader, PipeWriter};
 
-use groupstore_runtime::Stream;
-use rustix::net::{SendFlags, send};
+use groupstore_runtime::{Stream, unwrap_tcp_stream};
+use rustix::fs::sendfile;
+use rustix::net::{SendFlags, send, sendmsg};
 use rustix::pipe::{IoSliceRaw, SpliceFlags, splice, vmsplice};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
+
+use crate::batch::{Batch, Part};
+
+/// Linux's `IOV_MAX`.
+const MAX_SLICE_COUNT: usize = 1024;
 
 thread_local! {
     /// Always empty: a pipe that a full socket did not drain is dropped.
@@ -22,58 +27,95 @@ thread_local! {
 pub type SocketReader = Box<dyn AsyncRead + Send + Unpin>;
 
 pub enum SocketWriter {
-    Tcp(OwnedWriteHalf),
+    Tcp {
+        writer: OwnedWriteHalf,
+        discards_on_close: bool,
+    },
     /// TLS, or a simulated stream.
     Other(WriteHalf<Box<dyn Stream>>),
 }
 
 pub fn split_stream(stream: Box<dyn Stream>) -> (SocketReader, SocketWriter) {
-    if (&*stream as &dyn Any).is::<TcpStream>() {
-        let socket = (stream as Box<dyn Any>).downcast::<TcpStream>();
-        let (reader, writer) = socket.expect("the type was checked").into_split();
-        return (Box::new(reader), SocketWriter::Tcp(writer));
+    match unwrap_tcp_stream(stream).map(TcpStream::into_split).map_err(tokio::io::split) {
+        Ok((reader, writer)) => {
+            (Box::new(reader), SocketWriter::Tcp { writer, discards_on_close: false })
+        }
+        Err((reader, writer)) => (Box::new(reader), SocketWriter::Other(writer)),
     }
-    let (reader, writer) = tokio::io::split(stream);
-    (Box::new(reader), SocketWriter::Other(writer))
 }
 
 impl SocketWriter {
-    pub fn as_stream(&mut self) -> &mut (dyn AsyncWrite + Send + Unpin) {
+    pub fn is_plain_tcp(&self) -> bool {
+        matches!(self, Self::Tcp { .. })
+    }
+
+    /// Calls `record_progress` with the length of each write.
+    pub async fn send_batch(
+        &mut self,
+        batch: &Batch,
+        record_progress: impl Fn(usize),
+    ) -> io::Result<()> {
+        let check_progress = |length| {
+            record_progress(length);
+            if length == 0 { Err(io::Error::from(io::ErrorKind::WriteZero)) } else { Ok(length) }
+        };
+        let mut parts = batch.list_parts().into_iter();
+        while let Some(part) = parts.next() {
+            let has_more = parts.len() > 0;
+            match part {
+                Part::Slices(mut slices) => {
+                    let mut slices = &mut slices[..];
+                    while !slices.is_empty() {
+                        let length = check_progress(self.send_slices(slices, has_more).await?)?;
+                        IoSlice::advance_slices(&mut slices, length);
+                    }
+                }
+                Part::ZeroCopy(mut bytes) => {
+                    let socket = self.prepare_zero_copy()?;
+                    while !bytes.is_empty() {
+                        let send = || splice_bytes(socket, bytes, has_more);
+                        let length = socket.async_io(Interest::WRITABLE, send).await?;
+                        bytes = &bytes[check_progress(length)?..];
+                    }
+                }
+                Part::File(range) => {
+                    let socket = self.prepare_zero_copy()?;
+                    let (mut offset, mut length) = (range.offset, range.length);
+                    while length > 0 {
+                        let send = || Ok(sendfile(socket, &range.file, Some(&mut offset), length)?);
+                        length -= check_progress(socket.async_io(Interest::WRITABLE, send).await?)?;
+                    }
+                }
+            }
+        }
         match self {
-            Self::Tcp(writer) => writer,
-            Self::Other(writer) => writer,
+            Self::Tcp { .. } => Ok(()),
+            Self::Other(writer) => writer.flush().await,
         }
     }
 
-    /// Sends a prefix of `slices`, and returns its length. Where possible, `slices[i]` is not copied if
-    /// `is_zero_copy[i]`.
-    pub async fn send_slices(
-        &mut self,
-        slices: &[IoSlice<'_>],
-        is_zero_copy: &[bool],
-    ) -> io::Result<usize> {
-        let zero_copy_index = is_zero_copy.iter().position(|is_zero_copy| *is_zero_copy);
-        let (Self::Tcp(writer), Some(zero_copy_index)) = (&*self, zero_copy_index) else {
-            return self.as_stream().write_vectored(slices).await;
+    async fn send_slices(&mut self, slices: &[IoSlice<'_>], has_more: bool) -> io::Result<usize> {
+        let socket: &TcpStream = match self {
+            Self::Tcp { writer, .. } => (*writer).as_ref(),
+            Self::Other(writer) => return writer.write_vectored(slices).await,
         };
-        let socket: &TcpStream = writer.as_ref();
-        let send_prefix = || match zero_copy_index {
-            0 => splice_bytes(socket, &slices[0], slices.len() > 1),
-            count => {
-                let (control, flags) =
-                    (&mut Default::default(), SendFlags::MORE | SendFlags::NOSIGNAL);
-                Ok(rustix::net::sendmsg(socket, &slices[..count], control, flags)?)
-            }
-        };
-        socket.async_io(Interest::WRITABLE, send_prefix).await
+        let slices = &slices[..slices.len().min(MAX_SLICE_COUNT)];
+        let mut flags = SendFlags::NOSIGNAL;
+        flags.set(SendFlags::MORE, has_more);
+        let send = || Ok(sendmsg(socket, slices, &mut Default::default(), flags)?);
+        socket.async_io(Interest::WRITABLE, send).await
     }
 
     /// Makes closing the socket discard its unsent bytes, whose pages may then be reused.
-    pub fn discard_on_close(&self) -> io::Result<()> {
-        match self {
-            Self::Tcp(writer) => writer.as_ref().set_zero_linger(),
-            Self::Other(_) => Ok(()),
+    fn prepare_zero_copy(&mut self) -> io::Result<&TcpStream> {
+        let Self::Tcp { writer, discards_on_close } = self else {
+            return Err(io::Error::other("a zero-copy send requires plain TCP"));
+        };
+        let socket: &TcpStream = (*writer).as_ref();
+        if !std::mem::replace(discards_on_close, true) {
+            socket.set_zero_linger()?;
         }
+        Ok(socket)
     }
 }
 

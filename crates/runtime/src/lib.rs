@@ -4,6 +4,7 @@
 //! takes everything else from an [`Environment`]. To stay replayable from a seed it also uses
 //! `biased` in every `select!`, and never iterates a map with a randomized hasher.
 
+mod lazy_stream;
 pub mod logging;
 pub mod metrics;
 mod network;
@@ -12,8 +13,9 @@ mod worker;
 
 use std::sync::Arc;
 
+pub use lazy_stream::{StreamResult, defer_handshake, unwrap_tcp_stream};
 pub use logging::TraceId;
-pub use network::{ClusterNetwork, Listener, Network, Stream, TcpNetwork};
+pub use network::{ClusterNetwork, FileRange, Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
 pub use worker::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
 

@@ -1,8 +1,10 @@
 //! Byte streams between processes. Addresses are `host:port`.
 
 use std::any::Any;
+use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -13,6 +15,13 @@ const LISTEN_BACKLOG: u32 = 16_384;
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Stream for T {}
+
+/// Bytes in the page cache, which a socket can send without a copy.
+pub struct FileRange {
+    pub file: Arc<File>,
+    pub offset: u64,
+    pub length: usize,
+}
 
 #[async_trait]
 pub trait Network: Send + Sync {

@@ -40,7 +40,8 @@ pub struct AppendReceipt {
     pub writable_bytes: u64,
 }
 
-/// Reads one fragment into the response payload. The response is the CRC from its append.
+/// Reads one fragment into the response payload. The response is the CRC from its append, against
+/// which the caller verifies the payload.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadFragment {
     pub location: Location,

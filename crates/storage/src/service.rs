@@ -114,6 +114,13 @@ impl Service {
         if let Some((payload_crc, payload)) = cached {
             return responder.respond_with_payload(&Ok(payload_crc), payload.into());
         }
+        let start = Instant::now();
+        if responder.prefers_file(message.length as usize)
+            && let Some((payload_crc, range)) = served.volume.find_cached_fragment(&message)
+        {
+            observe_stage!("group_read", start);
+            return responder.respond_with_file(&Ok(payload_crc), range);
+        }
         let cost = message.length.saturating_add(READ_OVERHEAD_BYTES);
         let Ok(permit) = served.read_budget.clone().try_acquire_many_owned(cost) else {
             return responder.respond(&Err(StorageError::Overloaded));

@@ -8,8 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use groupstore_commit_log::{
     AppendError, Disk, DiskFile, DiskSpace, LogWriter, Priority, ReadError, Record, ScanMode,
-    SparseScanner, StoredRecord, WriterOptions, format_file_name, read_record, write_state_file,
+    SparseScanner, StoredRecord, WriterOptions, find_cached_record, format_file_name, read_record,
+    write_state_file,
 };
+use groupstore_runtime::FileRange;
 use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -218,6 +220,16 @@ impl Volume {
         };
         let record = read.await.map_err(|error| convert_read_error(error, location))?;
         check_identity(request, &record.header, record.payload.len()).map(|()| record)
+    }
+
+    /// Returns the CRC and the unverified payload of the fragment, if it is in the page cache.
+    pub fn find_cached_fragment(&self, request: &ReadFragment) -> Option<(u32, FileRange)> {
+        let Location { group_id, offset, .. } = request.location;
+        let file = self.open_files.lock().files.get(&group_id)?.clone();
+        let head_buffer = &mut [0; MAX_HEAD_LENGTH];
+        let record = find_cached_record(&*file, offset, request.length as usize, head_buffer)?;
+        check_identity(request, record.header, record.payload.length).ok()?;
+        Some((record.payload_crc, record.payload))
     }
 
     /// Checks that the fragment that `request` names exists and is intact.

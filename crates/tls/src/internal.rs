@@ -11,12 +11,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use groupstore_runtime::{Listener, Network, Stream};
+use groupstore_runtime::{Listener, Network, Stream, StreamResult, defer_handshake};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::identity::{NODE_NAME, create_configurations};
-use crate::stream::{StreamResult, defer_handshake};
 
 const PLAINTEXT: u8 = 0;
 /// The content type that starts a TLS handshake record.
@@ -115,6 +114,9 @@ impl Listener for InternalListener {
             if first_byte == PLAINTEXT {
                 stream.consume(1);
                 stream.write_u8(if requires_tls { TLS_HANDSHAKE } else { PLAINTEXT }).await?;
+                if !requires_tls {
+                    return Ok(stream.into_inner());
+                }
             }
             if !requires_tls && first_byte != TLS_HANDSHAKE {
                 return Ok(Box::new(stream) as _);

@@ -6,7 +6,6 @@
 mod identity;
 mod internal;
 mod s3;
-mod stream;
 
 use std::sync::Arc;
 

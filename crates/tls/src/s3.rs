@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use groupstore_runtime::Stream;
+use groupstore_runtime::{Stream, defer_handshake};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -20,7 +20,6 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use crate::create_provider;
-use crate::stream::defer_handshake;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Smaller than for internal traffic, because a gateway has thousands of S3 connections.

@@ -24,7 +24,7 @@ fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
         envelope.trace_id = NonZeroU64::new(random.random_range(0..3)).map(TraceId);
         let (header, payload) = (generate_bytes(random), generate_bytes(random));
         let mut head = Vec::new();
-        encode_head(&mut head, envelope, &header, &payload.clone().into());
+        encode_head(&mut head, envelope, &header, payload.len());
         assert_eq!(find_frame_length(&head), Some(head.len() + payload.len()));
         stream.extend(head.iter().chain(&payload));
         messages.push((envelope, codec::encode(&header), payload));

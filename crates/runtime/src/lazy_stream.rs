@@ -1,13 +1,16 @@
 //! An accepted stream whose handshake has not necessarily finished.
 
+use std::any::Any;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use groupstore_runtime::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+
+use crate::Stream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -25,6 +28,21 @@ pub fn defer_handshake(
 ) -> Box<dyn Stream> {
     let handshake = async { timeout(HANDSHAKE_TIMEOUT, handshake).await? };
     Box::new(LazyStream::Handshaking(Box::pin(handshake)))
+}
+
+/// Returns the socket if `stream` is established plain TCP, and otherwise an equivalent stream.
+pub fn unwrap_tcp_stream(stream: Box<dyn Stream>) -> Result<TcpStream, Box<dyn Stream>> {
+    match downcast_stream(stream) {
+        Ok(LazyStream::Established(stream)) | Err(stream) => downcast_stream(stream),
+        Ok(stream) => Err(Box::new(stream)),
+    }
+}
+
+fn downcast_stream<T: Any>(stream: Box<dyn Stream>) -> Result<T, Box<dyn Stream>> {
+    if !(&*stream as &dyn Any).is::<T>() {
+        return Err(stream);
+    }
+    Ok(*(stream as Box<dyn Any>).downcast().expect("the type was checked"))
 }
 
 impl LazyStream {
