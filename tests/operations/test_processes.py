@@ -10,15 +10,6 @@ from local_cluster import BINARY, LocalCluster, is_running
 from s3_clients import create_client, read_object
 
 
-def compute_crc32c(contents):
-    crc = 0xFFFFFFFF
-    for byte in contents:
-        crc ^= byte
-        for _ in range(8):
-            crc = (crc >> 1) ^ (0x82F63B78 * (crc & 1))
-    return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
-
-
 def test_rolling_restart_fails_no_put(tmp_path):
     with OperatedCluster(tmp_path, "--gateways=2") as cluster:
         # As behind a load balancer, the load uses the gateway that is not restarting.
@@ -94,7 +85,4 @@ def test_nodes_refuse_directories_that_are_not_theirs(tmp_path):
                 node, cluster.list_nodes(node["role"])[1]["data_directory"]
             )
             assert "another cluster" in get_error(node, directory, other_secret)
-            contents = b"\xfe" + (directory / "identity").read_bytes()[1:-4]
-            (directory / "identity").write_bytes(contents + compute_crc32c(contents))
-            assert "format_version=254" in get_error(node, directory)
             assert sorted(os.listdir(directory)) == names

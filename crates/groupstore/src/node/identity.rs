@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use groupstore_commit_log::{Disk, LocalDisk, list_file_ids, read_state_file, write_state_file};
+use groupstore_commit_log::{
+    Disk, FORMAT_VERSION, LocalDisk, list_file_ids, read_state_file, write_state_file,
+};
 use groupstore_controller::Role;
 use groupstore_recovery::skip_used_ids;
 use groupstore_runtime::Environment;
@@ -85,6 +87,10 @@ impl Node {
                         "it belongs to another node, node_id={}",
                         found.node_id
                     );
+                    // An earlier release must refuse the directory before it has newer files.
+                    if std::fs::read(path.join(FILE_NAME))?.first() != Some(&FORMAT_VERSION) {
+                        write_state_file(&*disk, FILE_NAME, &found).await?;
+                    }
                 } else {
                     self.check_new_directory(path, &disk.list_files().await?)?;
                 }
@@ -98,7 +104,7 @@ impl Node {
             }
         }
         for error in disk_errors {
-            ensure!(node_id.is_some(), error);
+            ensure!(opened.iter().any(|(_, identity)| identity.is_some()), error);
             tracing::error!("{error:#}; starting without this disk");
         }
 
