@@ -14,9 +14,9 @@ documentation=$root/usr/share/doc/groupstore
 
 install -D --strip "$binary" "$root/usr/bin/groupstore"
 install -D -m 644 -t "$root/usr/lib/systemd/system" groupstore@.service
-install -D -t "$root/DEBIAN" debian/postinst debian/prerm
+install -D -t "$root/DEBIAN" debian/postinst debian/prerm debian/postrm
 install -D -m 644 ../LICENSE "$documentation/copyright"
-cp -r ../README.md ../CHANGELOG.md ../docs examples "$documentation"
+cp -r ../README.md ../CHANGELOG.md ../docs ../monitoring examples "$documentation"
 for entry in bash:bash-completion/completions/groupstore zsh:zsh/vendor-completions/_groupstore \
     fish:fish/vendor_completions.d/groupstore.fish; do
     "$binary" completions "${entry%:*}" >"$work_directory/completion"
