@@ -8,7 +8,7 @@ use futures::future::join_all;
 use groupstore_consensus::protocol::{Operation, Peer};
 use groupstore_consensus::{ExecuteError, GroupClient, RaftGroupId};
 use groupstore_index::IndexClient;
-use groupstore_rpc::Client;
+use groupstore_rpc::{Client, RpcError};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
 use parking_lot::Mutex;
@@ -155,8 +155,10 @@ impl ControllerClient {
         let _discovery = self.shared.discovery_lock.lock().await;
         loop {
             sleep(DISCOVERY_INTERVAL).await;
-            if !self.poll_index_nodes(Instant::now() + 2 * DISCOVERY_INTERVAL).await {
+            if let Err(error) = self.poll_index_nodes(Instant::now() + 2 * DISCOVERY_INTERVAL).await
+            {
                 warn_rate_limited!(
+                    %error,
                     addresses = self.list_seed_addresses().join(","),
                     "no index node answers; if they were replaced, set --join to the current ones"
                 );
@@ -166,12 +168,12 @@ impl ControllerClient {
 
     /// Returns the newest map that any known index node has cached. It needs no quorum.
     pub async fn discover_map(&self, deadline: Instant) -> Option<Arc<ClusterMap>> {
-        self.poll_index_nodes(deadline).await;
+        self.poll_index_nodes(deadline).await.ok();
         self.get_cached_map()
     }
 
-    /// Installs the index nodes' cached maps, and returns whether any node answered.
-    async fn poll_index_nodes(&self, deadline: Instant) -> bool {
+    /// Installs the index nodes' cached maps. Fails only if no node answers.
+    async fn poll_index_nodes(&self, deadline: Instant) -> Result<(), RpcError> {
         let map = self.get_cached_map();
         let request = &Heartbeat {
             known_version: map.as_ref().map_or(0, |map| map.version),
@@ -179,9 +181,9 @@ impl ControllerClient {
         };
         let calls = self.list_controller_peers(map.as_deref()).into_iter().map(|peer| async move {
             let response = self.rpc_client().call(&peer.address, request, deadline).await;
-            response.map(|response| response.newer_map.map(|map| self.install_map(map))).is_ok()
+            response.map(|response| drop(response.newer_map.map(|map| self.install_map(map))))
         });
-        join_all(calls).await.contains(&true)
+        join_all(calls).await.into_iter().reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// Waits for the controller, and returns the map that holds this registration.

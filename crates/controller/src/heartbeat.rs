@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::{ClusterMap, ControllerClient, DiskSpace, DiskState, MapWatch};
+use crate::{ClusterMap, ControllerClient, DiskSpace, DiskState, MapWatch, Role};
 
 /// Applies until the first response.
 const INITIAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,7 +65,12 @@ impl ControllerClient {
         map: ClusterMap,
         report_disks: impl Fn() -> Vec<DiskReport> + Send + Sync + 'static,
     ) -> MapWatch {
-        self.spawn_heartbeats(Some(node_id), map, report_disks)
+        let is_gateway = map.nodes.get(&node_id).is_some_and(|node| node.role == Role::Gateway);
+        let maps = self.spawn_heartbeats(Some(node_id), map, report_disks);
+        if is_gateway {
+            tokio::spawn(self.clone().track_index_space());
+        }
+        maps
     }
 
     fn spawn_heartbeats(

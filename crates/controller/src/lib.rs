@@ -7,6 +7,7 @@ mod bootstrap;
 pub mod catalog;
 mod client;
 mod heartbeat;
+mod index_space;
 mod map;
 mod membership;
 pub mod protocol;
@@ -21,6 +22,7 @@ pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_availa
 use groupstore_consensus::{RaftGroupId, StateMachine};
 use groupstore_index::ShardStateMachine;
 pub use heartbeat::DiskReport;
+pub use index_space::{IndexSpaces, add_space_handler};
 pub use map::{
     ClusterMap, ClusterSettings, DiskEntry, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
 };

@@ -1,7 +1,7 @@
 //! Judges from one client's recent commands whether a group can take more.
 //!
-//! A group with no command in flight counts as overloaded only just after a refusal, so some
-//! commands always get through and notice a recovery.
+//! A group with free space and no command in flight counts as overloaded only just after a refusal,
+//! so some commands are always sent and detect a recovery.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ const STANDING_QUEUE_DELAY: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 struct State {
+    is_out_of_space: bool,
     in_flight_count: usize,
     refused_at: Option<Instant>,
     /// The last success, or else the start of the first command after an idle period.
@@ -42,10 +43,15 @@ fn is_within(time: Option<Instant>, period: Duration) -> bool {
 impl Backpressure {
     pub fn is_overloaded(&self) -> bool {
         let state = self.0.lock();
-        is_within(state.refused_at, REFUSAL_PERIOD)
+        state.is_out_of_space
+            || is_within(state.refused_at, REFUSAL_PERIOD)
             || (state.in_flight_count > 0 && !is_within(state.progressed_at, STALL_TIMEOUT))
             || (state.in_flight_count >= STANDING_QUEUE_LENGTH
                 && state.last_latency >= STANDING_QUEUE_DELAY)
+    }
+
+    pub fn set_out_of_space(&self, is_out_of_space: bool) {
+        self.0.lock().is_out_of_space = is_out_of_space;
     }
 
     pub fn record_refusal(&self) {

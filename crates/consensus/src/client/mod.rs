@@ -96,6 +96,11 @@ impl GroupClient {
         self.get_group(group_id).backpressure.is_overloaded()
     }
 
+    /// Affects only [`Self::is_overloaded`], so commands that free space are still sent.
+    pub fn set_out_of_space(&self, group_id: RaftGroupId, is_out_of_space: bool) {
+        self.get_group(group_id).backpressure.set_out_of_space(is_out_of_space);
+    }
+
     pub(crate) async fn find_leader_address(
         &self,
         group_id: RaftGroupId,

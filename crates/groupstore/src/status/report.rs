@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::{OptionFuture, join_all};
 use groupstore_consensus::protocol::{GetStatus, NodeStatus};
 use groupstore_controller::{
-    ClusterMap, ControllerClient, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
-    find_leaders,
+    ClusterMap, ControllerClient, DiskSpace, DiskState, IndexSpaces, NodeDescriptor, NodeEntry,
+    Role, find_leaders,
 };
 use groupstore_maintenance::{MaintenanceStatus, fetch_status};
 use groupstore_types::{DiskId, NodeId};
@@ -55,6 +55,8 @@ pub struct NodeReport {
     pub state: &'static str,
     pub replica_count: usize,
     pub leader_count: usize,
+    /// `None` unless this is an index node that answers.
+    pub index_space: Option<DiskSpace>,
     pub disks: Vec<DiskSummary>,
 }
 
@@ -83,7 +85,9 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     let (mut statuses, mut names, mut last_error) = (Vec::new(), BTreeMap::new(), None);
     let maintenance =
         OptionFuture::from(map.as_ref().map(|map| fetch_status(controller, map, deadline)));
-    let (results, maintenance) = tokio::join!(join_all(calls), maintenance);
+    let spaces =
+        OptionFuture::from(map.as_ref().map(|map| controller.fetch_index_spaces(map, deadline)));
+    let (results, maintenance, spaces) = tokio::join!(join_all(calls), maintenance, spaces);
     for (result, address) in results.into_iter().zip(&addresses) {
         match result {
             Ok(status) => {
@@ -106,6 +110,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     ));
     if let Some(map) = &map {
         report.add_nodes(map, &statuses);
+        report.add_index_spaces(map, &spaces.unwrap_or_default());
         report.add_storage(map);
         report.add_maintenance(maintenance.unwrap_or_default());
     } else {
@@ -115,6 +120,10 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
         );
     }
     Ok(report)
+}
+
+fn is_space_low(space: DiskSpace) -> bool {
+    space.free_bytes < space.capacity_bytes / LOW_SPACE_DIVISOR
 }
 
 /// The nodes with the role of `node_id` that registered after it.
@@ -182,6 +191,7 @@ impl ClusterReport {
                     .values()
                     .filter(|leader| leader.leader_id == Some(node_id))
                     .count(),
+                index_space: None,
                 disks: (map.list_disks(node_id))
                     .map(|(disk_id, disk)| DiskSummary {
                         disk_id,
@@ -221,6 +231,24 @@ impl ClusterReport {
             "nodes down",
             down_nodes.map(|node| node.descriptor.name.clone()).collect(),
         );
+    }
+
+    fn add_index_spaces(&mut self, map: &ClusterMap, spaces: &IndexSpaces) {
+        for node in &mut self.nodes {
+            node.index_space = spaces.0.get(&node.node_id).copied();
+        }
+        let low_nodes = self.nodes.iter().filter(|node| node.index_space.is_some_and(is_space_low));
+        self.add_problem_list(
+            Health::Degraded,
+            &format!("index nodes with less than {}% free space", 100 / LOW_SPACE_DIVISOR),
+            low_nodes.map(|node| node.descriptor.name.clone()).collect(),
+        );
+        if map.groups.iter().skip(1).any(|voters| spaces.is_out_of_space(map, voters)) {
+            self.add_problem(
+                Health::Unavailable,
+                "uploads are refused, because index disks are full".into(),
+            );
+        }
     }
 
     fn add_maintenance(&mut self, maintenance: MaintenanceStatus) {
@@ -284,7 +312,7 @@ impl ClusterReport {
         if map.is_repair_suspended() {
             self.add_problem(Health::Degraded, "repair is suspended, because this may be a network partition; use `groupstore admin drain` on nodes that will not return".into());
         }
-        if self.space.free_bytes < self.space.capacity_bytes / LOW_SPACE_DIVISOR {
+        if is_space_low(self.space) {
             self.add_problem(
                 Health::Degraded,
                 format!("less than {}% of the capacity is free", 100 / LOW_SPACE_DIVISOR),

@@ -85,7 +85,12 @@ fn build_node_table(nodes: &[NodeReport]) -> Table {
                 Role::Gateway => String::new(),
                 Role::Storage => format_space(node.disks.iter().map(|disk| disk.space)),
                 Role::Index => {
-                    format!("{} replicas, {} leading", node.replica_count, node.leader_count)
+                    let NodeReport { replica_count, leader_count, index_space, .. } = node;
+                    let space = index_space.map(|space| format!(", {}", format_space([space])));
+                    format!(
+                        "{replica_count} replicas, {leader_count} leading{}",
+                        space.unwrap_or_default()
+                    )
                 }
             }),
         ]);

@@ -10,7 +10,7 @@ use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions, NodeReso
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
     ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
-    select_state_machine,
+    add_space_handler, select_state_machine,
 };
 use groupstore_gateway::Catalog;
 use groupstore_gateway::objects::{ObjectStore, StoreOptions};
@@ -109,6 +109,7 @@ impl Node {
         let mut router = Router::default();
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
+        add_space_handler(&mut router, Arc::new(self.directory.disk.clone()));
         self.start_server(router).await?;
         tokio::select! {
             biased;
