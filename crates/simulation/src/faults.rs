@@ -28,6 +28,8 @@ const MAX_CLOCK_JUMP_MS: u64 = 3 * 24 * 3_600_000;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Fault {
     Crash,
+    /// SIGTERM, to an index or storage node.
+    Termination,
     PowerLoss,
     Pause,
     /// A pause during which the monotonic clock stops too.
@@ -272,7 +274,8 @@ impl FaultInjector {
                 host.directory = Directory::new(&self.random);
                 world.kill_process(host_index, duration);
             }
-            Fault::Drain if host.role == Some(Role::Gateway) => return false,
+            Fault::Drain | Fault::Termination if host.role == Some(Role::Gateway) => return false,
+            Fault::Termination => host.termination.notify_waiters(),
             Fault::Drain => {
                 let name = host.name.clone();
                 world.spawn_client_task(Operator(world.create_node(0)).drain_node(name, duration));

@@ -12,6 +12,7 @@ use groupstore_controller::Role;
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::disk::SimulatedDisk;
 use crate::network::{Fabric, SimulatedNetwork};
@@ -52,6 +53,8 @@ pub struct Host {
     pub directory: Directory,
     pub system: Arc<SimulatedSystem>,
     pub gateway: GatewaySlot,
+    /// Delivers SIGTERM to the running process.
+    pub termination: Arc<Notify>,
     /// Whether it has lost synced data since the cluster was last fully redundant.
     pub is_damaged: bool,
     pub has_bit_rot: bool,
@@ -98,6 +101,7 @@ impl World {
                     directory: Directory::new(&random),
                     system: Arc::new(SimulatedSystem { random: random.clone(), unix_time_ms }),
                     gateway: GatewaySlot::default(),
+                    termination: Arc::default(),
                     is_damaged: false,
                     has_bit_rot: false,
                     network: SimulatedNetwork { fabric, host_index, random: random.clone() }.into(),
@@ -128,6 +132,7 @@ impl World {
             index_addresses: index_hosts.map(|index| self.hosts[index].name.clone()).collect(),
             directory: host.directory.clone(),
             gateway: host.gateway.clone(),
+            termination: host.termination.clone(),
             parameters: self.parameters,
         }
     }

@@ -20,6 +20,7 @@ use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
 use groupstore_types::NodeId;
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 
 use super::{Gateway, GatewaySlot};
 use crate::parameters::Parameters;
@@ -33,6 +34,7 @@ pub struct Node {
     pub index_addresses: Vec<String>,
     pub directory: Directory,
     pub gateway: GatewaySlot,
+    pub termination: Arc<Notify>,
     pub parameters: Parameters,
 }
 
@@ -111,10 +113,15 @@ impl Node {
         service.add_handlers(&mut router);
         add_space_handler(&mut router, Arc::new(self.directory.disk.clone()));
         self.start_server(router).await?;
+        let shut_down = async {
+            self.termination.notified().await;
+            consensus.hand_off_leadership().await;
+        };
         tokio::select! {
             biased;
             error = failure => Err(error?.into()),
             rejection = service.run() => Err(rejection.into()),
+            () = shut_down => Ok(()),
         }
     }
 
@@ -136,7 +143,7 @@ impl Node {
         };
         let disks = vec![(node_id.0, Arc::new(self.directory.disk.clone()) as _)];
         let mut router = Router::default();
-        start_storage_node(
+        let storage = start_storage_node(
             &controller,
             node_id,
             descriptor,
@@ -147,7 +154,12 @@ impl Node {
         )
         .await?;
         self.start_server(router).await?;
-        controller.wait_for_restart_request().await;
+        tokio::select! {
+            biased;
+            () = self.termination.notified() => {}
+            () = controller.wait_for_restart_request() => {}
+        }
+        storage.shut_down().await;
         Ok(())
     }
 
