@@ -1,5 +1,6 @@
 """Configuration files, through `groupstore check-config`."""
 
+import re
 import subprocess
 from collections import Counter
 
@@ -75,3 +76,11 @@ def test_production_example_is_valid_and_spreads_each_role_over_all_racks(tmp_pa
 @pytest.mark.parametrize("shell", ["bash", "zsh", "fish"])
 def test_completions_include_nested_commands(shell):
     assert "create-secret" in run_command("completions", shell)
+
+
+def test_reference_lists_exactly_the_keys_of_the_roles():
+    usage = "".join(run_command(role, "--help") for role in ("gateway", "storage", "index"))
+    keys = {flag.replace("-", "_") for flag in re.findall(r"(?m)^ +--([\w-]+)", usage)}
+    reference = (REPOSITORY / "docs/configuration.md").read_text()
+    first_cells = "".join(re.findall(r"(?m)^\|[^|]+", reference))
+    assert set(re.findall(r"`([a-z]\w+)`", first_cells)) == keys - {"config"}
