@@ -37,6 +37,28 @@ That needs the map's incarnation to equal the process's. The first `RegisterNode
 application, so a retried or late command would have put a running node's groups below the fence. It
 now carries a per-process ID and the map version that the process read.
 
+## A heartbeat from an earlier process
+
+`test_node_starts_without_an_unopenable_disk_and_takes_it_back` failed once, without logs. One race gives its
+symptom. A node's last heartbeat waits in the leader for the next pass. If the node registers again
+without a disk, and the pass runs before the new process's first heartbeat, the old report clears the disk's
+failure. No later report mentions that disk, so it counted as healthy and was never rebuilt.
+
+The new process's heartbeat usually replaces the old one in time: 135 restarts at three down timeouts did not
+show the race. With 200 ms syncs, which delay that heartbeat, 1 of 30 did. The leader now ignores a heartbeat
+whose map version precedes the node's registration; 0 of 30 restarts failed, and a unit test forces the order.
+
+## Full index disks
+
+An index node exits on a failed write, and a shard's replicas fill together, so a full index also ended reads
+and the deletions that would free it. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The leader refuses inserts when its own disk is low | Its followers can be fuller, and the object's bytes are already written. |
+| Heartbeats put the space into the map | Changes the stored map's encoding, and needs the controller, which shares those disks. |
+| Each gateway asks each index node once a second | Chosen. It refuses at admission, and an older node that lacks the request counts as not full. |
+
 ## Partitions
 
 No disk is marked lost while more than max(parity, 10%) of the storage nodes await that decision.

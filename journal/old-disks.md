@@ -38,8 +38,8 @@ the local entry there has the leader's term.
 
 ## Exhaustive check
 
-`crates/consensus/src/rejoin/model.rs` checks one leader per term, no lost commit and no stale read. It
-is a separate abstract model with a fixed membership. One replica may roll back to any earlier state.
+`crates/consensus/src/rejoin/model` checks one leader per term, no lost commit and no stale read. It is a
+separate abstract model, in which one replica may roll back to any earlier state. With a fixed membership:
 
 | Replicas | Terms | Entries | Further faults | States |
 |--:|---|--:|---|--:|
@@ -50,7 +50,7 @@ is a separate abstract model with a fixed membership. One replica may roll back 
 | 5 | 2, one fixed candidate each (two choices) | 2 | none | 10,304,342 and 53,897,812 |
 
 None has a violation. These take nine minutes (`cargo test -p groupstore-consensus --lib -- --ignored`);
-the default run covers 2.3 million states. It also removes each part of the rule and expects a violation:
+the default run covers smaller ones. It also removes each part of the rule and expects a violation:
 
 | Removed | First violation found |
 |---|---|
@@ -63,6 +63,36 @@ the default run covers 2.3 million states. It also removes each part of the rule
 The production code runs in `crates/simulation/tests/consensus`, where turning the rule off fails nine
 tests. Seven other guards were removed one at a time. Two removals went unnoticed at first (the match
 index reset, and the round number of a read confirmation), and their tests were tightened until they failed.
+
+## Power loss during a membership change
+
+The first model had a fixed membership and checked only safety. Simulation seed 13034 then blocked a shard
+with every disk intact. Five interleavings do that; each is a test in `power_loss.rs`, and all five fail
+with the fixes reverted.
+
+| After all replicas lose power | Fix |
+|---|---|
+| A learner with an uncommitted promotion has the longest log. It sets every floor, and cannot lead. | A learner whose log holds its promotion campaigns, among the old voters. |
+| A learner without its promotion has the longest log, and is asked because another log has one. | A log counts toward a floor only if its replica may campaign. |
+| One log has an overwritten promotion of a learner that was since destroyed, so all wait for it. | An answer with a later committed membership replaces the uncommitted ones. |
+| A removed voter was destroyed before any replica had synced the removal's commit index. | The status, on which the controller acts, reports only a synced membership. |
+| The last voter waits for a peer whose removal it had committed but not applied. | Memberships are taken up to the commit index. |
+
+Ignoring every learner's log is simpler, and the model refutes it: when two voters grow to three, the
+learner and a rolled-back voter can have been a quorum.
+
+The model now has promotions, removals and destroyed replicas. From every state without a rollback, it also
+cuts all power and requires an election. No state of these models has a violation:
+
+| Change | Variants | States |
+|---|---|--:|
+| 2 voters to 3 | 2 entries and a restart; 3 entries | 8,964,342; 1,717,808 |
+| A move among 4 nodes, beside the rolled-back one | 3 entries; 2 terms | 3,161,721; 7,641,867 |
+| A move from the rolled-back node | the same | 3,065,145; 7,550,819 |
+| A move to the rolled-back node | the same | 3,326,936; 8,908,339 |
+
+Shrinking three voters to two is unsafe in the model if the removed one still runs and another is rolled
+back. The controller does that only for a voter that cannot return.
 
 ## Price
 

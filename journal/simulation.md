@@ -80,11 +80,17 @@ end, and an index node may have lost a replica, the undamaged nodes are declared
 
 Of seeds 10,000 to 13,999 on aa20ff6, one failed. Seeds 14,000 to 15,999 passed on 362570a.
 
-**Open defect: seed 13034 on aa20ff6.** All index nodes lost power while a learner's promotion, entry 455,
-was logged but not committed. The voters' logs ended at 453, 453 and 455, and the learner's at 456. The
-rejoin rule asks every possible voter, so each voter's floor was 456. The learner cannot campaign, so the
-group never had a leader again. With `declare-intact` added at 30 s, the seed passes every check.
+In seed 13034, all index nodes lost power while a learner's promotion, entry 455, was logged but not
+committed. The voters' logs ended at 453, 453 and 455, and the learner's at 456, which became every voter's
+floor. The learner could not campaign, so the group never had a leader again. `old-disks.md` has the fix.
 
-Ignoring the learner's log is not a fix. When two voters grow to three, the learner and a rolled-back
-voter can have been a quorum. A voter has to fetch the entries from the learner, or the learner has to be
-able to lead. The rule's model has a fixed membership, and should cover this case first.
+## A stricter operator
+
+The operator used to declare every undamaged node intact whenever some index node might have lost a replica,
+which could hide such a defect in any seed with a wipe. It now unblocks only a replica that waits for a
+damaged peer without a copy, while the other voters are no majority. Seeds 20,000 to 21,999 passed with that
+and the fix, and declared 5,076 replicas intact.
+
+**A fault that aims at the defect did not find it.** `PowerLossDuringMove` drains an index node, stalls the
+syncs and cuts the power. With the fix reverted, 600 seeds still passed. Only the directed tests and the
+model guard those interleavings.
