@@ -303,6 +303,7 @@ impl Connection {
         tracing::debug!(address = self.address, reason, "connection closed");
         let mut state = self.state.lock();
         state.failure = Some((Instant::now(), reason));
+        state.expired_payloads.clear();
         let waiters = std::mem::take(&mut state.waiters);
         drop(state);
         self.fail_waiters(waiters, |address| RpcError::Disconnected { address });

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use bytes::Bytes;
 use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Request, Router, RpcError};
 use groupstore_runtime::Environment;
 use serde::{Deserialize, Serialize};
@@ -90,4 +91,37 @@ async fn unanswered_calls_time_out_at_their_own_deadlines() {
         result = client.call(address, &Probe::Ignore, get_deadline()) => panic!("{result:?}"),
         _ = expiring_calls => {}
     }
+}
+
+/// Returns the zero-copy payload of a call that has timed out.
+async fn expire_call(client: &Client, address: &str) -> Bytes {
+    client.call(address, &Probe::Echo(0), get_deadline()).await.unwrap();
+    let payload = Bytes::from(vec![1; 100_000]);
+    let deadline = Instant::now() + Duration::from_millis(10);
+    let result =
+        client.call_with_payload(address, &Probe::Ignore, payload.clone().into(), deadline).await;
+    assert!(matches!(result, Err(RpcError::Timeout { .. })), "{result:?}");
+    payload
+}
+
+#[tokio::test]
+async fn expired_payload_is_kept_until_a_later_call_is_answered() {
+    let (client, address) = start_server().await;
+    let start = Instant::now();
+    let payload = expire_call(&client, &address).await;
+    let was_ping_sent = start.elapsed() >= Duration::from_secs(1);
+    assert!(was_ping_sent || !payload.is_unique());
+    client.call(&address, &Probe::Echo(0), get_deadline()).await.unwrap();
+    assert!(payload.is_unique());
+}
+
+#[tokio::test]
+async fn expired_payload_is_freed_when_the_connection_fails() {
+    let server_runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (client, address) = server_runtime.spawn(start_server()).await.unwrap();
+    let payload = expire_call(&client, &address).await;
+    server_runtime.shutdown_background();
+    client.call(&address, &Probe::Ignore, get_deadline()).await.unwrap_err();
+    assert!(payload.is_unique());
 }
