@@ -154,7 +154,7 @@ impl<'a> Client<'a> {
         let state = body.as_ref().map_or(State::Absent, |body| State::Present(get_version(body)));
         let id = self.recorder.history.borrow_mut().add_write(key, state, None);
         let request = WriteRequest { id, body };
-        // Some clients give up early, which leaves failed writes for the late-commit rule.
+        // Some clients stop retrying early, which leaves failed writes for the late-commit rule.
         let attempt_count = match self.recorder.options.plain_s3 {
             true => 1,
             false => rand::random_range(1..=MAX_ATTEMPT_COUNT),

@@ -1,6 +1,6 @@
 //! Draws faults and their ends.
 //!
-//! Invariant: any number of hosts may crash, pause or be cut off at once, but between two fully
+//! Invariant: any number of hosts may crash, pause or be partitioned at once, but between two fully
 //! redundant states at most `parity_count` storage nodes and a minority of `index_replica_count`
 //! index nodes lose synced data. The promises cover exactly that.
 
@@ -36,7 +36,7 @@ pub enum Fault {
     Suspension,
     Partition,
     OneWayPartition,
-    /// Cuts one host off from the hosts of one role only.
+    /// Partitions one host from the hosts of one role only.
     PartialPartition,
     /// Pauses an index node, and resumes it where only one gateway can reach it.
     StaleLeader,
@@ -167,7 +167,7 @@ impl FaultInjector {
                     world.hosts[if source == host { destination } else { source }].role
                         == Some(other_role)
                 });
-                tracing::warn!(host = world.hosts[host].name, ?other_role, "cutting off");
+                tracing::warn!(host = world.hosts[host].name, ?other_role, "partitioning");
                 self.block_links(links, world.now, duration + ELECTION_TIME);
                 true
             }

@@ -199,7 +199,7 @@ impl Workload {
         if let Some((runtime, gateway)) = running {
             let mut task = runtime.spawn(share_timeout(operation(gateway)));
             result = timeout(route.timeout, &mut task).await.ok().and_then(Result::ok);
-            // A gateway may or may not notice that its client has gone.
+            // A gateway may or may not detect that its client has disconnected.
             if self.random.draw_bool(0.5) {
                 task.abort();
             }

@@ -152,7 +152,7 @@ impl Rejoin {
         self.request.round += 1;
         self.answered.clear();
         let completed = std::mem::take(&mut self.current_round);
-        // The only voter has nobody to ask in a second round.
+        // The only voter has no peer to ask in a second round.
         let empty_round = self.list_missing_peers().is_empty().then(Floor::default);
         Some(self.previous_round.replace(completed).or(empty_round)?.merge(completed))
     }

@@ -1,7 +1,7 @@
 //! Turns heartbeats, and their absence, into map changes. Performs no I/O.
 //!
 //! Silence is counted in passes that confirmed leadership, not in elapsed time, so a leader that
-//! was paused or has just been elected marks nobody down.
+//! was paused or has just been elected marks no node down.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

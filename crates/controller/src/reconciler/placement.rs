@@ -128,7 +128,7 @@ impl<'a> Planner<'a> {
             .max_by_key(rank_voter)
             .filter(|_| members.len() > replica_count);
         surplus.inspect(|node_id| self.add_replica_count(*node_id, -1));
-        // The order ensures that one more lost disk cannot end the quorum for good; see
+        // The order ensures that one more lost disk cannot end the quorum permanently; see
         // `journal/replica-moves.md`.
         let is_complete = members.iter().all(|node_id| self.reachable.contains(node_id));
         let is_undecided = |id: &NodeId| {

@@ -70,7 +70,7 @@ async fn only_an_uninterrupted_outage_starts_a_repair() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn paused_leader_marks_nobody_down() {
+async fn paused_leader_marks_no_node_down() {
     let mut leader = TestLeader::new(8);
     leader.run_passes(20, 0).await;
     tokio::time::advance(10 * REPAIR_DELAY).await;

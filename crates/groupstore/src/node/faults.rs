@@ -1,4 +1,4 @@
-//! Stand-ins for slow hardware. They only cost speed, so they are off by default; turn them on
+//! Emulations of slow hardware. They only cost speed, so they are off by default; turn them on
 //! for benchmarks and fault tests (`journal/group-commit.md`).
 
 use std::num::NonZeroU64;

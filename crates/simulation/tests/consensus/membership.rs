@@ -51,7 +51,7 @@ impl Cluster {
         self.wait_until(|cluster| cluster.destroy_removed_replica(source));
     }
 
-    /// Acts as the controller does, and returns whether the replica is gone.
+    /// Acts as the controller does, and returns whether the replica is destroyed.
     pub fn destroy_removed_replica(&mut self, host: usize) -> bool {
         let Some(leader) = self.find_leader(GROUP_ID) else { return false };
         let ReplicaStatus { voters, learners, membership_index, .. } = self.get_status(leader);

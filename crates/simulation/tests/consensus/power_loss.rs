@@ -100,7 +100,7 @@ fn learner_without_its_promotion_does_not_raise_the_floor() {
 }
 
 #[test]
-fn nobody_waits_for_a_destroyed_learner_whose_promotion_was_overwritten() {
+fn no_replica_waits_for_a_destroyed_learner_whose_promotion_was_overwritten() {
     let mut cluster = start_with_overwritten_promotion();
     cluster.change_membership(Remove(get_peer(3).node_id));
     cluster.wait_until(|cluster| cluster.destroy_replica_durably(3));
