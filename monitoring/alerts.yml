@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the capacity is free."
 
+      - alert: GroupstoreLowIndexSpace
+        expr: groupstore_state{name="index_free_bytes"} / ignoring (name) groupstore_state{name="index_capacity_bytes"} < 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the index disk on {{ $labels.instance }} is free."
+
       - alert: GroupstoreReclamationHeld
         expr: max(groupstore_state{name="cluster_is_reclamation_held"}) == 1
         for: 6h

@@ -13,7 +13,7 @@ use groupstore_consensus::store::RocksStore;
 use groupstore_consensus::{
     ConsensusNode, CorruptionError, NodeOptions as ConsensusOptions, NodeResources,
 };
-use groupstore_controller::{ControllerService, Role, ServiceOptions};
+use groupstore_controller::{ControllerService, Role, ServiceOptions, add_space_handler};
 use groupstore_rpc::Router;
 
 use self::memory::MemoryBudget;
@@ -78,6 +78,8 @@ impl Options {
     async fn serve_directory(self, directory: &Path) -> anyhow::Result<()> {
         let (node, listener) = self.node.bind_node(Role::Index).await?;
         let (disk, identity) = node.open_directories(&[directory]).await?.remove(0);
+        let mut router = Router::default();
+        add_space_handler(&mut router, disk.clone());
         let mut injector = FaultInjector::new(self.faults);
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
         let store = Arc::new(RocksStore::open(&directory.join("store"), budget.store_bytes)?);
@@ -103,7 +105,6 @@ impl Options {
             },
         );
 
-        let mut router = Router::default();
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
         injector.consensus = Some(consensus.clone());
