@@ -78,6 +78,9 @@ def test_part_checksums_are_combined(writer, reader, bucket, checksum_type):
     )
     assert attributes["Checksum"] == {"ChecksumCRC32": expected, "ChecksumType": checksum_type}
     assert [part["Size"] for part in attributes["ObjectParts"]["Parts"]] == list(map(len, PARTS))
+    part = reader.head_object(Bucket=bucket, Key="video", PartNumber=1, ChecksumMode="ENABLED")
+    assert base64.b64decode(part["ChecksumCRC32"]) == zlib.crc32(PARTS[0]).to_bytes(4)
+    assert part["ChecksumType"] == checksum_type
 
 
 def test_part_copy_takes_a_range(writer, reader, bucket):

@@ -74,11 +74,12 @@ fn format_checksum(Checksum { scheme, value }: &Checksum, part_count: u16) -> St
     if scheme.is_composite { format!("{text}-{part_count}") } else { text }
 }
 
-pub fn insert_checksum(headers: &mut HeaderMap, checksum: Option<&Checksum>, part_count: u16) {
-    if let Some(checksum @ Checksum { scheme, .. }) = checksum {
-        let value = format_header_value(format_checksum(checksum, part_count));
+/// `checksum` covers the object that has `digest`, or one of its parts.
+pub fn insert_checksum(headers: &mut HeaderMap, checksum: Option<&Checksum>, digest: &BodyDigest) {
+    if let Some((checksum, scheme)) = checksum.zip(digest.get_scheme()) {
+        let value = format_header_value(format_checksum(checksum, digest.etag.part_count));
         headers.insert(get_header_name(scheme.algorithm), value);
-        let type_name = format_header_value(format_type(*scheme).as_str());
+        let type_name = format_header_value(format_type(scheme).as_str());
         headers.insert(header::X_AMZ_CHECKSUM_TYPE, type_name);
     }
 }

@@ -133,7 +133,7 @@ fn describe_object(
     let (range, checksum) = select_range(request, row)?;
     let (size, part_count) = (digest.size, digest.etag.part_count);
     let checksum = checksum.filter(|_| head.headers.contains_key(X_AMZ_CHECKSUM_MODE));
-    insert_checksum(headers, checksum, part_count);
+    insert_checksum(headers, checksum, digest);
     insert_expiration(headers, bucket, request.key, || row.modified_unix_ms);
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     if part_count > 0 && request.find_part_number().is_some() {

@@ -57,7 +57,7 @@ pub fn insert_etag(headers: &mut HeaderMap, etag: rows::ETag) {
 pub fn create_upload_response(digest: &BodyDigest) -> Response {
     let mut response = Response::default();
     insert_etag(response.headers_mut(), digest.etag);
-    insert_checksum(response.headers_mut(), digest.checksum.as_ref(), 0);
+    insert_checksum(response.headers_mut(), digest.checksum.as_ref(), digest);
     response
 }
 
