@@ -78,6 +78,24 @@ def test_path_may_be_decoded_after_signing(cluster, bucket):
     assert list_keys(client, bucket) == ["a=b"]
 
 
+def test_presigned_part_upload_cannot_replace_the_object(cluster, bucket):
+    client = create_client(cluster, signature_version="s3")
+    part = {"Bucket": bucket, "Key": "photo", "UploadId": "0", "PartNumber": 1}
+    url = client.generate_presigned_url("upload_part", part).replace("uploadId=0&", "")
+    url = url.replace("partNumber=1", "partNumber=1%26uploadId%3D0")
+    assert send_unsigned_request("PUT", url, body=b"x").status == 400
+    assert list_keys(client, bucket) == []
+
+
+@pytest.mark.parametrize("repeat_count", [50, 5000])
+def test_repeated_signed_header_is_refused(cluster, bucket, repeat_count):
+    request = create_put(cluster, bucket, {"a": "x" * 16_000})
+    sign_request(cluster, S3SigV4Auth, request)
+    authorization = request.headers["Authorization"].replace("=a;", "=" + "a;" * repeat_count)
+    request.headers.replace_header("Authorization", authorization)
+    assert b"<Code>InvalidRequest</Code>" in send_request(request).data
+
+
 def create_chunked_put(cluster, bucket, has_trailer):
     payload = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" + "-TRAILER" * has_trailer
     size = sum(map(len, CHUNKS))

@@ -7,7 +7,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri, header};
 
 pub const MAX_HEAD_LENGTH: usize = 32 << 10;
-const MAX_HEADER_COUNT: usize = 100;
+pub const MAX_HEADER_COUNT: usize = 100;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HeadError {

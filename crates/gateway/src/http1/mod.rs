@@ -19,7 +19,7 @@ mod transport;
 
 pub use chunked::{ChunkDecoder, ChunkEvent};
 pub use connection::{Connection, RequestBody};
-pub use head::HeadError;
+pub use head::{HeadError, MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 pub use response::{Response, ResponseBody};
 pub use slots::{Slot, SlotTable, WaitKind};
 pub use socket::ClientSocket;

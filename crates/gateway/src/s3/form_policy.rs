@@ -43,7 +43,7 @@ impl FormFields {
         let (access_key, scope) = split_credential(credential)
             .ok_or_else(|| s3_error!(InvalidArgument, "x-amz-credential is malformed."))?;
         let key = api.resolve_key(access_key).await?;
-        let signing_key = SigningKey::derive(&key.credential.secret_key, scope);
+        let signing_key = SigningKey::derive(&key, scope);
         signing_key.verify_signature(&[policy], signature).map(|()| key)
     }
 

@@ -26,6 +26,7 @@ mod read;
 mod request_id;
 mod response;
 mod signing;
+mod subresources;
 mod tagging;
 mod transfer;
 mod write;
@@ -141,6 +142,7 @@ impl Service {
             return Box::pin(form::post_object(&self.api, head, &path, body)).await;
         }
         let Authentication { key, chunk_verifier } = authenticate_request(&self.api, head).await?;
+        subresources::check_subresources(head, &path)?;
         let body = VerifiedBody::new(body, &head.headers, chunk_verifier)?;
         match Transfer::select(head, &path) {
             Some(transfer) => transfer.serve_request(&self.api, head, &path, key, body).await,

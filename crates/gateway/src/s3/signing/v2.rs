@@ -77,6 +77,10 @@ pub(super) async fn verify_request(
     .map(|()| key)
 }
 
+fn is_subresource(name: &str) -> bool {
+    SUBRESOURCES.split(' ').any(|subresource| subresource == name)
+}
+
 /// Refuses the parameters that would change a request without being signed.
 fn collect_parameters(head: &Parts) -> S3Result<BTreeMap<String, String>> {
     let mut parameters = BTreeMap::new();
@@ -86,6 +90,10 @@ fn collect_parameters(head: &Parts) -> S3Result<BTreeMap<String, String>> {
                 InvalidRequest,
                 "SigV2 does not sign the Idempotency-Key parameter. Use SigV4."
             ));
+        }
+        // The string to sign has decoded values, so this one could stand for two parameters.
+        if is_subresource(&name) && value.contains('&') {
+            return Err(s3_error!(InvalidArgument, "SigV2 cannot sign a {name} that contains &."));
         }
         if parameters.insert(name, value).is_some() {
             return Err(s3_error!(InvalidArgument, "SigV2 does not sign a repeated parameter."));
@@ -114,9 +122,7 @@ fn create_string_to_sign(
     let mut names: Vec<_> = names.filter(|name| name.starts_with("x-amz-")).collect();
     names.sort_unstable();
     lines.extend(names.iter().map(|name| [name.as_bytes(), &join_values(name)].join(&b':')));
-    let is_signed = |name: &str| {
-        name.starts_with("response-") || SUBRESOURCES.split(' ').any(|signed| signed == name)
-    };
+    let is_signed = |name: &str| name.starts_with("response-") || is_subresource(name);
     let subresources: Vec<_> = (parameters.iter().filter(|(name, _)| is_signed(name)))
         .map(
             |(name, value)| if value.is_empty() { name.clone() } else { format!("{name}={value}") },

@@ -1,7 +1,10 @@
 //! AWS Signature Version 4, in a header, a presigned URL or the chunks of a body.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
+use std::sync::Arc;
 
+use groupstore_controller::catalog::AccessKey;
 use hex::FromHex;
 use hmac::{Hmac, Mac};
 use http::request::Parts;
@@ -17,6 +20,7 @@ use super::{
     Authentication, check_clock_skew, check_expiry, compute_age_seconds,
     copy_parameters_to_headers, create_mismatch, start_hmac,
 };
+use crate::http1::{MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 use crate::s3::api::Api;
 use crate::s3::headers::get_text;
 use crate::s3::query::{find_parameter, list_parameters};
@@ -26,6 +30,8 @@ pub const SIGNED_CHUNKS_PAYLOAD: &str = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD";
 pub(super) const SIGNATURE_PARAMETER: &str = "X-Amz-Signature";
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const MAX_URL_LIFETIME_SECONDS: u32 = 7 * 24 * 3600;
+/// Percent-encoding at most triples a head, so only a repeated header can exceed this.
+const MAX_CANONICAL_LENGTH: usize = 3 * MAX_HEAD_LENGTH;
 const QUERY_ENCODED_BYTES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 const PATH_ENCODED_BYTES: &AsciiSet = &QUERY_ENCODED_BYTES.remove(b'/');
@@ -35,7 +41,24 @@ const PATH_ENCODED_BYTES: &AsciiSet = &QUERY_ENCODED_BYTES.remove(b'/');
 pub struct SigningKey(Hmac<Sha256>);
 
 impl SigningKey {
-    pub fn derive(secret_key: &str, scope: &str) -> Self {
+    /// Each thread remembers its latest result.
+    pub fn derive(key: &Arc<AccessKey>, scope: &str) -> Self {
+        thread_local! {
+            static LATEST: RefCell<Option<(Arc<AccessKey>, String, SigningKey)>> =
+                const { RefCell::new(None) };
+        }
+        LATEST.with_borrow_mut(|latest| {
+            latest.take_if(|(old_key, old_scope, _)| {
+                !Arc::ptr_eq(old_key, key) || old_scope != scope
+            });
+            let (_, _, signing_key) = latest.get_or_insert_with(|| {
+                (key.clone(), scope.into(), Self::compute(&key.credential.secret_key, scope))
+            });
+            signing_key.clone()
+        })
+    }
+
+    fn compute(secret_key: &str, scope: &str) -> Self {
         let root = start_hmac(["AWS4", secret_key].concat().as_bytes());
         Self(scope.split('/').fold(root, |hmac: Hmac<Sha256>, component| {
             start_hmac(&hmac.chain_update(component).finalize().into_bytes())
@@ -123,6 +146,9 @@ impl<'a> SignatureFields<'a> {
             text.push(b'\n');
         }
         for name in self.signed_names.split(';') {
+            if text.len() > MAX_CANONICAL_LENGTH {
+                return Err(s3_error!(InvalidRequest, "SignedHeaders repeats a name."));
+            }
             text.extend_from_slice(name.as_bytes());
             let mut separator = b':';
             for value in head.headers.get_all(name) {
@@ -159,6 +185,9 @@ fn canonicalize_query(uri: &Uri) -> String {
 }
 
 fn check_signed_headers(headers: &HeaderMap, signed_names: &str) -> S3Result {
+    if signed_names.split(';').nth(MAX_HEADER_COUNT).is_some() {
+        return Err(s3_error!(InvalidRequest, "SignedHeaders has over {MAX_HEADER_COUNT} names."));
+    }
     let is_missing = |name: &&str| {
         name.starts_with("x-amz-")
             && *name != X_AMZ_CONTENT_SHA256.as_str()
@@ -205,7 +234,7 @@ pub(super) async fn verify_request(
         split_credential(&fields.credential).ok_or_else(create_malformed_error)?;
     fields.check_time(api, scope, lifetime_seconds)?;
     let key = api.resolve_key(access_key).await?;
-    let signing_key = SigningKey::derive(&key.credential.secret_key, scope);
+    let signing_key = SigningKey::derive(&key, scope);
     let (timestamp, signature) = (fields.timestamp.as_bytes(), fields.signature.as_bytes());
     let verify_path = |path: &str| {
         let digest = fields.hash_canonical_request(head, path)?;
