@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from local_cluster import LocalCluster, is_running, wait_until
-from s3_clients import create_client, list_keys, read_object
+from s3_clients import create_client, list_keys, read_object, send_raw_request
 
 MEMORY_BUDGET_MIB = 256
 ARGUMENTS = (f"--gateway-args=--memory-budget {MEMORY_BUDGET_MIB}MiB --threads 2",)
@@ -88,6 +88,16 @@ def test_stalled_downloaders_lose_their_memory_to_others(small_cluster, client):
             assert connection.recv(12) == b"HTTP/1.1 200"
         assert read_object(client, "photos", "video") == VIDEO
     assert read_peak_memory_mib(small_cluster) <= MEMORY_BUDGET_MIB
+
+
+def test_aws_chunk_may_hold_a_whole_large_body(small_cluster, client):
+    body = b"%x\r\n%s\r\n0\r\n\r\n" % (len(VIDEO), VIDEO)
+    headers = {
+        "X-Amz-Content-SHA256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+        "x-amz-decoded-content-length": str(len(VIDEO)),
+    }
+    assert send_raw_request(small_cluster, "PUT", "/photos/chunk", body, headers)[0] == 200
+    assert read_object(client, "photos", "chunk") == VIDEO
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import contextlib
 import random
 import select
 import socket
+import time
 from urllib.parse import urlsplit
 
 import pytest
@@ -79,6 +80,31 @@ def test_xml_needs_a_content_length(writer, bucket):
     url = writer.generate_presigned_url("put_object_acl", {"Bucket": bucket, "Key": "photo"})
     response = send_unsigned_request("PUT", url, body=iter([b"<AccessControlPolicy/>"]))
     assert (response.status, b"MissingContentLength" in response.data) == (411, True)
+
+
+def test_waiting_for_the_client_does_not_use_up_the_timeout(small_cluster):
+    def send_slowly(method, url, body, headers):
+        def generate_pieces():
+            for piece in (body[:-100], body[-100:]):
+                time.sleep(2)
+                yield piece
+
+        headers = headers | {"Content-Length": str(len(body))}
+        return send_unsigned_request(method, url, body=generate_pieces(), headers=headers).status
+
+    client = create_client(small_cluster)
+    form, content_type = encode_form(small_cluster, bytes(1000))
+    url = client.meta.endpoint_url + "/photos"
+    assert send_slowly("POST", url, form, {"Content-Type": content_type}) == 204
+    upload = {"Bucket": "photos", "Key": "slow"}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    url = client.generate_presigned_url("upload_part", upload | {"PartNumber": 1})
+    assert send_slowly("PUT", url, bytes(20_000), {}) == 200
+    etag = client.list_parts(**upload)["Parts"][0]["ETag"]
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    xml = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+    url = client.generate_presigned_url("complete_multipart_upload", upload)
+    assert send_slowly("POST", url, xml, {}) == 200
 
 
 def test_size_limits_follow_the_memory_budget(small_cluster):

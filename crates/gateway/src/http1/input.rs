@@ -73,6 +73,7 @@ impl Input {
 
     /// Extends the read-ahead buffer, without a timeout. Returns 0 at the end of the stream.
     pub fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        ready!(self.transport.poll_readable(context))?;
         self.buffer.reserve(READ_AHEAD_LENGTH);
         let poll = pin!(self.transport.get_stream().read_buf(&mut self.buffer)).poll(context);
         self.consume_bytes(0);

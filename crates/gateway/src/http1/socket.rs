@@ -24,7 +24,7 @@ impl ClientSocket {
     }
 
     /// Returns the stream, registered with the calling worker.
-    fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+    pub(super) fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if std::mem::replace(&mut self.worker_index, get_worker_index()) != self.worker_index
             && let Some(stream) = self.stream.take()
         {

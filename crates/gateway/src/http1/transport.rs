@@ -24,6 +24,14 @@ impl Transport {
         })
     }
 
+    /// Pending only if a read would be too, which then needs no buffer.
+    pub(super) fn poll_readable(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        match self {
+            Self::Plain(socket) => socket.get_stream()?.poll_read_ready(context),
+            Self::Wrapped(_) => Poll::Ready(Ok(())),
+        }
+    }
+
     /// Drops 1 to `max_length` bytes and returns their count, or returns 0 at the end.
     pub(super) fn poll_discard(
         &mut self,

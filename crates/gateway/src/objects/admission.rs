@@ -20,8 +20,10 @@ use groupstore_types::ShardId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// This many concurrent PUTs are admitted at any latency, unless their appends time out.
-const MIN_LIMIT: usize = 1024;
+/// This many concurrent clients are admitted at any latency, unless their appends time out.
+const MIN_CLIENT_COUNT: usize = 1024;
+/// Keeps throughput if the target latency is unreachable at any load.
+const MIN_LIMIT: usize = 512;
 /// Replace the target latency and [`MIN_LIMIT`] after appends have timed out.
 const DEGRADED_LATENCY: Duration = Duration::from_millis(600);
 const MIN_DEGRADED_LIMIT: usize = 16;
@@ -41,6 +43,7 @@ pub struct Admission {
     target_latency: Duration,
     in_flight_count: AtomicUsize,
     shard_in_flight_counts: Box<[AtomicUsize]>,
+    held_refusal_count: AtomicUsize,
     limit: AtomicUsize,
     has_refused: AtomicBool,
     state: Mutex<State>,
@@ -65,6 +68,7 @@ impl Admission {
             target_latency,
             in_flight_count: 0.into(),
             shard_in_flight_counts: (0..shard_count).map(|_| 0.into()).collect(),
+            held_refusal_count: 0.into(),
             limit: NO_LIMIT.into(),
             has_refused: false.into(),
             state: Mutex::new(State {
@@ -83,8 +87,11 @@ impl Admission {
 
     /// Calls `find_shard` only at the limit.
     pub fn should_refuse(&self, find_shard: impl FnOnce() -> ShardId) -> bool {
-        let in_flight_count = self.in_flight_count.load(Relaxed);
-        let is_at_limit = in_flight_count >= self.limit.load(Relaxed)
+        let (in_flight_count, limit) =
+            (self.in_flight_count.load(Relaxed), self.limit.load(Relaxed));
+        let is_at_limit = in_flight_count >= limit
+            && (limit < MIN_LIMIT
+                || in_flight_count + self.held_refusal_count.load(Relaxed) >= MIN_CLIENT_COUNT)
             && self.get_shard_counter(find_shard()).load(Relaxed)
                 >= in_flight_count / (2 * self.shard_in_flight_counts.len())
             && self.state.lock().window_start.elapsed() < MAX_LIMIT_AGE;
@@ -100,7 +107,13 @@ impl Admission {
 
     /// Whether the cluster has enough work that queuing more would only add latency.
     pub fn is_cluster_busy(&self) -> bool {
-        self.in_flight_count.load(Relaxed) >= MIN_LIMIT
+        self.in_flight_count.load(Relaxed) >= MIN_CLIENT_COUNT
+    }
+
+    /// Counts a client that waits for its refusal, until the result is dropped.
+    pub fn track_refusal(&self) -> HeldRefusal<'_> {
+        self.held_refusal_count.fetch_add(1, Relaxed);
+        HeldRefusal(self)
     }
 
     /// Counts a PUT whose body has arrived, until the result is dropped.
@@ -147,6 +160,14 @@ impl Admission {
         self.limit.store(if is_limited { limit } else { NO_LIMIT }, Relaxed);
         (state.stored_count, state.timed_out_count) = (0, 0);
         (state.window_start, state.completed_count, state.late_count) = (now, 0, 0);
+    }
+}
+
+pub struct HeldRefusal<'a>(&'a Admission);
+
+impl Drop for HeldRefusal<'_> {
+    fn drop(&mut self) {
+        self.0.held_refusal_count.fetch_sub(1, Relaxed);
     }
 }
 
@@ -262,13 +283,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn backlog_at_the_limit_refuses_only_its_own_shard() {
         let admission = Model::new(1).admission;
-        admission.limit.store(MIN_LIMIT, Relaxed);
+        admission.limit.store(MIN_CLIENT_COUNT, Relaxed);
         let mut puts = Vec::new();
         for shard_id in (0..SHARD_COUNT).map(ShardId) {
             let previous_count = puts.len();
             while !admission.should_refuse(|| shard_id) {
                 puts.push(admission.track_put(shard_id));
-                assert!(puts.len() < 2 * MIN_LIMIT);
+                assert!(puts.len() < 2 * MIN_CLIENT_COUNT);
             }
             assert!(puts.len() > previous_count + 100, "{shard_id:?}");
         }
@@ -289,6 +310,21 @@ mod tests {
             model.run_load(500, |_| 40).await;
             assert_eq!(model.run_load(500, |_| 40).await.refused_count, 0);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_cluster_holds_the_target_latency_only_beyond_a_thousand_clients() {
+        let mut model = Model::new(10);
+        let admission = model.admission.clone();
+        let refusals: Vec<_> = (0..1000).map(|_| admission.track_refusal()).collect();
+        model.run_load(2000, |_| 30).await;
+        let summary = model.run_load(1000, |_| 30).await;
+        assert!(
+            summary.completed_count == 10_000 && summary.max_latency.as_millis() <= 80,
+            "{summary:?}"
+        );
+        drop(refusals);
+        assert_eq!(model.run_load(1000, |count| 1000 - count).await.refused_count, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,6 +4,9 @@
 //! fills during the disk sync. It runs when it is full or when one of its digests is needed.
 //! Invariant: every job in an open batch has a live [`PendingDigest`], so no batch is left behind.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use groupstore_runtime::Environment;
 use groupstore_runtime::metrics::{Histogram, get_batch_histogram};
@@ -12,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 pub type Md5Digest = [u8; 16];
+type Job = (Bytes, oneshot::Sender<Md5Digest>);
 
 /// Two interleaved AVX-512 registers.
 const MAX_BATCH_SIZE: usize = 32;
@@ -25,7 +29,7 @@ const SIZE_CLASS_COUNT: usize = 10;
 #[derive(Default)]
 struct SizeClass {
     batch_number: u64,
-    jobs: Vec<(Bytes, oneshot::Sender<Md5Digest>)>,
+    jobs: Vec<Job>,
     pending_digest_count: usize,
 }
 
@@ -115,31 +119,51 @@ impl Drop for BatchMembership<'_> {
 }
 
 /// Hashes the chunks of one long body in order, concurrently with their reception.
-pub struct Md5Stream(oneshot::Receiver<Md5State>);
+///
+/// MD5 is serial and bounds the upload's speed, so one thread takes chunk after chunk without
+/// waiting for the request's task.
+#[derive(Clone)]
+pub struct Md5Stream(Arc<Mutex<StreamQueue>>);
+
+struct StreamQueue {
+    /// `None` while a thread is hashing.
+    idle_state: Option<Md5State>,
+    jobs: VecDeque<Job>,
+}
 
 impl Md5Stream {
     pub fn new() -> Self {
-        let (sender, receiver) = oneshot::channel();
-        let _ = sender.send(Md5State::new());
-        Self(receiver)
+        let queue = StreamQueue { idle_state: Some(Md5State::new()), jobs: VecDeque::new() };
+        Self(Arc::new(queue.into()))
     }
 
-    /// Returns a future that completes when `chunk` has been hashed.
-    pub fn submit_chunk(&mut self, chunk: Bytes, environment: Environment) -> impl Future + use<> {
+    /// The result is the digest of the body up to the end of `chunk`.
+    pub fn submit_chunk(
+        &self,
+        chunk: Bytes,
+        environment: &Environment,
+    ) -> impl Future<Output = Md5Digest> + use<> {
         let (sender, receiver) = oneshot::channel();
-        let previous_state = std::mem::replace(&mut self.0, receiver);
-        tokio::spawn(async move {
-            let mut state = receive_result(previous_state).await;
-            let hash_chunk = move || {
+        let mut queue = self.0.lock();
+        queue.jobs.push_back((chunk, sender));
+        if let Some(state) = queue.idle_state.take() {
+            drop(queue);
+            let stream = self.clone();
+            environment.system.spawn_blocking(Box::new(move || stream.hash_queued_chunks(state)));
+        }
+        receive_result(receiver)
+    }
+
+    fn hash_queued_chunks(&self, mut state: Md5State) {
+        let mut queue = self.0.lock();
+        while let Some((chunk, sender)) = queue.jobs.pop_front() {
+            MutexGuard::unlocked(&mut queue, || {
                 state.update(&chunk);
-                let _ = sender.send(state);
-            };
-            environment.run_blocking(hash_chunk).await;
-        })
-    }
-
-    pub async fn wait_for_digest(self) -> Md5Digest {
-        receive_result(self.0).await.finalize()
+                drop(chunk);
+                let _ = sender.send(state.finalize());
+            });
+        }
+        queue.idle_state = Some(state);
     }
 }
 
@@ -215,12 +239,14 @@ mod tests {
     #[tokio::test]
     async fn stream_matches_the_reference() {
         let random = &mut StdRng::seed_from_u64(2);
-        let (mut stream, mut reference) = (Md5Stream::new(), Md5::new());
-        for length in [1 << 20, 1, 63, 64, 100_001] {
+        let (stream, mut reference) = (Md5Stream::new(), Md5::new());
+        for length in [1 << 20, 1, 63, 64, 100_001].repeat(2) {
             let chunk = generate_body(length, random);
             reference.update(&chunk);
-            drop(stream.submit_chunk(chunk, Environment::new_production()));
+            let digest = stream.submit_chunk(chunk, &Environment::new_production());
+            if length == 100_001 {
+                assert_eq!(digest.await, reference.clone().finalize().0);
+            }
         }
-        assert_eq!(stream.wait_for_digest().await, reference.finalize().0);
     }
 }

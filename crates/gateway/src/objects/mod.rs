@@ -27,7 +27,7 @@ pub(crate) use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, 
 use memory::{MemoryPools, lend_free_memory};
 pub use put::{BodyGuard, StoredBody};
 pub(crate) use receive::ProgressMonitor;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::GatewayError;
 
@@ -104,6 +104,12 @@ impl ObjectStore {
         // The shard does not depend on the bucket.
         let create_object = || ObjectKey { bucket_id: BucketId(0), key: decode_key() };
         self.admission.should_refuse(|| self.index.find_shard(&create_object()))
+    }
+
+    /// Delays a refusal until `end`. Admission control counts its client meanwhile.
+    pub(crate) async fn hold_refusal(&self, end: Instant) {
+        let _held = self.admission.track_refusal();
+        sleep_until(end).await;
     }
 
     /// Whether a stalled download of `size` bytes holds memory that others need.

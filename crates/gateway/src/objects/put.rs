@@ -86,7 +86,7 @@ impl ObjectStore {
     ) -> Result<StoredBody, E> {
         let (blob_id, shard_id) = (extent.blob_id, self.index.find_shard(object));
         let open_blob = OpenBlob { index: self.index.clone(), shard_id, blob_id };
-        let mut md5 = Md5Stream::new();
+        let md5 = Md5Stream::new();
         let mut deadline = get_deadline();
         let mut stores = FuturesUnordered::new();
         for chunk_index in 0..extent.chunk_count() {
@@ -99,7 +99,7 @@ impl ObjectStore {
                     result = &mut receive, if stores.len() < MAX_IN_FLIGHT_CHUNK_COUNT => break result?,
                 }
             };
-            let hash = md5.submit_chunk(data.clone(), self.environment.clone());
+            let hash = md5.submit_chunk(data.clone(), &self.environment);
             let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index };
             stores.push(async move {
                 let chunk = self.write_chunk(&owner, data, deadline).await?;
@@ -112,7 +112,8 @@ impl ObjectStore {
         while stores.try_next().await?.is_some() {}
         let guard = BodyGuard { _in_flight: None, _open_blob: Some(open_blob) };
         let content = Content::Blobs(vec![extent]);
-        Ok(StoredBody { content, md5: md5.wait_for_digest().await, deadline, guard })
+        let md5 = md5.submit_chunk(Bytes::new(), &self.environment).await;
+        Ok(StoredBody { content, md5, deadline, guard })
     }
 
     async fn write_chunk(

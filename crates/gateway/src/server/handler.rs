@@ -9,7 +9,7 @@ use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::{TraceId, observe_stage};
 use http::request::Parts;
 use http::{HeaderName, HeaderValue, Method, StatusCode, header};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::http1::{HeadError, RequestBody, Response, ResponseBody};
 use crate::objects::{ObjectStore, share_timeout_since};
@@ -18,8 +18,9 @@ use crate::s3::{self, format_header_value};
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-amz-request-id");
 const RETRY_AFTER_MS_HEADER: HeaderName = HeaderName::from_static("x-amz-retry-after");
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
-/// A random delay keeps refused clients from returning together.
-const RETRY_AFTER_MS: std::ops::Range<u64> = 500..1500;
+/// A random delay keeps refused clients from returning together. An SDK's two retries end within
+/// 2 s of an overload, and so do not prolong it.
+const RETRY_AFTER_MS: std::ops::Range<u64> = 250..750;
 /// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than
 /// this bounds the CPU time that each connection can take from admitted requests.
 const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
@@ -103,7 +104,9 @@ impl Handler {
             _ => {}
         }
         match status {
-            StatusCode::SERVICE_UNAVAILABLE => sleep_until(start + MIN_REFUSAL_LATENCY).await,
+            StatusCode::SERVICE_UNAVAILABLE => {
+                self.objects.hold_refusal(start + MIN_REFUSAL_LATENCY).await
+            }
             _ => observe_stage!("gateway_request", start),
         }
         self.finish_response(response, request_id)

@@ -135,3 +135,18 @@ impl ConnectionLimits {
         }
     }
 }
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn connection_beyond_the_limit_gets_a_freed_slot_or_a_prompt_refusal() {
+    let (limits, start) = (ConnectionLimits::new(MEMORY_BYTES_PER_CONNECTION), Instant::now());
+    let time_admission = async || {
+        let is_admitted = matches!(limits.admit_connection().await, Admission::Admitted(_));
+        (is_admitted, start.elapsed())
+    };
+    let first = limits.admit_connection().await;
+    let outcomes = tokio::join!(time_admission(), time_admission());
+    assert_eq!(outcomes, ((false, SLOT_TIMEOUT), (false, Duration::ZERO)));
+    let (outcome, ()) = tokio::join!(time_admission(), async { drop(first) });
+    assert_eq!(outcome, (true, SLOT_TIMEOUT));
+}

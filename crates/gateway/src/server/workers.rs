@@ -12,15 +12,16 @@ use std::time::Duration;
 
 use groupstore_runtime::metrics::get_state_gauge;
 use groupstore_runtime::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{Instant, sleep};
 
-const SCALING_INTERVAL: Duration = Duration::from_millis(20);
-/// Workers are added when the active ones are busier than this.
-const MAX_UTILIZATION: f64 = 0.85;
+const SCALING_INTERVAL: Duration = Duration::from_millis(40);
+/// Workers are added when the process uses more than this fraction of a core per active worker.
+const MAX_UTILIZATION: f64 = 0.8;
 /// One is removed when the others would have stayed below this for [`SHRINK_DELAY`].
 const TARGET_UTILIZATION: f64 = 0.7;
-const SHRINK_DELAY: Duration = Duration::from_millis(200);
+const SHRINK_DELAY: Duration = Duration::from_millis(400);
 
 pub struct Workers {
     /// The worker at index `i` has the worker index `i + 1`.
@@ -46,33 +47,45 @@ impl Workers {
 
     /// Returns the runtime that should serve a connection, unless it is the calling one.
     pub fn find_other_worker(&self, connection_number: usize) -> Option<&Handle> {
-        let index = connection_number % self.active_count.load(Relaxed);
+        let index = assign_worker(connection_number, self.active_count.load(Relaxed));
         (index + 1 != get_worker_index()).then(|| &self.runtimes[index])
-    }
-
-    fn sum_busy_time(&self) -> Duration {
-        self.runtimes.iter().map(|runtime| runtime.metrics().worker_total_busy_duration(0)).sum()
     }
 
     pub async fn scale_periodically(&self) {
         let gauge = get_state_gauge("active_workers");
         let mut scaler = Scaler::new(self.runtimes.len());
-        let (mut time, mut busy_time) = (Instant::now(), self.sum_busy_time());
+        let (mut time, mut cpu_time) = (Instant::now(), read_cpu_time());
         loop {
             sleep(SCALING_INTERVAL).await;
-            let (previous_time, previous_busy_time) = (time, busy_time);
-            (time, busy_time) = (Instant::now(), self.sum_busy_time());
-            scaler.record_interval(time - previous_time, busy_time - previous_busy_time);
+            let (previous_time, previous_cpu_time) = (time, cpu_time);
+            (time, cpu_time) = (Instant::now(), read_cpu_time());
+            scaler.record_interval(time - previous_time, cpu_time - previous_cpu_time);
             self.active_count.store(scaler.active_count, Relaxed);
             gauge.set(scaler.active_count as i64);
         }
     }
 }
 
+/// Unlike the workers' busy time, this excludes waiting for a core, which more workers would not cure.
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// Jump consistent hashing: a change of `worker_count` moves as few connections as possible.
+fn assign_worker(connection_number: usize, worker_count: usize) -> usize {
+    let (mut state, mut index, mut next_index) = (connection_number as u64, 0, 0);
+    while next_index < worker_count as u64 {
+        index = next_index;
+        state = state.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+        next_index = ((index + 1) << 31) / ((state >> 33) + 1);
+    }
+    index as usize
+}
+
 struct Scaler {
     max_count: usize,
     active_count: usize,
-    /// The elapsed time and the workers' total busy time since the last decision.
+    /// The elapsed time and the CPU time since the last decision.
     window: (Duration, Duration),
 }
 
@@ -81,18 +94,53 @@ impl Scaler {
         Self { max_count, active_count: 1, window: Default::default() }
     }
 
-    fn record_interval(&mut self, duration: Duration, busy_time: Duration) {
-        let count_needed = |(duration, busy_time): (Duration, Duration), utilization: f64| {
-            (busy_time.div_duration_f64(duration) / utilization).ceil() as usize
+    fn record_interval(&mut self, duration: Duration, cpu_time: Duration) {
+        let count_needed = |(duration, cpu_time): (Duration, Duration), utilization: f64| {
+            (cpu_time.div_duration_f64(duration) / utilization).ceil() as usize
         };
-        self.window = (self.window.0 + duration, self.window.1 + busy_time);
-        let needed_count = count_needed((duration, busy_time), MAX_UTILIZATION);
+        self.window = (self.window.0 + duration, self.window.1 + cpu_time);
+        let needed_count = count_needed((duration, cpu_time), MAX_UTILIZATION);
         if needed_count > self.active_count {
             (self.active_count, self.window) =
                 (needed_count.min(self.max_count), Default::default());
         } else if self.window.0 >= SHRINK_DELAY {
             let needed_count = count_needed(std::mem::take(&mut self.window), TARGET_UTILIZATION);
             self.active_count -= usize::from(needed_count.max(1) < self.active_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn worker_count_follows_the_load_and_ignores_contention() {
+        let mut scaler = Scaler::new(16);
+        // The load needs `core_count` cores, and a thread gets at most `core_share` of one.
+        for (core_count, core_share, interval_count, expected_count) in
+            [(4.5, 1.0, 5, 6), (9.0, 0.7, 99, 6), (99.0, 1.0, 5, 16), (0.0, 1.0, 150, 1)]
+        {
+            for _ in 0..interval_count {
+                let used_core_count = f64::min(core_count, scaler.active_count as f64 * core_share);
+                scaler.record_interval(SCALING_INTERVAL, SCALING_INTERVAL.mul_f64(used_core_count));
+            }
+            assert_eq!(scaler.active_count, expected_count, "core_count={core_count}");
+        }
+    }
+
+    #[test]
+    fn added_worker_takes_its_share_and_moves_no_other_connection() {
+        for worker_count in 1..16 {
+            let moved_count = (0..10_000)
+                .filter(|&number| {
+                    assign_worker(number, worker_count) != assign_worker(number, worker_count + 1)
+                })
+                .inspect(|&number| {
+                    assert_eq!(assign_worker(number, worker_count + 1), worker_count)
+                })
+                .count();
+            assert!((9000..11_000).contains(&(moved_count * (worker_count + 1))), "{moved_count}");
         }
     }
 }
