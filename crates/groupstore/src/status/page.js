@@ -229,7 +229,9 @@ function drawStatus({ cluster, activity }) {
 async function refreshStatus() {
   try {
     if (isPaused) return;
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    // A relative URL would inherit a password in the page's URL, which `fetch` rejects.
+    const url = new URL("status.json", location.origin + location.pathname);
+    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     const status = await response.json();
     if (status.error) throw new Error(status.error);
     if (!isPaused) drawStatus(status);
