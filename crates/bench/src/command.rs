@@ -36,7 +36,8 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
         live_objects: options.delete.map(|order| LiveObjects::new(order, options.live_objects)),
         target: Arc::new(target),
         read_back_target: Arc::new(read_back_target),
-        keys: KeyGenerator::new(options.keys, options.key_count.get())?,
+        keys: KeyGenerator::new(options.keys, options.key_count.get())?
+            .with_prefix(options.key_prefix.clone()),
         bodies: BodyGenerator::new(options.size.as_u64(), options.size_sigma)?,
         options,
     }));

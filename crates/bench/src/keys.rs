@@ -21,7 +21,7 @@ pub enum KeyDistribution {
 
 pub struct KeyGenerator {
     distribution: KeyDistribution,
-    /// Random, which keeps the keys of separate runs apart.
+    /// Random by default, which keeps the keys of separate runs apart.
     prefix: String,
     key_count: u64,
     next_number: AtomicU64,
@@ -33,6 +33,11 @@ impl KeyGenerator {
         let zipf = Zipf::new(key_count as f64, ZIPF_EXPONENT)?;
         let prefix = format!("photos/{:08x}/", rand::random::<u32>());
         Ok(Self { distribution, prefix, key_count, next_number: AtomicU64::new(0), zipf })
+    }
+
+    /// `None` keeps the random prefix.
+    pub fn with_prefix(self, prefix: Option<String>) -> Self {
+        Self { prefix: prefix.unwrap_or(self.prefix), ..self }
     }
 
     pub fn prefix(&self) -> &str {

@@ -75,6 +75,9 @@ pub struct BenchOptions {
     pub size_sigma: f64,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Random)]
     pub keys: KeyDistribution,
+    /// The start of every key; repeat it to add to an earlier run's key range [default: random]
+    #[arg(long)]
+    pub key_prefix: Option<String>,
     /// The number of distinct keys for Zipf PUTs, GET and LIST
     #[arg(long, default_value = "100000")]
     pub key_count: NonZeroU64,
