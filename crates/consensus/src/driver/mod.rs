@@ -3,6 +3,7 @@
 mod context;
 mod events;
 mod lifecycle;
+mod pacing;
 mod truncation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +17,11 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::MissedTickBehavior;
 
 use self::lifecycle::Transition;
+use self::pacing::CommandPacer;
 use crate::RaftGroupId;
 use crate::health::TransferReason;
-use crate::protocol::{GroupError, LeaderAnswer, NodeStatus};
+use crate::proposals::Call;
+use crate::protocol::{GroupError, LeaderAnswer, NodeStatus, Operation};
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::transport::MessageBatch;
@@ -39,6 +42,7 @@ pub struct Driver {
     log_file_ids: RangeInclusive<u64>,
     retained_log_file_count: u64,
     tick_count: u64,
+    pacer: CommandPacer,
 }
 
 impl Driver {
@@ -57,6 +61,7 @@ impl Driver {
             log_file_ids,
             retained_log_file_count,
             tick_count: 0,
+            pacer: CommandPacer::default(),
         })
     }
 
@@ -83,6 +88,9 @@ impl Driver {
             self.tick();
         }
         events.drain(..).try_for_each(|event| self.handle_event(event))?;
+        for (group_id, call) in self.pacer.take_due_calls(&self.context.events) {
+            self.route_call(group_id, call);
+        }
         while let Some(group_id) = self.active_groups.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&group_id) {
                 replica.advance(&mut self.context)?;
@@ -99,6 +107,7 @@ impl Driver {
 
     fn tick(&mut self) {
         self.tick_count += 1;
+        self.pacer.tick();
         let oldest_write =
             self.replicas.values().filter_map(Replica::find_oldest_unsynced_write).min();
         self.context.disk_delay = oldest_write.map_or(Duration::ZERO, |time| time.elapsed());
@@ -116,13 +125,10 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) -> io::Result<()> {
         match event {
-            Event::Call(group_id, call) => {
-                self.active_groups.insert(group_id);
-                match self.replicas.get_mut(&group_id) {
-                    Some(replica) => replica.accept_call(&mut self.context, call),
-                    None => call.complete(Err(GroupError::NotLeader)),
-                }
-            }
+            Event::Call(group_id, call) => match call.operation {
+                Operation::Command => self.pacer.push(group_id, call),
+                _ => self.route_call(group_id, call),
+            },
             Event::Messages(batch) => self.receive_messages(batch),
             Event::Group(group_id, event) => {
                 if let GroupEvent::Synced(position) = event {
@@ -137,6 +143,14 @@ impl Driver {
             Event::Failed(error) => return Err(error),
         }
         Ok(())
+    }
+
+    fn route_call(&mut self, group_id: RaftGroupId, call: Call) {
+        self.active_groups.insert(group_id);
+        match self.replicas.get_mut(&group_id) {
+            Some(replica) => replica.accept_call(&mut self.context, call),
+            None => call.complete(Err(GroupError::NotLeader)),
+        }
     }
 
     fn receive_messages(&mut self, batch: MessageBatch) {

@@ -45,13 +45,17 @@ impl RocksStore {
         table.set_hybrid_ribbon_filter(15.0, 1);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
+        table.set_metadata_block_size(16 << 10);
+        table.set_block_size(8 << 10);
         table.set_cache_index_and_filter_blocks(true);
         table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
         let mut options = Options::default();
         options.create_if_missing(true);
         options.set_block_based_table_factory(&table);
-        options.set_compression_type(DBCompressionType::Lz4);
+        // The last level holds nine tenths of the rows, and takes half of the writes.
+        options.set_compression_type(DBCompressionType::None);
+        options.set_bottommost_compression_type(DBCompressionType::Lz4);
         options.set_write_buffer_size(memtable_bytes);
         options.set_max_write_buffer_number(MAX_MEMTABLE_COUNT as i32);
         // Without a limit of its own, the manager only charges memtables to the cache.
