@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use groupstore_consensus::store::{MemoryStore, ScanStep, Store};
+use groupstore_consensus::store::{MemoryStore, RocksStore, ScanStep, Store};
 use groupstore_consensus::{RaftGroupId, Reader, RowCache, Transaction};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -54,21 +54,36 @@ fn scan_merges_stored_rows_with_buffered_writes() {
 }
 
 #[test]
-fn cached_and_filtered_reads_agree_with_plain_ones_across_transactions() {
-    let (mut random, store) = (StdRng::seed_from_u64(0), MemoryStore::default());
-    let mut cache = RowCache::default();
-    for value in 0..4000_u32 {
-        let mut transaction =
-            Transaction::with_cache(Reader::new(&store, RaftGroupId(1), 0), cache);
+fn cached_filtered_and_prefetched_reads_see_every_earlier_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(directory.path(), 64 << 20).unwrap();
+    let (mut random, mut cache, mut model) =
+        (StdRng::seed_from_u64(0), RowCache::default(), BTreeMap::new());
+    for value in 0..2000_u32 {
+        let reader = Reader::new(&store, RaftGroupId(1), 0);
+        let mut transaction = Transaction::with_cache(reader, cache);
         for _ in 0..8 {
             let tag = if random.random_bool(0.02) { 2 } else { random.random_range(0..2) };
-            let key = vec![tag, 0xff, random.random_range(0..24)];
+            let encode_key = |number| vec![tag, 0xff, number];
+            let key = encode_key(random.random_range(0..24));
             match random.random_range(0..12) {
-                0 => transaction.delete_range(key.clone()..vec![tag, 0xff, key[2] + 3]),
-                1 => transaction.delete(key),
-                2..5 => transaction.put(key, &value),
+                0 => {
+                    let range = key.clone()..encode_key(key[2] + 3);
+                    model.retain(|other, _| !range.contains(other));
+                    transaction.delete_range(range);
+                }
+                1 => {
+                    model.remove(&key);
+                    transaction.delete(key);
+                }
+                2..5 => {
+                    model.insert(key.clone(), value);
+                    transaction.put(key, &value);
+                }
+                5 => transaction.prefetch_rows((0..24).map(encode_key).collect()).unwrap(),
                 _ => {
-                    let expected: Option<u32> = transaction.get(&key).unwrap();
+                    let expected = model.get(&key).copied();
+                    assert_eq!(transaction.get(&key).unwrap(), expected);
                     assert_eq!(transaction.get_cached(&key).unwrap(), expected);
                     assert_eq!(transaction.get_filtered(&key, 2).unwrap(), expected);
                 }
