@@ -11,7 +11,7 @@
 //! [`GroupMeta`], so a crash leaves either the old state or the new one.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, Range};
 
@@ -158,8 +158,6 @@ pub struct Transaction<'a> {
     /// Newer than `deleted_ranges`. `None` is a deletion.
     writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
     cache: RefCell<RowCache>,
-    /// Stored values, which are older than `deleted_ranges`.
-    prefetched: HashMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl<'a> Transaction<'a> {
@@ -169,13 +167,7 @@ impl<'a> Transaction<'a> {
 
     /// `cache` must come from the group's previous transaction, with no other write in between.
     pub fn with_cache(reader: Reader<'a>, cache: RowCache) -> Self {
-        Self {
-            reader,
-            deleted_ranges: Vec::new(),
-            writes: BTreeMap::new(),
-            cache: cache.into(),
-            prefetched: HashMap::new(),
-        }
+        Self { reader, deleted_ranges: Vec::new(), writes: BTreeMap::new(), cache: cache.into() }
     }
 
     /// Returns the cache for the next transaction. Must follow the last write.
@@ -186,24 +178,7 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
-        let find_prefetched = || self.prefetched.get(key).map(Option::as_deref);
-        self.find_write(key)
-            .or_else(find_prefetched)
-            .map_or_else(|| self.reader.get(key), decode_row)
-    }
-
-    /// Looks up `keys` in parallel for the following reads.
-    pub fn prefetch_rows(&mut self, mut keys: Vec<Vec<u8>>) -> io::Result<()> {
-        keys.retain(|key| !self.prefetched.contains_key(key));
-        let stored_keys: Vec<_> =
-            keys.iter().map(|key| self.reader.prefix.encode_key(key)).collect();
-        self.prefetched.extend(keys.into_iter().zip(self.reader.store.get_many(&stored_keys)?));
-        Ok(())
-    }
-
-    /// Whether [`Self::get_filtered`] needs a lookup.
-    pub fn may_be_stored(&self, key: &[u8], prefix_length: usize) -> io::Result<bool> {
-        self.cache.borrow_mut().may_contain(&self.reader, &key[..prefix_length], key)
+        self.find_write(key).map_or_else(|| self.reader.get(key), decode_row)
     }
 
     /// Like [`Self::get`], for the few rows that nearly every log entry reads.
@@ -221,7 +196,7 @@ impl<'a> Transaction<'a> {
         key: &[u8],
         prefix_length: usize,
     ) -> io::Result<Option<T>> {
-        match self.may_be_stored(key, prefix_length)? {
+        match self.cache.borrow_mut().may_contain(&self.reader, &key[..prefix_length], key)? {
             true => self.get(key),
             false => decode_row(self.find_write(key).flatten()),
         }

@@ -54,7 +54,7 @@ fn scan_merges_stored_rows_with_buffered_writes() {
 }
 
 #[test]
-fn cached_filtered_and_prefetched_reads_see_every_earlier_write() {
+fn cached_and_filtered_reads_see_every_earlier_write() {
     let directory = tempfile::tempdir().unwrap();
     let store = RocksStore::open(directory.path(), 64 << 20).unwrap();
     let (mut random, mut cache, mut model) =
@@ -80,7 +80,6 @@ fn cached_filtered_and_prefetched_reads_see_every_earlier_write() {
                     model.insert(key.clone(), value);
                     transaction.put(key, &value);
                 }
-                5 => transaction.prefetch_rows((0..24).map(encode_key).collect()).unwrap(),
                 _ => {
                     let expected = model.get(&key).copied();
                     assert_eq!(transaction.get(&key).unwrap(), expected);

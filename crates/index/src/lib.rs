@@ -35,11 +35,10 @@ impl StateMachine for ShardStateMachine {
         commands: &[&[u8]],
     ) -> io::Result<Vec<Vec<u8>>> {
         let mut applier = apply::Applier::new(transaction, time)?;
-        let commands = commands.iter().map(|command| codec::decode(command));
-        let commands = commands.collect::<Result<Vec<_>, _>>()?;
-        applier.prefetch_rows(&commands)?;
-        let apply_command = |command| Ok(codec::encode(&applier.apply_command(command)?));
-        let responses = commands.into_iter().map(apply_command).collect();
+        let responses = commands
+            .iter()
+            .map(|command| Ok(codec::encode(&applier.apply_command(codec::decode(command)?)?)))
+            .collect();
         applier.finish_entry();
         responses
     }

@@ -79,16 +79,13 @@ impl RequestTable {
         Self { epoch }
     }
 
-    pub fn list_keys(&self, id: RequestId) -> impl Iterator<Item = Vec<u8>> {
-        (self.epoch.saturating_sub(1)..=self.epoch).map(move |epoch| encode_request_key(epoch, id))
-    }
-
     pub fn find_request(
         &self,
         transaction: &Transaction,
         id: RequestId,
     ) -> io::Result<Option<RequestRow>> {
-        self.list_keys(id)
+        (self.epoch.saturating_sub(1)..=self.epoch)
+            .map(|epoch| encode_request_key(epoch, id))
             .find_map(|key| transaction.get_filtered(&key, REQUEST_PREFIX_LENGTH).transpose())
             .transpose()
     }

@@ -28,11 +28,6 @@ pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> io::Result<ScanStep> + 'a;
 pub trait StoreReader: Send + Sync {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
 
-    /// May use several threads.
-    fn get_many(&self, keys: &[Vec<u8>]) -> io::Result<Vec<Option<Vec<u8>>>> {
-        keys.iter().map(|key| self.get(key)).collect()
-    }
-
     /// Visits the rows in `start..end` in key order.
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()>;
 }

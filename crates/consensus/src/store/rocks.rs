@@ -7,9 +7,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, DBRawIterator, Options,
@@ -21,13 +18,11 @@ use crate::CorruptionError;
 
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
 const MAX_MEMTABLE_COUNT: usize = 4;
-const LOOKUP_THREAD_COUNT: usize = 4;
 
 pub struct RocksStore {
     database: Arc<DB>,
     cache: Cache,
     read_options: ReadOptions,
-    lookup_threads: Mutex<ThreadPool>,
 }
 
 self_cell::self_cell! {
@@ -73,9 +68,7 @@ impl RocksStore {
         options.set_bytes_per_sync(1 << 20);
         options.set_keep_log_file_num(4);
         let database = Arc::new(DB::open(&options, path).map_err(convert_error)?);
-        let builder = ThreadPoolBuilder::new().num_threads(LOOKUP_THREAD_COUNT);
-        let lookup_threads = Mutex::new(builder.build().map_err(io::Error::other)?);
-        Ok(Self { database, cache, read_options: ReadOptions::default(), lookup_threads })
+        Ok(Self { database, cache, read_options: ReadOptions::default() })
     }
 
     /// Evicts blocks beyond `memory_bytes`. Memtables keep the size that [`Self::open`] gave them.
@@ -115,14 +108,6 @@ impl StoreReader for RocksStore {
         // The level is per thread. The default updates counters at every key comparison.
         set_perf_stats(PerfStatsLevel::Disable);
         self.database.get_opt(key, &self.read_options).map_err(convert_error)
-    }
-
-    fn get_many(&self, keys: &[Vec<u8>]) -> io::Result<Vec<Option<Vec<u8>>>> {
-        // If several groups are backlogged, their apply workers already run in parallel.
-        match self.lookup_threads.try_lock() {
-            Some(pool) => pool.install(|| keys.par_iter().map(|key| self.get(key)).collect()),
-            None => keys.iter().map(|key| self.get(key)).collect(),
-        }
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {

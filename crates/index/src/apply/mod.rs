@@ -10,14 +10,11 @@ use std::io;
 use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::BucketId;
 
-use crate::keys::{REQUEST_PREFIX_LENGTH, SETTINGS_KEY, encode_bucket_key, encode_object_key};
+use crate::keys::{SETTINGS_KEY, encode_bucket_key};
 use crate::maintenance::LocationTracker;
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
 use crate::rows::{BucketState, ShardSettings};
-
-/// A smaller entry gains less than waking the lookup threads costs.
-const MIN_PREFETCHED_COMMAND_COUNT: usize = 128;
 
 /// A rejection answers the command. An I/O error stops the node.
 #[derive(Debug, thiserror::Error)]
@@ -45,24 +42,6 @@ impl<'a, 'store> Applier<'a, 'store> {
         let requests = RequestTable::open(transaction, settings, time);
         let locations = LocationTracker::default();
         Ok(Self { transaction, time, requests, locations, writable_bucket_id: None })
-    }
-
-    /// One thread applies a shard, so the lookups of a large entry run on others first.
-    pub fn prefetch_rows(&mut self, commands: &[Command]) -> io::Result<()> {
-        if commands.len() < MIN_PREFETCHED_COMMAND_COUNT {
-            return Ok(());
-        }
-        let mut keys = Vec::new();
-        for command in commands {
-            let Command::Mutate { object, request, .. } = command else { continue };
-            keys.push(encode_object_key(object));
-            for key in self.requests.list_keys(request.id) {
-                if self.transaction.may_be_stored(&key, REQUEST_PREFIX_LENGTH)? {
-                    keys.push(key);
-                }
-            }
-        }
-        self.transaction.prefetch_rows(keys)
     }
 
     pub fn finish_entry(self) {
