@@ -18,6 +18,8 @@ use crate::CorruptionError;
 
 const MAX_MEMTABLE_BYTES: usize = 64 << 20;
 const MAX_MEMTABLE_COUNT: usize = 4;
+/// Equal for data, filters and indexes, so that any block can reuse an evicted block's memory.
+const BLOCK_BYTES: usize = 8 << 10;
 
 pub struct RocksStore {
     database: Arc<DB>,
@@ -45,8 +47,8 @@ impl RocksStore {
         table.set_hybrid_ribbon_filter(15.0, 1);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
-        table.set_metadata_block_size(16 << 10);
-        table.set_block_size(8 << 10);
+        table.set_metadata_block_size(BLOCK_BYTES);
+        table.set_block_size(BLOCK_BYTES);
         table.set_cache_index_and_filter_blocks(true);
         table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
