@@ -25,6 +25,7 @@ use groupstore_storage::AppendError;
 use groupstore_storage::protocol::StorageError;
 use groupstore_types::{Chunk, ChunkOwner, Layout};
 use hedging::HedgePolicy;
+use placement::SeedSource;
 use topology::Topology;
 
 /// Above the 20 ms that two consecutive syncs of 10 ms take.
@@ -98,6 +99,7 @@ pub struct DamageReport {
 pub struct BlobClient {
     client: Client,
     topology: Arc<ArcSwap<Topology>>,
+    seeds: SeedSource,
     append_hedging: Arc<HedgePolicy>,
     read_hedging: Arc<HedgePolicy>,
     cache: Option<Arc<ChunkCache>>,
@@ -119,6 +121,7 @@ impl BlobClient {
             }
         });
         Self {
+            seeds: SeedSource::new(client.environment()),
             client,
             topology,
             append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),

@@ -1,9 +1,12 @@
 //! Chooses a chunk's layout, and its disks by the power of two choices (`journal/placement.md`).
 
+use std::cell::RefCell;
 use std::sync::atomic::Ordering::Relaxed;
 
-use groupstore_runtime::Environment;
+use groupstore_runtime::{Environment, MAX_WORKER_COUNT, get_worker_index};
 use groupstore_types::Layout;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -13,6 +16,31 @@ use crate::topology::{DiskTarget, PlacementSet, Topology, count_domains};
 const BASE_LOAD_BYTES: u64 = 64 << 10;
 /// Free space favors one disk over another by at most this factor, so an empty one is not flooded.
 const MAX_FREE_SPACE_RATIO: f64 = 2.0;
+/// A shorter replica costs less to send than the system call and the wakeup that carry it.
+const MAX_GROUPED_LENGTH: usize = 24 << 10;
+const GROUPING_PERIOD_MS: u64 = 8;
+
+/// Gives the short replicated chunks that a worker writes in one period the same random choices.
+/// They mostly get the same disks, so their requests and responses share system calls.
+#[derive(Clone, Copy)]
+pub struct SeedSource {
+    salt: u64,
+    created_at: Instant,
+}
+
+impl SeedSource {
+    pub fn new(environment: &Environment) -> Self {
+        Self { salt: u64::from_le_bytes(environment.generate_bytes()), created_at: Instant::now() }
+    }
+
+    pub fn draw_seed(&self, environment: &Environment, layout: Layout, length: usize) -> u64 {
+        if layout.data_count > 1 || length > MAX_GROUPED_LENGTH {
+            return u64::from_le_bytes(environment.generate_bytes());
+        }
+        let period_index = self.created_at.elapsed().as_millis() as u64 / GROUPING_PERIOD_MS;
+        self.salt ^ (period_index * MAX_WORKER_COUNT as u64 + get_worker_index() as u64)
+    }
+}
 
 impl Topology {
     /// Never lowers `parity_count`. One active domain is left out of the layout, so that a hedge,
@@ -34,7 +62,7 @@ impl Topology {
 /// Chooses the disks of one chunk.
 pub struct DiskChooser<'a> {
     topology: &'a Topology,
-    environment: &'a Environment,
+    random: RefCell<SmallRng>,
     set: PlacementSet,
     /// Assumed for a disk without a recent request.
     default_latency_us: u64,
@@ -44,18 +72,19 @@ impl<'a> DiskChooser<'a> {
     /// Draws a placement set. For a relocation, it is one that has the most of `kept_disks`.
     pub fn new(
         topology: &'a Topology,
-        environment: &'a Environment,
+        seed: u64,
         default_latency_us: u64,
         kept_disks: &[&DiskTarget],
     ) -> Self {
         let sets = &topology.placement_sets;
-        let start = environment.generate_in_range(0..sets.len().max(1) as u64) as usize;
+        let mut random = SmallRng::seed_from_u64(seed);
+        let start = random.next_u64() as usize % sets.len().max(1);
         let mut rotated_sets = sets[start..].iter().chain(&sets[..start]).cloned();
         let set = match kept_disks {
             [] => rotated_sets.next(),
             _ => rotated_sets.max_by_key(|set| topology.count_members(set, kept_disks)),
         };
-        Self { topology, environment, set: set.unwrap_or_default(), default_latency_us }
+        Self { topology, random: random.into(), set: set.unwrap_or_default(), default_latency_us }
     }
 
     /// Returns an eligible active disk. A disk that seems unhealthy is the last resort.
@@ -85,7 +114,7 @@ impl<'a> DiskChooser<'a> {
         if candidates.len() < 2 {
             return candidates.pop();
         }
-        let random = u64::from_le_bytes(self.environment.generate_bytes());
+        let random = self.random.borrow_mut().next_u64();
         let pair = [random >> 40, random >> 16 & 0xff_ffff]
             .map(|draw| candidates.swap_remove(draw as usize % candidates.len()));
         let costs = pair.map(|disk| {

@@ -47,6 +47,7 @@ impl BlobClient {
             deadline,
             kept_disks: &kept_disks,
             excluded_disks: &mut excluded_disks.to_vec(),
+            placement_seed: u64::from_le_bytes(self.client.environment().generate_bytes()),
             can_narrow: false,
         };
         for (index, location) in fragment_indexes.iter().zip(write.append_fragments().await?) {

@@ -29,6 +29,7 @@ pub struct ChunkWrite<'a> {
     pub fragments: &'a [Fragment],
     pub priority: Priority,
     pub deadline: Instant,
+    pub placement_seed: u64,
     /// The disks of the chunk's other fragments.
     pub kept_disks: &'a [&'a DiskTarget],
     /// Disks that fail are added.
@@ -56,6 +57,7 @@ impl BlobClient {
                 fragments: &encode_chunk(data.clone(), layout),
                 priority: Priority::Foreground,
                 deadline,
+                placement_seed: self.seeds.draw_seed(self.client.environment(), layout, data.len()),
                 kept_disks: &[],
                 excluded_disks: &mut excluded_disks,
                 can_narrow: layout.data_count > 1,
@@ -87,11 +89,11 @@ impl ChunkWrite<'_> {
         let (policy, is_foreground) =
             (&client.append_hedging, self.priority == Priority::Foreground);
         let hedge_delay = policy.compute_delay(self.fragments[0].payload.len());
-        let environment = client.client.environment();
+        let start = Instant::now();
         let mut appends = Appends {
             chooser: DiskChooser::new(
                 self.topology,
-                environment,
+                self.placement_seed,
                 policy.get_median_us(),
                 self.kept_disks,
             ),
@@ -101,7 +103,6 @@ impl ChunkWrite<'_> {
             synced: smallvec::smallvec![None; fragment_count],
             write: self,
         };
-        let start = Instant::now();
         for slot in 0..fragment_count {
             appends.start_append(slot, appends.choose_disk(start)?, start);
         }

@@ -231,3 +231,20 @@ async fn in_a_large_cluster_load_is_even_and_a_node_shares_chunks_with_few_other
     let counts = cluster.take_append_counts();
     assert!(counts.iter().all(|count| (110..190).contains(count)), "{counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_replicas_share_disks_within_a_period_and_spread_over_time() {
+    let (cluster, mut writes) = (TestCluster::start(8).await, Vec::new());
+    for _ in 0..8000 {
+        let blobs = cluster.blobs.clone();
+        writes.push(tokio::spawn(async move {
+            list_disks(&write_chunk(&blobs, REPLICATED_LENGTH).await.unwrap())
+        }));
+        sleep(Duration::from_millis(1)).await;
+    }
+    let disk_sets = futures::future::try_join_all(writes).await.unwrap();
+    let repeat_count = disk_sets.windows(2).filter(|pair| pair[0] == pair[1]).count();
+    assert!(repeat_count > 6000, "repeat_count={repeat_count}");
+    let counts = cluster.take_append_counts();
+    assert!(counts.iter().all(|count| (2550..3450).contains(count)), "{counts:?}");
+}
