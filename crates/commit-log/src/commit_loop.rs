@@ -91,7 +91,6 @@ impl CommitLoop {
             shared,
         };
         let file = task.start_file_creation(task.shared.options.first_file_id).await??;
-        task.shared.is_buffered.store(file.file.is_buffered(), Ordering::Relaxed);
         tokio::spawn(task.run(file));
         Ok(())
     }

@@ -90,11 +90,6 @@ pub trait DiskFile: Send + Sync {
 
     async fn get_allocated_bytes(&self) -> io::Result<u64>;
 
-    /// Whether written bytes stay in the page cache.
-    fn is_buffered(&self) -> bool {
-        false
-    }
-
     /// The offset and total length of each write must be multiples of this.
     fn get_write_alignment(&self) -> usize {
         1

@@ -250,10 +250,6 @@ impl DiskFile for LocalFile {
         run_blocking(move || Ok(file.metadata()?.blocks() * 512)).await
     }
 
-    fn is_buffered(&self) -> bool {
-        self.direct_writer.is_none()
-    }
-
     fn get_write_alignment(&self) -> usize {
         self.direct_writer.as_ref().map_or(1, |writer| writer.alignment)
     }

@@ -204,10 +204,6 @@ impl DiskFile for DelayedFile {
         self.inner.get_allocated_bytes().await
     }
 
-    fn is_buffered(&self) -> bool {
-        self.inner.is_buffered()
-    }
-
     fn get_write_alignment(&self) -> usize {
         self.inner.get_write_alignment()
     }

@@ -61,7 +61,6 @@ pub struct Shared {
     /// The files retired since the last successful sync, for a cause other than a full disk.
     pub consecutive_failure_count: AtomicU64,
     pub is_stopped: AtomicBool,
-    pub is_buffered: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -77,7 +76,6 @@ impl LogWriter {
             min_open_file_id,
             consecutive_failure_count: 0.into(),
             is_stopped: false.into(),
-            is_buffered: false.into(),
         });
         CommitLoop::start(disk, shared.clone()).await?;
         Ok(Self(shared))
@@ -125,11 +123,6 @@ impl LogWriter {
         async {
             receiver.await.unwrap_or_else(|_| Err(AppendError::Io("the writer stopped".into())))
         }
-    }
-
-    /// Whether appended bytes stay in the page cache.
-    pub fn is_buffered(&self) -> bool {
-        self.0.is_buffered.load(Ordering::Relaxed)
     }
 
     pub fn get_queued_bytes(&self) -> usize {

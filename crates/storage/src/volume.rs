@@ -163,11 +163,10 @@ impl Volume {
         let has_backlog = self.writer.get_queued_bytes() > self.max_queued_bytes / 8;
         let payload = if has_backlog { Bytes::copy_from_slice(&payload) } else { payload };
         let record = Record::new(header, payload.clone().into(), payload_crc);
-        let fragment_index = header.fragment_index;
+        let (recent, fragment_index) = (self.recent.clone(), header.fragment_index);
         let (blob_id, chunk_index, length) =
             (header.owner.blob_id, header.owner.chunk_index, payload.len() as u32);
         let disk_id = self.disk_id;
-        let cache_entry = (!self.writer.is_buffered()).then(|| (self.recent.clone(), payload));
         let writable_bytes = match self.space.consume_bytes(record.encoded_length() as u64) {
             Some(byte_count) => byte_count,
             None if priority == Priority::Background => 0,
@@ -179,9 +178,7 @@ impl Volume {
                 let location = Location { disk_id, group_id, offset: position.offset };
                 let fragment =
                     ReadFragment { location, blob_id, chunk_index, fragment_index, length };
-                if let Some((recent, payload)) = cache_entry {
-                    recent.lock().insert_fragment(fragment, payload, payload_crc);
-                }
+                recent.lock().insert_fragment(fragment, payload, payload_crc);
                 AppendReceipt { location, writable_bytes }
             }));
         });
