@@ -99,7 +99,7 @@ pub struct DamageReport {
 pub struct BlobClient {
     client: Client,
     topology: Arc<ArcSwap<Topology>>,
-    seeds: SeedSource,
+    seeds: Arc<SeedSource>,
     append_hedging: Arc<HedgePolicy>,
     read_hedging: Arc<HedgePolicy>,
     cache: Option<Arc<ChunkCache>>,
@@ -121,7 +121,7 @@ impl BlobClient {
             }
         });
         Self {
-            seeds: SeedSource::new(client.environment()),
+            seeds: Arc::default(),
             client,
             topology,
             append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),

@@ -2,9 +2,11 @@
 
 use std::cell::RefCell;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use groupstore_runtime::{Environment, MAX_WORKER_COUNT, get_worker_index};
 use groupstore_types::Layout;
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smallvec::SmallVec;
@@ -18,27 +20,66 @@ const BASE_LOAD_BYTES: u64 = 64 << 10;
 const MAX_FREE_SPACE_RATIO: f64 = 2.0;
 /// A shorter replica costs less to send than the system call and the wakeup that carry it.
 const MAX_GROUPED_LENGTH: usize = 24 << 10;
-const GROUPING_PERIOD_MS: u64 = 8;
+const GROUPING_PERIOD: Duration = Duration::from_millis(8);
+/// Fewer chunks per period would share few system calls, and only be spread less evenly.
+const MIN_BUSY_CHUNK_COUNT: u32 = 16;
 
-/// Gives the short replicated chunks that a worker writes in one period the same random choices.
-/// They mostly get the same disks, so their requests and responses share system calls.
-#[derive(Clone, Copy)]
+/// Gives the short replicated chunks that a busy worker writes in one period the same random
+/// choices. They mostly get the same disks, so their requests and responses share system calls.
 pub struct SeedSource {
-    salt: u64,
-    created_at: Instant,
+    /// Indexed by worker.
+    periods: Vec<Mutex<Period>>,
+}
+
+/// Aligned so that two workers share no cache line.
+#[repr(align(64))]
+struct Period {
+    start: Instant,
+    chunk_count: u32,
+    seed: Option<u64>,
+}
+
+impl Default for SeedSource {
+    fn default() -> Self {
+        let create_period = |_| Period { start: Instant::now(), chunk_count: 0, seed: None }.into();
+        Self { periods: (0..MAX_WORKER_COUNT).map(create_period).collect() }
+    }
 }
 
 impl SeedSource {
-    pub fn new(environment: &Environment) -> Self {
-        Self { salt: u64::from_le_bytes(environment.generate_bytes()), created_at: Instant::now() }
-    }
-
-    pub fn draw_seed(&self, environment: &Environment, layout: Layout, length: usize) -> u64 {
+    /// Returns `None` for a chunk that is placed independently.
+    pub fn find_shared_seed(
+        &self,
+        environment: &Environment,
+        layout: Layout,
+        length: usize,
+    ) -> Option<u64> {
         if layout.data_count > 1 || length > MAX_GROUPED_LENGTH {
-            return u64::from_le_bytes(environment.generate_bytes());
+            return None;
         }
-        let period_index = self.created_at.elapsed().as_millis() as u64 / GROUPING_PERIOD_MS;
-        self.salt ^ (period_index * MAX_WORKER_COUNT as u64 + get_worker_index() as u64)
+        let (now, mut period) = (Instant::now(), self.periods[get_worker_index()].lock());
+        let age = now - period.start;
+        if age >= GROUPING_PERIOD {
+            let is_busy = period.chunk_count >= MIN_BUSY_CHUNK_COUNT && age < 2 * GROUPING_PERIOD;
+            let seed = is_busy.then(|| u64::from_le_bytes(environment.generate_bytes()));
+            *period = Period { start: now, chunk_count: 0, seed };
+        }
+        period.chunk_count += 1;
+        period.seed
+    }
+}
+
+enum RandomSource<'a> {
+    Independent(&'a Environment),
+    Shared(RefCell<SmallRng>),
+}
+
+impl RandomSource<'_> {
+    fn draw_number(&self) -> u64 {
+        match self {
+            Self::Independent(environment) => u64::from_le_bytes(environment.generate_bytes()),
+            Self::Shared(random) => random.borrow_mut().next_u64(),
+        }
     }
 }
 
@@ -62,7 +103,7 @@ impl Topology {
 /// Chooses the disks of one chunk.
 pub struct DiskChooser<'a> {
     topology: &'a Topology,
-    random: RefCell<SmallRng>,
+    random: RandomSource<'a>,
     set: PlacementSet,
     /// Assumed for a disk without a recent request.
     default_latency_us: u64,
@@ -72,19 +113,23 @@ impl<'a> DiskChooser<'a> {
     /// Draws a placement set. For a relocation, it is one that has the most of `kept_disks`.
     pub fn new(
         topology: &'a Topology,
-        seed: u64,
+        environment: &'a Environment,
+        shared_seed: Option<u64>,
         default_latency_us: u64,
         kept_disks: &[&DiskTarget],
     ) -> Self {
         let sets = &topology.placement_sets;
-        let mut random = SmallRng::seed_from_u64(seed);
-        let start = random.next_u64() as usize % sets.len().max(1);
+        let random = match shared_seed {
+            Some(seed) => RandomSource::Shared(SmallRng::seed_from_u64(seed).into()),
+            None => RandomSource::Independent(environment),
+        };
+        let start = random.draw_number() as usize % sets.len().max(1);
         let mut rotated_sets = sets[start..].iter().chain(&sets[..start]).cloned();
         let set = match kept_disks {
             [] => rotated_sets.next(),
             _ => rotated_sets.max_by_key(|set| topology.count_members(set, kept_disks)),
         };
-        Self { topology, random: random.into(), set: set.unwrap_or_default(), default_latency_us }
+        Self { topology, random, set: set.unwrap_or_default(), default_latency_us }
     }
 
     /// Returns an eligible active disk. A disk that seems unhealthy is the last resort.
@@ -114,7 +159,7 @@ impl<'a> DiskChooser<'a> {
         if candidates.len() < 2 {
             return candidates.pop();
         }
-        let random = self.random.borrow_mut().next_u64();
+        let random = self.random.draw_number();
         let pair = [random >> 40, random >> 16 & 0xff_ffff]
             .map(|draw| candidates.swap_remove(draw as usize % candidates.len()));
         let costs = pair.map(|disk| {

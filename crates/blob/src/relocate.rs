@@ -2,12 +2,12 @@
 
 use groupstore_storage::protocol::{ReadFragment, StorageError, VerifyFragments};
 use groupstore_storage::{Priority, ScanMode};
-use groupstore_types::{Chunk, ChunkOwner, DiskId};
+use groupstore_types::{Chunk, ChunkOwner, DiskId, Payload};
 use tokio::time::Instant;
 
 use crate::erasure::Fragment;
 use crate::read::ChunkRead;
-use crate::write::ChunkWrite;
+use crate::write::{ChunkWrite, ExcludedDisks};
 use crate::{BlobClient, BlobError, FragmentError};
 
 impl BlobClient {
@@ -46,14 +46,32 @@ impl BlobClient {
             priority,
             deadline,
             kept_disks: &kept_disks,
-            excluded_disks: &mut excluded_disks.to_vec(),
-            placement_seed: u64::from_le_bytes(self.client.environment().generate_bytes()),
+            excluded_disks: &mut ExcludedDisks {
+                disk_ids: excluded_disks.to_vec(),
+                ..Default::default()
+            },
+            placement_seed: None,
             can_narrow: false,
         };
         for (index, location) in fragment_indexes.iter().zip(write.append_fragments().await?) {
             relocated.locations[usize::from(*index)] = location;
         }
         Ok(relocated)
+    }
+
+    /// Writes the whole chunk again in the current layout. The caller commits it to the index.
+    pub async fn reencode_chunk(
+        &self,
+        owner: &ChunkOwner,
+        chunk: &Chunk,
+        deadline: Instant,
+    ) -> Result<Chunk, BlobError> {
+        let required_indexes = &Vec::from_iter(0..chunk.layout.data_count);
+        let (priority, mut data) = (Priority::Background, Payload::default());
+        let read = ChunkRead { client: self, owner, chunk, required_indexes, priority, deadline };
+        read.read_fragments().await?.into_iter().for_each(|bytes| data.push(bytes));
+        self.write_with_priority(owner, data.slice(0..chunk.length as usize), priority, deadline)
+            .await
     }
 
     /// Returns, for each of `fragments` on `disk_id`, whether it exists intact.

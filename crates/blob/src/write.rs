@@ -7,10 +7,11 @@ use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use groupstore_rpc::{RECONNECT_DELAY, RpcError};
 use groupstore_storage::Priority;
 use groupstore_storage::protocol::{AppendFragment, AppendReceipt, FragmentHeader};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location, Payload};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::erasure::{Fragment, encode_chunk};
 use crate::placement::DiskChooser;
@@ -21,6 +22,12 @@ use crate::{BlobClient, BlobError, FragmentError, PerFragment};
 /// While no fragment is synced, the cause is rarely one disk, so hedging waits this much longer.
 const UNIFORM_STALL_DELAY_MULTIPLE: u32 = 8;
 
+#[derive(Default)]
+pub struct ExcludedDisks {
+    pub disk_ids: Vec<DiskId>,
+    pub has_connection_failure: bool,
+}
+
 /// The appends of some fragments of one chunk.
 pub struct ChunkWrite<'a> {
     pub client: &'a BlobClient,
@@ -29,11 +36,11 @@ pub struct ChunkWrite<'a> {
     pub fragments: &'a [Fragment],
     pub priority: Priority,
     pub deadline: Instant,
-    pub placement_seed: u64,
+    pub placement_seed: Option<u64>,
     /// The disks of the chunk's other fragments.
     pub kept_disks: &'a [&'a DiskTarget],
     /// Disks that fail are added.
-    pub excluded_disks: &'a mut Vec<DiskId>,
+    pub excluded_disks: &'a mut ExcludedDisks,
     /// Whether the caller answers [`BlobError::TooFewDomains`] with a narrower layout.
     pub can_narrow: bool,
 }
@@ -46,18 +53,32 @@ impl BlobClient {
         data: Payload,
         deadline: Instant,
     ) -> Result<Chunk, BlobError> {
+        self.write_with_priority(owner, data, Priority::Foreground, deadline).await
+    }
+
+    pub(crate) async fn write_with_priority(
+        &self,
+        owner: &ChunkOwner,
+        data: Payload,
+        priority: Priority,
+        deadline: Instant,
+    ) -> Result<Chunk, BlobError> {
         let topology = self.topology.load_full();
         let mut layout = topology.choose_layout(data.len());
-        let mut excluded_disks = Vec::new();
+        let (mut excluded_disks, mut has_reconnected) = (ExcludedDisks::default(), false);
         loop {
             let write = ChunkWrite {
                 client: self,
                 topology: &topology,
                 owner,
                 fragments: &encode_chunk(data.clone(), layout),
-                priority: Priority::Foreground,
+                priority,
                 deadline,
-                placement_seed: self.seeds.draw_seed(self.client.environment(), layout, data.len()),
+                placement_seed: self.seeds.find_shared_seed(
+                    self.client.environment(),
+                    layout,
+                    data.len(),
+                ),
                 kept_disks: &[],
                 excluded_disks: &mut excluded_disks,
                 can_narrow: layout.data_count > 1,
@@ -65,6 +86,15 @@ impl BlobClient {
             match write.append_fragments().await {
                 Err(BlobError::TooFewDomains { .. }) if layout.data_count > 1 => {
                     layout.data_count -= 1
+                }
+                // In a rolling restart, the previous node may be back before its connection is.
+                Err(BlobError::TooFewDomains { .. })
+                    if excluded_disks.has_connection_failure
+                        && !has_reconnected
+                        && Instant::now() + RECONNECT_DELAY < deadline =>
+                {
+                    sleep(RECONNECT_DELAY).await;
+                    (excluded_disks, has_reconnected) = (ExcludedDisks::default(), true);
                 }
                 result => {
                     return Ok(Chunk { length: data.len() as u32, layout, locations: result? });
@@ -93,6 +123,7 @@ impl ChunkWrite<'_> {
         let mut appends = Appends {
             chooser: DiskChooser::new(
                 self.topology,
+                client.client.environment(),
                 self.placement_seed,
                 policy.get_median_us(),
                 self.kept_disks,
@@ -146,7 +177,7 @@ impl<'a> Appends<'a> {
             .collect();
         let is_eligible = |disk: &DiskTarget| {
             !occupied_domains.contains(&disk.domain_index)
-                && !self.write.excluded_disks.contains(&disk.disk_id)
+                && !self.write.excluded_disks.disk_ids.contains(&disk.disk_id)
         };
         let fragment_count = self.synced.len() + self.write.kept_disks.len();
         self.chooser
@@ -172,7 +203,11 @@ impl<'a> Appends<'a> {
         disk: &DiskTarget,
         error: FragmentError,
     ) -> Result<(), BlobError> {
-        self.write.excluded_disks.push(disk.disk_id);
+        self.write.excluded_disks.disk_ids.push(disk.disk_id);
+        self.write.excluded_disks.has_connection_failure |= matches!(
+            error,
+            FragmentError::Rpc(RpcError::Unreachable { .. } | RpcError::Disconnected { .. })
+        );
         if self.in_flight.iter().any(|(other_slot, _)| other_slot == slot) {
             return Ok(());
         }

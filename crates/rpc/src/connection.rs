@@ -29,7 +29,7 @@ use crate::{ClusterSecret, Lane, Method, RpcError};
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PINGS: u32 = 3;
 /// For this long after a failure, calls fail at once instead of reconnecting.
-const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+pub const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// Small, because a response payload may stay referenced until a slow client has downloaded it.
 const READ_AHEAD_LENGTH: usize = 12 << 10;
 

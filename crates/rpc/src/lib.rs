@@ -14,7 +14,7 @@ mod server;
 mod socket;
 
 pub use client::Client;
-pub use connection::CallResult;
+pub use connection::{CallResult, RECONNECT_DELAY};
 pub use frame::find_frame_length;
 pub use handshake::ClusterSecret;
 use serde::Serialize;

@@ -20,8 +20,10 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::DuplexStream;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 struct TestHost {
+    refuses_until: Mutex<Instant>,
     random: Mutex<StdRng>,
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<DuplexStream>>>,
 }
@@ -45,6 +47,9 @@ impl System for TestHost {
 #[async_trait]
 impl Network for TestHost {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        if Instant::now() < *self.refuses_until.lock() {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         let (client, server) = tokio::io::duplex(1 << 20);
         self.listeners.lock()[address].send(server).unwrap();
         Ok(Box::new(client))
@@ -131,13 +136,18 @@ pub struct TestCluster {
     pub nodes: Vec<Arc<Mutex<TestNode>>>,
     maps: watch::Sender<Arc<ClusterMap>>,
     client: Client,
+    host: Arc<TestHost>,
 }
 
 impl TestCluster {
     pub async fn start(node_count: usize) -> Self {
         let random = Mutex::new(StdRng::seed_from_u64(1));
-        let host = Arc::new(TestHost { random, listeners: Mutex::default() });
-        let environment = Environment { network: host.clone(), system: host };
+        let host = Arc::new(TestHost {
+            refuses_until: Instant::now().into(),
+            random,
+            listeners: Mutex::default(),
+        });
+        let environment = Environment { network: host.clone(), system: host.clone() };
         let client = Client::new(environment.clone(), ClusterSecret::generate(&environment));
         let (maps, receiver) = watch::channel(Arc::new(ClusterMap::new(ClusterSettings {
             region: String::new(),
@@ -149,7 +159,7 @@ impl TestCluster {
             shard: Default::default(),
         })));
         let blobs = BlobClient::start(client.clone(), receiver);
-        let mut cluster = Self { blobs, nodes: Vec::new(), maps, client };
+        let mut cluster = Self { blobs, nodes: Vec::new(), maps, client, host };
         for _ in 0..node_count {
             cluster.add_node().await;
         }
@@ -184,6 +194,10 @@ impl TestCluster {
     pub async fn update_map(&self, update: impl FnOnce(&mut ClusterMap)) {
         self.maps.send_modify(|map| update(Arc::make_mut(map)));
         tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+
+    pub fn refuse_connections(&self, duration: Duration) {
+        *self.host.refuses_until.lock() = Instant::now() + duration;
     }
 
     pub fn lock_node(&self, location: Location) -> parking_lot::MutexGuard<'_, TestNode> {

@@ -235,16 +235,41 @@ async fn in_a_large_cluster_load_is_even_and_a_node_shares_chunks_with_few_other
 #[tokio::test(start_paused = true)]
 async fn short_replicas_share_disks_within_a_period_and_spread_over_time() {
     let (cluster, mut writes) = (TestCluster::start(8).await, Vec::new());
-    for _ in 0..8000 {
+    for index in 0..24_000 {
         let blobs = cluster.blobs.clone();
         writes.push(tokio::spawn(async move {
             list_disks(&write_chunk(&blobs, REPLICATED_LENGTH).await.unwrap())
         }));
-        sleep(Duration::from_millis(1)).await;
+        if index % 3 == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
     }
     let disk_sets = futures::future::try_join_all(writes).await.unwrap();
     let repeat_count = disk_sets.windows(2).filter(|pair| pair[0] == pair[1]).count();
-    assert!(repeat_count > 6000, "repeat_count={repeat_count}");
+    assert!(repeat_count > 18_000, "repeat_count={repeat_count}");
     let counts = cluster.take_append_counts();
-    assert!(counts.iter().all(|count| (2550..3450).contains(count)), "{counts:?}");
+    assert!(counts.iter().all(|count| (7650..10_350).contains(count)), "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_without_enough_connections_reconnects_once() {
+    for (outage_ms, should_succeed) in [(10, true), (200, false)] {
+        let cluster = TestCluster::start(3).await;
+        cluster.refuse_connections(Duration::from_millis(outage_ms));
+        let result = write_chunk(&cluster.blobs, REPLICATED_LENGTH).await;
+        assert_eq!(result.is_ok(), should_succeed, "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reencoding_keeps_the_bytes_and_uses_the_current_layout() {
+    let mut cluster = TestCluster::start(5).await;
+    let chunk = write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap();
+    cluster.add_node().await;
+    cluster.add_node().await;
+    cluster.update_map(|_| ()).await;
+    let reencoded = cluster.blobs.reencode_chunk(&OWNER, &chunk, start_deadline()).await.unwrap();
+    assert_eq!((chunk.layout.data_count, reencoded.layout.data_count), (2, 4));
+    assert_eq!(reencoded.length, chunk.length);
+    assert_readable(&cluster.blobs, &reencoded, 0..CODED_LENGTH).await;
 }
