@@ -17,6 +17,6 @@ file before any other, so the old binary refuses the directory. That rules out a
 
 A Debian 12 guest in QEMU followed `docs/deployment.md` with one node of each role, on a non-loopback
 address with HTTPS on port 443. An object was written and read after the first start, after each role's
-upgrade, after SIGKILL of all three units, and after a disk was unmounted and mounted again. Two defects
-were found in the packaging: it left the units' links behind, and the documents linked to monitoring files
-that were not installed.
+upgrade, after SIGKILL of all three units, after a disk was unmounted and mounted again, and after a reboot.
+Two defects were found in the packaging: nothing removed the units' links, and the documents linked to
+monitoring files that were not installed.
