@@ -91,6 +91,10 @@ which could hide such a defect in any seed with a wipe. It now unblocks only a r
 damaged peer without a copy, while the other voters are no majority. Seeds 20,000 to 21,999 passed with that
 and the fix, and declared 5,076 replicas intact.
 
+Seed 700150 on 1686763 then failed on such a double fault: of four voters, one was wiped and one restarted.
+The operator had counted the majority among the restarted replica's three outdated voters. It now uses the
+latest membership that any replica reports.
+
 **A fault that aims at the defect did not find it.** `PowerLossDuringMove` drains an index node, stalls the
 syncs and cuts the power. With the fix reverted, 600 seeds still passed. Only the directed tests and the
 model guard those interleavings.

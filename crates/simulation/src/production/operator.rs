@@ -47,9 +47,11 @@ fn is_blocked_by_double_fault(
     };
     let can_vote =
         |peer: &&ReplicaStatus| matches!(peer.waiting_for, None | Some(WaitReason::Leader));
+    // The restarted replica may lack the commit of the latest membership.
+    let peers = statuses.iter().filter_map(|status| find_peer(&status.node_id));
+    let voters = &peers.max_by_key(|peer| peer.membership_index).unwrap_or(replica).voters;
     node_ids.iter().any(|node_id| !intact_ids.contains(node_id) && find_peer(node_id).is_none())
-        && replica.voters.iter().filter_map(find_peer).filter(can_vote).count()
-            <= replica.voters.len() / 2
+        && voters.iter().filter_map(find_peer).filter(can_vote).count() <= voters.len() / 2
 }
 
 pub struct Operator(pub Node);
