@@ -100,6 +100,24 @@ impl Connection {
         })
     }
 
+    /// Runs `wait`, and meanwhile frees the kernel's buffers of a body that will not be read.
+    pub async fn discard_body_during(&mut self, wait: impl Future<Output = ()>) {
+        let State { input, unread_body, .. } = self.0.get_mut();
+        let discard = async {
+            if let UnreadBody::Length(length @ ..=MAX_DISCARDED_BODY_LENGTH) = unread_body
+                && discard_bytes(input, length).await.is_err()
+            {
+                *unread_body = UnreadBody::Failed;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = wait => {}
+            () = discard => {}
+        }
+    }
+
     /// Returns whether the connection can take another request. If not, it must be closed.
     pub fn send_response(
         &mut self,
@@ -119,7 +137,7 @@ impl Connection {
             encode_response(response, state.is_head_request, unread_length.is_none());
         async move {
             write_response(&mut state.input, head, body).await?;
-            discard_bytes(&mut state.input, unread_length.unwrap_or(0)).await?;
+            discard_bytes(&mut state.input, &mut unread_length.unwrap_or(0)).await?;
             Ok(unread_length.is_some())
         }
     }
@@ -137,7 +155,8 @@ impl Connection {
             })
         };
         poll_fn(shut_down).await?;
-        discard_bytes(&mut input, u64::MAX).await
+        let mut length = u64::MAX;
+        discard_bytes(&mut input, &mut length).await
     }
 }
 
@@ -146,16 +165,16 @@ async fn extend_input(input: &mut Input, kind: WaitKind) -> bool {
     matches!(poll_fn(|context| input.poll_wait(kind, context, Input::poll_fill)).await, Ok(1..))
 }
 
-/// Drops `length` bytes, or fewer if the stream ends.
-async fn discard_bytes(input: &mut Input, mut length: u64) -> io::Result<()> {
-    length -= input.consume_bytes(length) as u64;
-    while length > 0 {
+/// Drops `length` bytes, or fewer if the stream ends, and subtracts them as it goes.
+async fn discard_bytes(input: &mut Input, length: &mut u64) -> io::Result<()> {
+    *length -= input.consume_bytes(*length) as u64;
+    while *length > 0 {
         let discard = |transport: &mut Transport, context: &mut Context| {
-            transport.poll_discard(context, length)
+            transport.poll_discard(context, *length)
         };
         match poll_fn(|context| input.poll_transport(WaitKind::Discard, context, discard)).await? {
             0 => break,
-            discarded_length => length -= discarded_length as u64,
+            discarded_length => *length -= discarded_length as u64,
         }
     }
     input.end_wait();

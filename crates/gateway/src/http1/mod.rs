@@ -22,5 +22,5 @@ pub use connection::{Connection, RequestBody};
 pub use head::{HeadError, MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 pub use response::{Response, ResponseBody};
 pub use slots::{Slot, SlotTable, WaitKind};
-pub use socket::ClientSocket;
+pub use socket::{ClientListener, ClientSocket};
 pub use transport::Transport;

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,7 +64,15 @@ impl SlotTable {
 
     /// Waits in arrival order.
     pub async fn acquire_slot(self: &Arc<Self>) -> Slot {
-        self.permits.acquire().await.expect("the semaphore is never closed").forget();
+        self.take_slot(self.permits.acquire().await.expect("the semaphore is never closed"))
+    }
+
+    pub fn try_acquire_slot(self: &Arc<Self>) -> Option<Slot> {
+        Some(self.take_slot(self.permits.try_acquire().ok()?))
+    }
+
+    fn take_slot(self: &Arc<Self>, permit: SemaphorePermit) -> Slot {
+        permit.forget();
         let index = self.free_indexes.lock().pop().expect("a permit implies a free index");
         Slot { table: self.clone(), index, is_waiting: false }
     }

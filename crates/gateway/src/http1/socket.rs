@@ -7,10 +7,29 @@ use std::task::{Context, Poll, ready};
 
 use groupstore_runtime::get_worker_index;
 use rustix::net::{RecvFlags, recv};
+use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
+
+/// Unlike Tokio's listener, it leaves registering a socket to the worker that serves it.
+pub struct ClientListener(AsyncFd<std::net::TcpListener>);
+
+impl ClientListener {
+    pub fn new(listener: TcpListener) -> io::Result<Self> {
+        let listener = listener.into_std()?;
+        // SAFETY: `listener` owns its descriptor, and is never replaced.
+        Ok(Self(unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }?))
+    }
+
+    pub async fn accept_socket(&self) -> io::Result<ClientSocket> {
+        let (stream, _) = self.0.async_io(Interest::READABLE, |listener| listener.accept()).await?;
+        Ok(ClientSocket { accepted: Some(stream), stream: None, worker_index: 0 })
+    }
+}
 
 pub struct ClientSocket {
+    /// Becomes `stream` at the first use.
+    accepted: Option<std::net::TcpStream>,
     /// `None` after a failed registration.
     stream: Option<TcpStream>,
     /// The worker whose reactor has `stream`.
@@ -18,17 +37,17 @@ pub struct ClientSocket {
 }
 
 impl ClientSocket {
-    pub fn new(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        Ok(Self { stream: Some(stream), worker_index: get_worker_index() })
-    }
-
     /// Returns the stream, registered with the calling worker.
     pub(super) fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if std::mem::replace(&mut self.worker_index, get_worker_index()) != self.worker_index
             && let Some(stream) = self.stream.take()
         {
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+        }
+        if let Some(stream) = self.accepted.take() {
+            stream.set_nonblocking(true)?;
+            stream.set_nodelay(true)?;
+            self.stream = Some(TcpStream::from_std(stream)?);
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
     }

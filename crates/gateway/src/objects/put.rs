@@ -8,9 +8,9 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
+use groupstore_index::IndexClient;
 use groupstore_index::protocol::Command;
 use groupstore_index::rows::{BlobExtent, Content};
-use groupstore_index::{IndexClient, get_shard_group_id};
 use groupstore_runtime::{observe_stage, warn_rate_limited};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, ShardId};
 use tokio::time::Instant;
@@ -49,14 +49,9 @@ impl ObjectStore {
         size: u64,
         body: &mut impl ReadBody<Error = E>,
     ) -> Result<StoredBody, E> {
-        let mut reader = ChunkReader::new(body, size, self);
         let shard_id = self.index.find_shard(object);
-        reader.check_memory()?;
-        if self.admission.should_refuse(|| shard_id)
-            || self.index.groups().is_overloaded(get_shard_group_id(shard_id))
-        {
-            return Err(GatewayError::Overloaded.into());
-        }
+        let mut reader = ChunkReader::new(body, size, self, shard_id);
+        reader.check_admission()?;
         let blob_id = BlobId(self.environment.generate_bytes());
         if size > self.chunk_length.into() {
             let extent = BlobExtent { blob_id, size, chunk_length: self.chunk_length };

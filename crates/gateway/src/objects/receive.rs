@@ -7,7 +7,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use groupstore_index::get_shard_group_id;
 use groupstore_runtime::observe_stage;
+use groupstore_types::ShardId;
 use tokio::time::{Instant, timeout_at};
 
 use super::deadline::{extend_deadline, restart_timeout};
@@ -60,20 +62,31 @@ pub struct ChunkReader<'a, B> {
     body: &'a mut B,
     pool: &'a MemoryPool,
     store: &'a ObjectStore,
+    shard_id: ShardId,
     size: u64,
     unread_size: u64,
 }
 
 impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
-    pub fn new(body: &'a mut B, size: u64, store: &'a ObjectStore) -> Self {
-        Self { body, pool: store.upload_memory.select_pool(size), store, size, unread_size: size }
+    pub fn new(body: &'a mut B, size: u64, store: &'a ObjectStore, shard_id: ShardId) -> Self {
+        Self {
+            body,
+            pool: store.upload_memory.select_pool(size),
+            store,
+            shard_id,
+            size,
+            unread_size: size,
+        }
     }
 
-    /// Fails if the next chunk would wait for memory and should not.
-    pub fn check_memory(&self) -> Result<(), GatewayError> {
+    /// Runs on the head, and again on the first bytes: any number of bodies can be on their way.
+    pub fn check_admission(&self) -> Result<(), GatewayError> {
         let length = self.get_next_chunk_length();
-        let is_admitted = self.pool.can_reserve(length)
+        let has_memory = self.pool.can_reserve(length)
             || self.pool.can_queue(length) && !self.store.admission.is_cluster_busy();
+        let is_admitted = has_memory
+            && !self.store.admission.should_refuse(|| self.shard_id)
+            && !self.store.index.groups().is_overloaded(get_shard_group_id(self.shard_id));
         is_admitted.then_some(()).ok_or(GatewayError::Overloaded)
     }
 
@@ -92,6 +105,9 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         let mut data = Vec::with_capacity(unreserved_length);
         while data.len() < unreserved_length {
             self.extend_buffer(&mut data, unreserved_length).await?;
+        }
+        if self.unread_size == self.size {
+            self.check_admission()?;
         }
         let reservation_timeout = RESERVATION_TIMEOUT.min(get_deadline() - start);
         let (reservation, mut deducted_duration) = match data.len() < length {
@@ -122,9 +138,6 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         length: usize,
         timeout: Duration,
     ) -> Result<(Reservation, Duration), B::Error> {
-        if self.unread_size == self.size {
-            self.check_memory()?;
-        }
         let wait_start = Instant::now();
         let reservation = self.pool.reserve_bytes(length, wait_start + timeout).await?;
         let (wait_duration, mut monitor) = (wait_start.elapsed(), ProgressMonitor::new(self.pool));

@@ -21,9 +21,6 @@ const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 /// A random delay keeps refused clients from returning together. An SDK's two retries end within
 /// 2 s of an overload, and so do not prolong it.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 250..750;
-/// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than
-/// this bounds the CPU time that each connection can take from admitted requests.
-const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
 
 struct TransferCounters {
     succeeded: IntCounter,
@@ -103,11 +100,8 @@ impl Handler {
             _ if status == StatusCode::INTERNAL_SERVER_ERROR => self.server_errors.inc(),
             _ => {}
         }
-        match status {
-            StatusCode::SERVICE_UNAVAILABLE => {
-                self.objects.hold_refusal(start + MIN_REFUSAL_LATENCY).await
-            }
-            _ => observe_stage!("gateway_request", start),
+        if status != StatusCode::SERVICE_UNAVAILABLE {
+            observe_stage!("gateway_request", start);
         }
         self.finish_response(response, request_id)
     }

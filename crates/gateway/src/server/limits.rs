@@ -58,6 +58,10 @@ impl ConnectionLimits {
         }
     }
 
+    pub fn try_admit_connection(&self) -> Option<Slot> {
+        self.slots.try_acquire_slot()
+    }
+
     pub async fn admit_connection(&self) -> Admission<'_> {
         let permit = self.overflow_permits.try_acquire().ok();
         let (slot_timeout, refusal_timeout) =

@@ -12,17 +12,21 @@ use std::time::Duration;
 
 use groupstore_runtime::{Stream, warn_rate_limited};
 use handler::Handler;
+use http::StatusCode;
 use limits::{Admission, ConnectionLimits};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 use workers::Workers;
 
-use crate::http1::{ClientSocket, Connection, Transport};
+use crate::http1::{ClientListener, ClientSocket, Connection, Slot, Transport};
 use crate::objects::ObjectStore;
 use crate::s3;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than
+/// this bounds the CPU time that each connection can take from admitted requests.
+const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Adds TLS to an accepted stream.
@@ -57,6 +61,7 @@ pub async fn serve_s3(
     service: s3::Service,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
+    let listener = ClientListener::new(options.listener)?;
     let server = Arc::new(Server {
         handler: Handler::new(objects, service),
         limits: ConnectionLimits::new(options.connection_memory_bytes),
@@ -67,7 +72,7 @@ pub async fn serve_s3(
         tokio::select! {
             biased;
             () = server.limits.announce_shutdown(shutdown) => {}
-            () = server.accept_connections(options.listener) => {}
+            () = server.accept_connections(listener) => {}
         }
         if timeout(DRAIN_TIMEOUT, server.limits.drain_connections()).await.is_err() {
             tracing::warn!("aborting the requests that are still running after {DRAIN_TIMEOUT:?}");
@@ -83,10 +88,13 @@ pub async fn serve_s3(
 }
 
 impl Server {
-    async fn accept_connections(self: &Arc<Self>, listener: TcpListener) {
+    async fn accept_connections(self: &Arc<Self>, listener: ClientListener) {
         for number in 0.. {
-            match listener.accept().await.and_then(|(stream, _)| ClientSocket::new(stream)) {
-                Ok(socket) => drop(tokio::spawn(self.clone().admit_connection(socket, number))),
+            match listener.accept_socket().await {
+                Ok(socket) => match self.limits.try_admit_connection() {
+                    Some(slot) => self.start_client(socket, slot, number, Duration::ZERO),
+                    None => drop(tokio::spawn(self.clone().admit_connection(socket, number))),
+                },
                 Err(error) => {
                     warn_rate_limited!(%error, "cannot accept an HTTP connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
@@ -97,22 +105,10 @@ impl Server {
 
     async fn admit_connection(self: Arc<Self>, socket: ClientSocket, number: usize) {
         let start = Instant::now();
-        let admission = self.limits.admit_connection().await;
-        let transport = match &self.wrap_stream {
-            Some(wrap_stream) => Transport::Wrapped(wrap_stream(Box::new(socket))),
-            None => Transport::Plain(socket),
-        };
-        match admission {
-            Admission::Admitted(slot) => {
-                let connection = Connection::new(transport, Some(slot));
-                let worker = self.workers.find_other_worker(number).expect("no worker accepts");
-                self.spawn_client(
-                    worker,
-                    Client { connection, number, queue_delay: start.elapsed() },
-                );
-            }
-            Admission::Refused { timeout: refusal_timeout, .. } => {
-                let mut connection = Connection::new(transport, None);
+        match self.limits.admit_connection().await {
+            Admission::Admitted(slot) => self.start_client(socket, slot, number, start.elapsed()),
+            Admission::Refused { timeout: refusal_timeout, _permit } => {
+                let mut connection = self.open_connection(socket, None);
                 let refuse = async {
                     connection.send_response(self.handler.refuse_connection(), true).await?;
                     connection.close().await
@@ -120,6 +116,26 @@ impl Server {
                 drop(timeout(refusal_timeout, Box::pin(refuse)).await);
             }
         }
+    }
+
+    fn open_connection(&self, socket: ClientSocket, slot: Option<Slot>) -> Connection {
+        let transport = match &self.wrap_stream {
+            Some(wrap_stream) => Transport::Wrapped(wrap_stream(Box::new(socket))),
+            None => Transport::Plain(socket),
+        };
+        Connection::new(transport, slot)
+    }
+
+    fn start_client(
+        self: &Arc<Self>,
+        socket: ClientSocket,
+        slot: Slot,
+        number: usize,
+        queue_delay: Duration,
+    ) {
+        let connection = self.open_connection(socket, Some(slot));
+        let worker = self.workers.find_other_worker(number).expect("no worker accepts");
+        self.spawn_client(worker, Client { connection, number, queue_delay });
     }
 
     fn spawn_client(self: &Arc<Self>, worker: &Handle, client: Client) {
@@ -144,6 +160,7 @@ impl Server {
     /// Returns whether the connection can take another request.
     async fn serve_request(&self, client: &mut Client) -> io::Result<bool> {
         let Client { connection, queue_delay, .. } = client;
+        let start = Instant::now();
         let response = match connection.read_head().await {
             Ok(Some(ref mut head)) => {
                 let (body, queue_delay) = (connection.open_body(), std::mem::take(queue_delay));
@@ -154,6 +171,10 @@ impl Server {
             Ok(None) => return Ok(false),
             Err(error) => self.handler.refuse_head(error),
         };
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            let hold = self.handler.objects.hold_refusal(start + MIN_REFUSAL_LATENCY);
+            connection.discard_body_during(hold).await;
+        }
         connection.send_response(response, self.limits.should_close_connections()).await
     }
 }

@@ -33,7 +33,9 @@ impl Workers {
     /// The threads run until the process exits.
     pub fn start(count: NonZeroUsize) -> io::Result<Self> {
         let start_worker = |worker_index| {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            // New connections arrive in the global queue, which by default gets 1 of 31 polls.
+            let runtime =
+                Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
             let handle = runtime.handle().clone();
             std::thread::Builder::new().name(format!("s3-{worker_index}")).spawn(move || {
                 set_worker_index(worker_index);
