@@ -31,5 +31,6 @@ def test_unknown_bucket_operation_keeps_the_bucket(cluster, writer, bucket):
 
 
 def test_custom_parameters_are_ignored(cluster, bucket):
-    assert send_raw_request(cluster, "PUT", f"/{bucket}/photo?x-user=1", b"new")[0] == 200
+    path = f"/{bucket}/photo?Cache-Control=private&x-user=1"
+    assert send_raw_request(cluster, "PUT", path, b"new")[0] == 200
     assert send_raw_request(cluster, "GET", f"/{bucket}/photo?version=2") == (200, b"new")

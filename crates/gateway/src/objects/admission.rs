@@ -5,6 +5,8 @@
 //! throughput times the target latency (Little's law), which keeps the bottleneck busy, wherever it
 //! is, and its queue at the target. Time spent waiting for a client is not counted.
 //!
+//! It applies only while [`MIN_CLIENT_COUNT`] clients wait, for their PUT or for a refusal.
+//!
 //! The limit falls below [`MIN_LIMIT`] only after most appends have timed out: disks that slow
 //! would otherwise write nothing but fragments that are about to expire.
 //!

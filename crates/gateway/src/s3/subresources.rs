@@ -10,16 +10,10 @@ use s3s::{S3Result, s3_error};
 
 use super::query::list_parameters;
 
-/// These select no operation, and neither do the parameters that start with `x-`.
-const NEUTRAL_PARAMETERS: [&str; 7] = [
-    "awsaccesskeyid",
-    "content-md5",
-    "content-type",
-    "expires",
-    "idempotency-key",
-    "signature",
-    "versionid",
-];
+/// These select no operation. Some SDKs copy content headers into a presigned URL.
+const NEUTRAL_PARAMETERS: [&str; 6] =
+    ["awsaccesskeyid", "cache-control", "expires", "idempotency-key", "signature", "versionid"];
+const NEUTRAL_PREFIXES: [&str; 2] = ["content-", "x-"];
 /// Reads ignore unknown parameters, such as cache busters, except these.
 const UNSUPPORTED_READS: [&str; 8] = [
     "abac",
@@ -51,7 +45,8 @@ pub fn check_subresources(head: &Parts, path: &S3Path) -> S3Result {
         match is_read {
             true => UNSUPPORTED_READS.contains(&name),
             false => {
-                !lowercase_name.starts_with("x-") && !NEUTRAL_PARAMETERS.contains(&&*lowercase_name)
+                !NEUTRAL_PREFIXES.iter().any(|prefix| lowercase_name.starts_with(prefix))
+                    && !NEUTRAL_PARAMETERS.contains(&&*lowercase_name)
             }
         }
     };
