@@ -26,6 +26,8 @@ const EVICTION_TIMEOUT: Duration = Duration::from_millis(350);
 const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a refused client has to read the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replaces it beyond twice the limit, where only the rate of accepts bounds the connections.
+const OVERFLOW_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At shutdown, busy clients get this long to see `Connection: close` before idle connections are
 /// closed, which could race with their next request.
 const CLOSE_NOTICE_DURATION: Duration = Duration::from_millis(500);
@@ -64,8 +66,11 @@ impl ConnectionLimits {
 
     pub async fn admit_connection(&self) -> Admission<'_> {
         let permit = self.overflow_permits.try_acquire().ok();
-        let (slot_timeout, refusal_timeout) =
-            if permit.is_some() { (SLOT_TIMEOUT, REFUSAL_TIMEOUT) } else { Default::default() };
+        let (slot_timeout, refusal_timeout) = if permit.is_some() {
+            (SLOT_TIMEOUT, REFUSAL_TIMEOUT)
+        } else {
+            (Duration::ZERO, OVERFLOW_REFUSAL_TIMEOUT)
+        };
         self.waiting_count.fetch_add(1, Relaxed);
         let slot = timeout(slot_timeout, self.slots.acquire_slot()).await;
         self.waiting_count.fetch_sub(1, Relaxed);

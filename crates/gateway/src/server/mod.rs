@@ -110,6 +110,8 @@ impl Server {
             Admission::Refused { timeout: refusal_timeout, _permit } => {
                 let mut connection = self.open_connection(socket, None);
                 let refuse = async {
+                    // A client treats a response that precedes its request as a protocol error.
+                    connection.wait_for_request().await;
                     connection.send_response(self.handler.refuse_connection(), true).await?;
                     connection.close().await
                 };
