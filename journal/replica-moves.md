@@ -22,3 +22,10 @@ Joint consensus was not tried: its joint phase also needs A and B. For a reachab
 stays promote, then remove. A rebalancing move pauses while any voter of its group is unreachable.
 Any move pauses while a member is unreachable but not yet marked down. Without that, a drain removed a
 healthy voter and kept a wiped one, which stalled 5 of about 2,000 seeds.
+
+## A replica that moves back
+
+Simulation seed 33491 on 7137bf3 cancelled a drain just after a voter's removal. One pass of the controller
+then added that node as a learner, and destroyed its former replica on the same outdated status. The replica
+had acknowledged entries in between, so it was promoted while empty. A power loss before its snapshot
+blocked the group. A node now becomes a learner only once it reports no replica of the group.

@@ -76,10 +76,14 @@ impl ControllerService {
         let reachable = statuses.iter().map(|status| status.node_id).collect();
         let steps = Planner::new(&map, reachable, map.list_down_nodes().filter(is_dead).collect())
             .plan_steps(&groups);
-        join_all(
-            steps.iter().map(|(group_id, step)| self.run_step(&map, leaders[group_id], *step)),
-        )
-        .await;
+        // A former replica would catch up as the learner, and could be promoted once it is destroyed.
+        let has_former_replica = |group_id: RaftGroupId, step: Step| {
+            let nodes = statuses.iter().filter(|node| step == Step::AddLearner(node.node_id));
+            nodes.flat_map(|node| &node.replicas).any(|replica| replica.group_id == group_id)
+        };
+        let ready_steps = steps.iter().filter(|(id, step)| !has_former_replica(**id, **step));
+        join_all(ready_steps.map(|(group_id, step)| self.run_step(&map, leaders[group_id], *step)))
+            .await;
         join_all(
             statuses.iter().map(|status| self.destroy_former_replicas(&map, status, &leaders)),
         )
