@@ -42,7 +42,7 @@ impl RocksStore {
         let memtable_bytes = MAX_MEMTABLE_BYTES.min(memory_bytes / 2 / MAX_MEMTABLE_COUNT);
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&cache);
-        // Each insert probes about ten filters, and each false positive is a disk read. Above
+        // Each insert probes about six filters, and each false positive is a disk read. Above
         // level 0, Ribbon filters give the rate of a 15-bit Bloom filter in about 11 bits.
         table.set_hybrid_ribbon_filter(15.0, 1);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);

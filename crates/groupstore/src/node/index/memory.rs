@@ -28,11 +28,11 @@ impl MemoryBudget {
         Self { total_bytes, pool_bytes, store_bytes: total_bytes - reserved_bytes }
     }
 
-    /// The store loses up to half of its memory as the process fills the budget's last eighth.
+    /// The store shrinks to a quarter of its memory as the process fills the budget's last quarter.
     fn compute_store_limit(self, resident_bytes: usize) -> usize {
         let free_bytes = self.total_bytes.saturating_sub(resident_bytes);
         let free_fraction = free_bytes as f64 / self.total_bytes as f64;
-        (self.store_bytes as f64 * (0.5 + 4.0 * free_fraction).min(1.0)) as usize
+        (self.store_bytes as f64 * (0.25 + 3.0 * free_fraction).min(1.0)) as usize
     }
 
     /// Compensates for memory that is not accounted for. Never returns unless `/proc` fails.
@@ -61,11 +61,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn store_limit_falls_to_half_within_the_last_eighth_of_the_budget() {
+    fn store_limit_falls_to_a_quarter_within_the_last_quarter_of_the_budget() {
         let budget = MemoryBudget::new(2048 << 20);
-        let limits_mib = [0, 1792, 1920, 2048, 4096]
+        let limits_mib = [0, 1536, 1792, 2048, 4096]
             .map(|resident_mib| budget.compute_store_limit(resident_mib << 20) >> 20);
-        assert_eq!(limits_mib, [1216, 1216, 912, 608, 608]);
+        assert_eq!(limits_mib, [1216, 1216, 760, 304, 304]);
     }
 
     #[test]
