@@ -91,3 +91,52 @@ above predate this change.
 With 1 ms syncs, a gibibyte of retained log holds millions of entries, and each kept 32 bytes for its
 term and position. Terms and file IDs are now run-length encoded, which leaves a 4-byte offset.
 Truncating by entry count was rejected, because a long snapshot transfer needs the log that follows it.
+
+## Pacing a busy node
+
+At 14,000 PUT/s almost every command had its own Raft entry and frames. The runtime thread took 63% of the index's
+CPU, the kernel 36%, and the memtable's skip list 9%. An idle cluster's three nodes already use 0.22 cores.
+
+| Option, 14,000 PUT/s | Index CPU, µs | PUT p50, ms |
+|---|---|---|
+| None | 118, 119 | 29.2, 29.3 |
+| Commands released every 1 ms | 111, 110 | 29.7, 29.7 |
+| Every 3 ms | 96, 96 | 30.6, 31.1 |
+
+So the timer that was removed above is back, with an interval that follows the load: none up to 2,560 commands per
+second and node, and 3 ms from 6,560. In three alternating runs at 28,000 PUT/s on six cores, it cut index CPU from
+61, 61, 60 µs to 51, 51, 52, and raised p50 from 31.6, 33.3, 32.3 ms to 33.3, 33.8, 33.5.
+
+Rejected, with one run each at 14,000 PUT/s against 99-105 µs and a p50 of 31-34 ms:
+
+- Sleeping before each poll of the sockets batches every hop. 0.3 ms gave 95 µs and 35 ms; 0.8 ms gave 81 µs and 39 ms.
+- Three blocking threads, for warmer caches, gave 105 µs. Memtables of 8 MiB gave 104.
+
+Flushes and compactions at the lowest CPU priority did not improve p99 at 28,000 PUT/s (108, 50, 48 ms against 45,
+48, 54).
+
+Not timed by themselves: the driver answers cached point lookups itself, apply caches a shard's settings, bucket
+and fence rows, followers apply after leaders, and a follower sends one acknowledgement per shard and sync.
+With these and the store's changes, against commit 0e23130 (which had LTO, unlike the new build), on six cores
+with 24-byte objects:
+
+| Index CPU, µs | Before | After |
+|---|---|---|
+| Per PUT at 20,000/s | 83, 80, 77 | 63, 68, 63 |
+| Per GET at 15,000/s, Zipf keys | 70, 70, 83 | 57, 52, 54 |
+
+The aim of 50 µs per PUT is reached only from about 28,000 PUT/s.
+
+## One hot shard, again
+
+On an 8-core virtual machine that also ran the clients, with 120,000 Zipf inserts/s offered:
+
+| Version | Completed per second | CPU, µs |
+|---|---|---|
+| Before the store's changes | 99,700, 102,800, 100,100 | 34-36 |
+| With them | 105,300, 104,400, 107,700 | 32-33 |
+| **With pacing too** | 108,000, 111,800, 108,000 | 31 |
+| With a large entry's lookups on four threads (d1944a9) | 104,100, 103,400, 103,200 | 38-39 |
+
+The last row alternated with three more runs of the third, which gave 108,300-111,200, and was removed. The
+target of 120,000 is still missed: one thread applies a shard, with two lookups and two inserts per overwrite.

@@ -42,6 +42,18 @@ The slow disk is almost invisible because committed entries are applied without 
 A node that only follows (one shard, 8,000 PUT/s on 8 shared cores, one run per fault) cost less: no
 failed PUT, and p99 at most 52 ms in every second.
 
+## Leadership under saturation
+
+Saturated nodes stall in turn. A follower's peak delay halved in two seconds, so it looked healthy whenever the
+leader stalled, and leadership circulated. A replica now counts its recent stalls, with a half-life of two
+minutes, and its peak decays more slowly by the square of that count, up to 36-fold. One stall changes nothing.
+The price is that a stuck leader whose followers also stall is replaced later: within 3 s in the unit test, whose
+followers stall for a second every half minute.
+
+In 22 minutes at about 120,000 PUT/s, while the index grew to 150 million entries (`index-store.md`), the 33
+groups had 5 transfers in all. The index was also faster than in the run that showed the problem, so that run does
+not isolate this change. The tests in `health.rs` cover replicas that stall in turn.
+
 ## Log truncation
 
 A review found three faults in the first version. An uncommitted entry of a shard without a quorum pinned

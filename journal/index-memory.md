@@ -1,0 +1,43 @@
+# An index node's memory
+
+## Problem
+
+`--memory-budget` only sized the block cache, as the budget less an estimated 768 MiB. A node with
+1,152 MiB had peaked at 1.3-1.5 GB. Each shard could hold 8 MiB of commands, 8 of queries and 8 of log
+entries, so the estimate was wrong for 32 backlogged shards and far off for 256. Memtables and unsent
+frames were outside it too, and a queued command kept its connection's whole read buffer allocated.
+
+## Design
+
+- **Pools.** Commands, queries and cached log entries each have a pool of 1/32 of the budget. A shard may
+  hold no more than its pool has free, so backlogged shards always leave some for the others. Fixed shares
+  were rejected: with 256 shards, one hot shard would get 256 KiB.
+- **Followers.** Unsent frames have the same limit, divided among the peers. Beyond it, a leader drops
+  appends, and Raft sends them again. Applied entries stay cached only while a follower lacks them, within
+  a quarter of their pool. The longer log retention for a lagging follower ends when the entries' file
+  offsets would fill a pool.
+- **One cache** holds memtables, filters, indexes and data blocks.
+- **Feedback.** The node reads its resident size every 100 ms, and shrinks that cache as it nears the budget.
+
+## Why accounting was not enough
+
+With a 628 MiB cache, `store_load` alone reached 780-940 MiB, and a whole node about 400 MiB more than its
+cache. RocksDB does not charge the allocator's rounding, and the allocator cannot free a page while one
+cached block lives in it. Four nodes with a budget of 1,152 MiB, at about 120,000 PUT/s:
+
+| Configuration | Load | Peak resident MiB |
+|---|---|--:|
+| 8 KiB data blocks, 16 KiB filters and indexes; feedback in the last eighth | 23 minutes, most with a reclamation audit | 1,109-1,137 |
+| All blocks 8 KiB | 6 minutes | 1,051, 1,058 |
+| The same without transparent huge pages | 6 minutes | 1,024, 1,037 |
+| **All blocks 8 KiB; feedback in the last quarter** | 2 minutes | 930-941 |
+| | Then 24,000 clients, syncs of 200-1,000 ms on one node and later on all, and snapshots to a fifth node | 1,000-1,040 |
+
+In the first row the feedback had cut the cache to 400-480 MiB, and the resident size still did not fall.
+The likely cause is that filters displaced data blocks of another size class. The rows ran one after
+another for different times, so they suggest that gain without isolating it. Huge pages were a wrong guess:
+turning them off saved 25 MiB and cost 2-7% more CPU (65, 65, 69 µs per PUT against 61, 64, 66).
+
+The limit is not a hard one. A shrinking cache stops growth, but returns little memory, and RPC connections
+and the controller's state are only allowed for. `tests/faults/test_index_memory.py` checks the smallest
+budget, 384 MiB, with a paused follower, a slow one and stalled disks; its nodes peaked at 231-308 MiB.
