@@ -4,12 +4,13 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, is_running, wait_until
+from local_cluster import BINARY, LocalCluster, is_running, wait_until
 from s3_clients import create_client, read_object
 
 BUCKET = "photos"
@@ -57,6 +58,9 @@ class PopulatedCluster(LocalCluster):
         result = self.run_admin(*arguments)
         assert result.returncode == 0, result.stdout + result.stderr
         return result.stdout
+
+    def read_status(self):
+        return subprocess.check_output([BINARY, "status", f"--cluster={self.directory}"], text=True)
 
     def run_fsck(self):
         return json.loads(self.run_admin("fsck", "--read-data", "--json").stdout)
@@ -149,7 +153,9 @@ def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
         shutil.rmtree(directory)
         (tmp_path / "snapshot").rename(directory)
         cluster.restart_node(node)
-        wait_until(cluster.is_fully_redundant)
+        wait_until(lambda: "under verification" in cluster.read_status())
+        wait_until(lambda: "Healthy" in cluster.read_status())
+        assert cluster.is_fully_redundant()
         assert (
             0 < cluster.sum_metrics("storage")[REBUILT_METRIC] < cluster.run_fsck()["chunk_count"]
         )
@@ -167,6 +173,27 @@ def test_brief_restart_records_its_shutdown_and_rebuilds_nothing(tmp_path):
         cluster.restart_node(node)
         wait_until(cluster.is_fully_redundant)
         assert cluster.sum_metrics("storage")[REBUILT_METRIC] == 0
+
+
+def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_path):
+    def sum_allocated_bytes():
+        return sum(path.stat().st_blocks * 512 for path in tmp_path.rglob("*.group"))
+
+    with PopulatedCluster(tmp_path, 3) as cluster:
+        for index in range(1, 40, 4):
+            del cluster.bodies[f"first/{index}"]
+            cluster.client.delete_object(Bucket=BUCKET, Key=f"first/{index}")
+        cluster.check_admin("reclaim")
+        sparse_bytes = sum_allocated_bytes()
+        for path in tmp_path.rglob("*.group"):
+            with path.open("r+b") as file:
+                file.write(path.read_bytes())
+        zero_bytes = sum_allocated_bytes() - sparse_bytes
+        assert zero_bytes > 1 << 20
+        cluster.check_admin("reclaim")
+        assert sum_allocated_bytes() < sparse_bytes + zero_bytes / 4
+        assert cluster.is_fully_redundant()
+        cluster.verify_objects()
 
 
 @pytest.mark.parametrize("erasure_period", ["7d", "10s"])

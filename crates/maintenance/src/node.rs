@@ -17,7 +17,9 @@ use tokio::time::timeout;
 use crate::MaintenanceOptions;
 use crate::context::{Context, Result};
 use crate::disk::DiskWorker;
-use crate::protocol::{GetDiskProgress, ListErrors, ReportDamage, ReportDeadBytes, RequestPass};
+use crate::protocol::{
+    GetDiskProgress, ListErrors, ListUnreportedDisks, ReportDamage, ReportDeadBytes, RequestPass,
+};
 use crate::shard::supervise_shard;
 
 /// A stuck disk must not keep the process from exiting.
@@ -130,6 +132,10 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
     router.add_async_handler(state, |(context, workers), _: Request<ListErrors>| async move {
         let errors = workers.values().filter_map(|worker| worker.lock_table(&context).find_error());
         errors.chain(context.last_repair_error.lock().clone()).collect()
+    });
+    router.add_async_handler(state, |(_, workers), _: Request<ListUnreportedDisks>| async move {
+        let unreported = workers.iter().filter(|(_, worker)| !worker.is_restart_reported());
+        unreported.map(|(disk_id, _)| *disk_id).collect()
     });
     router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {
         if let Err(error) = context.repair_damage(request.message).await {

@@ -77,3 +77,13 @@ impl Method for ListErrors {
     const LANE: Lane = Lane::Control;
     type Response = Vec<String>;
 }
+
+/// Returns the disks that may have been rolled back, and that the shards do not know as suspects yet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListUnreportedDisks;
+
+impl Method for ListUnreportedDisks {
+    const ID: u16 = 0x0506;
+    const LANE: Lane = Lane::Control;
+    type Response = Vec<DiskId>;
+}

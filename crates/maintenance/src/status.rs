@@ -1,8 +1,8 @@
 //! What operators see and start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join_all, join3, try_join_all};
 use groupstore_controller::{ClusterMap, ControllerClient, NodeEntry, Role};
 use groupstore_index::maintenance::{Command, GroupRanges};
 use groupstore_storage::ScanMode;
@@ -12,7 +12,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::MaintenanceError;
 use crate::context::{MaintenanceIndex, Result, start_deadline};
-use crate::protocol::{DiskProgress, GetDiskProgress, ListErrors, RequestPass};
+use crate::protocol::{
+    DiskProgress, GetDiskProgress, ListErrors, ListUnreportedDisks, RequestPass,
+};
 use crate::shard::{SCRUB_REQUEST, ShardProgress, Urgency, needs_evacuation};
 
 #[derive(Debug, Default, Clone, Copy, Serialize)]
@@ -36,6 +38,8 @@ pub struct MaintenanceStatus {
     /// The verifying shards in which a whole scan has left chunks unverified or unrepaired.
     pub failing_shard_count: u64,
     pub unreachable_shard_count: u64,
+    /// The disks that may lack fragments after a crash or damage, until every shard has checked them.
+    pub unverified_disks: BTreeSet<DiskId>,
     /// The disks whose nodes answered.
     pub disks: BTreeMap<DiskId, DiskProgress>,
 }
@@ -46,6 +50,7 @@ impl MaintenanceStatus {
         self.verifying_shard_count += u64::from(
             shard.list_suspect_disks().next().is_some() || !checkpoint.scrub.is_finished(),
         );
+        self.unverified_disks.extend(shard.list_suspect_disks().filter(|id| **id != SCRUB_REQUEST));
         self.failing_shard_count +=
             u64::from(shard.is_verification_failing() || checkpoint.scrub.is_failing());
         repair.done_count += checkpoint.evacuation.repaired_count;
@@ -70,7 +75,7 @@ pub fn list_up_storage_nodes(
     map.nodes.iter().filter(|(_, node)| node.role == Role::Storage && node.is_up)
 }
 
-/// Sends one small request to each shard and each storage node.
+/// Sends one small request to each shard, and two to each storage node.
 pub async fn fetch_status(
     controller: &ControllerClient,
     map: &ClusterMap,
@@ -84,11 +89,15 @@ pub async fn fetch_status(
         .map(|shard_id| timeout_at(deadline, ShardProgress::fetch(&index, shard_id)));
     let nodes = list_up_storage_nodes(map)
         .map(|(_, node)| client.call(&node.address, &GetDiskProgress, deadline));
-    let (shards, nodes) = join(join_all(shards), join_all(nodes)).await;
+    let unreported = list_up_storage_nodes(map)
+        .map(|(_, node)| client.call(&node.address, &ListUnreportedDisks, deadline));
+    let (unreported, shards, nodes) =
+        join3(join_all(unreported), join_all(shards), join_all(nodes)).await;
 
     let disks = nodes.into_iter().flatten().flatten().collect();
+    let unverified_disks = unreported.into_iter().flatten().flatten().collect();
     let (mut status, mut repair) =
-        (MaintenanceStatus { disks, ..Default::default() }, Progress::default());
+        (MaintenanceStatus { disks, unverified_disks, ..Default::default() }, Progress::default());
     for shard in shards {
         match shard {
             Ok(Ok(shard)) => status.add_shard(&shard, &mut repair),

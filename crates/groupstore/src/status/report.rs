@@ -112,7 +112,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
         report.add_nodes(map, &statuses);
         report.add_index_spaces(map, &spaces.unwrap_or_default());
         report.add_storage(map);
-        report.add_maintenance(maintenance.unwrap_or_default());
+        report.add_maintenance(map, maintenance.unwrap_or_default());
     } else {
         report.add_problem(
             Health::Unavailable,
@@ -251,7 +251,7 @@ impl ClusterReport {
         }
     }
 
-    fn add_maintenance(&mut self, maintenance: MaintenanceStatus) {
+    fn add_maintenance(&mut self, map: &ClusterMap, maintenance: MaintenanceStatus) {
         if let Some(spare_count) = maintenance.min_spare_fragment_count {
             let (health, detail) = match spare_count {
                 ..0 => (Health::Unavailable, "some are unreadable".into()),
@@ -265,6 +265,16 @@ impl ClusterReport {
             self.tolerated_storage_failures =
                 self.tolerated_storage_failures.min(spare_count.max(0) as usize);
         }
+        let unverified_disks =
+            Vec::from_iter(maintenance.unverified_disks.iter().filter_map(|id| {
+                let disk = map.disks.get(id).filter(|disk| disk.provides_redundancy())?;
+                Some(format!("{id} on {}", map.nodes[&disk.node_id].name))
+            }));
+        self.add_problem_list(
+            Health::Degraded,
+            "disks under verification after a crash or damage",
+            unverified_disks,
+        );
         self.maintenance = maintenance;
     }
 

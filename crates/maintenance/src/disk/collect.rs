@@ -117,7 +117,7 @@ impl Collection<'_> {
             // A disk in any other state is fenced against its own copies.
             _ if state != Some(DiskState::Active) => ReclaimMethod::Punch,
             Purpose::Rebalance => ReclaimMethod::Relocate,
-            _ => survey.choose_method(status.allocated_bytes),
+            _ => survey.choose_method(status.allocated_bytes.min(status.length)),
         };
         if survey.get_live_bytes() == 0 {
             return self.delete_group().await;

@@ -113,10 +113,13 @@ impl DiskWorker {
         self.schedule_save();
     }
 
+    pub fn is_restart_reported(&self) -> bool {
+        self.table.lock().reported_incarnation == self.volume.get_min_open_group_id().incarnation
+    }
+
     /// Spares the next start its scan of the index, unless this start's is not yet requested.
     pub async fn record_shutdown(&self) -> io::Result<()> {
-        if self.table.lock().reported_incarnation != self.volume.get_min_open_group_id().incarnation
-        {
+        if !self.is_restart_reported() {
             return Ok(());
         }
         restart::write_shutdown_marker(&*self.disk, &self.volume).await

@@ -68,7 +68,12 @@ impl Survey {
     pub fn choose_method(&self, allocated_bytes: u64) -> ReclaimMethod {
         let live_bytes = self.get_live_bytes();
         // A file that is packed already has fewer blocks than its offsets suggest.
-        let punched_bytes = self.blocks.byte_count.min(allocated_bytes);
+        let pinned_bytes = self.blocks.byte_count.min(allocated_bytes);
+        // A file that was copied without its holes has zeros that no dead extent covers.
+        let max_hole_lengths =
+            self.dead_extents.iter().map(|extent| extent.end - extent.start + 2 * BLOCK_LENGTH);
+        let punched_bytes =
+            pinned_bytes.max(allocated_bytes.saturating_sub(max_hole_lengths.sum()));
         if live_bytes < self.group_length / 16 {
             ReclaimMethod::Relocate
         } else if punched_bytes > live_bytes + live_bytes / 8 + 2 * BLOCK_LENGTH

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use groupstore_maintenance::MaintenanceOptions;
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
@@ -64,6 +66,20 @@ fn rolled_back_disk_is_repaired_soon_after_a_long_series_of_failed_scans() {
     assert_eq!(cluster.fetch_status().degraded_chunk_count, 4);
     set_source_error_probability(0.0);
     cluster.hosts.advance_time(3000);
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn rolled_back_disk_is_reported_as_unverified_until_it_is_repaired() {
+    let options = MaintenanceOptions { fence_delay: Duration::from_secs(2), ..create_options() };
+    let mut cluster = Cluster::start(5, 3, 1, options);
+    let snapshot = cluster.hosts.disks[2].take_snapshot();
+    let bodies = cluster.put_objects(20, 1000);
+    assert!(cluster.fetch_status().unverified_disks.is_empty());
+    restart_with_disk(&mut cluster, snapshot);
+    cluster.wait_until(|| cluster.fetch_status().disks.len() == 3);
+    assert_eq!(cluster.fetch_status().unverified_disks, [cluster.find_disk_id(2)].into());
+    cluster.wait_until(|| cluster.fetch_status().unverified_disks.is_empty());
     cluster.assert_intact(&bodies);
 }
 
