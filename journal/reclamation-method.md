@@ -46,8 +46,8 @@ Copying photos could not keep up. Punching a lone 4 KiB record frees nothing, be
 blocks with its neighbours. So neither method was removed, only the switch: a collection computes how
 many blocks its live records would pin, and copies if that is over 9/8 of their size.
 
-Small objects under uniform deletes remain the weak case. Each copied record costs three lookups and a
-row rewrite on every replica, and no variant held 1.5x or 100 ms.
+Small objects under uniform deletes were the weak case. Each copied record costs three lookups and a
+row rewrite on every replica, and none of these held 1.5x or 100 ms.
 
 ## What the profile changed
 
@@ -67,3 +67,58 @@ and 30,000 live photos:
 
 These p99 figures include the first third of the run, before deletes begin. The 2 s fence delay is a
 fifth of an object's life here, which inflates disk use.
+
+## Packing small records in place
+
+Relocation's cost is in the index, so the third method leaves the index alone: the group is rewritten
+without its dead records, in a format that keeps every offset (`docs/formats.md`). Relocation remains for a
+group that is under 1/16 live, where the map and the file itself are the overhead, and for a nearly full disk.
+The price is a second disk read per GET, no `sendfile` from such a group, and a new format version.
+
+Reference setup on an otherwise idle 32-core virtual machine, commit c7d84a1. Three alternating runs; for
+the first row, `choose_method` returned `Relocate` in place of `Pack`:
+
+    scripts/measure_maintenance.py reclaim --size 4KiB --connections 4000 --delete uniform \
+        --live-objects 500000 --warmup-seconds 18 --duration-seconds 8 \
+        --cluster-arguments=--storage-args=--group-size=64MiB
+
+| Method | PUT/s | p99, ms | Failed PUTs | Disk use | Bytes written | Index CPU per PUT, us |
+|---|--:|--:|--:|--:|--:|--:|
+| Relocate | 29,048, 31,559, 26,295 | 130, 128, 143 | 76,135, 34,473, 73,684 | 1.56-1.58 | 1.8x | 281, 265, 305 |
+| Pack (kept) | 38,670, 40,705, 34,435 | 100, 95, 110 | 0 | 1.40 | 2.2-2.3x | 172, 162, 185 |
+
+Relocation wrote less only because it fell behind.
+
+## Steady state against fresh writes
+
+The same machine and commit, in a closed loop, one run per row except as above. Photos used `--connections 900
+--live-objects 100000 --warmup-seconds 14` and 256 MiB groups. Fresh rows are from `scripts/measure.py`.
+
+| Workload | PUT/s | Of fresh | p99 | Disk use | Gateway, storage and index CPU per PUT, us |
+|---|--:|--:|--:|--:|--:|
+| Photos, fresh | 18,147 | | 71 ms | | 371, 360, 85 |
+| Photos, oldest first | 13,589 | 75% | 64 ms | 1.18 | 406, 437, 225 |
+| Photos, uniform | 12,948 | 71% | 72 ms | 1.36 | 380, 523, 220 |
+| Thumbnails, fresh | 103,738 | | 53 ms | | 73, 26, 36 |
+| Thumbnails, oldest first | 44,734 | 43% | 87 ms | 1.18 | 147, 49, 147 |
+| Thumbnails, uniform (median) | 38,670 | 37% | 100 ms | 1.40 | 145, 84, 172 |
+
+Both thumbnail rates miss their targets of 70% and 50%. The wrong guess was that reclamation is the cause.
+In a profile of uniform deletes, the collector's lookups were 7.4% of all server samples and its scans and
+copies 8.6%, so free reclamation would give about 44%. The rest is the DELETE itself. It costs the gateway as
+much as a 4 KiB PUT, and it writes three rows on each replica where a PUT writes one: the tombstone, and the
+request records of the PUT and the DELETE, which P4 needs. Counting both requests, the oldest-first row
+serves 86% of the fresh rate.
+
+Two ways to spare lookups were rejected on paper. Taking a hint as proof of death is wrong after a restore.
+Listing the offsets of small dead records, so that the others need no lookup, takes 16 bytes of memory for
+each: 1 GB per terabyte of thumbnails at the 25% limit.
+
+## Testing packing
+
+The simulation's groups are 8 or 32 KiB, and packing needs a saving of over 8 KiB. So besides 500 ordinary
+seeds, 1,000 passed with `choose_method` changed to pack unless the dead records were a multiple of three; they packed 688 MB.
+
+A walk through rollbacks left 990 MiB allocated for 733 MiB of fragments after `admin reclaim`. The
+snapshots were plain file copies, which fill holes with zeros, and no dead record covered those. A collection
+now also packs a group whose allocated bytes neither its live nor its dead records explain.
