@@ -11,7 +11,7 @@ use groupstore_rpc::Client;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
-use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
+use groupstore_types::{Chunk, ChunkOwner, DiskId, Layout, Location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -88,7 +88,7 @@ impl Context {
                     deadline,
                 )
             };
-            self.replace_chunk(owner, chunk, write).await?;
+            self.replace_chunk(owner, chunk, chunk.length, write).await?;
         } else if has_active_domains(&map, min_fragment_count) {
             // The cluster has shrunk. A narrower layout keeps the fault tolerance.
             self.reencode_chunk(owner, chunk).await?;
@@ -114,32 +114,38 @@ impl Context {
     }
 
     async fn reencode_chunk(&self, owner: &ChunkOwner, chunk: &Chunk) -> Result {
-        let write = |deadline| async move {
-            let data = self.blobs.read_range(owner, chunk, 0..chunk.length as usize, deadline);
-            self.blobs.write_chunk(owner, data.await?, deadline).await
-        };
-        self.replace_chunk(owner, chunk, write).await
+        let Layout { data_count, parity_count } = self.blobs.choose_layout(chunk.length as usize);
+        let parity_bytes =
+            (chunk.length / u32::from(data_count)).saturating_mul(parity_count.into());
+        let write = |deadline| self.blobs.reencode_chunk(owner, chunk, deadline);
+        self.replace_chunk(owner, chunk, chunk.length.saturating_add(parity_bytes), write).await
     }
 
     /// Calls `write` with a deadline, within the repair rate, and commits the chunk that it synced.
+    /// `byte_count` is the larger of what it reads and what it writes.
     async fn replace_chunk<F: Future<Output = Result<Chunk, BlobError>>>(
         &self,
         owner: &ChunkOwner,
         chunk: &Chunk,
+        byte_count: u32,
         write: impl FnOnce(Instant) -> F,
     ) -> Result {
-        let cost = chunk.length.clamp(MIN_OPERATION_BYTES, MAX_REBUILD_BYTES_IN_PROGRESS);
+        let cost = byte_count.clamp(MIN_OPERATION_BYTES, MAX_REBUILD_BYTES_IN_PROGRESS);
         let _memory = self.rebuild_memory.acquire_many(cost).await;
         self.repair_pacer.consume_units(cost.into()).await;
 
         let start = Instant::now();
-        let relocated = write(start_deadline()).await?;
-        let relocation = Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
-        let shard_id = self.index.0.find_shard(&owner.object);
-        self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await?;
+        let replace = async {
+            let relocated = write(start_deadline()).await?;
+            let relocation =
+                Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
+            let shard_id = self.index.0.find_shard(&owner.object);
+            self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await
+        };
+        let result = replace.await;
         let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
         self.repair_pacer.record_operation(start.elapsed() > target_latency);
-        Ok(())
+        result
     }
 
     /// Does nothing unless the fragment is still referenced and is really damaged.
