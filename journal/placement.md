@@ -24,8 +24,8 @@ node, in its first 2 s at 1,000 chunks/s, where an equal share is 1,000 appends:
 
 **One spare domain.** The layout leaves one active domain unused: 3 or 4 domains store copies, 5 store 2+2, 6 store 3+2, and 7
 or more 4+2. With 4+2 on six nodes there would be no target for a hedge, a repair or a drain. The price is 1.67x instead of
-1.5x at six domains. If failures leave too few, the data count drops further and the parity count never does. Such chunks are
-not re-encoded later.
+1.5x at six domains. If failures leave too few, the data count drops further and the parity count never does. The next scrub
+re-encodes such chunks.
 
 **Placement sets.** With unrestricted choice, any three failed nodes share some chunk. Nodes form a ring in the order of their
 random IDs, and a chunk stays within a window of 16 nodes, extended until it has eight domains. Then N x C(15,2) / C(N,3) of

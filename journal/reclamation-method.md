@@ -103,6 +103,21 @@ The same machine and commit, in a closed loop, one run per row except as above. 
 | Thumbnails, oldest first | 44,734 | 43% | 87 ms | 1.18 | 147, 49, 147 |
 | Thumbnails, uniform (median) | 38,670 | 37% | 100 ms | 1.40 | 145, 84, 172 |
 
+In an open loop on commit 7137bf3, one run each, with 80,000 live photos (`--connections 2000`) or 400,000
+thumbnails (`--connections 6000`). There, fresh thumbnails held 100,000/s, and fresh photos did not hold 20,000/s.
+
+| Workload | `--rate` | p99 | Failed PUTs | Disk use |
+|---|--:|--:|--:|--:|
+| Photos, oldest first | 10,000 | 91 ms | 0 | 1.18 |
+| Photos, oldest first | 14,000 | 86 ms | 0 | 1.23 |
+| Photos, uniform | 10,000 | 107 ms | 0 | 1.35 |
+| Thumbnails, oldest first | 50,000 | 184 ms | 4,655 | 1.23 |
+| Thumbnails, uniform | 35,000 | 107 ms | 0 | 1.39 |
+
+Uniform photo deletes thus miss 100 ms at a little over half of goodput, although the closed loop held more.
+The cause was not isolated. In a run at 4,500/s on 10 cores, deletes did not change the mean disk queue and
+write times, and raised the mean sync from 6.6 to 7.1 ms.
+
 Both thumbnail rates miss their targets of 70% and 50%. The wrong guess was that reclamation is the cause.
 In a profile of uniform deletes, the collector's lookups were 7.4% of all server samples and its scans and
 copies 8.6%, so free reclamation would give about 44%. The rest is the DELETE itself. It costs the gateway as

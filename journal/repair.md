@@ -41,6 +41,53 @@ Extrapolated to a node of 400 million fragments (20 TB) and 32 shards: 3.4 hours
 `--repair-rate`, 27 hours at the floor, and 9.5 to 20 hours at the per-node rates above, which had about one
 core a node.
 
+## On the reference setup
+
+16 cores of an otherwise idle virtual machine, one run each. A worker now repairs two pages at once and does
+not pause between rounds; that change was not measured by itself. The rate is from the first rebuilt fragment
+to the end of the repair or of the load.
+
+    scripts/measure_maintenance.py repair --warm-gibibytes 60 --rate 10000 --duration-seconds 9 \
+        "--other-load=--rate=10000 --duration-seconds=4"
+
+| Commit | Photos/s | Failed | p99 in the worst second | Fragments/s | MB/s rebuilt |
+|---|--:|--:|--:|--:|--:|
+| c7d84a1 | 8,000 | 0 | 60 ms | 6,035 | 308 |
+| 7137bf3 | 10,000 | 0 | 55 ms | 6,162 | 315 |
+
+That is 86% of what the default `--repair-rate` allows seven nodes, or 880 fragments/s each. Extrapolated to a
+node of 400 million fragments: 3.9 hours with 32 shards, and 2.1 hours with a shard for each of 59 nodes.
+
+## Rollbacks during reclamation and scrubs
+
+`independent-check.md` left two symptoms open. `simulation/tests/maintenance/restart.rs` has a test for each
+cause below. The output of the failed `fsck --strict` was not kept, so which of its two causes it met is unknown.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Degraded chunks that fsck finds intact | A fragment was reclaimed between the scan of its row and its verification | A defect counts only if the row still references it afterward |
+| No full redundancy after 120 s | The rollback's verification waited behind a requested scrub, which ran at the repair pacer's floor | A scrub has its own pass, and verification its own pacer |
+| The same | The delay after failed scans grew to 17 minutes | At most 4 s plus four times the scan's duration |
+| "Healthy" while fsck found 170 degraded chunks | Only failed repairs were counted | `status` is degraded from the restart until every shard has verified the disk |
+
+On real processes under `groupstore check` and uniform deletes, five rounds rolled back two of eight nodes
+during a scrub and forced a reclamation. `fsck --strict --read-data` passed 2.3 to 3.7 s later, with no violation.
+
+A restart after SIGTERM needs no scan. Its marker names the incarnation, and the controller issues
+consecutive ones, so a disk with the previous incarnation's marker has every acknowledged record. A marker
+without the incarnation would accept a snapshot that was taken after an earlier clean shutdown.
+
+## Re-encoding
+
+A scrub widens the chunks that have fewer data fragments than a PUT would now get. It scans the index anyway,
+while a pass at each added node would scan it once per node. After a cluster shrank to four domains and grew
+to eight, one scrub took its fragments from 1.2 GiB to 710 MiB.
+
+Re-encoding first used the client's read and write calls, and so their priority, and counted only the bytes
+read. In four of five runs on a busy machine, PUTs were refused for seconds; in the three with logs, that began
+with the repair that narrowed every chunk to three copies. It now has background priority and counts the bytes
+written, and an operation that times out slows the pacer, as only a successful one did.
+
 ## A bug that a test found
 
 A group file that was removed under a running node still verified as intact, through the descriptor cached

@@ -20,6 +20,29 @@ processes used more than a core on each index node.
 **A mistimed fault.** The first run that killed a storage node and an index leader did so two seconds before the
 peak: 4 KiB, no failure, p99 263 ms in the worst second, slowest PUT 684 ms. It was repeated at the peak with 16 KiB.
 
+## One host
+
+`scripts/scaling.py storage 8 60` had given 87% of linear on 8 busy cores. The wrong guess was that five
+uploaders per node leave disks idle. With the same script and placement on 32 idle cores (commits c7d84a1 and 7137bf3):
+
+| Storage nodes | Photos/s | Of the disks' limit | Of linear |
+|--:|--:|--:|--:|
+| 8 | 228, 228, 229 | 88% | 100% |
+| 16 | 455 | 87% | 100% |
+| 32 | 935 | 90% | 102% |
+| 60 | 1,812, 1,842, 1,891 | 93-97% | 106-110% |
+
+## Doubling the cluster
+
+`scripts/measure_maintenance.py double --rate 10000 --duration-seconds 14 --warm-gibibytes 58
+"--other-load=--rate=1000 --duration-seconds=6"` adds 8 storage nodes, 3 index nodes and 2 gateways to the
+reference setup, on the same 16 cores. The new gateways get 1,000 more photos/s. One run each:
+
+| Commit | Photos/s | Failed | p99 in the worst second | First new node at 90% of its share | Replicas balanced |
+|---|--:|--:|--:|--:|--:|
+| c7d84a1 | 7,000 | 0 | 45 ms | 1.3 s | 6.1 s |
+| 7137bf3 | 10,000 | 0 | 58 ms | 1.3 s | 5.5 s |
+
 ## Build settings that gained nothing
 
 Thumbnails in a closed loop on 8 cores, three alternating runs, PUT/s:
