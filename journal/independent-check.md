@@ -51,7 +51,7 @@ not checked, because gateways were paused.
 run was for diagnosis, with longer waits. `status` showed 4 to 251 degraded chunks for over five minutes,
 while 17 runs of fsck found none. From the code: verification takes a fragment that was compacted after its page was read
 for a missing one, fails to repair it, and scans again; unlike fsck, it does not reread the row. That probably explains
-the first timeout. The second did not recur, and is unexplained.
+the first timeout. The second did not recur. `repair.md` has the later diagnosis and fixes.
 
 **Changed tests.** `test_slow_replica.py` now waits for the follower before it throttles the leader, so it
 has one slow replica as specified. It again allows no refusal on other shards, and is as strict.
