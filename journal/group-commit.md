@@ -56,7 +56,7 @@ allocating and filling 4 KiB pages, and about a fifth is wakeups.
 |---|---|---|
 | Read cached ranges on the network thread (`RWF_NOWAIT`; plain `pread` on tmpfs) | 381 to 207 us per photo GET, p50 10 to 4 ms (shared) | yes |
 | One network thread instead of two | 301-309 against 311-323 us per photo, 22 against 23 per thumbnail, GET equal (reference) | no: 4% of one role does not pay for half the headroom for TLS and many disks |
-| Write on the network thread, with no thread hop | 377 against 367 us per photo, 29.5 against 31.1 per thumbnail, 8-25x more hedges (shared) | no |
+| Write on the network thread, with no thread hop | 377 against 367 us per photo, 29.5 against 31.1 per thumbnail, 8-25x more hedges (shared) | later, see `wakeups.md` |
 | Inline record heads, freed on the allocating thread | `malloc` was 7% of the thumbnail profile; the gain was not isolated | yes |
 
 The wrong guess was that `spawn_blocking` dominated writes. Removing the hop altogether gained at most 5%, which
@@ -75,4 +75,4 @@ user space. On the gateway, erasure coding, zeroing and CRCs together were under
 | One network thread, again (storage, PUT) | 541; 520; 552 | 521; 532; 550 |
 
 The single wakeup saves 5% of a GET's gateway CPU, but a failed fragment is then noticed only when the others have
-arrived or the hedge timer fires.
+arrived or the hedge timer fires. A later version also wakes on a failure (`wakeups.md`).

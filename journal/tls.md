@@ -53,3 +53,10 @@ The runs are noisy, and only the larger write buffer moves the median. The read 
 because every connection holds it permanently. Its own gain over no buffer was not measured. What
 remains besides AES is the copies through `rustls`'s buffers; kernel TLS and the unbuffered API were not
 tried.
+
+## After zero-copy sends
+
+Plaintext appends no longer copy (`zero-copy.md`), which TLS cannot share. In one pair of closed-loop photo runs on
+the shared machine, TLS raised gateway CPU from 344 to 532 us and storage CPU from 379 to 510, and all roles by 41%.
+The profile attributes about 80 us to AES, 90 to copies in user space and 80 to zeroing and filling socket pages.
+The test kernel has no kernel TLS.
