@@ -125,3 +125,72 @@ Each of the 23 has a test whose body I read. I did not mutate the code to see th
 | 21 | Insert after the repair scan | `location_on_a_lost_disk` |
 | 22 | Delayed unfence | `delayed_commands_of_an_earlier_deletion` |
 | 23 | Stale bucket ID | `test_gateway_with_a_stale_bucket_id` |
+
+## Check of 0.2.0
+
+Made by another reviewer who wrote none of the product: a reading of the changes since 0e23130, and a new
+recorder and checker, which are not in the repository. They share only the cluster launcher with the tests,
+so they do not inherit the blind spots of `groupstore check`.
+
+**Load.** 32 clients with their own SigV4 sent PUT, conditional PUT, GET, ranged GET, HEAD, LIST, DELETE,
+multipart uploads and resent mutations, to 400 Zipf keys and to new keys. Bodies had 100 bytes to 9 MiB.
+After the first run, `groupstore bench` added 2,000 PUT/s. The cluster had 7 storage nodes, 3 index nodes,
+2 gateways, 5 shards, 2-10 ms syncs, and 8 MiB groups reclaimed at 1% dead bytes, on a busy VM.
+
+**Faults**, each after a requested reclamation or scrub: SIGSTOP, SIGKILL and SIGTERM of 1 to 12 nodes, and
+a wipe and two rollbacks of one index node with two storage nodes. One rollback restores an old
+clean-shutdown marker. Runs with 16 faults add corruption of every group file of one disk, and 3,000
+uploaders on 400-1,200 ms syncs. Runs with 20 also kill all index nodes four times while one is added or drained.
+
+| Promise | Check |
+|---|---|
+| Durability | Every key is read at the end, with two storage nodes and an index node dead; `fsck --read-data` |
+| Consistency | No other state lies between two observations of a version; an absence needs a DELETE; a version has at most one `If-Match` successor |
+| Atomicity | Every byte read belongs to one write that was not rejected; a refused write never overwrites a later one |
+| At most once | A resent mutation has its first outcome, and does not extend its write's interval |
+| Overload | The only failure is `SlowDown` with `Retry-After`, within 2 s at the client for bodies up to 1 MiB |
+| Erasure | After `admin reclaim`, no group file holds the first bytes of a dead single-chunk PUT (not in the first run) |
+
+| Commit | Seed | Faults | Requests | Slowest refusal, ms | Violations |
+|---|--:|--:|--:|--:|---|
+| b0568af | 1 | 14 | 109,230 | 1,528 | 0 |
+| b0568af | 2 | 16 | 174,314 | 1,881 | 0 |
+| 0.1.0, upgraded to b0568af by the restarts | 3 | 16 | 114,604 | 2,060 | 3 refusals after 2 s, from gateways that were still 0.1.0 |
+| 1686763 | 3 | 16 | 275,145 | 1,558 | 0 |
+| 1686763 | 4 | 20 | 309,777 | 1,673 | 0 |
+| 7137bf3 | 5 | 20 | 325,862 | 1,581 | 0 |
+| 3de374f | 6 | 20 | 156,033 | 1,549 | 0 |
+
+No run needed `declare-intact`. In each, the checker detected three deliberate changes to the record. Only
+the upgrade ran on a disk, and the others on tmpfs. The recorder covers no copy, bucket deletion, partition,
+power loss or TLS, and does not time successes. Its conditions are necessary for linearizability, but not
+sufficient for reads of an absent key.
+
+| Finding | Evidence | State |
+|---|---|---|
+| An unknown subresource ran as the plain operation, also in 0.1.0 | PutObjectAnnotation and UpdateObjectEncryption overwrote the object, and DeleteObjectAnnotation deleted it. 11 operations of botocore's model were misrouted | Fixed in 42d428c |
+| A SigV2 URL for one part could replace the object, also in 0.1.0 | `?partNumber=1%26uploadId%3DID` has the same string to sign | Fixed in 42d428c |
+| A repeated name in `SignedHeaders` cost CPU and memory without a secret, also in 0.1.0 | One 32 KB request took 1.2 s and 124 MiB | Fixed in 42d428c |
+| The first fix refused `Cache-Control` in a PUT's query | Version 2 of the JavaScript SDK presigns it there | Fixed in 5805fdb |
+| Simulation seed 700150 failed on 1686763, 1 of 400 | The simulated operator judged a documented double fault by a stale membership | Fixed in 3afc2c5; seeds 700,000 to 700,399 pass on 3de374f |
+| Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | Open |
+
+**Suspicions that did not hold.** 69,000 mutated requests caused no panic and no 500. 665 requests of a
+scoped key reached nothing outside its scope. 100 PUTs resent after a restore changed nothing. 0.1.0 refuses
+index and storage directories of format 2. A lookup restricted to RocksDB's cache returns no older value when
+filters and indexes are evicted (`crates/consensus/tests/nonblocking_reads.rs`).
+
+**Changed tests.** None is weaker.
+
+| Test | Verdict |
+|---|---|
+| Rejoin model | Stricter: it keeps every model and mutant, and adds membership changes and recovery |
+| Simulated operator | Stricter, also after 3afc2c5: it unblocks only double faults |
+| Simulated faults | Two are added, so the fixed seeds draw other schedules |
+| Consensus `membership.rs` | As strict: it waits for the durable membership, with the same assertions |
+| Completion during a collection | As strict. Its 100 uploads now span ten groups, but in one, completions 4 ms apart still fall from 21 ms before to 15 ms after the relocation. No assertion protects that overlap |
+| Power loss during a collection | Stricter: packing, punching and relocation |
+| Restore, index removal, buffer pool | Stricter: only steps are added |
+| Unknown format version in `test_processes.py` | Removed; `test_format_fixture.py` checks both roles and compares file contents |
+| Chunked XML body | As strict: 411 has its own test, and the original request now gets 400 |
+| Controller liveness, RPC frames, nearly full disk | The same assertions |
