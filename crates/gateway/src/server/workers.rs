@@ -53,22 +53,26 @@ impl Workers {
         (index + 1 != get_worker_index()).then(|| &self.runtimes[index])
     }
 
+    /// Includes the time that workers wait for a core.
+    fn sum_busy_time(&self) -> Duration {
+        self.runtimes.iter().map(|runtime| runtime.metrics().worker_total_busy_duration(0)).sum()
+    }
+
     pub async fn scale_periodically(&self) {
         let gauge = get_state_gauge("active_workers");
         let mut scaler = Scaler::new(self.runtimes.len());
-        let (mut time, mut cpu_time) = (Instant::now(), read_cpu_time());
+        let take_sample = || (Instant::now(), read_cpu_time(), self.sum_busy_time());
+        let mut sample = take_sample();
         loop {
             sleep(SCALING_INTERVAL).await;
-            let (previous_time, previous_cpu_time) = (time, cpu_time);
-            (time, cpu_time) = (Instant::now(), read_cpu_time());
-            scaler.record_interval(time - previous_time, cpu_time - previous_cpu_time);
+            let (time, cpu_time, busy_time) = std::mem::replace(&mut sample, take_sample());
+            scaler.record_interval(sample.0 - time, sample.1 - cpu_time, sample.2 - busy_time);
             self.active_count.store(scaler.active_count, Relaxed);
             gauge.set(scaler.active_count as i64);
         }
     }
 }
 
-/// Unlike the workers' busy time, this excludes waiting for a core, which more workers would not cure.
 fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
@@ -96,7 +100,11 @@ impl Scaler {
         Self { max_count, active_count: 1, window: Default::default() }
     }
 
-    fn record_interval(&mut self, duration: Duration, cpu_time: Duration) {
+    fn record_interval(&mut self, duration: Duration, cpu_time: Duration, busy_time: Duration) {
+        // A worker that shares its core never reaches `MAX_UTILIZATION`. But counting all waits for
+        // a core would activate every worker, so they can activate only a quarter.
+        let max_busy_cores = self.max_count.div_ceil(4) as f64 * TARGET_UTILIZATION;
+        let cpu_time = cpu_time.max(busy_time.min(duration.mul_f64(max_busy_cores)));
         let count_needed = |(duration, cpu_time): (Duration, Duration), utilization: f64| {
             (cpu_time.div_duration_f64(duration) / utilization).ceil() as usize
         };
@@ -117,15 +125,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn worker_count_follows_the_load_and_ignores_contention() {
+    fn worker_count_follows_the_load_and_contention_activates_only_a_quarter() {
         let mut scaler = Scaler::new(16);
         // The load needs `core_count` cores, and a thread gets at most `core_share` of one.
-        for (core_count, core_share, interval_count, expected_count) in
-            [(4.5, 1.0, 5, 6), (9.0, 0.7, 99, 6), (99.0, 1.0, 5, 16), (0.0, 1.0, 150, 1)]
-        {
+        for (core_count, core_share, interval_count, expected_count) in [
+            (4.5, 1.0, 5, 6),
+            (9.0, 0.7, 99, 6),
+            (99.0, 1.0, 5, 16),
+            (0.0, 1.0, 150, 1),
+            (9.0, 0.3, 99, 4),
+        ] {
             for _ in 0..interval_count {
                 let used_core_count = f64::min(core_count, scaler.active_count as f64 * core_share);
-                scaler.record_interval(SCALING_INTERVAL, SCALING_INTERVAL.mul_f64(used_core_count));
+                let cpu_time = SCALING_INTERVAL.mul_f64(used_core_count);
+                scaler.record_interval(SCALING_INTERVAL, cpu_time, cpu_time.div_f64(core_share));
             }
             assert_eq!(scaler.active_count, expected_count, "core_count={core_count}");
         }

@@ -37,7 +37,7 @@ pub struct Options {
     /// The memory for bodies (one half) and connections (about 5,900 per GiB of the budget)
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     memory_budget: ByteSize,
-    /// Refuse PUTs beyond 1,024 concurrent ones while most take longer; keep it above twice the idle latency
+    /// With over 1,024 concurrent uploaders, refuse PUTs while most take longer; keep it above twice the idle latency
     #[arg(long, value_name = "DURATION", default_value_t = StoreOptions::default().target_latency.into())]
     target_latency: humantime::Duration,
     #[command(flatten)]
