@@ -1,21 +1,32 @@
 # What to take from `s3s`, and what to add around it
 
 `s3s` 0.14.1 parses, authenticates and serializes S3. Reading its request path and running
-ceph/s3-tests showed these gaps. Each is closed outside the library, which avoids a fork.
+ceph/s3-tests showed these gaps. They were first closed around the library. Since object transfers
+[bypass it](gateway-cpu.md), `signing/` verifies every signature, and `s3s` only routes the other
+operations and handles their XML.
 
 | Gap | Consequence | Where it is closed |
 |---|---|---|
-| Unsigned `x-amz-` headers are accepted | A presigned PUT plus `x-amz-copy-source` copies any object that the signer can read | `signing.rs` |
-| SigV2 headers have no date check | A captured request is valid forever | `signing.rs` |
-| `X-Amz-Expires` has no limit | Found by ceph/s3-tests | `signing.rs` |
-| `x-amz-` query parameters are ignored | Presigned uploads lose metadata and tags | `signing.rs` |
+| Unsigned `x-amz-` headers are accepted | A presigned PUT plus `x-amz-copy-source` copies any object that the signer can read | `signing/` |
+| SigV2 headers have no date check | A captured request is valid forever | `signing/` |
+| `X-Amz-Expires` has no limit | Found by ceph/s3-tests | `signing/` |
+| `x-amz-` query parameters are ignored | Presigned uploads lose metadata and tags | `signing/` |
 | Oversized, truncated or mismatched XML gets a 500 | Clients retry it | `xml_body.rs` |
-| SigV2 omits a repeated parameter from the signature | A presigned GET plus `&tagging&tagging` reads the tags | `signing.rs` |
-| botocore's SigV2 signs `/BUCKET/` but sends `/BUCKET` | Bucket operations fail. Always adding the slash would break the clients that sign what they send, so it is tried after a mismatch | `signing.rs` |
+| SigV2 omits a repeated parameter from the signature | A presigned GET plus `&tagging&tagging` reads the tags | `signing/` |
+| botocore's SigV2 signs `/BUCKET/` but sends `/BUCKET` | Bucket operations fail. Always adding the slash would break the clients that sign what they send, so it is tried after a mismatch | `signing/` |
 | The checksum of DeleteObjects is not verified | A corrupt body deletes other keys | `xml_body.rs` |
 | Control characters are written raw into XML; HEAD never answers 206 | Unparsable listings | `response.rs` |
 
-Still open: `s3s` compares SigV2 header and URL signatures in variable time.
+An independent check then found three more defects:
+
+- **An unknown subresource ran as the plain operation.** `PUT ?annotation` replaced the object, and
+  `DELETE ?annotation` deleted it. A list of unsupported operations would fail again with the next SDK, so
+  `subresources.rs` lists what a mutation may have. Reads still ignore unknown parameters, for cache busters.
+- SigV2 signs decoded values, so `partNumber=1%26uploadId%3DID` had the signature of a part and ran as PutObject.
+- A name that `SignedHeaders` repeats thousands of times made the canonical request over 100 MB.
+
+ceph/s3-tests caught one regression of the bypass that the project's tests did not: a GET of one part
+reported the part's checksum type instead of the object's. The same tests now pass as before it.
 
 ## Browser forms
 
@@ -29,9 +40,8 @@ They now share a pool inside the budget. It is not the upload pool: a form holds
 pipeline reserves chunks, so forms could fill that pool and then wait for one another. The price is
 a limit of 96 MiB per file at the default budget, down from 128 MiB.
 
-`multer` reads for as long as its source is ready, so the source yields after each read. The first
-version of that broke every short form: `multer` saw the data and the end in one poll and reported a
-missing boundary. One more yield before the end fixed it.
+`multer` reads for as long as its source is ready, so the source gives it a block only when a step of the
+parser cannot finish without one.
 
 ## Public ACLs
 
@@ -47,7 +57,7 @@ The third is built, behind `--allow-public-acls`, because otherwise any key that
 publish objects. At that commit, 262 tests passed without the flag and 305 with it. The tests that
 it unblocked found the missing limit on `X-Amz-Expires`.
 
-## Cost on the PUT path
+## Cost on the PUT path, before the bypass
 
 With 4 KiB PUTs at 15,000/s on 8 cores, `perf` attributes 4% of the gateway's samples to the S3,
 operations and catalog modules, and 7% to `s3s`, without their allocations. CPU per PUT in three
