@@ -86,7 +86,8 @@ to eight, one scrub took its fragments from 1.2 GiB to 710 MiB.
 Re-encoding first used the client's read and write calls, and so their priority, and counted only the bytes
 read. In four of five runs on a busy machine, PUTs were refused for seconds; in the three with logs, that began
 with the repair that narrowed every chunk to three copies. It now has background priority and counts the bytes
-written, and an operation that times out slows the pacer, as only a successful one did.
+written, and an operation that times out slows the pacer, as only a successful one did. No PUT was refused in
+four runs after these changes, which were made together.
 
 ## A bug that a test found
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join_all, join3, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use groupstore_controller::{ClusterMap, ControllerClient, NodeEntry, Role};
 use groupstore_index::maintenance::{Command, GroupRanges};
 use groupstore_storage::ScanMode;
@@ -89,10 +89,13 @@ pub async fn fetch_status(
         .map(|shard_id| timeout_at(deadline, ShardProgress::fetch(&index, shard_id)));
     let nodes = list_up_storage_nodes(map)
         .map(|(_, node)| client.call(&node.address, &GetDiskProgress, deadline));
+    // A disk passes from its node's list to the shards' suspects, so the nodes are asked first.
+    let now = Instant::now();
+    let unreported_deadline = now + (deadline - now) / 3;
     let unreported = list_up_storage_nodes(map)
-        .map(|(_, node)| client.call(&node.address, &ListUnreportedDisks, deadline));
-    let (unreported, shards, nodes) =
-        join3(join_all(unreported), join_all(shards), join_all(nodes)).await;
+        .map(|(_, node)| client.call(&node.address, &ListUnreportedDisks, unreported_deadline));
+    let unreported = join_all(unreported).await;
+    let (shards, nodes) = join(join_all(shards), join_all(nodes)).await;
 
     let disks = nodes.into_iter().flatten().flatten().collect();
     let unverified_disks = unreported.into_iter().flatten().flatten().collect();
