@@ -98,3 +98,8 @@ latest membership that any replica reports.
 **A fault that aims at the defect did not find it.** `PowerLossDuringMove` drains an index node, stalls the
 syncs and cuts the power. With the fix reverted, 600 seeds still passed. Only the directed tests and the
 model guard those interleavings.
+
+## Seeds for 0.2.0
+
+Seeds 20,000 to 26,999 and 30,000 to 33,999 ran on successive commits. Only 33491 failed; `replica-moves.md`
+has its cause. Seeds 34,000 to 37,999 passed with that fix.
