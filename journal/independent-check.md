@@ -160,6 +160,7 @@ uploaders on 400-1,200 ms syncs. Runs with 20 also kill all index nodes four tim
 | 1686763 | 4 | 20 | 309,777 | 1,673 | 0 |
 | 7137bf3 | 5 | 20 | 325,862 | 1,581 | 0 |
 | 3de374f | 6 | 20 | 156,033 | 1,549 | 0 |
+| 84de842 | 7 | 20 | 302,356 | 1,574 | 0 |
 
 No run needed `declare-intact`. In each, the checker detected three deliberate changes to the record. Only
 the upgrade ran on a disk, and the others on tmpfs. The recorder covers no copy, bucket deletion, partition,
@@ -173,6 +174,7 @@ sufficient for reads of an absent key.
 | A repeated name in `SignedHeaders` cost CPU and memory without a secret, also in 0.1.0 | One 32 KB request took 1.2 s and 124 MiB | Fixed in 42d428c |
 | The first fix refused `Cache-Control` in a PUT's query | Version 2 of the JavaScript SDK presigns it there | Fixed in 5805fdb |
 | Simulation seed 700150 failed on 1686763, 1 of 400 | The simulated operator judged a documented double fault by a stale membership | Fixed in 3afc2c5; seeds 700,000 to 700,399 pass on 3de374f |
+| `status` could be healthy once during a rolled-back disk's report | Found by reading: it asked the nodes and the shards concurrently | Fixed in ec52ccb |
 | Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | Open |
 
 **Suspicions that did not hold.** 69,000 mutated requests caused no panic and no 500. 665 requests of a
@@ -194,3 +196,4 @@ filters and indexes are evicted (`crates/consensus/tests/nonblocking_reads.rs`).
 | Unknown format version in `test_processes.py` | Removed; `test_format_fixture.py` checks both roles and compares file contents |
 | Chunked XML body | As strict: 411 has its own test, and the original request now gets 400 |
 | Controller liveness, RPC frames, nearly full disk | The same assertions |
+| Rolled-back disk | Stricter: redundancy must be full when `status` is first healthy |
