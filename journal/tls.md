@@ -56,7 +56,13 @@ tried.
 
 ## After zero-copy sends
 
-Plaintext appends no longer copy (`zero-copy.md`), which TLS cannot share. In one pair of closed-loop photo runs on
-the shared machine, TLS raised gateway CPU from 344 to 532 us and storage CPU from 379 to 510, and all roles by 41%.
-The profile attributes about 80 us to AES, 90 to copies in user space and 80 to zeroing and filling socket pages.
-The test kernel has no kernel TLS.
+Plaintext appends no longer copy (`zero-copy.md`), a gain that TLS cannot share, so it now adds 43% to a photo's CPU.
+Reference setup, 1,200 closed-loop uploaders, three alternating runs of 3 s:
+
+| | Photos/s | Gateway, us | Storage, us | Index, us |
+|---|---|---|---|---|
+| No TLS | 19,571; 19,117; 19,382 | 343, 361, 352 | 348, 355, 347 | 68, 72, 71 |
+| Internal TLS | 14,292; 13,404; 14,122 | 504, 541, 517 | 499, 523, 501 | 84, 97, 87 |
+
+A profile on the shared machine attributes about 80 us to AES, 90 to copies in user space and 80 to zeroing and
+filling socket pages. The test kernel has no kernel TLS.

@@ -25,7 +25,10 @@ The method is in `zero-copy.md`. Rejected variants were patches, not commits. Co
 **Shared random choices** send a worker's short replicas to 3 disks at a time instead of all. The ranges of the rates overlap,
 but gateway plus storage CPU fell in all three comparisons (the third, on the shared VM: 150 to 139 us). The price is less even
 placement in the short term: applied to every chunk, 200 nodes got 84 to 210 of 30,000 appends, against about 125 to 195.
-So it applies only to replicas of up to 24 KiB, on a worker that writes 2,000 or more per second. That final form was not measured again.
+So it applies only to replicas of up to 24 KiB, on a worker that writes 2,000 or more per second.
+After later gateway changes, that form gained less: 106 to 102 us and no clear throughput (eight seconds each). At 100,000
+thumbnails/s it lowered the p50 from 46 to 42 ms and the p99 from 70 to 60 (six each). Coalescing reads gained nothing (43.7
+against 44.1 thousand GET/s).
 
 **Writing on the network thread** had been rejected on the shared VM (`group-commit.md`). For `O_DIRECT`, only the copy into the
 aligned buffer moves there: 995 to 950 us at 1,000 photos/s on a busy ext4 disk, which is within the noise.
@@ -38,3 +41,4 @@ it saved nothing (368 against 369 us), and was removed.
 
 **Latency.** At 10,000 photos/s the p50 is 30.8 ms. Without coalescing it was 31.2, and with the lower threshold 32.5, which is why
 that was rejected. Preferring the disks whose running sync is oldest should shorten the wait for the next one, but gave 30.7 and 30.8.
+A later cluster with two storage threads had a p50 of 32.1 ms at 9,000 photos/s.
