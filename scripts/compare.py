@@ -19,11 +19,19 @@ SEARCH_PRECISION = 1.05
 MAX_SEARCH_RUNS = 8
 THUMBNAILS = "--size=4KiB"
 GET = "--operation=get --key-count=50000"
+# A request that has waited 100 ms for a connection fails, so no backlog outlives the spike.
+OVERLOAD_CLIENTS = "--retries=2 --max-send-delay-ms=100"
+COUNT_FIELDS = ("success_count", "refused_count", "error_count", "wrong_answer_count")
 SUMMARY_FIELDS = (
     *("per_second", "p50_ms", "p99_ms", "max_ms", "send_delay_p99_ms"),
     *("refused_attempt_count", "refusal_p99_ms", "accepted_p99_ms", "max_answer_ms"),
 )
-SERIES_FIELDS = ("within_limit_per_second", "accepted_within_limit_per_second", "p99_ms")
+SERIES_FIELDS = (
+    "per_second",
+    "within_limit_per_second",
+    "accepted_within_limit_per_second",
+    "p99_ms",
+)
 
 Result = dict[str, Any]
 
@@ -41,19 +49,19 @@ class GoodputRow:
 
 
 GOODPUT_ROWS = {
-    "photo": GoodputRow("", (15_000, 1500, 1800, 10, 14_000)),
-    "read-back": GoodputRow("--read-back", (9000, 900, 1600)),
-    "thumbnail": GoodputRow(THUMBNAILS, (73_000, 2000, 6000)),
-    "log-normal": GoodputRow("--size-sigma=0.8", (10_000, 1200, 1400)),
-    "signed": GoodputRow("--sign-payloads", (12_000, 1400, 1800)),
-    "sequential": GoodputRow("--keys=sequential", (14_000, 1500, 1800)),
-    "zipf": GoodputRow("--keys=zipf", (14_000, 500, 1800)),
+    "photo": GoodputRow("", (20_000, 1500, 1800, 3, 20_000)),
+    "read-back": GoodputRow("--read-back", (12_000, 1000, 1600)),
+    "thumbnail": GoodputRow(THUMBNAILS, (100_000, 2000, 6000)),
+    "log-normal": GoodputRow("--size-sigma=0.8", (13_000, 1200, 1400)),
+    "signed": GoodputRow("--sign-payloads", (15_000, 1400, 1800)),
+    "sequential": GoodputRow("--keys=sequential", (20_000, 1500, 1800)),
+    "zipf": GoodputRow("--keys=zipf", (20_000, 500, 1800)),
     "real-disk": GoodputRow("", (3000, 500, 1200), "/var/tmp"),
     # The peers get fewer keys, because they take minutes to write 50,000.
     "get": GoodputRow(
-        f"{GET} --keys=zipf", (22_000, 4000, 10_000), peer_arguments="--key-count=5000"
+        f"{GET} --keys=zipf", (40_000, 4000, 10_000), peer_arguments="--key-count=5000"
     ),
-    "get-uniform": GoodputRow(GET, (22_000,)),
+    "get-uniform": GoodputRow(GET, (30_000,)),
 }
 
 
@@ -71,18 +79,16 @@ def run_once(
     with start_system(setup) as system:
         report = measure_run(system, setup, defaults + arguments.split(), fault)
     summaries = [report[name] for name in ("put", "get", "list") if name in report]
-    wrong_answer_count = sum(summary["wrong_answer_count"] for summary in summaries)
-    if wrong_answer_count and setup.system not in PEERS:
+    counts = {name: sum(summary[name] for summary in summaries) for name in COUNT_FIELDS}
+    if counts["wrong_answer_count"] and setup.system not in PEERS:
         raise RuntimeError(f"{setup.system} gave a wrong answer: {summaries}")
     result = {
         "row": row,
         "system": setup.system,
         "rate": rate,
         "meets_limit": all(summary["within_limit_fraction"] >= 0.99 for summary in summaries),
-        "failed_count": sum(
-            summary["refused_count"] + summary["error_count"] for summary in summaries
-        ),
-        "wrong_answer_count": wrong_answer_count,
+        **counts,
+        "sample_error": summaries[0].get("sample_error"),
         **{name: report[name] for name in ("cpu_us", "client_cores", "peak_mib")},
         **{name: round(summaries[0][name], 1) for name in SUMMARY_FIELDS},
         "by_second": {
@@ -91,6 +97,11 @@ def run_once(
     }
     print(json.dumps(result), flush=True)
     return result
+
+
+def round_rate(rate: float) -> int:
+    """Keeps three significant digits."""
+    return round(float(f"{rate:.3g}"))
 
 
 def search_goodput(meets_limit: Callable[[int], bool], rate: int, precision: float) -> int:
@@ -103,11 +114,11 @@ def search_goodput(meets_limit: Callable[[int], bool], rate: int, precision: flo
             lowest_missed = rate
         step = SEARCH_STEP ** max(run_index, 1)
         if not lowest_missed:
-            rate = round(rate * step)
+            rate = round_rate(rate * step)
         elif not highest_met:
-            rate = round(rate / step)
+            rate = round_rate(rate / step)
         else:
-            rate = round((highest_met * lowest_missed) ** 0.5)
+            rate = round_rate((highest_met * lowest_missed) ** 0.5)
         if rate in (highest_met, lowest_missed) or 0 < lowest_missed <= highest_met * precision:
             break
     return highest_met
@@ -137,6 +148,16 @@ class Comparison:
             print(json.dumps({"row": name, "system": setup.system, "goodput": goodput}), flush=True)
         return self.goodputs.get((name, setup.system), 0)
 
+    def measure_repeats(self, setup: Setup) -> None:
+        """Lowers the rate from the goodput, at most twice, until three runs of three hold it."""
+        for name in ("photo", "thumbnail"):
+            arguments = GOODPUT_ROWS[name].arguments
+            for step_count in range(3):
+                rate = round_rate(self.find_goodput(name, setup) * (1 - 0.04 * step_count))
+                runs = [run_once(f"repeat-{name}", setup, arguments, rate) for _ in range(3)]
+                if all(run["meets_limit"] for run in runs):
+                    break
+
     def measure_closed_loop(self, setup: Setup) -> None:
         run_once("closed-loop-photo", setup, "")
         run_once("closed-loop-thumbnail", setup, THUMBNAILS)
@@ -149,12 +170,14 @@ class Comparison:
                     run_once(f"latency-{name}", setup, arguments, rate)
 
     def measure_large_object(self, setup: Setup) -> None:
-        for operation in ("put", "get"):
-            arguments = f"--operation={operation} --size=1GiB --connections=1 --key-count=1"
-            run_once(f"large-{operation}", setup, f"{arguments} --warmup-seconds=0")
+        """The second size shows whether the gateway's memory depends on the size."""
+        for size in ("1GiB",) if setup.system in PEERS else ("1GiB", "4GiB"):
+            for operation in ("put", "get"):
+                arguments = f"--operation={operation} --size={size} --connections=1 --key-count=1"
+                run_once(f"large-{operation}-{size}", setup, f"{arguments} --warmup-seconds=0")
 
     def measure_list(self, setup: Setup) -> None:
-        arguments = "--operation=list --size=64B --key-count=10000000 --connections=8000"
+        arguments = "--operation=list --size=64B --key-count=10000000 --connections=4000"
         run_once("list", setup, f"{arguments} --duration-seconds=20", 50)
 
     def measure_spikes(self, setup: Setup) -> None:
@@ -163,7 +186,7 @@ class Comparison:
             arguments = f"{GOODPUT_ROWS[name].arguments} --duration-seconds=9 --connections=10000"
             peak = round(goodput * 0.8)
             run_once(f"spike-{name}", setup, f"{arguments} --spike-rate={peak}", peak // 3)
-            arguments += f" --spike-rate={3 * goodput} --retries=2"
+            arguments += f" --spike-rate={3 * goodput} {OVERLOAD_CLIENTS}"
             run_once(f"overload-{name}", setup, arguments, goodput // 2)
 
     def measure_faults(self, setup: Setup) -> None:
@@ -177,6 +200,7 @@ class Comparison:
 
 # Each row's method, and the systems that it measures.
 OTHER_ROWS = {
+    "repeat": (Comparison.measure_repeats, ("groupstore",)),
     "closed-loop": (Comparison.measure_closed_loop, ("groupstore", *PEERS)),
     "latency": (Comparison.measure_latency, ("groupstore", "minio", "seaweedfs")),
     "large": (Comparison.measure_large_object, ("groupstore", "minio", "seaweedfs")),

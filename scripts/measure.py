@@ -16,7 +16,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY, LocalCluster, is_running, pin_command, read_process_stat
+from local_cluster import (
+    BINARY,
+    LocalCluster,
+    is_running,
+    pin_command,
+    read_process_stat,
+    wait_until,
+)
 from systems import RunningSystem, Setup, start_system
 
 FAULTS = [
@@ -102,6 +109,7 @@ def measure_run(
                         victim_pid = inject_fault(system.cluster, fault)
         if victim_pid and is_running(victim_pid):
             os.kill(victim_pid, signal.SIGKILL)
+            wait_until(lambda: not is_running(victim_pid))
         if output.tell() == 0:
             raise RuntimeError(f"groupstore bench failed: {line}")
         output.seek(0)
