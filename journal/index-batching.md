@@ -127,6 +127,14 @@ with 24-byte objects:
 
 The aim of 50 µs per PUT is reached only from about 28,000 PUT/s.
 
+## Latency spikes near saturation
+
+Eight cores held 57,500 thumbnails/s in a closed loop. In an open loop, p99 was 72 ms at 80% of that and 107 ms at
+90%. In both runs the two worst seconds came about every 380,000 PUTs, which is one memtable. So the probable cause
+is that all three replicas flush at once, on cores that they share with the gateways. Giving each node a random
+memtable size, 75-125% of 64 MiB, gave a p99 of 94, 113 and 91 ms at 50,000/s against 112, 117 and 98. Spikes
+remained, and the difference is within the noise of that busy machine, so it was not kept.
+
 ## One hot shard, again
 
 On an 8-core virtual machine that also ran the clients, with 120,000 Zipf inserts/s offered:

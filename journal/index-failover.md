@@ -54,6 +54,9 @@ In 22 minutes at about 120,000 PUT/s, while the index grew to 150 million entrie
 groups had 5 transfers in all. The index was also faster than in the run that showed the problem, so that run does
 not isolate this change. The tests in `health.rs` cover replicas that stall in turn.
 
+Single faults were measured again, at 20,000 PUT/s on eight cores. No PUT failed, and the slowest took 92, 102 and
+94 ms with slow syncs, 553 ms after SIGKILL and 527 ms after SIGSTOP.
+
 ## Log truncation
 
 A review found three faults in the first version. An uncommitted entry of a shard without a quorum pinned

@@ -35,9 +35,18 @@ cached block lives in it. Four nodes with a budget of 1,152 MiB, at about 120,00
 
 In the first row the feedback had cut the cache to 400-480 MiB, and the resident size still did not fall.
 The likely cause is that filters displaced data blocks of another size class. The rows ran one after
-another for different times, so they suggest that gain without isolating it. Huge pages were a wrong guess:
-turning them off saved 25 MiB and cost 2-7% more CPU (65, 65, 69 µs per PUT against 61, 64, 66).
+another for different times, so they suggest that gain without isolating it.
+
+## Huge pages
+
+The table suggested that huge pages hardly matter, which was wrong. With a budget of 384 MiB and 8,000 closed-loop
+clients saturating eight cores, nodes peaked at 389 and 532 MiB within 12 s. Probably each new apply thread's
+allocator pages were populated whole. Without huge pages the same runs peaked at 122 and 127 MiB, and at 219 MiB
+after 35 s. That costs 2-7% more CPU (65, 65, 69 µs per PUT against 61, 64, 66), so a node turns them off only
+once it is within 1 GiB of its budget. The table predates this.
+
+## Limits
 
 The limit is not a hard one. A shrinking cache stops growth, but returns little memory, and RPC connections
 and the controller's state are only allowed for. `tests/faults/test_index_memory.py` checks the smallest
-budget, 384 MiB, with a paused follower, a slow one and stalled disks; its nodes peaked at 231-308 MiB.
+budget, 384 MiB, with a paused follower, a slow one, stalled disks and a saturating load.

@@ -1,7 +1,9 @@
 """Index nodes stay within the smallest memory budget while they fill up and a follower lags."""
 
 import contextlib
+import json
 import random
+import subprocess
 from http.client import HTTPResponse
 from urllib.parse import urlsplit
 
@@ -9,7 +11,7 @@ from checked_cluster import CheckedCluster, pause_nodes
 from shard_load import open_connection, presign_puts, raise_file_limit
 from test_memory_budgets import read_peak_memory_mib
 
-from local_cluster import wait_until
+from local_cluster import BINARY, LocalCluster, wait_until
 from s3_clients import create_client
 
 BUDGET_MIB = 384
@@ -74,4 +76,15 @@ def test_overload_with_a_paused_follower_and_then_a_slow_one(tmp_path):
         peaks_mib = [read_peak_memory_mib(node) for node in nodes]
     assert 503 in stalled_statuses
     assert set(statuses + stalled_statuses) == {200, 503}
+    assert max(peaks_mib) <= BUDGET_MIB, peaks_mib
+
+
+def test_saturating_load_of_small_objects(tmp_path):
+    arguments = f"--index-args=--memory-budget={BUDGET_MIB}MiB", "--sync-latency-ms=2..10"
+    with LocalCluster(tmp_path / "data", *arguments) as cluster:
+        command = [BINARY, "bench", f"--cluster={cluster.manifest_file}", "--json", "--size=24"]
+        command += ["--connections=8000", "--duration-seconds=10"]
+        report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+        peaks_mib = [read_peak_memory_mib(node) for node in cluster.list_nodes("index")]
+    assert report["put"]["per_second"] > 0
     assert max(peaks_mib) <= BUDGET_MIB, peaks_mib
