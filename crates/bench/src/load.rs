@@ -142,14 +142,14 @@ impl Workload {
         mut worker: Worker,
         numbers: Arc<Mutex<std::ops::RangeInclusive<u64>>>,
     ) -> anyhow::Result<()> {
-        const MAX_ATTEMPTS: u32 = 8;
+        const MAX_RETRY_COUNT: u32 = 8;
         let take_number = || numbers.lock().next();
         while let Some(number) = take_number() {
             let task = self.create_put(&self.keys.format_key(number));
             let mut retry_count = 0;
             while let Err(failure) = worker.attempt_task(&task, Instant::now()).await {
                 anyhow::ensure!(
-                    retry_count < MAX_ATTEMPTS && !failure.is_wrong_answer(),
+                    retry_count < MAX_RETRY_COUNT && !failure.is_wrong_answer(),
                     "cannot write an object: {failure:?}"
                 );
                 tokio::time::sleep(generate_retry_delay(&failure, retry_count)).await;

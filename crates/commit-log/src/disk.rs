@@ -77,16 +77,8 @@ pub trait DiskFile: Send + Sync {
 
     async fn set_length(&self, length: u64) -> io::Result<()>;
 
-    /// Makes the nonempty `range` read as zeros and frees its whole blocks. Keeps the length.
-    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
-
-    /// Like [`Self::punch_hole`] for each of `ranges`.
-    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
-        for range in ranges {
-            self.punch_hole(range).await?;
-        }
-        Ok(())
-    }
+    /// Makes each of the nonempty `ranges` read as zeros and frees its whole blocks. Keeps the length.
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()>;
 
     async fn get_allocated_bytes(&self) -> io::Result<u64>;
 

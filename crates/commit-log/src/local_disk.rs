@@ -233,10 +233,6 @@ impl DiskFile for LocalFile {
         run_blocking(move || file.set_len(length)).await
     }
 
-    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
-        self.punch_holes(vec![range]).await
-    }
-
     async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
         let file = self.file.clone();
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;

@@ -192,10 +192,6 @@ impl DiskFile for DelayedFile {
         self.inner.set_length(length).await
     }
 
-    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
-        self.inner.punch_hole(range).await
-    }
-
     async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
         self.inner.punch_holes(ranges).await
     }

@@ -80,7 +80,7 @@ impl DiskFile for ScriptedDisk {
     async fn set_length(&self, _: u64) -> io::Result<()> {
         refuse_operation()
     }
-    async fn punch_hole(&self, _: Range<u64>) -> io::Result<()> {
+    async fn punch_holes(&self, _: Vec<Range<u64>>) -> io::Result<()> {
         refuse_operation()
     }
     async fn get_allocated_bytes(&self) -> io::Result<u64> {

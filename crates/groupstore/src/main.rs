@@ -19,8 +19,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
-const STORAGE_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(2);
-const INDEX_THREAD_COUNT: Option<NonZeroUsize> = NonZeroUsize::new(1);
+const STORAGE_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+const INDEX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1).unwrap();
 
 #[derive(Parser)]
 #[command(version, about, args_override_self = true)]
@@ -63,16 +63,16 @@ fn main() -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
 
-    let one_thread = Some(NonZeroUsize::MIN);
+    let one_thread = NonZeroUsize::MIN;
     match command {
         Command::Cluster(command) => run_async(one_thread, command.run()),
         // Its `--threads` are runtimes of their own.
         Command::Gateway(options) => run_async(one_thread, options.run()),
         Command::Storage(options) => {
-            run_async(options.node.threads.or(STORAGE_THREAD_COUNT), options.run())
+            run_async(options.node.threads.unwrap_or(STORAGE_THREAD_COUNT), options.run())
         }
         Command::Index(options) => {
-            run_async(options.node.threads.or(INDEX_THREAD_COUNT), options.run())
+            run_async(options.node.threads.unwrap_or(INDEX_THREAD_COUNT), options.run())
         }
         Command::Check(options) => run_async(one_thread, groupstore_checker::run_check(options)),
         Command::Bench(options) => groupstore_bench::run_benchmark(options),
@@ -91,12 +91,10 @@ fn main() -> anyhow::Result<()> {
     }
 }
 
-/// Uses one thread per core if `thread_count` is `None`.
 fn run_async(
-    thread_count: Option<NonZeroUsize>,
+    thread_count: NonZeroUsize,
     future: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    let thread_count = thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count.get())
         .enable_all()

@@ -51,12 +51,12 @@ impl ClusterSecret {
         self.start_hmac(b"certificate authority").finalize().into_bytes().into()
     }
 
-    /// No `purpose` may be a prefix of another, so that no proof reveals a derived key.
     /// Grants read access to the status page, and nothing else.
     pub fn derive_status_password(&self) -> String {
         hex::encode(&self.start_hmac(b"status page").finalize().into_bytes()[..16])
     }
 
+    /// No `purpose` may be a prefix of another, so that no proof reveals a derived key.
     fn start_hmac(&self, purpose: &[u8]) -> Hmac<Sha256> {
         Hmac::new_from_slice(&self.key).expect("HMAC accepts any key length").chain_update(purpose)
     }

@@ -16,6 +16,9 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Stream for T {}
 
+/// Adds TLS to an accepted stream.
+pub type StreamWrapper = Box<dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync>;
+
 /// Bytes in the page cache, which a socket can send without a copy.
 pub struct FileRange {
     pub file: Arc<File>,
@@ -64,7 +67,6 @@ trait SocketOptions: Send + Sync {
 impl SocketOptions for TcpNetwork {}
 
 impl SocketOptions for ClusterNetwork {
-    #[cfg(target_os = "linux")]
     fn configure_socket(&self, socket: &TcpSocket) -> io::Result<()> {
         Ok(rustix::net::sockopt::set_tcp_congestion(socket, "reno")?)
     }

@@ -314,10 +314,12 @@ impl DiskFile for SimulatedFile {
         Ok(())
     }
 
-    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
-        self.disk.perform_io(1).await?;
-        let range = self.clamp_range(range);
-        self.write_sectors(range.start, vec![0; range.len()].into());
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        for range in ranges {
+            self.disk.perform_io(1).await?;
+            let range = self.clamp_range(range);
+            self.write_sectors(range.start, vec![0; range.len()].into());
+        }
         Ok(())
     }
 

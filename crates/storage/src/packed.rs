@@ -194,10 +194,6 @@ impl DiskFile for PackedFile {
         Ok(bytes.into())
     }
 
-    async fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
-        self.punch_holes(vec![range]).await
-    }
-
     async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
         let mut holes = Vec::<Range<u64>>::new();
         for range in ranges {

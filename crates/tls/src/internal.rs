@@ -118,6 +118,7 @@ impl Listener for InternalListener {
                     return Ok(stream.into_inner());
                 }
             }
+            // Another protocol, which the RPC handshake refuses with a clearer error than TLS.
             if !requires_tls && first_byte != TLS_HANDSHAKE {
                 return Ok(Box::new(stream) as _);
             }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use groupstore_runtime::{Stream, defer_handshake};
+use groupstore_runtime::{StreamWrapper, defer_handshake};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -24,8 +24,6 @@ use crate::create_provider;
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Smaller than for internal traffic, because a gateway has thousands of S3 connections.
 const READ_BUFFER_LENGTH: usize = 32 << 10;
-
-type StreamWrapper = Box<dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync>;
 
 #[derive(Clone, clap::Args)]
 pub struct S3TlsOptions {

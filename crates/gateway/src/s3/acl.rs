@@ -126,11 +126,7 @@ pub async fn put_object_acl(
 ) -> Reply<PutObjectAclOutput> {
     let input = &request.input;
     let acl = parse_new_acl(&request.headers, &input.access_control_policy)?;
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     api.objects.set_acl(write, acl).await?;
     Ok(S3Response::new(Default::default()))
 }

@@ -45,6 +45,15 @@ impl Api {
         Ok(ObjectKey { bucket_id: self.resolve_bucket(bucket).await?.id, key: key.into() })
     }
 
+    pub async fn resolve_write<T>(
+        &self,
+        request: &S3Request<T>,
+        bucket: &str,
+        key: &str,
+    ) -> S3Result<WriteRequest> {
+        Ok(self.create_write(request, bucket, self.resolve_object(bucket, key).await?))
+    }
+
     pub fn create_write<T>(
         &self,
         request: &S3Request<T>,

@@ -78,11 +78,7 @@ pub async fn copy_object(
         tags: is_replacement(tagging_directive)?.then_some(attributes.tags),
         checksum_algorithm: algorithm.map(parse_algorithm).transpose()?,
     };
-    let mut write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let mut write = api.resolve_write(request, &input.bucket, &input.key).await?;
     write.conditions = parse_write_conditions(&request.headers)?;
     let summary = run_copy(api, request, write, &input.copy_source, options).await?;
     let result = CopyObjectResult {
@@ -102,11 +98,7 @@ pub async fn upload_part_copy(
     let input = &request.input;
     let part = Some(parse_part_target(&input.upload_id, input.part_number)?);
     let options = CopyOptions { part, ..Default::default() };
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     let summary = run_copy(api, request, write, &input.copy_source, options).await?;
     let result = CopyPartResult {
         e_tag: Some(format_etag(summary.digest.etag)),

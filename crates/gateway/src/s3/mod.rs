@@ -123,7 +123,7 @@ impl Service {
         }
     }
 
-    pub(crate) async fn call(&self, head: &mut Parts, body: RequestBody<'_>) -> Response {
+    pub(crate) async fn answer_request(&self, head: &mut Parts, body: RequestBody<'_>) -> Response {
         let cors_request = cors::CorsRequest::parse(head, &self.api.settings);
         if head.method == Method::OPTIONS {
             let result = Box::pin(cors::answer_preflight(&self.api, cors_request)).await;

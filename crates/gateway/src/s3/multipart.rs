@@ -61,11 +61,7 @@ pub async fn create_multipart_upload(
         ));
     }
     let attributes = extract_attributes(&request.headers)?;
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     let upload_id = api.objects.create_upload(write, attributes, scheme).await?;
     Ok(S3Response::new(CreateMultipartUploadOutput {
         bucket: Some(input.bucket.clone()),
@@ -119,11 +115,7 @@ pub async fn complete_multipart_upload(
         expected_size: input.mpu_object_size.map(|size| size as u64),
         expected_checksum: input.decode_checksum()?,
     };
-    let mut write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let mut write = api.resolve_write(request, &input.bucket, &input.key).await?;
     write.conditions = parse_write_conditions(&request.headers)?;
     let digest = api.objects.complete_upload(write, completion).await?.digest;
     let output = CompleteMultipartUploadOutput {
@@ -149,11 +141,7 @@ pub async fn abort_multipart_upload(
     if input.if_match_initiated_time.is_some() {
         return Err(s3_error!(NotImplemented, "x-amz-if-match-initiated-time is not supported."));
     }
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     api.objects.abort_upload(write, parse_upload_id(&input.upload_id)?).await?;
     Ok(S3Response::new(Default::default()))
 }

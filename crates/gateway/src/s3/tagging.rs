@@ -54,11 +54,7 @@ pub async fn put_object_tagging(
 ) -> Reply<PutObjectTaggingOutput> {
     verify_xml_checksum(request)?;
     let input = &request.input;
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     api.objects.set_tags(write, parse_tagging(input.tagging.clone())?).await?;
     Ok(S3Response::new(Default::default()))
 }
@@ -68,11 +64,7 @@ pub async fn delete_object_tagging(
     request: &S3Request<DeleteObjectTaggingInput>,
 ) -> Reply<DeleteObjectTaggingOutput> {
     let input = &request.input;
-    let write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     api.objects.set_tags(write, Tags::new()).await?;
     Ok(S3Response::new(Default::default()))
 }

@@ -67,11 +67,7 @@ pub async fn delete_object(
     request: &S3Request<DeleteObjectInput>,
 ) -> Reply<DeleteObjectOutput> {
     let input = &request.input;
-    let mut write = api.create_write(
-        request,
-        &input.bucket,
-        api.resolve_object(&input.bucket, &input.key).await?,
-    );
+    let mut write = api.resolve_write(request, &input.bucket, &input.key).await?;
     write.conditions = parse_write_conditions(&request.headers)?;
     write
         .conditions

@@ -83,7 +83,7 @@ impl Handler {
         {
             create_refusal()
         } else {
-            let call = pin!(self.service.call(head, body));
+            let call = pin!(self.service.answer_request(head, body));
             TraceId::enter_scope(Some(request_id), share_timeout_since(start - queue_delay, call))
                 .await
         };

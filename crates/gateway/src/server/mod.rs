@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_runtime::{Stream, warn_rate_limited};
+use groupstore_runtime::{StreamWrapper, warn_rate_limited};
 use handler::Handler;
 use http::StatusCode;
 use limits::{Admission, ConnectionLimits};
@@ -28,9 +28,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// this bounds the CPU time that each connection can take from admitted requests.
 const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Adds TLS to an accepted stream.
-pub type StreamWrapper = Box<dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync>;
 
 pub struct ServerOptions {
     pub listener: TcpListener,
