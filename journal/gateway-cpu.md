@@ -104,7 +104,7 @@ the CPU figures and the long PUT show a clear gain**:
 | Thumbnail PUT, per success | 244, 228, 161 | 278, 78, 94 | 36.6, 41.7, 59.9 | 22.4, 97.5, 77.4 |
 | Photo GET, uniform keys | 437, 412, 415 | 345, 351, 340 | 17.5, 20.3, 18.7 | 18.3, 20.6, 19.5 |
 
-On a quiet host and with the [data path's changes](data-path.md), the gateway took 303-348 us per photo, 76-78 per
+On a quiet host and with [fewer wakeups](wakeups.md) and [zero-copy sends](zero-copy.md), the gateway took 303-348 us per photo, 76-78 per
 thumbnail and 302 per GET (236 with Zipf keys). The aims of 300, 60 and 200 us are missed.
 
 A 1 GiB PUT fell from 1.87, 1.83 and 1.88 s to 1.64, 1.60 and 1.64 s. One thread now takes chunk after
