@@ -175,6 +175,8 @@ sufficient for reads of an absent key.
 | The first fix refused `Cache-Control` in a PUT's query | Version 2 of the JavaScript SDK presigns it there | Fixed in 5805fdb |
 | Simulation seed 700150 failed on 1686763, 1 of 400 | The simulated operator judged a documented double fault by a stale membership | Fixed in 3afc2c5; seeds 700,000 to 700,399 pass on 3de374f |
 | `status` could be healthy once during a rolled-back disk's report | Found by reading: it asked the nodes and the shards concurrently | Fixed in ec52ccb |
+| A copy read the wrong source if its key had a space, also in 0.1.0 | s5cmd encodes the space as `+`. It got `NoSuchKey`; with both `a b` and `a+b` stored, the copy had the bytes of `a+b` | Fixed |
+| rclone's SigV2 requests were refused, also in 0.1.0 | Its `Date` ends in `UTC` | Fixed |
 | Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | Open |
 
 **Suspicions that did not hold.** 69,000 mutated requests caused no panic and no 500. 665 requests of a

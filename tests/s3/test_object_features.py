@@ -123,6 +123,17 @@ def test_copy_keeps_or_replaces_attributes(writer, bucket):
         )
 
 
+@pytest.mark.parametrize(
+    ("source", "expected"), [("a+b", b"a b"), ("a%20b", b"a b"), ("a%2Bb", b"a+b")]
+)
+def test_plus_in_a_copy_source_is_a_space(cluster, writer, bucket, source, expected):
+    for key in ["a b", "a+b"]:
+        writer.put_object(Bucket=bucket, Key=key, Body=key)
+    headers = {"x-amz-copy-source": f"{bucket}/{source}"}
+    assert send_raw_request(cluster, "PUT", f"/{bucket}/copy", headers=headers)[0] == 200
+    assert read_object(writer, bucket, "copy") == expected
+
+
 def encode_deletion(key_count):
     return b"<Delete>" + b"<Object><Key>photo</Key></Object>" * key_count + b"</Delete>"
 

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import re
+import time
 import zlib
 
 import pytest
@@ -69,6 +70,19 @@ def test_only_the_right_secret_signs_unusual_keys(cluster, bucket, version):
         read_object(client, bucket, keys[0])
     url = client.generate_presigned_url("list_objects", {"Bucket": bucket})
     assert b"SignatureDoesNotMatch" in send_unsigned_request("GET", url).data
+
+
+@pytest.mark.parametrize("zone", ["GMT", "UTC", "+0000"])
+@pytest.mark.parametrize(("age_seconds", "expected_status"), [(0, 200), (3600, 403)])
+def test_version_2_date_may_name_any_utc_zone(
+    cluster, bucket, monkeypatch, zone, age_seconds, expected_status
+):
+    date = time.strftime(f"%a, %d %b %Y %H:%M:%S {zone}", time.gmtime(time.time() - age_seconds))
+    monkeypatch.setattr("botocore.auth.formatdate", lambda **_: date)
+    request = create_put(cluster, bucket, {})
+    sign_request(cluster, HmacV1Auth, request)
+    assert request.headers["Date"] == date
+    assert send_request(request).status == expected_status
 
 
 def test_path_may_be_decoded_after_signing(cluster, bucket):

@@ -3,6 +3,7 @@
 use groupstore_controller::catalog::Permission;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::ObjectSummary;
+use http::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -16,6 +17,13 @@ use super::response::{convert_timestamp, format_etag};
 use crate::GatewayError;
 use crate::operations::{self, CopyOptions, WriteRequest};
 
+/// Unlike `s3s`, decodes `+` as a space, which is how s5cmd encodes one.
+fn parse_source(headers: &HeaderMap) -> S3Result<CopySource> {
+    let text = get_text(headers, "x-amz-copy-source").unwrap_or_default();
+    CopySource::parse(&text.replace('+', "%20"))
+        .map_err(|error| s3_error!(InvalidArgument, "x-amz-copy-source is invalid: {error}."))
+}
+
 fn parse_source_range(text: &str) -> S3Result<std::ops::Range<u64>> {
     match Range::parse(text) {
         Ok(Range::Int { first, last: Some(last) }) => Ok(first..last.saturating_add(1)),
@@ -27,10 +35,9 @@ async fn run_copy<T>(
     api: &Api,
     request: &S3Request<T>,
     write: WriteRequest,
-    source: &CopySource,
     options: CopyOptions,
 ) -> S3Result<ObjectSummary> {
-    let CopySource::Bucket { bucket, key, version_id } = source else {
+    let CopySource::Bucket { bucket, key, version_id } = &parse_source(&request.headers)? else {
         return Err(s3_error!(NotImplemented, "The copy source must be BUCKET/KEY."));
     };
     check_permission(request, Permission::Read, bucket, key)?;
@@ -80,7 +87,7 @@ pub async fn copy_object(
     };
     let mut write = api.resolve_write(request, &input.bucket, &input.key).await?;
     write.conditions = parse_write_conditions(&request.headers)?;
-    let summary = run_copy(api, request, write, &input.copy_source, options).await?;
+    let summary = run_copy(api, request, write, options).await?;
     let result = CopyObjectResult {
         e_tag: Some(format_etag(summary.digest.etag)),
         last_modified: Some(convert_timestamp(summary.modified_unix_ms)),
@@ -99,7 +106,7 @@ pub async fn upload_part_copy(
     let part = Some(parse_part_target(&input.upload_id, input.part_number)?);
     let options = CopyOptions { part, ..Default::default() };
     let write = api.resolve_write(request, &input.bucket, &input.key).await?;
-    let summary = run_copy(api, request, write, &input.copy_source, options).await?;
+    let summary = run_copy(api, request, write, options).await?;
     let result = CopyPartResult {
         e_tag: Some(format_etag(summary.digest.etag)),
         last_modified: Some(convert_timestamp(summary.modified_unix_ms)),

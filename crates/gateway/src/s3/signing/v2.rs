@@ -56,7 +56,10 @@ pub(super) async fn verify_request(
             .ok_or_else(|| s3_error!(InvalidArgument, "The Authorization header is malformed."))?;
         let (amz_date, date) = (get_header("x-amz-date"), get_header("date"));
         signed_date = date.filter(|_| amz_date.is_none()).unwrap_or_default();
-        let time = (amz_date.or(date).and_then(|date| OffsetDateTime::parse(date, &Rfc2822).ok()))
+        // rclone sends the time zone `UTC`, which RFC 2822 lacks.
+        let parse_date =
+            |date: &str| OffsetDateTime::parse(&date.replace("UTC", "GMT"), &Rfc2822).ok();
+        let time = (amz_date.or(date).and_then(parse_date))
             .ok_or_else(|| s3_error!(AccessDenied, "A valid Date or x-amz-date is required."))?;
         check_clock_skew(compute_age_seconds(api, time.unix_timestamp()).abs())?;
     }
