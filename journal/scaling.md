@@ -10,8 +10,8 @@ carries about 100,000 packets/s and 250 MB/s per machine.
 | A generator on each of 60 gateways, 2,400 uploaders | 31,564 photos/s | too few uploaders |
 | The same with 6,000 uploaders | 43,585/s, and 47,850/s on a later commit | the storage nodes' links |
 
-The last arrangement is the one in `docs/scaling.md`. It keeps the uploaders' own traffic off the network, except in
-runs with read-back, where half of the requests go to the next gateway.
+The last arrangement is the one in `docs/scaling.md`. It keeps the uploaders' own traffic off the network, except for
+read-backs.
 
 **Wrong guess.** At 120,000 PUT/s with read-back, an index commit took 40 ms and the index nodes' one network thread
 looked saturated. With `--threads 3`, p99 at the peak was 128-136 ms against 124-136 ms. The tunnel's
@@ -42,6 +42,13 @@ reference setup, on the same 16 cores. The new gateways get 1,000 more photos/s.
 |---|--:|--:|--:|--:|--:|
 | c7d84a1 | 7,000 | 0 | 45 ms | 1.3 s | 6.1 s |
 | 7137bf3 | 10,000 | 0 | 58 ms | 1.3 s | 5.5 s |
+
+**The 19 s PUT.** That 16 KiB run had one PUT 19 s behind its schedule, although no gateway took over 2.05 s. The
+generator now times each attempt from sending too, and sends only read-backs over the network. In the repeat (59ac901), the
+slowest PUT answer took 0.78 s, and the slowest read-back 13.9 s; without kills it took 14.6 s, so the kills are
+not the cause. No request of 11.7 million spent over 1.03 s in a gateway's handler. The kernels counted as many as
+1,744 retransmission timeouts on one machine. With 4 KiB, the median machine had none and nothing took over 0.85 s.
+So the tunnel drops packets when a gateway's link is full, and TCP's backoff holds the generator's connections.
 
 ## Build settings that gained nothing
 
