@@ -77,6 +77,21 @@ A restart after SIGTERM needs no scan. Its marker names the incarnation, and the
 consecutive ones, so a disk with the previous incarnation's marker has every acknowledged record. A marker
 without the incarnation would accept a snapshot that was taken after an earlier clean shutdown.
 
+## Many damaged groups
+
+A shard merges the reports that arrive during a scan, but a disk sent them too slowly for that: it paused for
+a poll interval after each damaged group, and retried those before it read the others. One simulated pass over
+40 damaged groups, with an index of 40 objects:
+
+| Scheduling | Scans of one shard | Simulated seconds |
+|---|--:|--:|
+| Pause, retries first | 40 | 25.5 |
+| No pause | 19 | 5.6 |
+| No pause, retries last (chosen) | 16 | 3.8 |
+
+One report at the end of a pass would need one scan, but would delay repair by days on a large disk. So if
+reading a group takes longer than a scan, each damaged group still gets its own.
+
 ## Re-encoding
 
 A scrub widens the chunks that have fewer data fragments than a PUT would now get. It scans the index anyway,

@@ -23,7 +23,7 @@ use table::{GroupTable, Job, Purpose};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::context::{Context, Result};
+use crate::context::{Context, MaintenanceError, Result};
 
 const TABLE_FILE_NAME: &str = "maintenance";
 const POLLS_PER_SAVE: u32 = 240;
@@ -248,8 +248,10 @@ impl Scheduler {
                 if job.purpose == Purpose::Rebalance {
                     self.rebalance_at = Instant::now() + options.compute_retry_delay(6);
                 }
-                // The cause is rarely specific to the group.
-                sleep(options.poll_interval).await;
+                // Other causes are rarely specific to the group.
+                if !matches!(error, MaintenanceError::DamageNotVerified) {
+                    sleep(options.poll_interval).await;
+                }
             }
         }
     }

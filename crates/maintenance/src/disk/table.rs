@@ -52,6 +52,9 @@ pub struct Group {
     /// Present while its collection keeps failing.
     #[serde(skip)]
     error: Option<String>,
+    /// Its last collection found damage that the shards had not verified yet.
+    #[serde(skip)]
+    awaits_verification: bool,
     #[serde(skip)]
     is_running: bool,
 }
@@ -238,7 +241,8 @@ impl GroupTable {
         candidates.max_by_key(|(_, group)| group.compute_benefit()).map(|(group_id, _)| group_id)
     }
 
-    /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing.
+    /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing. Otherwise a
+    /// group that awaits verification is last, so that the damage of many groups shares a scan.
     pub fn find_audit(
         &self,
         options: &MaintenanceOptions,
@@ -256,7 +260,11 @@ impl GroupTable {
                 || group.requested_mode == Some(ScanMode::Payloads);
             let mode = if needs_scrub { ScanMode::Payloads } else { ScanMode::Headers };
             (needs_erasure || needs_scrub || group.requested_mode.is_some()).then_some((
-                (!needs_erasure, group.collected_unix_ms),
+                (
+                    !needs_erasure,
+                    !needs_erasure && group.awaits_verification,
+                    group.collected_unix_ms,
+                ),
                 (group_id, Purpose::Audit(mode)),
             ))
         });
@@ -297,6 +305,7 @@ impl GroupTable {
         group.dead_bytes = group.dead_bytes.saturating_sub(job.hinted_bytes);
         group.allocated_bytes = status.allocated_bytes;
         (group.is_running, group.error, group.failure_count) = (false, None, 0);
+        group.awaits_verification = false;
         if job.offsets.is_empty() {
             group.collected_unix_ms = job.start_unix_ms;
             // An empty group stays open.
@@ -315,8 +324,28 @@ impl GroupTable {
         group.is_running = false;
         group.retry_at = Some(Instant::now() + options.compute_retry_delay(group.failure_count));
         group.failure_count += 1;
-        let is_waiting = matches!(error, MaintenanceError::DamageNotVerified);
-        group.error = (group.failure_count >= MIN_REPORTED_FAILURE_COUNT && !is_waiting)
+        group.awaits_verification = matches!(error, MaintenanceError::DamageNotVerified);
+        group.error = (group.failure_count >= MIN_REPORTED_FAILURE_COUNT
+            && !group.awaits_verification)
             .then(|| format!("cannot collect {:?}: {error}", job.group_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn group_that_awaits_verification_is_audited_last_until_its_erasure_is_due() {
+        let options = MaintenanceOptions { poll_interval: Duration::ZERO, ..Default::default() };
+        let (mut table, [damaged_id, other_id]) =
+            (GroupTable::default(), [0, 1].map(GroupId::from));
+        table.add_new_groups(other_id, 0);
+        table.request_pass(ScanMode::Headers);
+        let job = table.start_job(damaged_id, Purpose::Audit(ScanMode::Headers), 0);
+        table.fail_job(&job, &MaintenanceError::DamageNotVerified, &options);
+        let find_group = |unix_time_ms| table.find_audit(&options, unix_time_ms, false).unwrap().0;
+        assert_eq!(find_group(0), other_id);
+        assert_eq!(find_group(options.erasure_period.as_millis() as u64 / 2), damaged_id);
     }
 }

@@ -2,10 +2,12 @@ use std::time::Duration;
 
 use groupstore_commit_log::Disk;
 use groupstore_controller::{DiskState, MapChange};
-use groupstore_index::maintenance::{self, Relocation};
-use groupstore_index::protocol::{Command, Receipt, Rejection};
+use groupstore_index::maintenance::{self, Relocation, RepairState};
+use groupstore_index::protocol::{Command, Query, Receipt, Rejection};
 use groupstore_maintenance::MaintenanceOptions;
 use groupstore_storage::ScanMode;
+use groupstore_types::ShardId;
+use tokio::time::Instant;
 
 use crate::harness::{Body, Cluster, create_options, start_deadline};
 
@@ -120,6 +122,39 @@ fn periodic_scrub_repairs_bit_rot_and_removed_files() {
     cluster.hosts.cut_power(1);
     cluster.hosts.start_node(1);
     cluster.wait_until(|| cluster.fetch_status().disks.len() == 5);
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn damaged_groups_of_one_disk_share_index_scans() {
+    const GROUP_COUNT: u64 = 40;
+    let poll_interval = MaintenanceOptions::default().poll_interval;
+    let cluster = Cluster::start(7, 3, 1, MaintenanceOptions { poll_interval, ..create_options() });
+    let bodies: Vec<_> = (0..GROUP_COUNT).flat_map(|_| cluster.put_objects(1, 128 << 10)).collect();
+    let damaged_count = cluster.hosts.run(async {
+        let (disk, mut damaged_count) = (&cluster.hosts.disks[0], 0);
+        for name in disk.list_files().await.unwrap() {
+            let file = disk.open_file(&name).await.unwrap();
+            if file.read_at(0, 1 << 20).await.unwrap().len() > 128 << 10 {
+                file.write_at(0, vec![vec![0xff; 8 << 10].into()]).await.unwrap();
+                damaged_count += 1;
+            }
+        }
+        damaged_count
+    });
+    assert_eq!(damaged_count, GROUP_COUNT);
+    let start = cluster.hosts.run(async { Instant::now() });
+    cluster.collect_all_groups();
+    let duration = cluster.hosts.run(async { start.elapsed() });
+    let query = Query::Maintenance(maintenance::Query::GetRepairState);
+    let fetch_state = async { cluster.index.run_query(ShardId(0), &query, start_deadline()).await };
+    let state: RepairState = cluster.hosts.run(fetch_state).unwrap();
+    // A scan saves a checkpoint at its start and at its end.
+    let scan_count = state.version / 2;
+    assert!(
+        scan_count <= GROUP_COUNT / 2 && duration < poll_interval * GROUP_COUNT as u32,
+        "scan_count={scan_count} duration={duration:?}"
+    );
     cluster.assert_intact(&bodies);
 }
 
