@@ -29,6 +29,7 @@ Simulation seed 33491 on 7137bf3 cancelled a drain just after a voter's removal.
 then added that node as a learner, and destroyed its former replica on the same outdated status. The replica
 had acknowledged entries in between, so it was promoted while empty. A power loss before its snapshot
 blocked the group. A node now becomes a learner only once it reports no replica of the group.
+`cancelled_drain_adds_a_learner_only_after_its_former_replica_is_destroyed` fails without that condition.
 
 The seed passes with that change on the same commit. No directed test covers it: one that cancelled 45
 drains at different moments also passed without the fix, and was dropped.

@@ -7,6 +7,8 @@
 //! every key is read, and the clients' whole history is checked.
 
 pub mod disk;
+#[cfg(test)]
+mod drain_tests;
 mod faults;
 #[cfg(test)]
 mod lifecycle_tests;

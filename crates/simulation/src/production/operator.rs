@@ -74,21 +74,26 @@ impl Operator {
 
     /// Drains a node for `duration`, and then cancels the drain.
     pub async fn drain_node(self, name: String, duration: Duration) -> anyhow::Result<()> {
-        let controller = &ControllerClient::new(self.0.client, &self.0.index_addresses);
-        let name = &name;
-        let set_draining = |is_draining| {
-            retry_until_available(move |deadline| async move {
-                let map = controller.refresh_map(deadline).await?;
-                let nodes = map.nodes.iter().filter(|(_, node)| node.name == *name);
-                let changes = nodes
-                    .map(|(&node_id, _)| MapChange::SetDraining { node_id, is_draining })
-                    .collect();
-                controller.update_map(&map, changes, deadline).await.map(drop)
-            })
-        };
-        set_draining(true).await?;
+        let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
+        Self::set_draining(&controller, &name, true).await?;
         tokio::time::sleep(duration).await;
-        set_draining(false).await.context("cannot cancel a drain")
+        Self::set_draining(&controller, &name, false).await.context("cannot cancel a drain")
+    }
+
+    pub async fn set_draining(
+        controller: &ControllerClient,
+        name: &str,
+        is_draining: bool,
+    ) -> anyhow::Result<()> {
+        let update_map = move |deadline| async move {
+            let map = controller.refresh_map(deadline).await?;
+            let nodes = map.nodes.iter().filter(|(_, node)| node.name == name);
+            let changes = nodes
+                .map(|(&node_id, _)| MapChange::SetDraining { node_id, is_draining })
+                .collect();
+            controller.update_map(&map, changes, deadline).await.map(drop)
+        };
+        Ok(retry_until_available(update_map).await?)
     }
 
     pub async fn request_collection(self) -> anyhow::Result<()> {
@@ -97,7 +102,7 @@ impl Operator {
         Ok(request_pass(&controller, &map, ScanMode::Headers).await?)
     }
 
-    async fn fetch_statuses(&self) -> anyhow::Result<Vec<NodeStatus>> {
+    pub async fn fetch_statuses(&self) -> anyhow::Result<Vec<NodeStatus>> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let addresses = self.0.index_addresses.iter();
         Ok(try_join_all(addresses.map(|address| self.0.client.call(address, &GetStatus, deadline)))
