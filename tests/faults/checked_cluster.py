@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from operation_recorder import OperationRecorder
 
+from cluster_health import wait_until_healthy
 from local_cluster import BINARY, read_process_stat, wait_until
 from operations.operated_cluster import OperatedCluster, is_answering, run_command
 
@@ -96,7 +97,7 @@ class CheckedCluster(OperatedCluster):
     @contextlib.contextmanager
     def check_promises(self, duration_seconds):
         """Runs both recorders around the block, then checks their histories and runs fsck."""
-        self.wait_until_healthy()
+        wait_until_healthy(self)
         recorder = OperationRecorder(self)
         arguments = f"--cluster={self.manifest_file}", f"--duration-seconds={duration_seconds}"
         with recorder.run_clients(), ThreadPoolExecutor(1) as pool:

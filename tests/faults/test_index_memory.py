@@ -11,6 +11,7 @@ from checked_cluster import CheckedCluster, pause_nodes
 from shard_load import open_connection, presign_puts, raise_file_limit
 from test_memory_budgets import read_peak_memory_mib
 
+from cluster_health import wait_until_healthy
 from local_cluster import BINARY, LocalCluster, wait_until
 from s3_clients import create_client
 
@@ -71,7 +72,7 @@ def test_overload_with_a_paused_follower_and_then_a_slow_one(tmp_path):
             groups = cluster.get_status()["groups"]
             return all(group["tolerated_failures"] and not group["lag_entries"] for group in groups)
 
-        cluster.wait_until_healthy()
+        wait_until_healthy(cluster)
         wait_until(is_caught_up)
         peaks_mib = [read_peak_memory_mib(node) for node in nodes]
     assert 503 in stalled_statuses

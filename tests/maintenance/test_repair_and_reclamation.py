@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster_health import wait_until_healthy
 from local_cluster import BINARY, LocalCluster, is_running, wait_until
 from s3_clients import create_client, read_object
 
@@ -154,7 +155,7 @@ def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
         (tmp_path / "snapshot").rename(directory)
         cluster.restart_node(node)
         wait_until(lambda: "under verification" in cluster.read_status())
-        wait_until(lambda: "Healthy" in cluster.read_status())
+        wait_until_healthy(cluster)
         assert cluster.is_fully_redundant()
         assert (
             0 < cluster.sum_metrics("storage")[REBUILT_METRIC] < cluster.run_fsck()["chunk_count"]

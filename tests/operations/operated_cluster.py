@@ -77,9 +77,6 @@ class OperatedCluster(LocalCluster):
     def list_reported(self, role, field):
         return [node[field] for node in self.get_status()["nodes"] if node["role"] == role]
 
-    def wait_until_healthy(self):
-        wait_until(lambda: self.get_status()["health"] == "healthy")
-
     def stop_node(self, node):
         os.kill(node["pid"], signal.SIGTERM)
         wait_until(lambda: not is_running(node["pid"]))

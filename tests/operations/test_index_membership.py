@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 from operated_cluster import OperatedCluster, is_answering
 
+from cluster_health import wait_until_healthy
 from local_cluster import is_running, wait_until
 
 
@@ -42,7 +43,7 @@ def test_damaged_index_node_rejoins_with_a_new_identity(tmp_path, damage_directo
         damage_directory(directory)
         cluster.restart_node(node)
         wait_until(lambda: str(old_id) not in cluster.get_map()["nodes"])
-        cluster.wait_until_healthy()
+        wait_until_healthy(cluster)
         assert cluster.list_reported("index", "replica_count") == [6, 6, 6]
         assert any(directory.glob("damaged-*/store")) == (damage_directory is corrupt_store)
         # Every quorum now needs the new replica.
@@ -94,4 +95,4 @@ def test_status_names_the_node_that_blocked_shards_wait_for(tmp_path):
         assert (status["health"], status["tolerated_index_failures"]) == ("unavailable", 0)
         assert is_answering(restarted, "/livez") and not is_answering(restarted, "/readyz")
         cluster.start_node(absent)
-        cluster.wait_until_healthy()
+        wait_until_healthy(cluster)
