@@ -106,10 +106,10 @@ Each of the 23 has a test whose body I read. I did not mutate the code to see th
 |--:|---|---|
 | 1 | Failed sync | `a_failed_sync_fails_every_written_append` |
 | 2 | Page-cache tail | `entry_recovered_from_the_page_cache` |
-| 3 | Store ahead of the log | `store_flushed_beyond_the_logged_commit_index` (in-memory store, not RocksDB) |
+| 3 | Store ahead of the log | `store_flushed_beyond_the_logged_commit_index`, `rocksdb_` |
 | 4, 5 | Rolled-back voter | `rolled_back_replica_does_not_` |
 | 6 | Regressed log | `idle_leader_repairs_a_follower` |
-| 7 | Reused read context | `delayed_confirmation_of_an_earlier_read` (not across a restart) |
+| 7 | Reused read context | `delayed_confirmation_of_an_earlier_read`, `confirmation_of_a_read_before_a_restart` |
 | 8 | Forwarded proposal | `follower_does_not_forward` |
 | 9 | Reads behind syncs | `reads_do_not_wait` |
 | 10 | Slow leader disk | `failed_leader_is_replaced_once` |
@@ -125,6 +125,15 @@ Each of the 23 has a test whose body I read. I did not mutate the code to see th
 | 21 | Insert after the repair scan | `location_on_a_lost_disk` |
 | 22 | Delayed unfence | `delayed_commands_of_an_earlier_deletion` |
 | 23 | Stale bucket ID | `test_gateway_with_a_stale_bucket_id` |
+
+The maintainers later added these checks, and saw each fail under a mutation:
+
+| | Mutation | Failure |
+|--:|---|---|
+| 3 | A restart does not raise the commit index to RocksDB's applied index | `raft` panics |
+| 3 | `RocksStore::flush` does nothing | The group does not recover after a truncation |
+| 7 | Read rounds start at 0 in every process | A stale read |
+| 17, 18 | The completions start after the collection | None overlaps a relocation |
 
 ## Check of 0.2.0
 
@@ -177,7 +186,7 @@ sufficient for reads of an absent key.
 | `status` could be healthy once during a rolled-back disk's report | Found by reading: it asked the nodes and the shards concurrently | Fixed in ec52ccb |
 | A copy read the wrong source if its key had a space, also in 0.1.0 | s5cmd encodes the space as `+`. It got `NoSuchKey`; with both `a b` and `a+b` stored, the copy had the bytes of `a+b` | Fixed |
 | rclone's SigV2 requests were refused, also in 0.1.0 | Its `Date` ends in `UTC` | Fixed |
-| Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | Open |
+| Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | They now [share scans](repair.md#many-damaged-groups); this run was not repeated |
 
 **Suspicions that did not hold.** 69,000 mutated requests caused no panic and no 500. 665 requests of a
 scoped key reached nothing outside its scope. 100 PUTs resent after a restore changed nothing. 0.1.0 refuses

@@ -113,6 +113,13 @@ impl Fabric {
         }
     }
 
+    /// Delays the packets in flight on `link`, which those of other connections then overtake.
+    pub fn delay_packets(&mut self, link: Link, delay: Duration) {
+        for pipe in self.pipes.values_mut().filter(|pipe| pipe.link == link) {
+            pipe.packets.iter_mut().for_each(|(arrival, _)| *arrival = self.now + delay);
+        }
+    }
+
     /// Ends every stream that `host_index` reads. What it has already sent still arrives.
     pub fn reset_connections(&mut self, host_index: usize) {
         for pipe in self.pipes.values_mut().filter(|pipe| pipe.link.1 == host_index) {

@@ -4,7 +4,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use groupstore_consensus::protocol::{Execute, GroupError, Operation};
+use groupstore_consensus::protocol::{DeclareIntact, Execute, GroupError, Operation};
 use groupstore_consensus::{ExecuteError, RaftGroupId, ReplicaThrottle};
 
 use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND};
@@ -104,6 +104,33 @@ fn delayed_confirmation_of_an_earlier_read_does_not_confirm_a_later_one() {
     cluster.fabric.lock().blocked_links = [(2, 0)].into();
     cluster.run_task(read_row(stale_client.clone(), GROUP_ID, 0)).unwrap();
     cluster.run_for(SECOND / 20);
+    verify_delayed_confirmation_is_ignored(cluster);
+}
+
+#[test]
+fn confirmation_of_a_read_before_a_restart_does_not_confirm_one_after_it() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.run_task(write_row(cluster.client.clone(), GROUP_ID, 0, "old".into())).unwrap();
+    cluster.fabric.lock().blocked_links = [(0, 2), (1, 2), (2, 1)].into();
+    cluster.run_task(read_row(cluster.client.clone(), GROUP_ID, 0)).unwrap();
+    cluster.fabric.lock().delay_packets((0, 2), 2 * SECOND);
+    // Without host 1 there is no election, so host 2 connects to the new process in the old term.
+    cluster.isolate_nodes(&[1]);
+    cluster.restart_after_power_loss(&[0]);
+    cluster.run_for(SECOND * 9 / 5);
+    // Host 2 now answers the old process's probe on that connection.
+    cluster.fabric.lock().blocked_links.insert((2, 0));
+    cluster.run_for(SECOND / 4);
+    cluster.isolate_nodes(&[2]);
+    cluster.call_node(0, DeclareIntact { group_id: None });
+    cluster.transfer_leadership(0);
+    cluster.run_for(SECOND / 5);
+    verify_delayed_confirmation_is_ignored(cluster);
+}
+
+/// Host 0 must lead, and the blocked link from host 2 must hold the confirmation of a read.
+fn verify_delayed_confirmation_is_ignored(mut cluster: Cluster) {
+    let stale_client = cluster.create_client([0]);
     cluster.isolate_nodes(&[0]);
     cluster.hosts[0].is_paused = true;
     cluster.client = cluster.create_client([1, 2]);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use groupstore_consensus::protocol::{CreateReplicas, Peer, ReplicaStatus};
+use groupstore_consensus::store::Store;
 use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources, RaftGroupId};
 use groupstore_rpc::{Client, ClusterSecret, Method, Router};
 use groupstore_runtime::Environment;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::rocks_directory::RocksDirectory;
 use crate::table::Table;
 
 pub const GROUP_ID: RaftGroupId = RaftGroupId(0);
@@ -50,6 +52,17 @@ pub struct Host {
     environment: Environment,
     process: Option<Process>,
     node: Arc<OnceLock<Arc<ConsensusNode>>>,
+    /// Replaces the in-memory store of `directory`.
+    rocks_directory: Option<RocksDirectory>,
+}
+
+impl Host {
+    pub fn get_store(&self) -> Arc<dyn Store> {
+        match &self.rocks_directory {
+            Some(directory) => directory.store.clone(),
+            None => self.directory.store.clone(),
+        }
+    }
 }
 
 pub struct Cluster {
@@ -84,6 +97,7 @@ impl Cluster {
             },
             process: None,
             node: Arc::default(),
+            rocks_directory: None,
         };
         let mut hosts: Vec<_> = (0..=node_count).map(create_host).collect();
         hosts[node_count].process = Some(Process::start(std::future::pending()));
@@ -109,6 +123,18 @@ impl Cluster {
         for group_id in (0..group_count).map(RaftGroupId) {
             cluster.create_group(group_id, &Vec::from_iter(0..voter_count));
         }
+        cluster
+    }
+
+    /// Creates [`GROUP_ID`] on all nodes.
+    pub fn start_on_rocksdb(node_count: usize, options: NodeOptions) -> Self {
+        let mut cluster = Self::start_empty(node_count, options);
+        let hosts = Vec::from_iter(0..node_count);
+        for host in &mut cluster.hosts[..node_count] {
+            host.rocks_directory = Some(RocksDirectory::create_empty());
+        }
+        cluster.restart_after_power_loss(&hosts);
+        cluster.create_group(GROUP_ID, &hosts);
         cluster
     }
 
@@ -138,7 +164,7 @@ impl Cluster {
             client: Client::new(environment.clone(), secret.clone()),
             local: get_peer(host_index),
             log_disk: Arc::new(host.directory.disk.clone()),
-            store: host.directory.store.clone(),
+            store: host.get_store(),
             select_state_machine: |_| &Table,
         };
         host.process = Some(Process::start(async move {
@@ -162,6 +188,7 @@ impl Cluster {
         (host.node, host.process) = (Arc::default(), None);
         self.fabric.lock().discards_writes = false;
         host.directory.store = Arc::new(host.directory.store.clone_flushed());
+        host.rocks_directory = host.rocks_directory.as_ref().map(RocksDirectory::clone_flushed);
     }
 
     pub fn restart_after_power_loss(&mut self, hosts: &[usize]) {

@@ -1,12 +1,13 @@
 //! Log recovery, truncation and catch-up. Host 0 is the first leader.
 
 use groupstore_commit_log::{Disk, list_file_ids};
-use groupstore_consensus::store::Store;
 use groupstore_consensus::{CorruptionError, ExecuteError, NodeOptions, RaftGroupId};
 use groupstore_simulation::disk::DiskCondition;
 
 use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, SHORT_LOG};
 use crate::table::{create_value, read_row, write_row};
+
+const MINIMAL_LOG: NodeOptions = NodeOptions { retained_log_file_count: 0, ..SHORT_LOG };
 
 /// Returns the follower's first log index after it caught up.
 fn verify_catch_up(options: NodeOptions) -> u64 {
@@ -33,10 +34,7 @@ fn follower_catches_up_from_a_snapshot_after_truncation() {
     assert!(verify_catch_up(SHORT_LOG) > 100);
 }
 
-#[test]
-fn power_loss_at_any_point_of_truncation_and_catch_up_loses_nothing() {
-    let mut cluster =
-        Cluster::start(3, 3, 2, NodeOptions { retained_log_file_count: 0, ..SHORT_LOG });
+fn verify_power_losses_during_catch_up(mut cluster: Cluster) {
     for round in 0..30 {
         let follower = round as usize % 3;
         (0..3).for_each(|host| cluster.wait_for_catch_up(host));
@@ -46,7 +44,20 @@ fn power_loss_at_any_point_of_truncation_and_catch_up_loses_nothing() {
         cluster.run_for(SECOND * round / 80);
         cluster.restart_after_power_loss(&[0, 1, 2]);
     }
-    cluster.assert_rows(0..600);
+    for host in 0..3 {
+        cluster.transfer_leadership(host);
+        cluster.assert_rows(0..600);
+    }
+}
+
+#[test]
+fn power_loss_at_any_point_of_truncation_and_catch_up_loses_nothing() {
+    verify_power_losses_during_catch_up(Cluster::start(3, 3, 2, MINIMAL_LOG));
+}
+
+#[test]
+fn rocksdb_loses_nothing_in_a_crash_during_truncation_or_catch_up() {
+    verify_power_losses_during_catch_up(Cluster::start_on_rocksdb(3, MINIMAL_LOG));
 }
 
 #[test]
@@ -72,9 +83,17 @@ fn entry_recovered_from_the_page_cache_survives_a_power_loss() {
 
 #[test]
 fn store_flushed_beyond_the_logged_commit_index_restarts() {
-    let mut cluster = Cluster::start(1, 1, 1, LONG_LOG);
+    verify_restart_after_flush(Cluster::start(1, 1, 1, LONG_LOG));
+}
+
+#[test]
+fn rocksdb_flushed_beyond_the_logged_commit_index_restarts() {
+    verify_restart_after_flush(Cluster::start_on_rocksdb(1, LONG_LOG));
+}
+
+fn verify_restart_after_flush(mut cluster: Cluster) {
     cluster.write_rows(0..3);
-    cluster.hosts[0].directory.store.flush().unwrap();
+    cluster.hosts[0].get_store().flush().unwrap();
     cluster.restart_after_power_loss(&[0]);
     cluster.assert_rows(0..3);
 }

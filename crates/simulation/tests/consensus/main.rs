@@ -7,4 +7,5 @@ mod membership;
 mod old_disks;
 mod power_loss;
 mod recovery;
+mod rocks_directory;
 mod table;

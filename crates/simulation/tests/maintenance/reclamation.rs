@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -100,12 +101,17 @@ fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
     cluster.request_pass(ScanMode::Headers);
     let commits = completions.into_iter().enumerate().map(async |(index, completion)| {
         sleep(Duration::from_millis(150 + 4 * index as u64)).await;
-        cluster
-            .mutate_object(&bodies[index], Mutation::CompleteUpload(Box::new(completion)))
-            .await
-            .unwrap();
+        let body = &bodies[index];
+        let is_relocated = async || cluster.find_chunk(&body.owner).await != body.chunk;
+        let was_relocated = is_relocated().await;
+        cluster.mutate_object(body, Mutation::CompleteUpload(Box::new(completion))).await.unwrap();
+        (was_relocated, is_relocated().await)
     });
-    cluster.hosts.run(join_all(commits));
+    assert_eq!(
+        BTreeSet::from_iter(cluster.hosts.run(join_all(commits))),
+        [(false, false), (false, true), (true, true)].into(),
+        "completions must precede, overlap and follow the relocations of their parts"
+    );
     cluster.collect_all_groups();
     assert_ne!(cluster.hosts.run(cluster.find_chunk(&bodies[0].owner)), bodies[0].chunk);
     cluster.assert_intact(&bodies);
