@@ -49,13 +49,13 @@ class GoodputRow:
 
 
 GOODPUT_ROWS = {
-    "photo": GoodputRow("", (20_000, 1500, 1800, 3, 20_000)),
+    "photo": GoodputRow("", (16_700, 1800, 2160, 3, 16_700)),
     "read-back": GoodputRow("--read-back", (12_000, 1000, 1600)),
     "thumbnail": GoodputRow(THUMBNAILS, (100_000, 2000, 6000)),
-    "log-normal": GoodputRow("--size-sigma=0.8", (13_000, 1200, 1400)),
-    "signed": GoodputRow("--sign-payloads", (15_000, 1400, 1800)),
-    "sequential": GoodputRow("--keys=sequential", (20_000, 1500, 1800)),
-    "zipf": GoodputRow("--keys=zipf", (20_000, 500, 1800)),
+    "log-normal": GoodputRow("--size-sigma=0.8", (11_500, 1400, 1600)),
+    "signed": GoodputRow("--sign-payloads", (13_500, 1650, 1850)),
+    "sequential": GoodputRow("--keys=sequential", (16_000, 1800, 2000)),
+    "zipf": GoodputRow("--keys=zipf", (16_000, 500, 1800)),
     "real-disk": GoodputRow("", (3000, 500, 1200), "/var/tmp"),
     # The peers get fewer keys, because they take minutes to write 50,000.
     "get": GoodputRow(
@@ -129,6 +129,7 @@ class Comparison:
     """Each `measure_` method is one row. Later rows scale their load by the measured goodput."""
 
     rate_scale: float
+    precision: float
     # By row and system.
     goodputs: dict[tuple[str, str], int] = field(default_factory=dict)
 
@@ -142,7 +143,7 @@ class Comparison:
             goodput = search_goodput(
                 lambda rate: run_once(name, setup, arguments, rate)["meets_limit"],
                 max(round(start_rate * self.rate_scale), 1),
-                SEARCH_PRECISION if name == "photo" else SEARCH_PRECISION**2,
+                SEARCH_PRECISION if name == "photo" else self.precision,
             )
             self.goodputs[name, setup.system] = goodput
             print(json.dumps({"row": name, "system": setup.system, "goodput": goodput}), flush=True)
@@ -218,10 +219,16 @@ def main() -> None:
     parser.add_argument("--server-cpus", default=Setup.server_cpus)
     parser.add_argument("--client-cpus", default=Setup.client_cpus)
     parser.add_argument("--rate-scale", type=float, default=1, help="of each search's first rate")
+    parser.add_argument(
+        "--precision",
+        type=float,
+        default=SEARCH_PRECISION**2,
+        help="the ratio of missed to met rate that ends a search, except in the photo row",
+    )
     parser.add_argument("--warm-gibibytes", type=int, default=90)
     parser.add_argument("--resume", type=Path, help="earlier output, whose goodputs are reused")
     options = parser.parse_args()
-    comparison = Comparison(options.rate_scale)
+    comparison = Comparison(options.rate_scale, options.precision)
     for line in options.resume.read_text().splitlines() if options.resume else ():
         if "goodput" in (result := json.loads(line)):
             comparison.goodputs[result["row"], result["system"]] = result["goodput"]

@@ -8,19 +8,23 @@ from matplotlib.figure import Figure
 
 from compare import Result
 
+SYSTEM_LABELS = {"groupstore": "groupstore", "minio": "MinIO", "seaweedfs": "SeaweedFS"}
+
 
 def plot_latency(runs: list[Result]) -> Figure:
     figure = Figure(figsize=(8, 4), layout="constrained")
     axes = figure.add_subplot(xlabel="Offered 200 KiB PUTs per second", ylabel="p99 latency, ms")
-    for system in ("groupstore", "minio", "seaweedfs"):
+    for system, label in SYSTEM_LABELS.items():
         points = sorted(
             (run["rate"], run["p99_ms"])
             for run in runs
             if run["system"] == system and run["row"] in ("photo", "latency-photo")
         )
-        axes.plot(*zip(*points, strict=True), marker="o", label=system)
+        axes.plot(*zip(*points, strict=True), marker="o", label=label)
     axes.axhline(100, color="gray", linestyle=":", label="latency limit")
-    axes.set_ylim(bottom=0)
+    axes.set_yscale("log")
+    axes.yaxis.set_major_formatter("{x:,.0f}")
+    axes.set_yticks([20, 50, 100, 200, 500, 1000, 2000])
     axes.legend(loc="upper center")
     return figure
 
