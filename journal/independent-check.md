@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-**Problem.** Each component's tests were written by its author. This check was made by someone who wrote
+**Problem.** Each component's tests were written by its author. This check was made by a model that wrote
 none of the product, against the promises now listed in `docs/guarantees.md`.
 
 ## Method
@@ -137,12 +137,13 @@ The maintainers later added these checks, and saw each fail under a mutation:
 
 ## Check of 0.2.0
 
-Made by another reviewer who wrote none of the product: a reading of the changes since 0e23130, and a new
+Made by another model that wrote none of the product: a reading of the changes since 0e23130, and a new
 recorder and checker, which are not in the repository. They share only the cluster launcher with the tests,
 so they do not inherit the blind spots of `groupstore check`.
 
 **Load.** 32 clients with their own SigV4 sent PUT, conditional PUT, GET, ranged GET, HEAD, LIST, DELETE,
 multipart uploads and resent mutations, to 400 Zipf keys and to new keys. Bodies had 100 bytes to 9 MiB.
+Seeds 8 and 9 add copies whose source is then deleted, and PUTs that race with DeleteBucket.
 After the first run, `groupstore bench` added 2,000 PUT/s. The cluster had 7 storage nodes, 3 index nodes,
 2 gateways, 5 shards, 2-10 ms syncs, and 8 MiB groups reclaimed at 1% dead bytes, on a busy VM.
 
@@ -154,7 +155,7 @@ uploaders on 400-1,200 ms syncs. Runs with 20 also kill all index nodes four tim
 | Promise | Check |
 |---|---|
 | Durability | Every key is read at the end, with two storage nodes and an index node dead; `fsck --read-data` |
-| Consistency | No other state lies between two observations of a version; an absence needs a DELETE; a version has at most one `If-Match` successor |
+| Consistency | No other state lies between two observations of a version; an absence needs a DELETE; a version has at most one `If-Match` successor; a PUT and the deletion of its bucket never both succeed |
 | Atomicity | Every byte read belongs to one write that was not rejected; a refused write never overwrites a later one |
 | At most once | A resent mutation has its first outcome, and does not extend its write's interval |
 | Overload | The only failure is `SlowDown` with `Retry-After`, within 2 s at the client for bodies up to 1 MiB |
@@ -170,10 +171,12 @@ uploaders on 400-1,200 ms syncs. Runs with 20 also kill all index nodes four tim
 | 7137bf3 | 5 | 20 | 325,862 | 1,581 | 0 |
 | 3de374f | 6 | 20 | 156,033 | 1,549 | 0 |
 | 84de842 | 7 | 20 | 302,356 | 1,574 | 0 |
+| b1d24e4 | 8 | 20 | 299,918 | 1,507 | 0 |
+| **8113db2**, after the last fixes | 9 | 20 | 297,679 | 1,717 | 0 |
 
 No run needed `declare-intact`. In each, the checker detected three deliberate changes to the record. Only
-the upgrade ran on a disk, and the others on tmpfs. The recorder covers no copy, bucket deletion, partition,
-power loss or TLS, and does not time successes. Its conditions are necessary for linearizability, but not
+the upgrade ran on a disk, and the others on tmpfs. The recorder covers no partition, power loss,
+connection limit or TLS, and does not time successes. Its conditions are necessary for linearizability, but not
 sufficient for reads of an absent key.
 
 | Finding | Evidence | State |
@@ -186,7 +189,7 @@ sufficient for reads of an absent key.
 | `status` could be healthy once during a rolled-back disk's report | Found by reading: it asked the nodes and the shards concurrently | Fixed in ec52ccb |
 | A copy read the wrong source if its key had a space, also in 0.1.0 | s5cmd encodes the space as `+`. It got `NoSuchKey`; with both `a b` and `a+b` stored, the copy had the bytes of `a+b` | Fixed |
 | rclone's SigV2 requests were refused, also in 0.1.0 | Its `Date` ends in `UTC` | Fixed |
-| Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | They now [share scans](repair.md#many-damaged-groups); this run was not repeated |
+| Many damaged groups are repaired slowly | Each requests its own scan of the index. With 86 reports of damage, the scrub and fsck took 3 minutes under load | They now [share scans](repair.md#many-damaged-groups); that seed was not repeated. One corrupt disk took about 50 s both before (seed 8) and after (seed 9) |
 
 **Suspicions that did not hold.** 69,000 mutated requests caused no panic and no 500. 665 requests of a
 scoped key reached nothing outside its scope. 100 PUTs resent after a restore changed nothing. 0.1.0 refuses
@@ -201,10 +204,13 @@ filters and indexes are evicted (`crates/consensus/tests/nonblocking_reads.rs`).
 | Simulated operator | Stricter, also after 3afc2c5: it unblocks only double faults |
 | Simulated faults | Two are added, so the fixed seeds draw other schedules |
 | Consensus `membership.rs` | As strict: it waits for the durable membership, with the same assertions |
-| Completion during a collection | As strict. Its 100 uploads now span ten groups, but in one, completions 4 ms apart still fall from 21 ms before to 15 ms after the relocation. No assertion protects that overlap |
+| Completion during a collection | As strict. Its 100 uploads now span ten groups, but in one, completions 4 ms apart still fall from 21 ms before to 15 ms after the relocation. An assertion now requires that overlap |
 | Power loss during a collection | Stricter: packing, punching and relocation |
 | Restore, index removal, buffer pool | Stricter: only steps are added |
 | Unknown format version in `test_processes.py` | Removed; `test_format_fixture.py` checks both roles and compares file contents |
 | Chunked XML body | As strict: 411 has its own test, and the original request now gets 400 |
 | Controller liveness, RPC frames, nearly full disk | The same assertions |
 | Rolled-back disk | Stricter: redundancy must be full when `status` is first healthy |
+| Waits for a healthy status (`cluster_health.py`) | As strict: they accept only the two free-space warnings, and only if the reported space explains them |
+| Power loss during catch-up | Stricter: every replica is read, also on RocksDB |
+| Delayed read confirmation, index memory | The same assertions; each gains a second test |
