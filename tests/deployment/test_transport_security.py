@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from configured_cluster import ConfiguredCluster, connect_socket, run_command
 
-from local_cluster import wait_until
+from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, expect_error, read_object
 
 
@@ -54,6 +54,16 @@ def test_objects_round_trip_while_other_handshakes_stall(https_cluster):
         body = random.Random(size).randbytes(size)
         client.put_object(Bucket="photos", Key="photo", Body=body)
         assert read_object(client, "photos", "photo") == body
+
+
+def test_local_cluster_lists_its_https_endpoints(tmp_path, monkeypatch):
+    certificate_file, key_file = create_certificate(tmp_path, "served")
+    monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate_file))
+    monkeypatch.setenv("GROUPSTORE_TLS_CERTIFICATE_FILE", str(certificate_file))
+    monkeypatch.setenv("GROUPSTORE_TLS_KEY_FILE", str(key_file))
+    with LocalCluster(tmp_path / "data") as cluster:
+        assert all(url.startswith("https://") for url in cluster.manifest["endpoints"])
+        assert create_client(cluster).list_buckets()["Buckets"] == []
 
 
 def test_certificate_reloads_once_both_files_match(https_cluster, tmp_path):

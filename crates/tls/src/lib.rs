@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub use internal::{InternalNetwork, InternalTlsMode, is_loopback_address};
 use rustls::CipherSuite;
 use rustls::crypto::CryptoProvider;
-pub use s3::{CertificateError, S3TlsOptions};
+pub use s3::{CERTIFICATE_FILE_VARIABLE, CertificateError, S3TlsOptions};
 
 /// Prefers AES-128-GCM, the fastest suite on servers with AES instructions.
 fn create_provider() -> Arc<CryptoProvider> {

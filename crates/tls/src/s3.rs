@@ -21,6 +21,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::create_provider;
 
+pub const CERTIFICATE_FILE_VARIABLE: &str = "GROUPSTORE_TLS_CERTIFICATE_FILE";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Smaller than for internal traffic, because a gateway has thousands of S3 connections.
 const READ_BUFFER_LENGTH: usize = 32 << 10;
@@ -29,7 +30,7 @@ const READ_BUFFER_LENGTH: usize = 32 << 10;
 pub struct S3TlsOptions {
     /// Serve HTTPS with this PEM certificate chain, which is reloaded when it changes
     #[arg(long, value_name = "FILE", requires = "tls_key_file")]
-    #[arg(env = "GROUPSTORE_TLS_CERTIFICATE_FILE")]
+    #[arg(env = CERTIFICATE_FILE_VARIABLE)]
     tls_certificate_file: Option<PathBuf>,
     /// The certificate's unencrypted PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
