@@ -103,3 +103,5 @@ model guard those interleavings.
 
 Seeds 20,000 to 26,999 and 30,000 to 33,999 ran on successive commits. Only 33491 failed; `replica-moves.md`
 has its cause. Seeds 34,000 to 37,999 passed with that fix.
+
+Seeds 100,000 to 109,999 passed on 242b5ad: 267,315 simulated seconds, in 7 minutes on 20 cores.
