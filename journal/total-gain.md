@@ -1,33 +1,44 @@
 # Total gain against the baseline
 
 Each change was timed alone under different conditions, so the gains cannot be multiplied. This
-compares `baseline` with aa20ff6 on the reference setup, in three alternating closed-loop runs of each
+compares [`baseline`](baseline.md) with 4e16a52 on the reference setup, in three alternating closed-loop runs of each
 checkout's own `scripts/measure.py --client-cpus 16-31 --threads 12 --warmup-seconds 1 --duration-seconds 3`.
 
-| Load | Measure | `baseline` | aa20ff6 | Ratio of medians |
+| Load | Measure | `baseline` | 4e16a52 | Ratio of medians |
 |---|---|---|---|--:|
-| 200 KiB, 1,000 connections | PUT/s | 8,584; 8,783; 9,323 | 14,749; 15,922; 15,941 | 1.81 |
-| | p99, ms | 162; 160; 146 | 95; 87; 84 | 0.54 |
-| | Gateway CPU, us | 940; 935; 882 | 531; 488; 492 | 0.53 |
-| | Storage CPU, us | 707; 709; 644 | 404; 373; 375 | 0.53 |
-| | Index CPU, us | 178; 185; 162 | 96; 88; 88 | 0.49 |
-| 4 KiB, 6,000 connections | PUT/s | 73,855; 81,368; 80,172 | 86,833; 92,602; 91,929 | 1.15 |
-| | p99, ms | 121; 108; 110 | 106; 96; 96 | 0.87 |
-| | Gateway CPU, us | 134; 123; 124 | 122; 113; 114 | 0.92 |
-| | Storage CPU, us | 27; 25; 25 | 24; 23; 23 | 0.92 |
-| | Index CPU, us | 49; 44; 45 | 35; 32; 33 | 0.73 |
+| 200 KiB, 1,000 connections | PUT/s | 8,605; 8,841; 8,741 | 18,587; 18,595; 17,955 | 2.13 |
+| | p99, ms | 158; 159; 158 | 75; 75; 79 | 0.48 |
+| | Gateway CPU, us | 929; 908; 921 | 359; 367; 382 | 0.40 |
+| | Storage CPU, us | 704; 682; 693 | 366; 368; 381 | 0.53 |
+| | Index CPU, us | 184; 173; 185 | 75; 75; 81 | 0.41 |
+| 4 KiB, 6,000 connections | PUT/s | 75,024; 80,310; 81,436 | 125,122; 127,063; 122,672 | 1.56 |
+| | p99, ms | 122; 112; 110 | 68; 65; 69 | 0.60 |
+| | Gateway CPU, us | 135; 126; 126 | 71; 70; 73 | 0.56 |
+| | Storage CPU, us | 27; 26; 25 | 23; 22; 23 | 0.88 |
+| | Index CPU, us | 47; 41; 42 | 27; 26; 26 | 0.62 |
 
-The cost per byte halved. The gateway's cost per request barely moved, and is two thirds of a thumbnail.
+## Open-loop runs
 
-Closed-loop throughput was a poor predictor of thumbnail goodput: 92,000/s held closed loop, but an
-open-loop 78,000/s had p99 113 ms and 808 refusals. The cause of that gap was not investigated.
+Every run of the photo and thumbnail searches at 59ac901, and the repeats.
 
-## Open-loop photo runs
+| Load | System | Offered PUT/s: p99 in ms |
+|---|---|---|
+| Photos | groupstore | 835: 34; 4,175: 36; 8,350: 38; 12,525: 43; 16,000: 65, 67, 67; 16,700: 78, 65, 72, 128; 17,500: 203; 18,300: 109; 20,000: 827 |
+| | 4e16a52, on another machine | 16,000: 60, 55, 56 |
+| | Under `syncdelay --serial` | 16,700: 81; 17,500: 110; 18,300: 145; 20,000: 410 |
+| | MinIO 2025-01-20 | 1,500: 26; 1,800: 75; 1,970: 68; 2,060: 1,483; 2,160: 1,679 |
+| | SeaweedFS 4.18 | 1,800: 37; 2,160: 73; 2,260: 301; 2,370: 811; 2,590: 1,098 |
+| | Garage 2.2.0, on another machine | 2: 172; 3: 156 |
+| Thumbnails | groupstore | 100,000: 54; 110,000: 65, 76, 72, 77; 120,000: 105 |
+| | MinIO | 2,000: 36; 2,400: 37; 2,630: 178; 2,880: 971 |
+| | SeaweedFS | 5,000: 59; 5,480: 69; 6,000: 145 |
 
-One run each, plotted in `docs/performance.md`.
+The estimate of 20,000 photos/s from closed-loop runs (`gateway-cpu.md`) was wrong: p99 passes 100 ms about a
+tenth below the closed-loop rate. Machines also differ. A photo at 16,000/s cost 849-861 us on one and 795-803 on the other.
 
-| System | Offered PUT/s: p99 in ms |
-|---|---|
-| aa20ff6 | 1,000: 36; 4,000: 37; 7,500: 40; 11,000: 43; 15,000: 95; 15,945: 242; 16,950: 238 |
-| MinIO 2025-01-20 | 1,400: 26; 1,596: 35; 1,820: 330 |
-| SeaweedFS 4.18 | 1,769: 26; 2,300: 287 |
+## Version 0.1.0
+
+The same comparison at aa20ff6 gave 1.81 for photos (14,749; 15,922; 15,941 PUT/s) and 1.15 for thumbnails
+(86,833; 92,602; 91,929). The cost per byte had halved, but the gateway's cost per request had barely moved
+(124 to 114 us), which led to its [second design](gateway-cpu.md). Goodput was then 14,000-15,000 photos/s
+and 73,376 thumbnails/s.

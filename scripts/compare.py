@@ -56,7 +56,7 @@ GOODPUT_ROWS = {
     "signed": GoodputRow("--sign-payloads", (13_500, 1650, 1850)),
     "sequential": GoodputRow("--keys=sequential", (16_000, 1800, 2000)),
     "zipf": GoodputRow("--keys=zipf", (16_000, 500, 1800)),
-    "real-disk": GoodputRow("", (3000, 500, 1200), "/var/tmp"),
+    "real-disk": GoodputRow("", (4300, 500, 1200), "/var/tmp"),
     # The peers get fewer keys, because they take minutes to write 50,000.
     "get": GoodputRow(
         f"{GET} --keys=zipf", (40_000, 4000, 10_000), peer_arguments="--key-count=5000"
