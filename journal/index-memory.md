@@ -42,8 +42,8 @@ another for different times, so they suggest that gain without isolating it.
 The table suggested that huge pages hardly matter, which was wrong. With a budget of 384 MiB and 8,000 closed-loop
 clients saturating eight cores, nodes peaked at 389 and 532 MiB within 12 s. Probably each new apply thread's
 allocator pages were populated whole. Without huge pages the same runs peaked at 122 and 127 MiB, and at 219 MiB
-after 35 s. That costs 2-7% more CPU (65, 65, 69 µs per PUT against 61, 64, 66), so a node turns them off only
-once it is within 1 GiB of its budget. The table predates this.
+after 35 s. That costs 2-7% more CPU (65, 65, 69 µs per PUT against 61, 64, 66). A node first turned them off only
+within 1 GiB of its budget, and now always does (`huge-pages.md`). The table predates this.
 
 ## Limits
 

@@ -62,6 +62,13 @@ fn main() -> anyhow::Result<()> {
     });
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    // These roles start threads in bursts, and requests would stall while each thread's first
+    // allocations fill whole huge pages. See `journal/huge-pages.md`.
+    if matches!(command, Command::Storage(_) | Command::Index(_))
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
 
     let one_thread = NonZeroUsize::MIN;
     match command {

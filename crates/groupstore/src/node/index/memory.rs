@@ -10,8 +10,6 @@ use groupstore_consensus::store::RocksStore;
 /// Code, stacks, connections, the controller, and the buffers of compactions and snapshots.
 const FIXED_BYTES: usize = 128 << 20;
 const MAX_POOL_BYTES: usize = 512 << 20;
-/// With huge pages, a burst of worker threads can add hundreds of MiB between two checks.
-const MIN_FREE_BYTES_FOR_HUGE_PAGES: usize = 1 << 30;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -39,18 +37,11 @@ impl MemoryBudget {
 
     /// Compensates for memory that is not accounted for. Never returns unless `/proc` fails.
     pub async fn limit_store_memory(self, store: Arc<RocksStore>) {
-        let mut allows_huge_pages = true;
         loop {
             let resident_bytes = match read_resident_bytes() {
                 Ok(resident_bytes) => resident_bytes,
                 Err(error) => return tracing::warn!(%error, "cannot read the resident memory size"),
             };
-            if resident_bytes + MIN_FREE_BYTES_FOR_HUGE_PAGES > self.total_bytes
-                && std::mem::take(&mut allows_huge_pages)
-                && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-            {
-                tracing::warn!(%error, "cannot disable transparent huge pages");
-            }
             let limit_bytes = self.compute_store_limit(resident_bytes);
             // Evicting from a large cache takes longer than the driver may be delayed.
             let store = store.clone();
