@@ -25,6 +25,7 @@ Every run of the photo and thumbnail searches at 59ac901, and the repeats.
 |---|---|---|
 | Photos | groupstore | 835: 34; 4,175: 36; 8,350: 38; 12,525: 43; 16,000: 65, 67, 67; 16,700: 78, 65, 72, 128; 17,500: 203; 18,300: 109; 20,000: 827 |
 | | 4e16a52, on another machine | 16,000: 60, 55, 56 |
+| | d0040b8, on a third | 16,000: 66, 64, 66 |
 | | Under `syncdelay --serial` | 16,700: 81; 17,500: 110; 18,300: 145; 20,000: 410 |
 | | MinIO 2025-01-20 | 1,500: 26; 1,800: 75; 1,970: 68; 2,060: 1,483; 2,160: 1,679 |
 | | SeaweedFS 4.18 | 1,800: 37; 2,160: 73; 2,260: 301; 2,370: 811; 2,590: 1,098 |
@@ -35,6 +36,24 @@ Every run of the photo and thumbnail searches at 59ac901, and the repeats.
 
 The estimate of 20,000 photos/s from closed-loop runs (`gateway-cpu.md`) was wrong: p99 passes 100 ms about a
 tenth below the closed-loop rate. Machines also differ. A photo at 16,000/s cost 849-861 us on one and 795-803 on the other.
+
+## Uniform deletes at half of goodput
+
+Three consecutive runs at d0040b8:
+
+    scripts/measure_maintenance.py reclaim --warm-gibibytes 50 --rate 8350 --connections 2000 --delete uniform \
+        --live-objects 80000 --warmup-seconds 20 --duration-seconds 8 \
+        --cluster-arguments=--storage-args=--group-size=256MiB
+
+| p50, p99 in ms | Failed PUTs | Disk use | Gateway, storage and index CPU per PUT, us | The whole command, s |
+|---|--:|--:|---|--:|
+| 63, 94 | 0 | 1.34 | 368, 544, 228 | 44 |
+| 5,767, 5,964 | 26,380 | 1.34 | 689, 1,820, 408 | 66 |
+| 2,458, 3,883 | 0 | 1.30 | 620, 931, 291 | 136 |
+
+The last two were seconds behind schedule before the measurement began, with little CPU steal. Their time outside the
+28 s of load grew too, which suggests slow fresh memory in the virtual machine (`baseline.md`). That was not
+confirmed, so a cause in reclamation is not excluded.
 
 ## Version 0.1.0
 

@@ -55,7 +55,7 @@ GOODPUT_ROWS = {
     "log-normal": GoodputRow("--size-sigma=0.8", (11_500, 1400, 1600)),
     "signed": GoodputRow("--sign-payloads", (13_500, 1650, 1850)),
     "sequential": GoodputRow("--keys=sequential", (16_000, 1800, 2000)),
-    "zipf": GoodputRow("--keys=zipf", (16_000, 500, 1800)),
+    "zipf": GoodputRow("--keys=zipf", (14_600, 100, 500)),
     "real-disk": GoodputRow("", (4300, 500, 1200), "/var/tmp"),
     # The peers get fewer keys, because they take minutes to write 50,000.
     "get": GoodputRow(
