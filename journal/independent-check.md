@@ -214,3 +214,5 @@ filters and indexes are evicted (`crates/consensus/tests/nonblocking_reads.rs`).
 | Waits for a healthy status (`cluster_health.py`) | As strict: they accept only the two free-space warnings, and only if the reported space explains them |
 | Power loss during catch-up | Stricter: every replica is read, also on RocksDB |
 | Delayed read confirmation, index memory | The same assertions; each gains a second test |
+
+The same recorder and checker, unchanged, passed again on ed4e488: 272,303 requests under 20 faults.

@@ -26,11 +26,13 @@ Every run of the photo and thumbnail searches at 59ac901, and the repeats.
 | Photos | groupstore | 835: 34; 4,175: 36; 8,350: 38; 12,525: 43; 16,000: 65, 67, 67; 16,700: 78, 65, 72, 128; 17,500: 203; 18,300: 109; 20,000: 827 |
 | | 4e16a52, on another machine | 16,000: 60, 55, 56 |
 | | d0040b8, on a third | 16,000: 66, 64, 66 |
+| | 3d77d79, on another machine | 16,000: 61, 65, 58 |
 | | Under `syncdelay --serial` | 16,700: 81; 17,500: 110; 18,300: 145; 20,000: 410 |
 | | MinIO 2025-01-20 | 1,500: 26; 1,800: 75; 1,970: 68; 2,060: 1,483; 2,160: 1,679 |
 | | SeaweedFS 4.18 | 1,800: 37; 2,160: 73; 2,260: 301; 2,370: 811; 2,590: 1,098 |
 | | Garage 2.2.0, on another machine | 2: 172; 3: 156 |
 | Thumbnails | groupstore | 100,000: 54; 110,000: 65, 76, 72, 77; 120,000: 105 |
+| | 3d77d79, on another machine | 110,000: 73, 77, 62 |
 | | MinIO | 2,000: 36; 2,400: 37; 2,630: 178; 2,880: 971 |
 | | SeaweedFS | 5,000: 59; 5,480: 69; 6,000: 145 |
 
@@ -54,6 +56,9 @@ Three consecutive runs at d0040b8:
 The last two were seconds behind schedule before the measurement began, with little CPU steal. Their time outside the
 28 s of load grew too, which suggests slow fresh memory in the virtual machine (`baseline.md`). That was not
 confirmed, so a cause in reclamation is not excluded.
+
+At 3d77d79, without [huge pages](huge-pages.md), three runs had a p99 of 96, 96 and 94 ms, no failed PUT and a disk
+use of 1.34. They ran on another machine, so they do not show that huge pages were the cause.
 
 ## Version 0.1.0
 
