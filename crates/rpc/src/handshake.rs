@@ -10,7 +10,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MAGIC: [u8; 4] = *b"GSRP";
-const PROTOCOL_VERSION: u32 = 1;
+const PROTOCOL_VERSION: u32 = 2;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What every process of one cluster shares. Not `Debug`, which keeps it out of logs.
@@ -49,6 +49,11 @@ impl ClusterSecret {
     /// The private key of the cluster's certificate authority.
     pub fn derive_authority_seed(&self) -> [u8; 32] {
         self.start_hmac(b"certificate authority").finalize().into_bytes().into()
+    }
+
+    /// The secret from which every gateway derives the same TLS session ticket keys.
+    pub fn derive_ticket_seed(&self) -> [u8; 32] {
+        self.start_hmac(b"session tickets").finalize().into_bytes().into()
     }
 
     /// Grants read access to the status page, and nothing else.
@@ -93,7 +98,8 @@ pub async fn perform_handshake(
     let version = u32::from_le_bytes(read_array(stream).await?);
     if version != PROTOCOL_VERSION {
         return refuse(format!(
-            "the peer has protocol_version={version}; this build supports {PROTOCOL_VERSION}"
+            "the peer has protocol_version={version}; this build supports {PROTOCOL_VERSION}; \
+             run the same release on every node"
         ));
     }
     let cluster_id: [u8; 16] = read_array(stream).await?;

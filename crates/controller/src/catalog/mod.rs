@@ -14,7 +14,7 @@ mod keys;
 
 use std::io;
 
-pub use buckets::{Bucket, BucketChange, CorsRule, DAY_MS, Deletion, Expiration, LifecycleRule};
+pub use buckets::*;
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::{BucketId, codec};
