@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use groupstore_controller::Role;
 use groupstore_controller::catalog::{BucketChange, DAY_MS, LifecycleRule};
-use groupstore_gateway::operations::WriteRequest;
 use groupstore_index::protocol::ListQuery;
 use groupstore_index::rows::UploadSummary;
+use groupstore_object_store::operations::WriteRequest;
 use groupstore_types::{ObjectKey, RequestId};
 
 use crate::parameters::Parameters;

@@ -1,11 +1,13 @@
 //! Identifiers, locations and encodings that every role shares.
 
+mod body;
 pub mod codec;
 mod ids;
 mod keys;
 mod location;
 mod payload;
 
+pub use body::{ReadBody, StreamReader, read_body};
 pub use ids::{BlobId, BucketId, DiskId, GroupId, NodeId, ObjectKey, RequestId, ShardId};
 pub use keys::{CustomerKey, DataKey, DataKeyId};
 pub use location::{Chunk, ChunkOwner, Layout, Location};

@@ -13,9 +13,9 @@ use super::request_id::derive_request_id;
 use super::{
     Settings, acl, buckets, copy, cors, lifecycle, listing, multipart, read, tagging, write,
 };
-use crate::Catalog;
-use crate::objects::ObjectStore;
-use crate::operations::WriteRequest;
+use groupstore_object_store::Catalog;
+use groupstore_object_store::objects::ObjectStore;
+use groupstore_object_store::operations::WriteRequest;
 
 pub type Reply<T> = S3Result<S3Response<T>>;
 

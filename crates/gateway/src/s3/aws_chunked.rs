@@ -13,8 +13,8 @@ use sha2::{Digest, Sha256};
 use super::body::convert_body_error;
 use super::headers::parse_header;
 use super::signing::v4::ChunkVerifier;
-use crate::http1::{ChunkDecoder, ChunkEvent, RequestBody};
-use crate::objects::ReadBody;
+use groupstore_http1::{ChunkDecoder, ChunkEvent, RequestBody};
+use groupstore_object_store::objects::ReadBody;
 
 const MAX_TRAILERS_LENGTH: usize = 2 << 10;
 

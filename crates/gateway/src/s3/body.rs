@@ -16,9 +16,9 @@ use super::checksums::ExpectedDigest;
 use super::errors::create_client_error;
 use super::headers::get_text;
 use super::signing::v4::{ChunkVerifier, UNSIGNED_PAYLOAD};
-use crate::http1::RequestBody;
-use crate::objects::ReadBody;
-use crate::operations::BodySource;
+use groupstore_http1::RequestBody;
+use groupstore_object_store::objects::ReadBody;
+use groupstore_object_store::operations::BodySource;
 
 pub const MAX_BODY_SIZE: u64 = 5 << 30;
 

@@ -10,7 +10,7 @@ use super::acl::parse_acl;
 use super::api::{Api, Reply, require_bucket};
 use super::auth::{check_access, is_caller};
 use super::response::{convert_timestamp, create_owner};
-use crate::operations::DeletionResult;
+use groupstore_object_store::operations::DeletionResult;
 
 const MAX_BUCKETS_PER_PAGE: i32 = 10_000;
 const MAX_RULE_BYTES: usize = 256 << 10;

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 
-use crate::GatewayError;
-use crate::objects::{
+use groupstore_object_store::GatewayError;
+use groupstore_object_store::objects::{
     MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, ProgressMonitor, ReadBody, Reservation,
     exclude_from_timeout, read_body,
 };

@@ -6,7 +6,7 @@ use s3s::dto::{Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
 
 use super::response::convert_unix_seconds;
-use crate::operations::ReadConditions;
+use groupstore_object_store::operations::ReadConditions;
 
 pub fn parse_date(text: &str) -> Option<u64> {
     Timestamp::parse(TimestampFormat::HttpDate, text).ok().as_ref().map(convert_unix_seconds)

@@ -14,8 +14,8 @@ use super::conditions::{parse_read_conditions, parse_write_conditions};
 use super::headers::{extract_attributes, get_text};
 use super::multipart::parse_part_target;
 use super::response::{convert_timestamp, format_etag};
-use crate::GatewayError;
-use crate::operations::{self, CopyOptions, WriteRequest};
+use groupstore_object_store::GatewayError;
+use groupstore_object_store::operations::{self, CopyOptions, WriteRequest};
 
 /// Unlike `s3s`, decodes `+` as a space, which is how s5cmd encodes one.
 fn parse_source(headers: &HeaderMap) -> S3Result<CopySource> {

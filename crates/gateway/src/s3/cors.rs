@@ -11,7 +11,7 @@ use super::api::{Api, Reply};
 use super::buckets::configure_bucket;
 use super::headers::{get_text, parse_header};
 use super::xml_body::verify_xml_checksum;
-use crate::http1::Response;
+use groupstore_http1::Response;
 
 const MAX_RULE_COUNT: usize = 100;
 const METHODS: [&str; 5] = ["DELETE", "GET", "HEAD", "POST", "PUT"];

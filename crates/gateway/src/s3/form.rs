@@ -34,9 +34,11 @@ use super::listing::URL_ENCODED_BYTES;
 use super::request_id::scope_request_id;
 use super::tagging::parse_tagging;
 use super::write::check_key;
-use crate::http1::{RequestBody, Response, ResponseBody};
-use crate::objects::{MAX_UNRESERVED_LENGTH, ReadBody, StreamReader, exclude_from_timeout};
-use crate::operations::{BodySource, WriteRequest};
+use groupstore_http1::{RequestBody, Response, ResponseBody};
+use groupstore_object_store::objects::{
+    MAX_UNRESERVED_LENGTH, ReadBody, StreamReader, exclude_from_timeout,
+};
+use groupstore_object_store::operations::{BodySource, WriteRequest};
 
 const MAX_FIELD_BYTES: usize = 20 << 10;
 /// What the parser may read without yielding any of the file.

@@ -50,9 +50,9 @@ pub(crate) use self::response::format_header_value;
 use self::response::{convert_error, convert_response};
 use self::signing::{Authentication, authenticate_request, remove_signature};
 use self::transfer::Transfer;
-use crate::Catalog;
-use crate::http1::{RequestBody, Response};
-use crate::objects::ObjectStore;
+use groupstore_http1::{RequestBody, Response};
+use groupstore_object_store::Catalog;
+use groupstore_object_store::objects::ObjectStore;
 
 #[derive(Clone)]
 pub struct Settings {

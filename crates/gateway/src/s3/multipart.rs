@@ -15,8 +15,8 @@ use super::listing::{URL_ENCODED_BYTES, parse_page_size};
 use super::query::find_parameter;
 use super::response::{convert_timestamp, create_owner, create_upload_response, format_etag};
 use super::transfer::TransferRequest;
-use crate::http1::Response;
-use crate::operations::{self, CompletionRequest, MAX_PART_NUMBER, PartTarget};
+use groupstore_http1::Response;
+use groupstore_object_store::operations::{self, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 
 const MIN_PART_SIZE: u64 = 5 << 20;
 

@@ -25,10 +25,10 @@ use super::response::{
     insert_etag,
 };
 use super::transfer::TransferRequest;
-use crate::GatewayError;
-use crate::http1::{Response, ResponseBody};
-use crate::objects::get_deadline;
-use crate::operations::ConditionFailure;
+use groupstore_http1::{Response, ResponseBody};
+use groupstore_object_store::GatewayError;
+use groupstore_object_store::objects::get_deadline;
+use groupstore_object_store::operations::ConditionFailure;
 
 type ByteRange = std::ops::Range<u64>;
 
@@ -165,6 +165,7 @@ pub async fn read_object(api: &Api, request: &TransferRequest<'_>) -> S3Result<R
             Method::HEAD => stream::empty().boxed(),
             _ => api.objects.read_content(object, row.value.content, range, deadline).await?,
         };
+        let segments = Box::pin(futures::TryStreamExt::map_err(segments, std::io::Error::other));
         *response.body_mut() = ResponseBody::Streamed { length, segments };
     }
     Ok(response)

@@ -8,7 +8,7 @@ use http::{HeaderMap, HeaderValue, Uri};
 
 use super::auth::Caller;
 use super::query::list_parameters;
-use crate::operations::compute_digest;
+use groupstore_object_store::operations::compute_digest;
 
 /// Uses `Idempotency-Key`, else the SDK's invocation ID. The query parameter is always signed, so it
 /// takes precedence over the header.

@@ -12,7 +12,7 @@ use s3s::{HttpResponse, S3Error};
 use time::OffsetDateTime;
 
 use super::checksums::insert_checksum;
-use crate::http1::{Response, ResponseBody};
+use groupstore_http1::{Response, ResponseBody};
 
 /// All buckets and objects belong to this one account.
 pub const OWNER_ID: &str = "groupstore";

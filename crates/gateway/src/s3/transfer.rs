@@ -16,8 +16,8 @@ use super::body::VerifiedBody;
 use super::query::{find_parameter, has_parameter};
 use super::request_id::derive_request_id;
 use super::{multipart, read, write};
-use crate::http1::Response;
-use crate::operations::WriteRequest;
+use groupstore_http1::Response;
+use groupstore_object_store::operations::WriteRequest;
 
 /// The query parameters that select another operation on an object.
 const SUBRESOURCES: [&str; 7] =

@@ -16,7 +16,7 @@ use super::lifecycle::insert_expiration;
 use super::response::{convert_unix_seconds, create_upload_response};
 use super::transfer::TransferRequest;
 use super::xml_body::verify_xml_checksum;
-use crate::http1::Response;
+use groupstore_http1::Response;
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 const MAX_KEY_LENGTH: usize = 1024;

@@ -6,8 +6,8 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::body::VerifiedBody;
 use super::buffer::{BodyBuffer, read_block};
 use super::checksums::ExpectedDigest;
-use crate::objects::ObjectStore;
-use crate::operations::compute_body_digest;
+use groupstore_object_store::objects::ObjectStore;
+use groupstore_object_store::operations::compute_body_digest;
 
 /// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
 const MAX_XML_SIZE: u64 = 8 << 20;

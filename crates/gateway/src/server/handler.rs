@@ -11,9 +11,9 @@ use http::request::Parts;
 use http::{HeaderName, HeaderValue, Method, StatusCode, header};
 use tokio::time::Instant;
 
-use crate::http1::{HeadError, RequestBody, Response, ResponseBody};
-use crate::objects::{ObjectStore, share_timeout_since};
 use crate::s3::{self, format_header_value};
+use groupstore_http1::{HeadError, RequestBody, Response, ResponseBody};
+use groupstore_object_store::objects::{ObjectStore, share_timeout_since};
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-amz-request-id");
 const RETRY_AFTER_MS_HEADER: HeaderName = HeaderName::from_static("x-amz-retry-after");

@@ -12,8 +12,8 @@ use groupstore_runtime::warn_rate_limited;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::http1::{Slot, SlotTable, WaitKind};
-use crate::objects::ObjectStore;
+use groupstore_http1::{Slot, SlotTable, WaitKind};
+use groupstore_object_store::objects::ObjectStore;
 
 /// A head of the largest size and its copy, or the buffers of TLS, and the request's state.
 const MEMORY_BYTES_PER_CONNECTION: usize = 88 << 10;

@@ -19,9 +19,9 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 use workers::Workers;
 
-use crate::http1::{ClientListener, ClientSocket, Connection, Slot, Transport};
-use crate::objects::ObjectStore;
 use crate::s3;
+use groupstore_http1::{ClientListener, ClientSocket, Connection, Slot, Transport};
+use groupstore_object_store::objects::ObjectStore;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than

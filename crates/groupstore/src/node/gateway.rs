@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use groupstore_controller::Role;
-use groupstore_gateway::objects::{ObjectStore, StoreOptions};
-use groupstore_gateway::operations::Housekeeper;
-use groupstore_gateway::{Catalog, ServerOptions, s3, serve_s3};
+use groupstore_gateway::{ServerOptions, s3, serve_s3};
+use groupstore_object_store::objects::{ObjectStore, StoreOptions};
+use groupstore_object_store::{Catalog, Housekeeper};
 use groupstore_rpc::Router;
 use groupstore_runtime::TcpNetwork;
 use groupstore_tls::S3TlsOptions;

@@ -12,10 +12,10 @@ use groupstore_controller::{
     ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
     add_space_handler, select_state_machine,
 };
-use groupstore_gateway::Catalog;
-use groupstore_gateway::objects::{ObjectStore, StoreOptions};
-use groupstore_gateway::operations::Housekeeper;
 use groupstore_maintenance::{MaintenanceError, MaintenanceOptions, start_storage_node};
+use groupstore_object_store::Catalog;
+use groupstore_object_store::Housekeeper;
+use groupstore_object_store::objects::{ObjectStore, StoreOptions};
 use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
 use groupstore_types::NodeId;

@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use groupstore_checker::history::{Outcome, State, Version};
-use groupstore_gateway::objects::{ObjectStore, get_deadline, share_timeout};
-use groupstore_gateway::operations::{
+use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
+use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
+use groupstore_object_store::objects::{ObjectStore, get_deadline, share_timeout};
+use groupstore_object_store::operations::{
     self, BodySource, CompletedPart, CompletionRequest, CopyOptions, CopySource, PartTarget,
     ReadConditions,
 };
-use groupstore_gateway::{Catalog, GatewayError};
-use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
-use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
+use groupstore_object_store::{Catalog, GatewayError};
 use groupstore_types::{BucketId, ObjectKey, RequestId};
 use md5::{Digest, Md5};
 use parking_lot::Mutex;

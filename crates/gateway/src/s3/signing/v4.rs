@@ -20,10 +20,10 @@ use super::{
     Authentication, check_clock_skew, check_expiry, compute_age_seconds,
     copy_parameters_to_headers, create_mismatch, start_hmac,
 };
-use crate::http1::{MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 use crate::s3::api::Api;
 use crate::s3::headers::get_text;
 use crate::s3::query::{find_parameter, list_parameters};
+use groupstore_http1::{MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 
 pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 pub const SIGNED_CHUNKS_PAYLOAD: &str = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD";

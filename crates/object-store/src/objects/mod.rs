@@ -1,7 +1,6 @@
 //! Object operations over the storage nodes and the index.
 
 mod admission;
-mod body;
 mod deadline;
 mod get;
 mod hashing;
@@ -13,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-pub use body::{ReadBody, StreamReader, read_body};
 pub use deadline::{exclude_from_timeout, get_deadline, share_timeout, share_timeout_since};
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ControllerClient, MapWatch};
@@ -22,11 +20,12 @@ use groupstore_index::protocol::{Command, Receipt};
 use groupstore_maintenance::create_damage_handler;
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::{BucketId, ObjectKey, ShardId};
+pub use groupstore_types::{ReadBody, StreamReader, read_body};
 use hashing::Md5Batcher;
-pub(crate) use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
+pub use memory::{MAX_SHORT_BODY_SIZE, MAX_UNRESERVED_LENGTH, MemoryPool, Reservation};
 use memory::{MemoryPools, lend_free_memory};
 pub use put::{BodyGuard, StoredBody};
-pub(crate) use receive::ProgressMonitor;
+pub use receive::ProgressMonitor;
 use tokio::time::{Instant, sleep_until};
 
 use crate::GatewayError;
@@ -59,7 +58,7 @@ pub struct ObjectStore {
     upload_memory: MemoryPools,
     download_memory: MemoryPools,
     /// For the bodies that are buffered as a whole.
-    pub(crate) buffer_memory: MemoryPool,
+    pub buffer_memory: MemoryPool,
     chunk_length: u32,
 }
 
@@ -100,20 +99,20 @@ impl ObjectStore {
     }
 
     /// Whether admission control refuses a new body for a key. Calls `decode_key` only at the limit.
-    pub(crate) fn should_refuse_put(&self, decode_key: impl FnOnce() -> String) -> bool {
+    pub fn should_refuse_put(&self, decode_key: impl FnOnce() -> String) -> bool {
         // The shard does not depend on the bucket.
         let create_object = || ObjectKey { bucket_id: BucketId(0), key: decode_key() };
         self.admission.should_refuse(|| self.index.find_shard(&create_object()))
     }
 
     /// Delays a refusal until `end`. Admission control counts its client meanwhile.
-    pub(crate) async fn hold_refusal(&self, end: Instant) {
+    pub async fn hold_refusal(&self, end: Instant) {
         let _held = self.admission.track_refusal();
         sleep_until(end).await;
     }
 
     /// Whether a stalled download of `size` bytes holds memory that others need.
-    pub(crate) fn should_evict_download(&self, size: u64) -> bool {
+    pub fn should_evict_download(&self, size: u64) -> bool {
         self.download_memory.select_pool(size).is_nearly_full()
     }
 

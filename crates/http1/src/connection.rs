@@ -14,7 +14,7 @@ use super::head::{MAX_HEAD_LENGTH, parse_head};
 use super::input::Input;
 use super::response::{encode_response, poll_write_all, write_response};
 use super::{ChunkDecoder, ChunkEvent, HeadError, Response, Slot, Transport, WaitKind};
-use crate::objects::ReadBody;
+use groupstore_types::ReadBody;
 
 /// Closing the connection costs less than dropping more than this.
 const MAX_DISCARDED_BODY_LENGTH: u64 = 16 << 20;

@@ -17,8 +17,8 @@ use groupstore_index::rows::{CleanupKind, UploadSummary};
 use groupstore_types::{BucketId, NodeId, ObjectKey, RequestId, ShardId};
 use tokio::time::sleep;
 
-use super::WriteRequest;
 use crate::objects::{ObjectStore, get_deadline};
+use crate::operations::WriteRequest;
 use crate::{Catalog, GatewayError};
 
 /// Longer than the slowest accepted client needs for one chunk.

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use tokio::io::AsyncReadExt;
 
 use super::{Slot, Transport, WaitKind};
-use crate::objects::ReadBody;
+use groupstore_types::ReadBody;
 
 /// Holds a typical head and the part of a body that needs no reservation.
 const READ_AHEAD_LENGTH: usize = 10 << 10;

@@ -6,7 +6,6 @@
 mod buckets;
 mod checksum;
 mod copy;
-mod housekeeper;
 mod multipart;
 mod read;
 mod write;
@@ -19,7 +18,6 @@ use groupstore_index::protocol::{
 };
 use groupstore_index::rows::{ObjectSummary, RequestIdentity};
 use groupstore_types::{ObjectKey, RequestId, codec};
-pub use housekeeper::Housekeeper;
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
 use serde::Serialize;

@@ -6,7 +6,7 @@ use std::io;
 use std::task::{Context, Poll, ready};
 
 use super::head::parse_number;
-use crate::objects::ReadBody;
+use groupstore_types::ReadBody;
 
 const MAX_LINE_LENGTH: usize = 1 << 10;
 const MAX_TRAILER_COUNT: u8 = 16;

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, sleep};
 
 use super::*;
-use crate::objects::read_body;
+use groupstore_types::read_body;
 
 const NEXT_REQUEST: &str = "GET /next HTTP/1.1\r\n\r\n";
 

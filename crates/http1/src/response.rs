@@ -13,7 +13,6 @@ use httpdate::HttpDate;
 
 use super::WaitKind;
 use super::input::Input;
-use crate::GatewayError;
 
 /// Segments that are ready share a write until it has this many bytes.
 const MAX_GATHERED_LENGTH: usize = 1 << 20;
@@ -25,7 +24,7 @@ pub enum ResponseBody {
     /// The connection fails unless `segments` yields exactly `length` bytes, or the method is HEAD.
     Streamed {
         length: u64,
-        segments: BoxStream<'static, Result<Bytes, GatewayError>>,
+        segments: BoxStream<'static, io::Result<Bytes>>,
     },
 }
 
@@ -80,7 +79,7 @@ pub async fn write_response(
 ) -> io::Result<()> {
     let kind = WaitKind::Response { body_length: body.get_length() };
     let (mut remaining_length, mut stream) = match body {
-        ResponseBody::Streamed { length, segments } => (length, segments.map_err(io::Error::other)),
+        ResponseBody::Streamed { length, segments } => (length, segments),
         ResponseBody::Whole(bytes) => {
             let slices = &mut [IoSlice::new(&head), IoSlice::new(&bytes)];
             let slice_count = if bytes.is_empty() { 1 } else { 2 };
