@@ -97,7 +97,12 @@ impl BlobClient {
                     (excluded_disks, has_reconnected) = (ExcludedDisks::default(), true);
                 }
                 result => {
-                    return Ok(Chunk { length: data.len() as u32, layout, locations: result? });
+                    return Ok(Chunk {
+                        length: data.len() as u32,
+                        layout,
+                        locations: result?,
+                        seal: None,
+                    });
                 }
             }
         }

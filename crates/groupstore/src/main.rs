@@ -19,6 +19,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each disk bounds its own blocking work, so hung disks never reach this limit.
+const MAX_BLOCKING_THREAD_COUNT: usize = 8192;
 const STORAGE_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 const INDEX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1).unwrap();
 
@@ -60,6 +62,7 @@ fn main() -> anyhow::Result<()> {
         Command::Index(options) => options.node.log_format,
         _ => logging::LogFormat::Text,
     });
+    groupstore_runtime::panics::abort_on_panic();
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     // These roles start threads in bursts, and requests would stall while each thread's first
@@ -104,6 +107,7 @@ fn run_async(
 ) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count.get())
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
     // Read now, because an upgrade may replace the file.

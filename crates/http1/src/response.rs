@@ -6,8 +6,8 @@ use std::task::Poll;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
 use http::StatusCode;
 use httpdate::HttpDate;
 

@@ -13,6 +13,8 @@
 //! | `s` | `ShardSettings` |
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
 
+use std::io;
+
 use groupstore_types::{BlobId, BucketId, ObjectKey, RequestId};
 
 use crate::rows::{CleanupKey, UploadId};
@@ -33,6 +35,11 @@ pub fn encode_blob_key(blob_id: BlobId) -> Vec<u8> {
 
 pub fn encode_chunk_key(blob_id: BlobId, chunk_index: u32) -> Vec<u8> {
     [&b"c"[..], &blob_id.0, &chunk_index.to_be_bytes()].concat()
+}
+
+pub fn decode_chunk_index(chunk_key: &[u8]) -> io::Result<u32> {
+    let bytes = chunk_key.last_chunk().ok_or_else(|| io::Error::other("a chunk key is too short"));
+    Ok(u32::from_be_bytes(*bytes?))
 }
 
 pub fn encode_bucket_key(bucket_id: BucketId) -> Vec<u8> {

@@ -5,6 +5,8 @@
 
 mod apply;
 mod client;
+mod duplicates;
+mod identity;
 mod keys;
 mod listing;
 pub mod maintenance;

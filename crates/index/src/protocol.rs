@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+pub use groupstore_types::object::Condition;
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, ObjectKey};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,8 @@ pub enum Command {
     Clean { keys: Vec<CleanupKey>, min_age_ms: u64 },
     /// Fences and relocates fragments.
     Maintenance(crate::maintenance::Command),
+    /// Like [`Command::AppendChunk`], for a chunk that covers `unit_count` units of its blob.
+    AppendUnits { owner: ChunkOwner, chunk: Chunk, unit_count: u32 },
 }
 
 /// A change that is applied at most once per request ID.
@@ -95,18 +98,6 @@ pub struct Completion {
     /// Ascending.
     pub part_numbers: Vec<u16>,
     pub value: ObjectValue,
-}
-
-/// A requirement on the current object. All but `Absent` and `OtherETag` need it to exist.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
-    Absent,
-    Exists,
-    /// Without quotes.
-    ETag(String),
-    OtherETag(String),
-    Size(u64),
-    ModifiedUnixSeconds(u64),
 }
 
 /// The response to every command.
@@ -184,6 +175,15 @@ pub enum Query {
     ListExpired(ExpiredQuery),
     /// Returns what the inner query documents.
     Maintenance(crate::maintenance::Query),
+    /// Returns `Vec<IndexedChunk>`: the last chunk that starts at or before `unit_index`, and the
+    /// following ones. If the blob is being removed, they may end before that unit.
+    FindChunks { blob_id: BlobId, unit_index: u32, max_count: usize },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexedChunk {
+    pub chunk_index: u32,
+    pub chunk: Chunk,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

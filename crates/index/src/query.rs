@@ -6,18 +6,22 @@ use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BucketId, Chunk, codec};
+use groupstore_types::{BlobId, BucketId, Chunk, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::duplicates::{RequestHistory, find_history};
 use crate::keys::{
-    encode_bucket_key, encode_chunk_key, encode_cleanup_key, encode_object_key, encode_part_key,
-    encode_upload_key,
+    decode_chunk_index, encode_bucket_key, encode_chunk_key, encode_cleanup_key, encode_object_key,
+    encode_part_key, encode_upload_key,
 };
 use crate::listing::{list_expired, list_shard};
-use crate::protocol::{Query, Rejection, UploadParts};
-use crate::requests::{find_original_outcome, query_request};
-use crate::rows::{BucketState, CleanupKey, CleanupKind, ObjectRow, ObjectSummary, UploadSummary};
+use crate::protocol::{IndexedChunk, Query, Rejection, UploadParts};
+use crate::requests::query_request;
+use crate::rows::{
+    BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectRow, ObjectSummary,
+    UploadSummary,
+};
 
 const MAX_CLEANUP_KEYS: usize = 256;
 
@@ -53,8 +57,14 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         }
         Query::FindOutcome { object, request } => {
             let current = reader.get(&encode_object_key(&object))?;
-            let find_request = || query_request(reader, request.id);
-            codec::encode(&find_original_outcome(current.as_ref(), request, find_request)?)
+            let history = find_history(current.as_ref(), request, |id| query_request(reader, id))?;
+            codec::encode(&match history {
+                RequestHistory::Duplicate(outcome) => Some(outcome),
+                RequestHistory::New | RequestHistory::RepeatedId(_) => None,
+            })
+        }
+        Query::FindChunks { blob_id, unit_index, max_count } => {
+            codec::encode(&find_chunks(reader, blob_id, unit_index, max_count)?)
         }
         Query::ListCleanupTasks(kind) => codec::encode(&list_cleanup_keys(reader, kind)?),
         Query::ListBucketFences => codec::encode(&list_bucket_fences(reader)?),
@@ -85,6 +95,27 @@ fn collect_rows<T: DeserializeOwned>(
         })?;
     }
     Ok(rows)
+}
+
+fn find_chunks(
+    reader: &Reader,
+    blob_id: BlobId,
+    unit_index: u32,
+    max_count: usize,
+) -> io::Result<Vec<IndexedChunk>> {
+    let mut chunks = Vec::new();
+    let start = encode_chunk_key(blob_id, unit_index.saturating_sub(MAX_UNITS_PER_CHUNK - 1));
+    reader.scan(&start, &encode_chunk_key(blob_id, u32::MAX), &mut |key, value| {
+        let chunk_index = decode_chunk_index(key)?;
+        if chunk_index <= unit_index {
+            chunks.clear();
+        } else if chunks.is_empty() || chunks.len() >= max_count {
+            return Ok(ScanStep::Stop);
+        }
+        chunks.push(IndexedChunk { chunk_index, chunk: codec::decode(value)? });
+        Ok(ScanStep::Next)
+    })?;
+    Ok(chunks)
 }
 
 fn list_bucket_fences(reader: &Reader) -> io::Result<Vec<(BucketId, u32)>> {

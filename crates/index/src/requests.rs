@@ -9,46 +9,11 @@ use std::io;
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::RequestId;
-use serde::{Deserialize, Serialize};
 
+use crate::duplicates::{Alias, RequestRow};
 use crate::keys::{REQUEST_PREFIX_LENGTH, encode_request_key};
-use crate::protocol::{Outcome, Receipt, Rejection};
-use crate::rows::{BodyDigest, ObjectRow, ObjectSummary, RequestIdentity, ShardSettings};
-
-#[derive(Serialize, Deserialize)]
-pub struct RequestRow {
-    pub fingerprint: [u8; 8],
-    pub outcome: Outcome,
-}
-
-pub fn create_receipt(
-    request: RequestIdentity,
-    modified_unix_ms: u64,
-    digest: &BodyDigest,
-) -> Receipt {
-    match request.needs_summary {
-        true => Receipt::Stored(ObjectSummary { modified_unix_ms, digest: digest.clone() }),
-        false => Receipt::Done,
-    }
-}
-
-/// The response to `request` if its ID was seen before, in `current` or in the request table.
-pub fn find_original_outcome(
-    current: Option<&ObjectRow>,
-    request: RequestIdentity,
-    find_request: impl FnOnce() -> io::Result<Option<RequestRow>>,
-) -> io::Result<Option<Outcome>> {
-    let original = match current.filter(|row| row.request.id == request.id) {
-        Some(row) => Some(RequestRow {
-            fingerprint: row.request.fingerprint,
-            outcome: Ok(create_receipt(row.request, row.modified_unix_ms, &row.value.digest)),
-        }),
-        None => find_request()?,
-    };
-    Ok(original.map(|RequestRow { fingerprint, outcome }| {
-        if fingerprint == request.fingerprint { outcome } else { Err(Rejection::RequestIdReused) }
-    }))
-}
+use crate::protocol::Outcome;
+use crate::rows::{RequestIdentity, ShardSettings};
 
 /// Looks `id` up without the log's time: the table holds at most two consecutive epochs.
 pub fn query_request(reader: &Reader, id: RequestId) -> io::Result<Option<RequestRow>> {
@@ -96,7 +61,11 @@ impl RequestTable {
         request: RequestIdentity,
         outcome: Outcome,
     ) {
-        let row = RequestRow { fingerprint: request.fingerprint, outcome };
+        let row = RequestRow::new(request, outcome);
         transaction.put(encode_request_key(self.epoch, request.id), &row);
+    }
+
+    pub fn record_alias(&self, transaction: &mut Transaction, alias: Alias) {
+        transaction.put(encode_request_key(self.epoch, alias.id), &alias.row);
     }
 }

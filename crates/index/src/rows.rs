@@ -6,8 +6,16 @@
 use std::fmt;
 use std::num::NonZeroU64;
 
-use groupstore_types::{BlobId, Chunk, ObjectKey, RequestId};
+pub use groupstore_types::object::{
+    BodyDigest, CannedAcl, Checksum, ChecksumAlgorithm, ChecksumScheme, ETag, Tags,
+};
+use groupstore_types::{BlobId, Chunk, ObjectKey};
 use serde::{Deserialize, Serialize};
+
+pub use crate::identity::{Attempt, RequestIdentity};
+
+/// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.
+pub const MAX_UNITS_PER_CHUNK: u32 = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSettings {
@@ -19,17 +27,6 @@ impl Default for ShardSettings {
     fn default() -> Self {
         Self { request_retention_ms: const { NonZeroU64::new(24 * 3_600_000).unwrap() } }
     }
-}
-
-/// Identifies a mutation and its content.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestIdentity {
-    pub id: RequestId,
-    /// A hash of the operation, its parameters and its body.
-    pub fingerprint: [u8; 8],
-    /// Whether the receipt carries an [`ObjectSummary`]. A request with a body can compute its own
-    /// response, which keeps its record small.
-    pub needs_summary: bool,
 }
 
 /// Starts with the encoding of an [`ObjectSummary`], which is all that a listing decodes.
@@ -56,59 +53,6 @@ pub struct ObjectValue {
     pub content: Content,
 }
 
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BodyDigest {
-    pub size: u64,
-    pub etag: ETag,
-    pub checksum: Option<Checksum>,
-}
-
-impl BodyDigest {
-    pub fn get_scheme(&self) -> Option<ChecksumScheme> {
-        self.checksum.as_ref().map(|checksum| checksum.scheme)
-    }
-}
-
-/// The MD5 of the body if `part_count` is 0, and otherwise the MD5 of the parts' MD5s.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ETag {
-    pub md5: [u8; 16],
-    pub part_count: u16,
-}
-
-impl fmt::Display for ETag {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:032x}", u128::from_be_bytes(self.md5))?;
-        if self.part_count > 0 { write!(formatter, "-{}", self.part_count) } else { Ok(()) }
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChecksumAlgorithm {
-    Crc32,
-    Crc32c,
-    Crc64Nvme,
-    Sha1,
-    Sha256,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChecksumScheme {
-    pub algorithm: ChecksumAlgorithm,
-    /// Whether the checksum covers the parts' checksums instead of the body.
-    pub is_composite: bool,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checksum {
-    pub scheme: ChecksumScheme,
-    /// Big-endian.
-    pub value: Vec<u8>,
-}
-
-/// Sorted by key.
-pub type Tags = Vec<(String, String)>;
-
 /// What a client stores beside the body.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
@@ -129,16 +73,6 @@ impl Attributes {
     }
 }
 
-/// Who may use an object or a bucket without a grant.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CannedAcl {
-    #[default]
-    Private,
-    AuthenticatedRead,
-    PublicRead,
-    PublicReadWrite,
-}
-
 /// The upload that created an object. Each extent of the object's content is one part.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MultipartOrigin {
@@ -157,7 +91,9 @@ pub enum Content {
     Blobs(Vec<BlobExtent>),
 }
 
-/// A blob in which every chunk but the last is `chunk_length` bytes long.
+/// A blob, measured in units of `chunk_length` bytes. The chunk with index `i` starts at unit `i`,
+/// and every chunk but the last is a whole number of units long. So indexes have gaps, except in
+/// formats 1 and 2, where each chunk is one unit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobExtent {
     pub blob_id: BlobId,
@@ -169,6 +105,7 @@ impl BlobExtent {
     /// An empty part. It has no rows.
     pub const EMPTY: Self = Self { blob_id: BlobId([0; 16]), size: 0, chunk_length: 1 };
 
+    /// The number of units, which exceeds every chunk's index.
     pub fn chunk_count(&self) -> u32 {
         self.size.div_ceil(self.chunk_length.into()) as u32
     }
@@ -185,7 +122,7 @@ pub struct BlobRow {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BlobState {
-    /// Still uploading. The time is the log's elapsed time at the latest chunk.
+    /// Still uploading. The time is the log's elapsed time at the latest chunk. The count is in units.
     Open { updated_elapsed_ms: u64, appended_count: u32 },
     /// Belongs to an object, a part or a cleanup task.
     Closed,

@@ -5,6 +5,7 @@ mod error;
 mod housekeeper;
 pub mod objects;
 pub mod operations;
+pub mod s3_errors;
 
 pub use catalog::Catalog;
 pub use error::GatewayError;

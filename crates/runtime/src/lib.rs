@@ -8,6 +8,8 @@ mod lazy_stream;
 pub mod logging;
 pub mod metrics;
 mod network;
+pub mod panics;
+pub mod problems;
 mod system;
 mod worker;
 

@@ -34,12 +34,20 @@ impl Layout {
 }
 
 /// One independently placed byte range of a blob.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Chunk {
     pub length: u32,
     pub layout: Layout,
     /// One location per fragment, ordered by fragment index.
     pub locations: SmallVec<[Location; 6]>,
+    /// `None` if the fragments hold plaintext, as in formats 1 and 2.
+    pub seal: Option<ChunkSeal>,
+}
+
+/// What is needed, besides a key, to verify and decrypt a chunk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkSeal {
+    pub key_id: u32,
 }
 
 impl Chunk {

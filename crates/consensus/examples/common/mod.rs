@@ -11,11 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 pub fn generate_request() -> RequestIdentity {
-    RequestIdentity {
-        id: RequestId(rand::random()),
-        fingerprint: rand::random(),
-        needs_summary: false,
-    }
+    RequestIdentity::new(RequestId(rand::random()), rand::random(), false)
 }
 
 /// The command inserts the row of a 4+2 photo.
@@ -26,8 +22,12 @@ pub fn generate_put(object: ObjectKey, request: RequestIdentity) -> Command {
         offset: rand::random_range(0..1 << 30),
     };
     let layout = Layout { data_count: 4, parity_count: 2 };
-    let chunk =
-        Chunk { length: 200 << 10, layout, locations: (0..6).map(create_location).collect() };
+    let chunk = Chunk {
+        length: 200 << 10,
+        layout,
+        locations: (0..6).map(create_location).collect(),
+        seal: None,
+    };
     let content = Content::Inline { blob_id: BlobId(rand::random()), chunk };
     let mut value = ObjectValue { content, ..ObjectValue::default() };
     value.digest.etag.md5 = rand::random();

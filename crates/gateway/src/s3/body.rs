@@ -13,12 +13,12 @@ use sha2::{Digest, Sha256};
 
 use super::aws_chunked::AwsChunkDecoder;
 use super::checksums::ExpectedDigest;
-use super::errors::create_client_error;
 use super::headers::get_text;
 use super::signing::v4::{ChunkVerifier, UNSIGNED_PAYLOAD};
 use groupstore_http1::RequestBody;
 use groupstore_object_store::objects::ReadBody;
 use groupstore_object_store::operations::BodySource;
+use groupstore_object_store::s3_errors::create_client_error;
 
 pub const MAX_BODY_SIZE: u64 = 5 << 30;
 

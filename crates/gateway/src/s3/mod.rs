@@ -14,7 +14,6 @@ mod checksums;
 mod conditions;
 mod copy;
 mod cors;
-mod errors;
 mod form;
 mod form_policy;
 mod headers;

@@ -10,14 +10,19 @@ use super::cleanup::CleanupTask;
 use super::{Applier, ApplyResult};
 use crate::keys::{encode_blob_key, encode_chunk_key};
 use crate::protocol::Rejection;
-use crate::rows::{BlobExtent, BlobRow, BlobState, CleanupKind, Content};
+use crate::rows::{BlobExtent, BlobRow, BlobState, CleanupKind, Content, MAX_UNITS_PER_CHUNK};
 
 impl Applier<'_, '_> {
     pub(super) fn get_blob(&self, blob_id: BlobId) -> io::Result<Option<BlobRow>> {
         self.transaction.get(&encode_blob_key(blob_id))
     }
 
-    pub(super) fn append_chunk(&mut self, owner: ChunkOwner, chunk: &Chunk) -> ApplyResult {
+    pub(super) fn append_chunk(
+        &mut self,
+        owner: ChunkOwner,
+        chunk: &Chunk,
+        unit_count: u32,
+    ) -> ApplyResult {
         let ChunkOwner { object, blob_id, chunk_index } = owner;
         let chunk_key = encode_chunk_key(blob_id, chunk_index);
         // A duplicate must not undo a relocation.
@@ -25,15 +30,17 @@ impl Applier<'_, '_> {
             return Ok(());
         }
         self.check_new_chunk(chunk)?;
-        let end_index = chunk_index.checked_add(1).ok_or(Rejection::MalformedContent)?;
+        let end_index = (chunk_index.checked_add(unit_count))
+            .filter(|_| (1..=MAX_UNITS_PER_CHUNK).contains(&unit_count))
+            .ok_or(Rejection::MalformedContent)?;
         let (chunk_count, appended_count) = match self.get_blob(blob_id)? {
-            None => (end_index, 1),
+            None => (end_index, unit_count),
             Some(blob) => {
                 let BlobState::Open { updated_elapsed_ms, appended_count } = blob.state else {
                     return Err(Rejection::BlobClosed.into());
                 };
                 self.cancel_task(CleanupKind::OpenBlob, updated_elapsed_ms, blob_id.0);
-                (blob.chunk_count.max(end_index), appended_count + 1)
+                (blob.chunk_count.max(end_index), appended_count.saturating_add(unit_count))
             }
         };
         let state = BlobState::Open { updated_elapsed_ms: self.time.elapsed_ms, appended_count };

@@ -5,15 +5,17 @@
 
 use std::io;
 
-use groupstore_types::{BlobId, ObjectKey};
+use groupstore_consensus::store::ScanStep;
+use groupstore_types::{BlobId, Chunk, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use super::Applier;
 use crate::keys::{
-    encode_blob_key, encode_chunk_key, encode_cleanup_key, encode_part_key, encode_upload_key,
+    decode_chunk_index, encode_blob_key, encode_chunk_key, encode_cleanup_key, encode_part_key,
+    encode_upload_key,
 };
 use crate::protocol::Receipt;
-use crate::rows::{CleanupKey, CleanupKind, PartRow, UploadId};
+use crate::rows::{CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, PartRow, UploadId};
 
 const MAX_STEPS_PER_COMMAND: u32 = 512;
 
@@ -102,10 +104,24 @@ impl Applier<'_, '_> {
         Ok(true)
     }
 
+    /// The index of the last chunk below `end_index`, or an index that is above all of them.
+    fn find_last_chunk_index(&self, blob_id: BlobId, end_index: u32) -> io::Result<u32> {
+        if self.transaction.get::<Chunk>(&encode_chunk_key(blob_id, end_index - 1))?.is_some() {
+            return Ok(end_index - 1);
+        }
+        let mut last_index = end_index.saturating_sub(MAX_UNITS_PER_CHUNK);
+        let [start, end] = [last_index, end_index].map(|index| encode_chunk_key(blob_id, index));
+        self.transaction.scan(&start, &end, &mut |key, _| {
+            last_index = decode_chunk_index(key)?;
+            Ok(ScanStep::Next)
+        })?;
+        Ok(last_index)
+    }
+
     /// Returns the remaining chunk count.
     fn remove_last_chunk(&mut self, blob_id: BlobId) -> io::Result<u32> {
         let Some(mut blob) = self.get_blob(blob_id)? else { return Ok(0) };
-        blob.chunk_count -= 1;
+        blob.chunk_count = self.find_last_chunk_index(blob_id, blob.chunk_count)?;
         let chunk_key = encode_chunk_key(blob_id, blob.chunk_count);
         if let Some(chunk) = self.transaction.get(&chunk_key)? {
             self.locations.release_chunk(&chunk);

@@ -62,7 +62,10 @@ impl<'a, 'store> Applier<'a, 'store> {
                 return self.mutate_object(&object, request, &conditions, mutation);
             }
             Command::Clean { keys, min_age_ms } => return Ok(self.run_tasks(&keys, min_age_ms)?),
-            Command::AppendChunk { owner, chunk } => self.append_chunk(owner, &chunk)?,
+            Command::AppendChunk { owner, chunk } => self.append_chunk(owner, &chunk, 1)?,
+            Command::AppendUnits { owner, chunk, unit_count } => {
+                self.append_chunk(owner, &chunk, unit_count)?
+            }
             Command::Maintenance(command) => {
                 self.locations.apply_command(self.transaction, command)?;
             }

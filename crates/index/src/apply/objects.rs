@@ -8,9 +8,11 @@ use std::io;
 use groupstore_types::{BucketId, ObjectKey};
 
 use super::{Applier, ApplyError, ApplyResult};
+use crate::duplicates::{
+    RequestHistory, RequestRow, create_receipt, create_retry_alias, find_history,
+};
 use crate::keys::encode_object_key;
-use crate::protocol::{Condition, Mutation, Receipt, Rejection};
-use crate::requests::{create_receipt, find_original_outcome};
+use crate::protocol::{Condition, Mutation, Outcome, Receipt, Rejection};
 use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity};
 
 impl Applier<'_, '_> {
@@ -23,22 +25,53 @@ impl Applier<'_, '_> {
     ) -> ApplyResult<Receipt> {
         let row_key = encode_object_key(object);
         let current: Option<ObjectRow> = self.transaction.get(&row_key)?;
-        let find_request = || self.requests.find_request(self.transaction, request.id);
-        if let Some(outcome) = find_original_outcome(current.as_ref(), request, find_request)? {
-            return Ok(outcome?);
-        }
+        let find_row = |id| self.requests.find_request(self.transaction, id);
+        let earlier_request = match find_history(current.as_ref(), request, find_row)? {
+            RequestHistory::New => None,
+            RequestHistory::RepeatedId(record) => Some(record),
+            RequestHistory::Duplicate(outcome) => {
+                if let Some(alias) = create_retry_alias(request, &outcome, find_row)? {
+                    self.requests.record_alias(self.transaction, alias);
+                }
+                return Ok(outcome?);
+            }
+        };
         self.check_bucket(object.bucket_id)?;
         if let Some(content) = mutation.get_new_content() {
             self.check_new_content(content)?;
         }
         let result = check_conditions(conditions, current.as_ref())
             .and_then(|()| self.apply_mutation(object, row_key, current, request, mutation));
-        if let Err(ApplyError::Rejected(rejection)) = result
-            && rejection != Rejection::PartOverwritten
-        {
-            self.requests.record_outcome(self.transaction, request, Err(rejection));
+        let outcome = match result {
+            Ok(receipt) => Ok(receipt),
+            Err(ApplyError::Rejected(rejection)) if rejection != Rejection::PartOverwritten => {
+                self.requests.record_outcome(self.transaction, request, Err(rejection));
+                Err(rejection)
+            }
+            unrecorded => return unrecorded,
+        };
+        if let Some(earlier_request) = earlier_request {
+            self.record_repeated_id(earlier_request, request, &outcome)?;
         }
-        result
+        Ok(outcome?)
+    }
+
+    /// Keeps both requests that share an ID reachable, whichever of them holds its record.
+    fn record_repeated_id(
+        &mut self,
+        earlier_request: RequestRow,
+        request: RequestIdentity,
+        outcome: &Outcome,
+    ) -> io::Result<()> {
+        for alias in earlier_request.list_aliases(request.id) {
+            if self.requests.find_request(self.transaction, alias.id)?.is_none() {
+                self.requests.record_alias(self.transaction, alias);
+            }
+        }
+        for alias in RequestRow::new(request, outcome.clone()).list_aliases(request.id) {
+            self.requests.record_alias(self.transaction, alias);
+        }
+        Ok(())
     }
 
     /// Changes nothing if it rejects `mutation`.
@@ -84,7 +117,12 @@ impl Applier<'_, '_> {
                 new_value = Some(ObjectValue { attributes, ..row.value });
             }
             Mutation::CreateUpload { attributes, checksum_scheme } => {
-                let upload_id = self.create_upload(object, request.id, attributes, checksum_scheme);
+                let upload_id = self.create_upload(
+                    object,
+                    request.get_unique_id(),
+                    attributes,
+                    checksum_scheme,
+                );
                 receipt = Receipt::UploadCreated(upload_id);
             }
             Mutation::PutPart(part) => {

@@ -25,7 +25,7 @@ impl Shard {
                 chunk_index,
             };
             let layout = Layout { data_count: 1, parity_count: 0 };
-            let chunk = Chunk { length: 1, layout, locations: Default::default() };
+            let chunk = Chunk { length: 1, layout, locations: Default::default(), seal: None };
             self.run_command(Command::AppendChunk { owner, chunk }).unwrap();
         }
     }

@@ -3,6 +3,7 @@
 mod buckets;
 mod cleanup;
 mod deduplication;
+mod repeated_ids;
 
 use groupstore_consensus::store::{MemoryStore, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
@@ -29,7 +30,7 @@ fn create_object_key() -> ObjectKey {
 }
 
 fn create_identity(number: u8) -> RequestIdentity {
-    RequestIdentity { id: RequestId([number; 16]), fingerprint: [0; 8], needs_summary: true }
+    RequestIdentity::new(RequestId([number; 16]), [0; 8], true)
 }
 
 /// The size tells the versions of an object apart.

@@ -13,7 +13,7 @@ use groupstore_types::ObjectKey;
 use serde::Serialize;
 use tokio::time::timeout_at;
 
-use super::{BodySource, PartTarget, ReadConditions, WriteRequest, extract_summary};
+use super::{BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, extract_summary};
 use crate::GatewayError;
 use crate::objects::{ObjectStore, StreamReader, get_deadline};
 
@@ -61,7 +61,8 @@ impl ObjectStore {
         source: CopySource,
         options: CopyOptions,
     ) -> Result<ObjectSummary, GatewayError> {
-        let identity = request.create_summary_identity(("copy", &source, &options));
+        let scope = options.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart);
+        let identity = request.create_summary_identity(scope, ("copy", &source, &options));
         if source.object == request.object
             && source.conditions == ReadConditions::default()
             && let CopyOptions { part: None, checksum_algorithm: None, headers, tags, acl } =

@@ -16,7 +16,7 @@ pub use copy::{CopyOptions, CopySource};
 use groupstore_index::protocol::{
     Command, Condition, Mutation, Outcome, Query, Receipt, Rejection,
 };
-use groupstore_index::rows::{ObjectSummary, RequestIdentity};
+use groupstore_index::rows::{Attempt, ObjectSummary, RequestIdentity, UploadId};
 use groupstore_types::{ObjectKey, RequestId, codec};
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
@@ -34,26 +34,71 @@ pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
     *Sha256::digest(codec::encode(value)).first_chunk().expect("N is at most 32")
 }
 
+/// How a client identifies a mutation.
+#[derive(Debug, Clone, Copy)]
+pub enum RequestToken {
+    /// The ID means exactly one request: it is an `Idempotency-Key`, or random.
+    Exact(RequestId),
+    /// An SDK's invocation ID. Some SDKs share one among the steps of a multipart upload, and
+    /// forked processes repeat it.
+    Invocation { id: RequestId, attempt: Attempt },
+}
+
+impl From<RequestId> for RequestToken {
+    fn from(id: RequestId) -> Self {
+        Self::Exact(id)
+    }
+}
+
+/// Requests in different scopes are different, even if they have the same invocation ID.
+/// Recorded IDs depend on the order of the variants.
+#[derive(Serialize)]
+enum RequestScope {
+    PutObject,
+    DeleteObject,
+    SetTags,
+    SetAcl,
+    CopyObject,
+    CreateUpload,
+    UploadPart(PartTarget),
+    CompleteUpload(UploadId),
+    AbortUpload(UploadId),
+}
+
 /// What every mutation names.
 #[derive(Clone)]
 pub struct WriteRequest {
     pub object: ObjectKey,
-    pub request_id: RequestId,
+    pub token: RequestToken,
     pub conditions: Vec<Condition>,
 }
 
 impl WriteRequest {
-    pub fn new(object: ObjectKey, request_id: RequestId) -> Self {
-        Self { object, request_id, conditions: Vec::new() }
+    pub fn new(object: ObjectKey, token: impl Into<RequestToken>) -> Self {
+        Self { object, token: token.into(), conditions: Vec::new() }
     }
 
-    fn create_identity(&self, parameters: impl Serialize) -> RequestIdentity {
+    /// The encoding of `parameters` must not change between releases, because records hold its hash.
+    fn create_identity(&self, scope: RequestScope, parameters: impl Serialize) -> RequestIdentity {
         let fingerprint = compute_digest(&(parameters, &self.conditions));
-        RequestIdentity { id: self.request_id, fingerprint, needs_summary: false }
+        match self.token {
+            RequestToken::Exact(id) => RequestIdentity::new(id, fingerprint, false),
+            RequestToken::Invocation { id, attempt } => {
+                let scope = match scope {
+                    RequestScope::PutObject => 0,
+                    scope => u64::from_le_bytes(compute_digest(&scope)),
+                };
+                RequestIdentity::new(id, fingerprint, false).with_scope(scope, attempt)
+            }
+        }
     }
 
-    fn create_summary_identity(&self, parameters: impl Serialize) -> RequestIdentity {
-        RequestIdentity { needs_summary: true, ..self.create_identity(parameters) }
+    fn create_summary_identity(
+        &self,
+        scope: RequestScope,
+        parameters: impl Serialize,
+    ) -> RequestIdentity {
+        RequestIdentity { needs_summary: true, ..self.create_identity(scope, parameters) }
     }
 }
 
@@ -83,9 +128,10 @@ impl ObjectStore {
     async fn commit_bodiless(
         &self,
         request: WriteRequest,
+        scope: RequestScope,
         mutation: Mutation,
     ) -> Result<Receipt, GatewayError> {
-        let identity = request.create_identity(("bodiless", &mutation));
+        let identity = request.create_identity(scope, ("bodiless", &mutation));
         self.commit_mutation(request, identity, mutation, get_deadline()).await
     }
 

@@ -4,15 +4,15 @@ use groupstore_index::protocol::{
     Completion, Mutation, NewPart, Query, Receipt, Rejection, UploadParts,
 };
 use groupstore_index::rows::{
-    Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
-    ObjectSummary, ObjectValue, PartRow, UploadId,
+    Attempt, Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
+    ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId,
 };
 use groupstore_types::ObjectKey;
 use md5::{Digest, Md5};
 use serde::Serialize;
 
 use super::checksum::combine_checksums;
-use super::{BodySource, WriteRequest, extract_summary};
+use super::{BodySource, RequestScope, WriteRequest, extract_summary};
 use crate::GatewayError;
 use crate::objects::{ObjectStore, ReadBody, get_deadline};
 
@@ -58,7 +58,7 @@ impl ObjectStore {
         checksum_scheme: Option<ChecksumScheme>,
     ) -> Result<UploadId, GatewayError> {
         let mutation = Mutation::CreateUpload { attributes, checksum_scheme };
-        match self.commit_bodiless(request, mutation).await? {
+        match self.commit_bodiless(request, RequestScope::CreateUpload, mutation).await? {
             Receipt::UploadCreated(upload_id) => Ok(upload_id),
             _ => Err(Rejection::RequestIdReused.into()),
         }
@@ -69,7 +69,13 @@ impl ObjectStore {
         request: WriteRequest,
         upload_id: UploadId,
     ) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, Mutation::AbortUpload(upload_id)).await.map(drop)
+        self.commit_bodiless(
+            request,
+            RequestScope::AbortUpload(upload_id),
+            Mutation::AbortUpload(upload_id),
+        )
+        .await
+        .map(drop)
     }
 
     pub async fn list_parts(
@@ -101,6 +107,8 @@ impl ObjectStore {
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<ObjectSummary, E> {
         let object = &request.object;
+        let identity = request.create_identity(RequestScope::UploadPart(part), ());
+        let any_attempt = RequestIdentity { attempt: Attempt::Unmarked, ..identity };
         match self.get_checksum_scheme(object, part.upload_id).await {
             Ok(Some(ChecksumScheme { algorithm, .. })) => {
                 if *source.checksum_algorithm.get_or_insert(algorithm) != algorithm {
@@ -111,12 +119,15 @@ impl ObjectStore {
             Ok(None) => {}
             // A duplicate outlives its upload, and only its body shows whether it is one.
             Err(GatewayError::Rejected(Rejection::NoSuchUpload))
-                if self.find_outcome(object, request.create_identity(())).await?.is_some() => {}
+                if self.find_outcome(object, any_attempt).await?.is_some() => {}
             Err(error) => return Err(error.into()),
         }
         let (body, digest) = self.store_source(object, source).await?;
         verify_digest(&digest)?;
-        let identity = request.create_summary_identity(("part", part, digest.size, digest.etag));
+        let identity = request.create_summary_identity(
+            RequestScope::UploadPart(part),
+            ("part", part, digest.size, digest.etag),
+        );
         let mutation = part.create_mutation(digest, body.content);
         Ok(extract_summary(
             self.commit_mutation(request, identity, mutation, body.deadline).await?,
@@ -128,7 +139,10 @@ impl ObjectStore {
         request: WriteRequest,
         completion: CompletionRequest,
     ) -> Result<ObjectSummary, GatewayError> {
-        let identity = request.create_summary_identity(("complete", &completion));
+        let identity = request.create_summary_identity(
+            RequestScope::CompleteUpload(completion.upload_id),
+            ("complete", &completion),
+        );
         let parts =
             self.list_parts(&request.object, completion.upload_id, 1, MAX_PART_NUMBER.into());
         let assembled = match parts.await {

@@ -9,8 +9,8 @@ use groupstore_index::rows::{
 };
 use groupstore_types::ObjectKey;
 
-use super::WriteRequest;
 use super::checksum::Hasher;
+use super::{RequestScope, WriteRequest};
 use crate::GatewayError;
 use crate::objects::{ObjectStore, ReadBody, StoredBody, StreamReader};
 
@@ -74,7 +74,10 @@ impl ObjectStore {
     ) -> Result<BodyDigest, E> {
         let (body, digest) = self.store_source(&request.object, source).await?;
         verify_digest(&digest)?;
-        let identity = request.create_identity(("put", digest.size, digest.etag, &attributes));
+        let identity = request.create_identity(
+            RequestScope::PutObject,
+            ("put", digest.size, digest.etag, &attributes),
+        );
         let value = ObjectValue {
             digest: digest.clone(),
             attributes,
@@ -87,14 +90,16 @@ impl ObjectStore {
     }
 
     pub async fn delete_object(&self, request: WriteRequest) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, Mutation::Delete).await.map(drop)
+        self.commit_bodiless(request, RequestScope::DeleteObject, Mutation::Delete).await.map(drop)
     }
 
     pub async fn set_acl(&self, request: WriteRequest, acl: CannedAcl) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, Mutation::SetAcl(acl)).await.map(drop)
+        self.commit_bodiless(request, RequestScope::SetAcl, Mutation::SetAcl(acl)).await.map(drop)
     }
 
     pub async fn set_tags(&self, request: WriteRequest, tags: Tags) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, Mutation::SetTags(tags)).await.map(drop)
+        self.commit_bodiless(request, RequestScope::SetTags, Mutation::SetTags(tags))
+            .await
+            .map(drop)
     }
 }

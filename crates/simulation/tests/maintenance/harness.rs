@@ -301,7 +301,7 @@ impl Cluster {
 
     pub async fn mutate_object(&self, body: &Body, mutation: Mutation) -> Outcome {
         let id = RequestId(self.controller.rpc_client().environment().generate_bytes());
-        let request = RequestIdentity { id, fingerprint: [0; 8], needs_summary: false };
+        let request = RequestIdentity::new(id, [0; 8], false);
         let object = body.owner.object.clone();
         self.run_command(
             &body.owner.object,

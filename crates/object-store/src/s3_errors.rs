@@ -8,7 +8,7 @@ use groupstore_runtime::TraceId;
 use http::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
 
-use groupstore_object_store::GatewayError;
+use crate::GatewayError;
 
 /// A 400 response with a code that `s3s` does not list.
 pub fn create_client_error(code: &'static str, message: String) -> S3Error {

@@ -1,0 +1,80 @@
+//! The properties of an object that both the S3 protocol and the index know.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BodyDigest {
+    pub size: u64,
+    pub etag: ETag,
+    pub checksum: Option<Checksum>,
+}
+
+impl BodyDigest {
+    pub fn get_scheme(&self) -> Option<ChecksumScheme> {
+        self.checksum.as_ref().map(|checksum| checksum.scheme)
+    }
+}
+
+/// The MD5 of the body if `part_count` is 0, and otherwise the MD5 of the parts' MD5s.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ETag {
+    pub md5: [u8; 16],
+    pub part_count: u16,
+}
+
+impl fmt::Display for ETag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.md5))?;
+        if self.part_count > 0 { write!(formatter, "-{}", self.part_count) } else { Ok(()) }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChecksumAlgorithm {
+    Crc32,
+    Crc32c,
+    Crc64Nvme,
+    Sha1,
+    Sha256,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChecksumScheme {
+    pub algorithm: ChecksumAlgorithm,
+    /// Whether the checksum covers the parts' checksums instead of the body.
+    pub is_composite: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    pub scheme: ChecksumScheme,
+    /// Big-endian.
+    pub value: Vec<u8>,
+}
+
+/// Sorted by key.
+pub type Tags = Vec<(String, String)>;
+
+/// Who may use an object or a bucket without a grant.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CannedAcl {
+    #[default]
+    Private,
+    AuthenticatedRead,
+    PublicRead,
+    PublicReadWrite,
+}
+
+/// A requirement on the current object. All but `Absent` and `OtherETag` need it to exist.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Absent,
+    Exists,
+    /// Without quotes.
+    ETag(String),
+    OtherETag(String),
+    Size(u64),
+    ModifiedUnixSeconds(u64),
+}
