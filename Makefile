@@ -1,6 +1,7 @@
 DATA_DIR ?= data
 PYTHON_BIN := .venv/bin
 JAVASCRIPT_TESTS := tests/s3/javascript
+CLIENT_REQUIREMENTS := tests/s3/requirements-clients.txt
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
 .PHONY: build run test lint package system-packages test-packages
@@ -40,7 +41,9 @@ test-packages:
 $(JAVASCRIPT_TESTS)/node_modules: $(JAVASCRIPT_TESTS)/package-lock.json | test-packages
 	npm ci --prefix $(JAVASCRIPT_TESTS) --ignore-scripts --no-audit --no-fund
 
-.venv/installed: requirements-dev.txt | test-packages
+# The clients in .venv/clients would change how botocore signs, so only their own tests import them.
+.venv/installed: requirements-dev.txt $(CLIENT_REQUIREMENTS) | test-packages
 	python3 -m venv .venv
 	$(PYTHON_BIN)/pip install --quiet -r $<
+	$(PYTHON_BIN)/pip install --quiet --no-deps --upgrade --target .venv/clients -r $(CLIENT_REQUIREMENTS)
 	touch $@
