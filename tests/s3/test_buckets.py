@@ -127,3 +127,14 @@ def test_cached_buckets_work_while_only_the_controller_has_no_quorum(tmp_path):
         for node in nodes:
             cluster.restart_node(node)
         wait_until(lambda: send_raw_request(cluster, "GET", "/uncached/photo")[0] == 404)
+
+
+def test_tags_of_a_new_bucket_are_not_dropped(writer, bucket):
+    configuration = {"Tags": [{"Key": "team", "Value": "photos"}]}
+    with expect_error("NotImplemented"):
+        writer.create_bucket(Bucket=f"{bucket}-2", CreateBucketConfiguration=configuration)
+
+
+def test_new_bucket_has_no_policy(writer, bucket):
+    with expect_error("NoSuchBucketPolicy"):
+        writer.get_bucket_policy(Bucket=bucket)

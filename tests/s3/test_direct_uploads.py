@@ -7,7 +7,14 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
+from s3_clients import (
+    create_client,
+    expect_error,
+    list_keys,
+    read_object,
+    send_raw_request,
+    send_unsigned_request,
+)
 
 
 @pytest.fixture(params=["s3", "s3v4"], scope="module")
@@ -163,9 +170,9 @@ def test_bucket_operations_in_the_path_style(signer, bucket):
     assert signer.get_bucket_cors(Bucket=bucket)["CORSRules"] == rules
     signer.put_object(Bucket=bucket, Key="photo")
     assert list_keys(signer, bucket) == ["photo"]
-    url = signer.generate_presigned_url("list_objects", {"Bucket": bucket})
-    assert b"<Key>photo</Key>" in send_unsigned_request("GET", url).data
-    assert send_unsigned_request("GET", url.replace(bucket, "another")).status == 403
+    url = signer.generate_presigned_url("head_bucket", {"Bucket": bucket})
+    assert send_unsigned_request("HEAD", url).status == 200
+    assert send_unsigned_request("HEAD", url.replace(bucket, "another")).status == 403
     signer.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "photo"}]})
     signer.delete_bucket(Bucket=bucket)
 
@@ -174,3 +181,29 @@ def test_repeated_parameter_does_not_select_another_operation(signer, bucket):
     signer.put_object(Bucket=bucket, Key="photo", Tagging="a=b")
     url = signer.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "photo"})
     assert send_unsigned_request("GET", f"{url}&tagging&tagging").status in (400, 403)
+
+
+@pytest.mark.parametrize("name", ["Idempotency-Key", "amz-sdk-invocation-id"])
+def test_unsigned_request_id_affects_only_its_own_url(cluster, signer, bucket, name):
+    target, headers = {"Bucket": bucket, "Key": "avatar"}, {name: "remove-avatar"}
+    url = signer.generate_presigned_url("put_object", target)
+    assert send_unsigned_request("PUT", url, body=b"old", headers=headers).status == 200
+    assert send_raw_request(cluster, "DELETE", f"/{bucket}/avatar", headers=headers)[0] == 204
+    assert send_unsigned_request("PUT", url, body=b"old", headers=headers).status == 200
+    assert list_keys(signer, bucket) == []
+    other_url = signer.generate_presigned_url("put_object", target, ExpiresIn=100)
+    assert send_unsigned_request("PUT", other_url, body=b"new", headers=headers).status == 200
+    assert read_object(signer, bucket, "avatar") == b"new"
+
+
+@pytest.mark.parametrize(
+    "operation",
+    ["list_objects", "list_objects_v2", "list_object_versions", "list_multipart_uploads"],
+)
+def test_presigned_listing_reveals_only_its_prefix(signer, bucket, operation):
+    url = signer.generate_presigned_url(operation, {"Bucket": bucket, "Prefix": "public"})
+    is_prefix_signed = signer.meta.config.signature_version == "s3v4"
+    assert send_unsigned_request("GET", url).status == (200 if is_prefix_signed else 403)
+    for replacement in ("prefix=private", "x-removed"):
+        changed_url = url.replace("prefix=public", replacement)
+        assert send_unsigned_request("GET", changed_url).status == 403

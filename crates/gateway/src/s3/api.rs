@@ -125,6 +125,7 @@ implement_operations! {
     buckets::create_bucket(CreateBucketInput) -> CreateBucketOutput,
     buckets::head_bucket(HeadBucketInput) -> HeadBucketOutput,
     buckets::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput,
+    buckets::get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput,
     buckets::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput,
     copy::copy_object(CopyObjectInput) -> CopyObjectOutput,
     copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput,

@@ -82,6 +82,14 @@ pub async fn get_bucket_versioning(
     Ok(S3Response::new(Default::default()))
 }
 
+pub async fn get_bucket_policy(
+    api: &Api,
+    request: &S3Request<GetBucketPolicyInput>,
+) -> Reply<GetBucketPolicyOutput> {
+    api.fetch_bucket(&request.input.bucket).await?;
+    Err(s3_error!(NoSuchBucketPolicy, "The bucket has no policy."))
+}
+
 /// Replaces a bucket's ACL or rules. This gateway uses them at once.
 pub async fn configure_bucket<T: Default>(api: &Api, name: &str, change: BucketChange) -> Reply<T> {
     if codec::encode(&change).len() > MAX_RULE_BYTES {

@@ -2,14 +2,17 @@
 
 use groupstore_index::protocol::Condition;
 use http::{HeaderMap, header};
-use s3s::dto::{Timestamp, TimestampFormat};
 use s3s::{S3Result, s3_error};
+use time::OffsetDateTime;
+use time::format_description::well_known::{Rfc2822, Rfc3339};
 
-use super::response::convert_unix_seconds;
 use groupstore_object_store::operations::ReadConditions;
 
 pub fn parse_date(text: &str) -> Option<u64> {
-    Timestamp::parse(TimestampFormat::HttpDate, text).ok().as_ref().map(convert_unix_seconds)
+    let time = (httpdate::parse_http_date(text).map(OffsetDateTime::from).ok())
+        .or_else(|| OffsetDateTime::parse(&text.replace("UTC", "GMT"), &Rfc2822).ok())
+        .or_else(|| OffsetDateTime::parse(text, &Rfc3339).ok())?;
+    Some(time.unix_timestamp().max(0) as u64)
 }
 
 /// Reads the headers whose names start with `prefix`, such as `if-`.

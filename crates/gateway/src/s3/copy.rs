@@ -11,7 +11,7 @@ use super::api::{Api, Reply};
 use super::auth::{check_permission, check_version_id};
 use super::checksums::{ChecksumFields, format_type, parse_algorithm};
 use super::conditions::{parse_read_conditions, parse_write_conditions};
-use super::headers::{extract_attributes, get_text};
+use super::headers::{extract_original_attributes, get_text};
 use super::multipart::parse_part_target;
 use super::response::{convert_timestamp, format_etag};
 use groupstore_object_store::GatewayError;
@@ -74,7 +74,7 @@ pub async fn copy_object(
     request: &S3Request<CopyObjectInput>,
 ) -> Reply<CopyObjectOutput> {
     let input = &request.input;
-    let attributes = extract_attributes(&request.headers)?;
+    let attributes = extract_original_attributes(request)?;
     let metadata_directive = input.metadata_directive.as_ref().map(MetadataDirective::as_str);
     let tagging_directive = input.tagging_directive.as_ref().map(TaggingDirective::as_str);
     let algorithm = input.checksum_algorithm.as_ref().map(ChecksumAlgorithm::as_str);

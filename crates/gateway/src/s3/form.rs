@@ -139,7 +139,8 @@ fn parse_fields(api: &Api, fields: &FormFields) -> S3Result<(Attributes, Expecte
     reject_disabled_acl(api, &headers)?;
     let mut attributes = extract_attributes(&headers)?;
     if let Some(xml) = fields.find_field("tagging") {
-        let tagging = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()));
+        let xml = super::xml_body::normalize_xml(xml.as_bytes())?;
+        let tagging = Tagging::deserialize(&mut Deserializer::new(&xml));
         attributes.tags =
             parse_tagging(tagging.map_err(|error| s3_error!(MalformedXML, "{error}"))?)?;
     }

@@ -116,6 +116,25 @@ pub fn extract_attributes(headers: &HeaderMap) -> S3Result<Attributes> {
     })
 }
 
+/// A request extension: all headers, including those that `s3s` must not parse.
+#[derive(Clone)]
+pub struct OriginalHeaders(pub HeaderMap);
+
+pub fn remove_stored_headers(headers: &mut HeaderMap) -> OriginalHeaders {
+    let original = headers.clone();
+    for name in original.keys().map(HeaderName::as_str) {
+        if name.starts_with(METADATA_PREFIX) || CONTENT_HEADERS.contains(&name) {
+            headers.remove(name);
+        }
+    }
+    OriginalHeaders(original)
+}
+
+pub fn extract_original_attributes<T>(request: &s3s::S3Request<T>) -> S3Result<Attributes> {
+    let headers: &OriginalHeaders = request.extensions.get().expect("call_s3s inserts them");
+    extract_attributes(&headers.0)
+}
+
 pub fn restore_headers(stored: &[(String, Vec<u8>)]) -> S3Result<HeaderMap> {
     // The spare capacity is for the other headers of a response.
     let mut headers = HeaderMap::with_capacity(stored.len() + 6);

@@ -102,8 +102,7 @@ pub async fn list_objects(
     let listing = fetch_listing(api, request, scope, start, input.max_keys).await?;
     Ok(S3Response::new(ListObjectsOutput {
         name: Some(input.bucket.clone()),
-        // Version 1 alone leaves the prefix unencoded, and SDKs do not decode it.
-        prefix: Some(input.prefix.clone().unwrap_or_default()),
+        prefix: listing.prefix,
         delimiter: listing.delimiter,
         marker: Some((listing.encode_name)(input.marker.clone().unwrap_or_default())),
         encoding_type: input.encoding_type.clone(),

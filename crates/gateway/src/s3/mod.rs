@@ -65,13 +65,15 @@ pub struct Settings {
 }
 
 impl Settings {
-    fn find_bucket<'a>(&self, host: &'a str) -> Option<&'a str> {
-        let name = host.split(':').next()?;
-        let prefixes = self.domains.iter().filter_map(|domain| name.strip_suffix(domain));
-        prefixes.min_by_key(|prefix| prefix.len())?.strip_suffix('.')
+    fn find_bucket(&self, host: &str) -> Option<String> {
+        let name = host.split(':').next()?.trim_end_matches('.').to_ascii_lowercase();
+        let prefixes = (self.domains.iter())
+            .filter_map(|domain| name.strip_suffix(&domain.trim_end_matches('.').to_lowercase()))
+            .filter(|prefix| prefix.is_empty() || prefix.ends_with('.'));
+        prefixes.min_by_key(|prefix| prefix.len())?.strip_suffix('.').map(String::from)
     }
 
-    fn find_virtual_bucket<'a>(&self, headers: &'a HeaderMap) -> Option<&'a str> {
+    fn find_virtual_bucket(&self, headers: &HeaderMap) -> Option<String> {
         self.find_bucket(headers::get_text(headers, header::HOST)?)
     }
 
@@ -79,7 +81,7 @@ impl Settings {
         let path = percent_decode_str(head.uri.path()).decode_utf8();
         let path = path.map_err(|_| s3_error!(InvalidURI, "The path is not UTF-8."))?;
         let bucket = self.find_virtual_bucket(&head.headers);
-        parse_virtual_hosted_style(bucket, &path).map_err(|error| match error {
+        parse_virtual_hosted_style(bucket.as_deref(), &path).map_err(|error| match error {
             ParseS3PathError::InvalidPath => s3_error!(InvalidURI, "{error}."),
             ParseS3PathError::InvalidBucketName => s3_error!(InvalidBucketName, "{error}."),
             ParseS3PathError::KeyTooLong => s3_error!(KeyTooLongError, "{error}."),
@@ -141,6 +143,7 @@ impl Service {
             return Box::pin(form::post_object(&self.api, head, &path, body)).await;
         }
         let Authentication { key, chunk_verifier } = authenticate_request(&self.api, head).await?;
+        signing::scope_unsigned_request_ids(head)?;
         subresources::check_subresources(head, &path)?;
         let body = VerifiedBody::new(body, &head.headers, chunk_verifier)?;
         match Transfer::select(head, &path) {
@@ -161,11 +164,13 @@ impl Service {
         remove_signature(&mut head)?;
         // No anonymous operation has XML, so an anonymous request reserves no memory.
         let has_xml = caller.key.is_some() && matches!(head.method, Method::POST | Method::PUT);
+        let stored_headers = headers::remove_stored_headers(&mut head.headers);
         let mut request = Request::from_parts(head, s3s::Body::empty());
+        request.extensions_mut().insert(stored_headers);
         request.extensions_mut().insert(caller);
         if has_xml {
             let xml = xml_body::read_xml(&self.api.objects, body).await?;
-            *request.body_mut() = xml.document.clone().into();
+            *request.body_mut() = xml_body::normalize_xml(&xml.document)?.into();
             request.extensions_mut().insert(xml);
         }
         let result = self.inner.call(request).await.map(convert_response);

@@ -10,7 +10,7 @@ use super::api::{Api, Reply};
 use super::body::VerifiedBody;
 use super::checksums::{ChecksumFields, format_algorithm, format_type, parse_scheme};
 use super::conditions::parse_write_conditions;
-use super::headers::extract_attributes;
+use super::headers::extract_original_attributes;
 use super::listing::{URL_ENCODED_BYTES, parse_page_size};
 use super::query::find_parameter;
 use super::response::{convert_timestamp, create_owner, create_upload_response, format_etag};
@@ -60,7 +60,7 @@ pub async fn create_multipart_upload(
             "x-amz-checksum-type needs x-amz-checksum-algorithm."
         ));
     }
-    let attributes = extract_attributes(&request.headers)?;
+    let attributes = extract_original_attributes(request)?;
     let write = api.resolve_write(request, &input.bucket, &input.key).await?;
     let upload_id = api.objects.create_upload(write, attributes, scheme).await?;
     Ok(S3Response::new(CreateMultipartUploadOutput {

@@ -1,6 +1,10 @@
 //! Reads XML bodies for `s3s`, which has no memory budget and answers a failed read with a 500.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
+use quick_xml::events::Event;
+use quick_xml::{Reader, Writer};
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::body::VerifiedBody;
@@ -41,6 +45,36 @@ pub async fn read_xml(objects: &ObjectStore, body: VerifiedBody<'_>) -> S3Result
     while buffer.append_block(read_block(&mut body)).await? {}
     let blocks = buffer.into_blocks();
     Ok(XmlBody { document: blocks.concat().into(), _blocks: blocks })
+}
+
+/// Rewrites `document` without the constructs that `s3s` would drop: CDATA sections become text, and
+/// a DTD, or text in place of child elements, is refused.
+pub fn normalize_xml(document: &[u8]) -> S3Result<Vec<u8>> {
+    const CONTAINERS: [&[u8]; 6] = [b"And", b"Delete", b"Filter", b"Object", b"Rule", b"TagSet"];
+    let create_error = |reason: &dyn Display| s3_error!(MalformedXML, "{reason}");
+    let (mut reader, mut writer) = (Reader::from_reader(document), Writer::new(Vec::new()));
+    let mut is_container = Vec::new();
+    loop {
+        let event = match reader.read_event().map_err(|error| create_error(&error))? {
+            Event::Eof => return Ok(writer.into_inner()),
+            Event::DocType(_) => return Err(create_error(&"A DTD is not allowed.")),
+            Event::CData(data) => Event::Text(data.escape().map_err(|error| create_error(&error))?),
+            event => event,
+        };
+        match &event {
+            Event::Start(start) if start.name().as_ref() == b"Tags" => {
+                return Err(s3_error!(NotImplemented, "Bucket tags are not supported."));
+            }
+            Event::Start(start) => is_container.push(CONTAINERS.contains(&start.name().as_ref())),
+            Event::End(_) => drop(is_container.pop()),
+            Event::Text(text) if text.trim_ascii().is_empty() => {}
+            Event::Text(_) | Event::GeneralRef(_) if is_container.last() == Some(&true) => {
+                return Err(create_error(&"Expected elements, but found text."));
+            }
+            _ => {}
+        }
+        writer.write_event(event).expect("a Vec accepts every write");
+    }
 }
 
 /// Verifies `Content-MD5` and `x-amz-checksum-*`, which `s3s` does not.

@@ -15,7 +15,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::api::Api;
 use super::headers::{get_text, parse_header};
-use super::query::{has_parameter, list_parameters, remove_parameters};
+use super::query::{find_parameter, has_parameter, list_parameters, remove_parameters};
 
 const MAX_CLOCK_SKEW_SECONDS: i64 = 15 * 60;
 /// The `x-amz-` query parameters that stand for no header.
@@ -28,6 +28,26 @@ pub struct Authentication {
     pub key: Option<Arc<AccessKey>>,
     /// Set if the body's chunks have signatures.
     pub chunk_verifier: Option<Box<v4::ChunkVerifier>>,
+}
+
+/// Prefixes each unsigned request ID of a presigned URL with the URL's signature, so that it cannot
+/// match the ID of any other request.
+pub fn scope_unsigned_request_ids(head: &mut Parts) -> S3Result {
+    let find = |name| find_parameter(&head.uri, name);
+    let Some(signature) = find(v4::SIGNATURE_PARAMETER).or(find(v2::SIGNATURE_PARAMETER)) else {
+        return Ok(());
+    };
+    let signed_names = find(v4::SIGNATURE_PARAMETER).and(find("X-Amz-SignedHeaders"));
+    for name in ["idempotency-key", "amz-sdk-invocation-id"] {
+        if let Some(value) = head.headers.get(name).filter(|value| !value.is_empty())
+            && !signed_names.iter().flat_map(|names| names.split(';')).any(|signed| signed == name)
+        {
+            let (name, value) =
+                parse_header(name, &[signature.as_bytes(), value.as_ref()].concat())?;
+            head.headers.insert(name, value);
+        }
+    }
+    Ok(())
 }
 
 pub async fn authenticate_request(api: &Api, head: &mut Parts) -> S3Result<Authentication> {

@@ -64,6 +64,8 @@ pub(super) async fn verify_request(
         check_clock_skew(compute_age_seconds(api, time.unix_timestamp()).abs())?;
     }
     let key = api.resolve_key(access_key).await?;
+    let is_listing =
+        head.method == http::Method::GET && api.settings.parse_path(head)?.as_object().is_none();
     let (bucket, path) = (api.settings.find_virtual_bucket(&head.headers), head.uri.path());
     let verify_resource = |resource: String| {
         let message = create_string_to_sign(head, signed_date, &resource, &parameters);
@@ -76,8 +78,11 @@ pub(super) async fn verify_request(
             verify_resource(path.into()).or_else(|_| verify_resource(format!("{path}/")))
         }
         None => verify_resource(path.into()),
+    }?;
+    if is_presigned && is_listing {
+        return Err(s3_error!(AccessDenied, "SigV2 does not sign a listing's prefix. Use SigV4."));
     }
-    .map(|()| key)
+    Ok(key)
 }
 
 fn is_subresource(name: &str) -> bool {
