@@ -10,15 +10,19 @@ use prometheus::{
     register_histogram_vec, register_int_counter_vec, register_int_gauge_vec,
 };
 
-fn register_histogram(
-    name: &str,
-    help: &str,
-    label: &str,
+/// Successive bounds differ by 9%, which is the largest error of a latency quantile.
+const LATENCY_BUCKETS_PER_DOUBLING: u8 = 8;
+
+struct Buckets {
     first_bound: f64,
-    buckets_per_doubling: u8,
-) -> HistogramVec {
-    let factor = f64::from(buckets_per_doubling).recip().exp2();
-    exponential_buckets(first_bound, factor, 15 * usize::from(buckets_per_doubling) + 1)
+    doubling_count: u8,
+    count_per_doubling: u8,
+}
+
+fn register_histogram(name: &str, help: &str, label: &str, buckets: Buckets) -> HistogramVec {
+    let factor = f64::from(buckets.count_per_doubling).recip().exp2();
+    let count = usize::from(buckets.doubling_count) * usize::from(buckets.count_per_doubling) + 1;
+    exponential_buckets(buckets.first_bound, factor, count)
         .and_then(|buckets| register_histogram_vec!(name, help, &[label], buckets))
         .expect("the metric definition is valid")
 }
@@ -26,15 +30,42 @@ fn register_histogram(
 /// `groupstore_stage_seconds{stage}`: the latency of one pipeline stage or queue.
 pub fn get_stage_histogram(stage: &str) -> Histogram {
     static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
-        register_histogram("groupstore_stage_seconds", "Latency per stage", "stage", 0.000_125, 2)
+        let count_per_doubling = LATENCY_BUCKETS_PER_DOUBLING;
+        let buckets = Buckets { first_bound: 0.000_125, doubling_count: 17, count_per_doubling };
+        register_histogram("groupstore_stage_seconds", "Latency per stage", "stage", buckets)
     });
     FAMILY.with_label_values(&[stage])
+}
+
+/// `groupstore_request_seconds{operation}`: the latency of S3 requests with a status below 500.
+pub fn get_request_histogram(operation: &str) -> Histogram {
+    static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
+        let count_per_doubling = LATENCY_BUCKETS_PER_DOUBLING;
+        let buckets = Buckets { first_bound: 0.000_25, doubling_count: 19, count_per_doubling };
+        register_histogram(
+            "groupstore_request_seconds",
+            "Latency per operation",
+            "operation",
+            buckets,
+        )
+    });
+    FAMILY.with_label_values(&[operation])
+}
+
+/// `groupstore_disk_sync_seconds{disk}`: the latency of one data directory's syncs.
+pub fn get_disk_sync_histogram(disk: &str) -> Histogram {
+    static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
+        let buckets = Buckets { first_bound: 0.000_25, doubling_count: 17, count_per_doubling: 2 };
+        register_histogram("groupstore_disk_sync_seconds", "Sync latency per disk", "disk", buckets)
+    });
+    FAMILY.with_label_values(&[disk])
 }
 
 /// `groupstore_batch_size{batch}`: items per batch.
 pub fn get_batch_histogram(batch: &str) -> Histogram {
     static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
-        register_histogram("groupstore_batch_size", "Items per batch", "batch", 1.0, 1)
+        let buckets = Buckets { first_bound: 1.0, doubling_count: 15, count_per_doubling: 1 };
+        register_histogram("groupstore_batch_size", "Items per batch", "batch", buckets)
     });
     FAMILY.with_label_values(&[batch])
 }
