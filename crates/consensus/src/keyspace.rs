@@ -6,6 +6,7 @@
 //! | `m`, group ID | [`GroupMeta`] |
 //! | `r`, group ID, generation, row key | a state machine row |
 //! | `t`, group ID | empty: a replica of the group was destroyed |
+//! | `v`, pass kind | the Unix time in milliseconds at which the last finished pass began |
 //!
 //! An incoming snapshot is staged under the unused generation, and installed by one write of
 //! [`GroupMeta`], so a crash leaves either the old state or the new one.
@@ -24,6 +25,9 @@ use crate::store::{Mutation, RowVisitor, ScanStep, StoreReader};
 use crate::transport::AddressBook;
 use crate::wire::{EntryId, Membership};
 use crate::{RaftGroupId, RowCache};
+
+/// Never stored. Deleting it gives a flush something to write.
+pub const MANIFEST_ROTATION_KEY: &[u8] = b"x";
 
 pub fn encode_peer(peer: &Peer) -> Mutation {
     Mutation::Put([&b"a"[..], &peer.node_id.0.to_be_bytes()].concat(), codec::encode(peer))

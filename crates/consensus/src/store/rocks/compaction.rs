@@ -1,0 +1,136 @@
+//! Compactions beyond RocksDB's own: for erasure, for scans and for a full disk.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rocksdb::properties;
+use rocksdb::{BottommostLevelCompaction, CompactOptions};
+
+use super::{Database, convert_error, read_space};
+use crate::keyspace::MANIFEST_ROTATION_KEY;
+use crate::store::{Mutation, SpaceLevel, TaskStep, compute_space_reserve};
+
+const MAX_REQUESTED_RANGE_COUNT: usize = 1024;
+/// A full disk is compacted after this many rows per deletion, which bounds the cost of a deletion.
+const ROWS_PER_DELETION: u64 = 32;
+
+fn create_wait_error(message: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::WouldBlock, message)
+}
+
+impl Database {
+    /// A request that is dropped is repeated by the next scan of `range`.
+    pub fn request_compaction(&self, range: Range<Vec<u8>>) {
+        let mut ranges = self.requested_ranges.lock();
+        if ranges.len() < MAX_REQUESTED_RANGE_COUNT {
+            ranges.insert(range.start, range.end);
+        }
+    }
+
+    pub fn plan_compaction(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {
+        let space = read_space(self.rocks.path())?;
+        if SpaceLevel::from_space(space.total_bytes, space.available_bytes) > SpaceLevel::Normal {
+            let row_count = self.get_property(properties::ESTIMATE_NUM_KEYS)?;
+            if self.deletion_count.load(Relaxed) > row_count / ROWS_PER_DELETION {
+                return self.plan_full_compaction();
+            }
+        }
+        let ranges = std::mem::take(&mut *self.requested_ranges.lock());
+        let database = self.clone();
+        let step = (!ranges.is_empty()).then_some(move || {
+            // The last level has nothing to drop, unless it is where a file of tombstones moved.
+            let mode = BottommostLevelCompaction::ForceOptimized;
+            for (start, end) in &ranges {
+                database.compact_range(Some(start), Some(end), mode);
+            }
+            // Scans that ran meanwhile asked for the same ranges.
+            database.requested_ranges.lock().retain(|start, _| !ranges.contains_key(start));
+            Ok(())
+        });
+        Ok(step.map(|step| TaskStep::new(0, step)).into_iter().collect())
+    }
+
+    pub fn plan_erasure(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {
+        // The write gives each older snapshot a lower sequence number.
+        self.rotate_manifest()?;
+        let sequence_number = self.rocks.latest_sequence_number();
+        let old_files = self.list_live_files()?;
+        let database = self.clone();
+        let mut steps = vec![TaskStep::new(0, move || {
+            let oldest = database.get_property(c"rocksdb.oldest-snapshot-sequence")?;
+            let snapshot_count = database.get_property(properties::NUM_SNAPSHOTS)?;
+            if oldest < sequence_number && snapshot_count > 0 {
+                return Err(create_wait_error("a backup or replica move reads older rows"));
+            }
+            Ok(())
+        })];
+        steps.extend(self.plan_full_compaction()?);
+        let database = self.clone();
+        steps.push(TaskStep::new(0, move || {
+            // The crate does not return a compaction's error, so this checks its result.
+            for file in database.list_live_files()? {
+                if old_files.iter().any(|old| old.name == file.name) {
+                    return Err(io::Error::other(format!("{} was not compacted", file.name)));
+                }
+            }
+            for file in &old_files {
+                if database.rocks.path().join(file.name.trim_start_matches('/')).try_exists()? {
+                    return Err(create_wait_error("a scan reads a replaced file"));
+                }
+            }
+            database.rotate_manifest()
+        }));
+        Ok(steps)
+    }
+
+    /// Rewrites every file, in key ranges of about a quarter of the disk's reserve.
+    fn plan_full_compaction(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {
+        self.deletion_count.store(0, Relaxed);
+        let step_bytes = compute_space_reserve(read_space(self.rocks.path())?.total_bytes) / 4;
+        let mut files = self.list_live_files()?;
+        files.sort_by(|left, right| left.end_key.cmp(&right.end_key));
+        let create_step = |byte_count, start: Option<Vec<u8>>, end: Option<Vec<u8>>| {
+            let database = self.clone();
+            TaskStep::new(byte_count, move || {
+                let mode = BottommostLevelCompaction::Force;
+                database.compact_range(start.as_ref(), end.as_ref(), mode);
+                Ok(())
+            })
+        };
+        let (mut steps, mut start, mut byte_count) = (Vec::new(), None, 0);
+        for file in files {
+            byte_count += file.size as u64;
+            if byte_count >= step_bytes {
+                steps.push(create_step(byte_count, start, file.end_key.clone()));
+                (start, byte_count) = (file.end_key, 0);
+            }
+        }
+        steps.push(create_step(byte_count, start, None));
+        Ok(steps)
+    }
+
+    fn compact_range(
+        &self,
+        start: Option<&Vec<u8>>,
+        end: Option<&Vec<u8>>,
+        mode: BottommostLevelCompaction,
+    ) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        options.set_bottommost_level_compaction(mode);
+        self.rocks.compact_range_opt(start, end, &options);
+    }
+
+    /// Each flush of a nonempty memtable starts a new MANIFEST.
+    pub fn rotate_manifest(&self) -> io::Result<()> {
+        self.write(&[Mutation::Delete(MANIFEST_ROTATION_KEY.into())])?;
+        self.flush()
+    }
+
+    fn get_property(&self, name: impl AsRef<std::ffi::CStr>) -> io::Result<u64> {
+        let value = self.rocks.property_int_value(name.as_ref()).map_err(convert_error)?;
+        value.ok_or_else(|| io::Error::other(format!("RocksDB lacks {:?}", name.as_ref())))
+    }
+}

@@ -1,0 +1,221 @@
+//! [`Store`] on RocksDB.
+//!
+//! The Raft log is the write-ahead log, so RocksDB's own is off. There is one column family,
+//! which makes every flush a consistent prefix of the writes.
+
+mod compaction;
+mod options;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, io};
+
+use groupstore_commit_log::DiskSpace;
+use groupstore_runtime::warn_rate_limited;
+use parking_lot::Mutex;
+use rocksdb::{Cache, DB, ErrorKind, LiveFile, WriteBatch, WriteOptions};
+
+use self::reader::RocksReader;
+use super::{
+    Mutation, ReadLimit, RowVisitor, Store, StoreReader, StoreTask, TaskStep, compute_space_reserve,
+};
+use crate::CorruptionError;
+
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// What a range deletion counts as: it may remove any number of rows.
+const RANGE_DELETION_ROW_COUNT: u64 = 1 << 40;
+
+struct Database {
+    rocks: DB,
+    write_options: WriteOptions,
+    /// The start and end of each run of deleted rows that slowed a scan.
+    requested_ranges: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// Since the last full compaction.
+    deletion_count: AtomicU64,
+}
+
+self_cell::self_cell! {
+    struct OwnedReader {
+        owner: Arc<Database>,
+        #[covariant]
+        dependent: RocksReader,
+    }
+}
+
+pub struct RocksStore {
+    current: OwnedReader,
+    cache: Cache,
+}
+
+impl RocksStore {
+    /// `memory_bytes` covers memtables, filters, indexes and data blocks, which share one cache.
+    pub fn open(path: &Path, memory_bytes: usize) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        let cache = Cache::new_lru_cache(memory_bytes);
+        let reserve_bytes = compute_space_reserve(read_space(path)?.total_bytes);
+        let options = options::create_options(&cache, memory_bytes, reserve_bytes);
+        let rocks = options.and_then(|options| DB::open(&options, path)).map_err(convert_error)?;
+        remove_info_logs(path)?;
+        let mut write_options = WriteOptions::default();
+        write_options.disable_wal(true);
+        let database = Database {
+            rocks,
+            write_options,
+            requested_ranges: Mutex::default(),
+            // The deletions before a restart are unknown.
+            deletion_count: RANGE_DELETION_ROW_COUNT.into(),
+        };
+        let current = OwnedReader::new(database.into(), |owner| RocksReader::new_current(owner));
+        Ok(Self { current, cache })
+    }
+
+    /// Evicts blocks beyond `memory_bytes`. Memtables keep the size that [`Self::open`] gave them.
+    pub fn set_memory_limit(&self, memory_bytes: usize) {
+        self.cache.clone().set_capacity(memory_bytes);
+    }
+
+    fn database(&self) -> &Arc<Database> {
+        self.current.borrow_owner()
+    }
+}
+
+/// Releases before format 3 wrote these files, which contain keys.
+fn remove_info_logs(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(b"LOG") {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+fn read_space(path: &Path) -> io::Result<DiskSpace> {
+    let status = rustix::fs::statvfs(path)?;
+    Ok(DiskSpace {
+        total_bytes: status.f_blocks * status.f_frsize,
+        available_bytes: status.f_bavail * status.f_frsize,
+    })
+}
+
+fn convert_error(error: rocksdb::Error) -> io::Error {
+    match error.kind() {
+        ErrorKind::Corruption => CorruptionError(error.to_string()).into(),
+        ErrorKind::Incomplete => io::ErrorKind::WouldBlock.into(),
+        // The C API reports the error number only as text.
+        ErrorKind::IOError if error.as_ref().contains("No space left") => {
+            io::Error::new(io::ErrorKind::StorageFull, error)
+        }
+        _ => io::Error::other(error),
+    }
+}
+
+/// RocksDB refuses writes after `ENOSPC`, and resumes by itself once there is space.
+fn retry_while_full(operation: impl Fn() -> Result<(), rocksdb::Error>) -> io::Result<()> {
+    loop {
+        match operation().map_err(convert_error) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                warn_rate_limited!("the index store waits for free disk space");
+                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
+impl Database {
+    fn write(&self, mutations: &[Mutation]) -> io::Result<()> {
+        let (mut byte_count, mut deletion_count) = (0, 0);
+        for mutation in mutations {
+            match mutation {
+                Mutation::Put(key, value) => byte_count += key.len() + value.len(),
+                Mutation::Delete(key) => {
+                    byte_count += key.len();
+                    deletion_count += 1;
+                }
+                Mutation::DeleteRange(_) => {
+                    self.deletion_count.fetch_max(RANGE_DELETION_ROW_COUNT, Relaxed);
+                }
+            }
+        }
+        self.deletion_count.fetch_add(deletion_count, Relaxed);
+        retry_while_full(|| {
+            let mut batch = WriteBatch::with_capacity_bytes(byte_count + 16 * mutations.len());
+            for mutation in mutations {
+                match mutation {
+                    Mutation::Put(key, value) => batch.put(key, value),
+                    Mutation::Delete(key) => batch.delete(key),
+                    Mutation::DeleteRange(range) => batch.delete_range(&range.start, &range.end),
+                }
+            }
+            self.rocks.write_opt(batch, &self.write_options)
+        })
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        retry_while_full(|| self.rocks.flush())
+    }
+
+    fn list_live_files(&self) -> io::Result<Vec<LiveFile>> {
+        self.rocks.live_files().map_err(convert_error)
+    }
+}
+
+impl StoreReader for OwnedReader {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.borrow_dependent().get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        self.borrow_dependent().scan(start, end, visit)
+    }
+}
+
+impl StoreReader for RocksStore {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.current.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        self.current.scan(start, end, visit)
+    }
+}
+
+impl Store for RocksStore {
+    fn write(&self, mutations: Vec<Mutation>) -> io::Result<()> {
+        self.database().write(&mutations)
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.database().flush()
+    }
+
+    fn create_snapshot(&self) -> Arc<dyn StoreReader> {
+        let database = self.database().clone();
+        Arc::new(OwnedReader::new(database, |owner| RocksReader::new_snapshot(owner, None)))
+    }
+
+    fn create_query_snapshot(&self, limit: ReadLimit) -> Box<dyn StoreReader + '_> {
+        Box::new(RocksReader::new_snapshot(self.database(), Some(limit)))
+    }
+
+    fn plan_task(&self, task: StoreTask) -> io::Result<Vec<TaskStep>> {
+        let database = self.database();
+        match task {
+            StoreTask::Verify => {
+                database.rotate_manifest()?;
+                database.plan_verification()
+            }
+            StoreTask::Erase => database.plan_erasure(),
+            StoreTask::Compact => database.plan_compaction(),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Lookups and scans.
+//!
+//! A scan steps over every deleted row that compaction has not dropped yet. One that meets a long
+//! run of them has that run compacted, so only ranges that are scanned pay for extra compactions.
+
+use std::io;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
+use rocksdb::{ErrorKind, ReadOptions, ReadTier, Snapshot};
+
+use super::{Database, convert_error};
+use crate::store::{ReadLimit, RowVisitor, ScanStep, StoreReader};
+
+/// Skipping a deleted row takes about 0.2 microseconds.
+const MAX_NONBLOCKING_SKIP_COUNT: u64 = 64;
+const COMPACTION_SKIP_COUNT: u64 = 1024;
+const MAX_QUERY_SKIP_COUNT: u64 = 1 << 20;
+/// For all scans of one nonblocking snapshot. A seek counts as [`SEEK_COST`] steps.
+const MAX_NONBLOCKING_STEP_COUNT: usize = 1024;
+const SEEK_COST: usize = 8;
+
+pub struct RocksReader<'a> {
+    database: &'a Database,
+    snapshot: Option<Snapshot<'a>>,
+    limit: Option<ReadLimit>,
+    step_count: AtomicUsize,
+    /// Refers to `snapshot`.
+    lookup_options: ReadOptions,
+}
+
+impl<'a> RocksReader<'a> {
+    /// Each read sees the latest write.
+    pub fn new_current(database: &'a Database) -> Self {
+        let (step_count, lookup_options) = Default::default();
+        Self { database, snapshot: None, limit: None, step_count, lookup_options }
+    }
+
+    pub fn new_snapshot(database: &'a Database, limit: Option<ReadLimit>) -> Self {
+        let snapshot = Some(database.rocks.snapshot());
+        let mut reader = Self { snapshot, limit, ..Self::new_current(database) };
+        reader.lookup_options = reader.create_options();
+        reader
+    }
+
+    fn create_options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        self.snapshot.iter().for_each(|snapshot| options.set_snapshot(snapshot));
+        if self.limit == Some(ReadLimit::NonBlocking) {
+            options.set_read_tier(ReadTier::BlockCache);
+        }
+        options
+    }
+
+    fn count_steps(&self, count: usize) -> io::Result<()> {
+        if self.limit == Some(ReadLimit::NonBlocking)
+            && self.step_count.fetch_add(count, Relaxed) >= MAX_NONBLOCKING_STEP_COUNT
+        {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        Ok(())
+    }
+
+    /// Scans from `position`, and keeps it above the visited rows. Returns false if a row was not
+    /// cached, or was behind `max_skip_count` deleted rows. A count of 0 is no limit.
+    fn try_scan(
+        &self,
+        position: &mut Vec<u8>,
+        end: &[u8],
+        max_skip_count: u64,
+        visit: &mut RowVisitor,
+    ) -> io::Result<bool> {
+        let mut options = self.create_options();
+        options.set_iterate_upper_bound(end);
+        options.set_max_skippable_internal_keys(max_skip_count);
+        self.count_steps(SEEK_COST)?;
+        let mut cursor = self.database.rocks.raw_iterator_opt(options);
+        cursor.seek(&position);
+        while let Some((key, value)) = cursor.item() {
+            match visit(key, value)? {
+                ScanStep::Next => {
+                    position.clear();
+                    position.extend_from_slice(key);
+                    position.push(0);
+                    self.count_steps(1)?;
+                    cursor.next()
+                }
+                ScanStep::Seek(key) => {
+                    *position = key;
+                    self.count_steps(SEEK_COST)?;
+                    cursor.seek(&position)
+                }
+                ScanStep::Stop => break,
+            }
+        }
+        match cursor.status() {
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
+            result => result.map(|()| true).map_err(convert_error),
+        }
+    }
+}
+
+impl StoreReader for RocksReader<'_> {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        // The level is per thread. The default updates counters at every key comparison.
+        set_perf_stats(PerfStatsLevel::Disable);
+        self.database.rocks.get_opt(key, &self.lookup_options).map_err(convert_error)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
+        set_perf_stats(PerfStatsLevel::Disable);
+        let mut position = start.to_vec();
+        if self.limit == Some(ReadLimit::NonBlocking) {
+            return match self.try_scan(&mut position, end, MAX_NONBLOCKING_SKIP_COUNT, visit)? {
+                true => Ok(()),
+                false => Err(io::ErrorKind::WouldBlock.into()),
+            };
+        }
+        if self.try_scan(&mut position, end, COMPACTION_SKIP_COUNT, visit)? {
+            return Ok(());
+        }
+        let mut deleted_range = position.clone()..end.to_vec();
+        let mut next_key = None;
+        let max_skip_count = self.limit.map_or(0, |_| MAX_QUERY_SKIP_COUNT);
+        let is_complete =
+            self.try_scan(&mut position, end, max_skip_count, &mut |key, value| {
+                next_key.get_or_insert_with(|| key.to_vec());
+                visit(key, value)
+            })?;
+        deleted_range.end = next_key.unwrap_or(deleted_range.end);
+        self.database.request_compaction(deleted_range);
+        if !is_complete {
+            self.database.request_compaction(position..end.to_vec());
+            let message = format!("the scan skipped max_skip_count={max_skip_count} deleted rows");
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+        }
+        Ok(())
+    }
+}
