@@ -1,13 +1,13 @@
 //! The encoded frames of one write. Performs no I/O.
 
-use std::io::IoSlice;
-
 use bytes::Bytes;
 use groupstore_runtime::FileRange;
 use groupstore_types::Payload;
 use serde::Serialize;
 
+use crate::Transport;
 use crate::frame::{Envelope, encode_head};
+use crate::tls::TlsSession;
 
 /// Copying a shorter segment costs less than its own element of a vectored write.
 const MIN_SHARED_LENGTH: usize = 1024;
@@ -18,9 +18,10 @@ const MAX_RETAINED_CAPACITY: usize = 64 << 10;
 
 pub enum FramePayload {
     Copied(Payload),
-    /// Requires plain TCP. The sender keeps the payload allocated until the peer has read it.
+    /// Must travel on a TCP socket and outside TLS. The sender keeps the payload allocated until
+    /// the peer has read it.
     ZeroCopy(Payload),
-    /// Requires plain TCP.
+    /// Must travel on a TCP socket and outside TLS, without a MAC.
     File(FileRange),
 }
 
@@ -31,21 +32,34 @@ impl Default for FramePayload {
 }
 
 enum Segment {
-    Copied(Bytes),
+    Stream(Bytes),
+    Detached(Bytes),
     ZeroCopy(Bytes),
     File(FileRange),
 }
 
-/// Consecutive bytes of a batch that one system call can send.
+/// Consecutive bytes of a batch.
+#[derive(Clone, Copy)]
 pub enum Part<'a> {
-    Slices(Vec<IoSlice<'a>>),
+    /// Inside TLS, if the connection has it. All other parts are outside.
+    Stream(&'a [u8]),
+    Detached(&'a [u8]),
     ZeroCopy(&'a [u8]),
     File(&'a FileRange),
 }
 
+impl Part<'_> {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Stream(bytes) | Self::Detached(bytes) | Self::ZeroCopy(bytes) => bytes.len(),
+            Self::File(range) => range.length,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Batch {
-    /// Frame heads and short segments.
+    /// Frame heads, MACs and short segments.
     inline_bytes: Vec<u8>,
     /// Each with the offset in `inline_bytes` that it precedes.
     segments: Vec<(usize, Segment)>,
@@ -58,47 +72,74 @@ impl Batch {
         envelope: Envelope,
         header: &impl Serialize,
         payload: FramePayload,
+        session: Option<&TlsSession>,
     ) -> usize {
-        let payload_length = match &payload {
+        let length = match &payload {
             FramePayload::Copied(payload) | FramePayload::ZeroCopy(payload) => payload.len(),
             FramePayload::File(range) => range.length,
         };
         let start = self.inline_bytes.len();
-        encode_head(&mut self.inline_bytes, envelope, header, payload_length);
+        encode_head(&mut self.inline_bytes, envelope, header, length);
+        let is_detached = envelope.transport.is_detached(length);
+        if let Some(session) = session
+            && is_detached
+            && envelope.transport == Transport::Authenticated
+        {
+            let (FramePayload::Copied(payload) | FramePayload::ZeroCopy(payload)) = &payload else {
+                panic!("call_id={} needs a MAC, which a file cannot have", envelope.call_id);
+            };
+            self.inline_bytes.extend(session.compute_mac(envelope.call_id, &payload.to_bytes()));
+        }
         let head_end = self.inline_bytes.len();
+        let is_copied = matches!(payload, FramePayload::Copied(_));
+        assert!(
+            is_copied || is_detached || session.is_none(),
+            "the payload of call_id={} must stay inside TLS",
+            envelope.call_id
+        );
         match payload {
-            FramePayload::Copied(payload) => self.push_segments(payload, usize::MAX),
-            FramePayload::ZeroCopy(payload) => self.push_segments(payload, MIN_ZERO_COPY_LENGTH),
             FramePayload::File(range) => self.segments.push((head_end, Segment::File(range))),
-        }
-        head_end - start + payload_length
-    }
-
-    fn push_segments(&mut self, payload: Payload, min_zero_copy_length: usize) {
-        for bytes in payload.into_segments() {
-            let offset = self.inline_bytes.len();
-            if bytes.len() >= min_zero_copy_length {
-                self.segments.push((offset, Segment::ZeroCopy(bytes)));
-            } else if bytes.len() >= MIN_SHARED_LENGTH {
-                self.segments.push((offset, Segment::Copied(bytes)));
-            } else {
-                self.inline_bytes.extend_from_slice(&bytes);
+            FramePayload::ZeroCopy(payload) => {
+                let segments = payload.into_segments().map(|bytes| match bytes.len() {
+                    MIN_ZERO_COPY_LENGTH.. => (head_end, Segment::ZeroCopy(bytes)),
+                    _ => (head_end, Segment::Detached(bytes)),
+                });
+                self.segments.extend(segments);
+            }
+            FramePayload::Copied(payload) if is_detached => {
+                let segments = payload.into_segments();
+                self.segments.extend(segments.map(|bytes| (head_end, Segment::Detached(bytes))));
+            }
+            FramePayload::Copied(payload) => {
+                payload.into_segments().for_each(|bytes| self.push_stream_bytes(bytes))
             }
         }
+        head_end - start + length
     }
 
+    fn push_stream_bytes(&mut self, bytes: Bytes) {
+        if bytes.len() >= MIN_SHARED_LENGTH {
+            self.segments.push((self.inline_bytes.len(), Segment::Stream(bytes)));
+        } else {
+            self.inline_bytes.extend_from_slice(&bytes);
+        }
+    }
+
+    /// No part is empty.
     pub fn list_parts(&self) -> Vec<Part<'_>> {
-        let (mut parts, mut start) = (Vec::new(), 0);
+        let (mut parts, mut start) = (Vec::with_capacity(2 * self.segments.len() + 1), 0);
         for (offset, segment) in &self.segments {
-            push_slice(&mut parts, &self.inline_bytes[start..*offset]);
-            match segment {
-                Segment::Copied(bytes) => push_slice(&mut parts, bytes),
-                Segment::ZeroCopy(bytes) => parts.push(Part::ZeroCopy(bytes)),
-                Segment::File(range) => parts.push(Part::File(range)),
-            }
+            parts.push(Part::Stream(&self.inline_bytes[start..*offset]));
+            parts.push(match segment {
+                Segment::Stream(bytes) => Part::Stream(bytes),
+                Segment::Detached(bytes) => Part::Detached(bytes),
+                Segment::ZeroCopy(bytes) => Part::ZeroCopy(bytes),
+                Segment::File(range) => Part::File(range),
+            });
             start = *offset;
         }
-        push_slice(&mut parts, &self.inline_bytes[start..]);
+        parts.push(Part::Stream(&self.inline_bytes[start..]));
+        parts.retain(|part| part.len() > 0);
         parts
     }
 
@@ -106,13 +147,5 @@ impl Batch {
         self.segments.clear();
         self.inline_bytes.clear();
         self.inline_bytes.shrink_to(MAX_RETAINED_CAPACITY);
-    }
-}
-
-fn push_slice<'a>(parts: &mut Vec<Part<'a>>, bytes: &'a [u8]) {
-    match parts.last_mut() {
-        _ if bytes.is_empty() => {}
-        Some(Part::Slices(slices)) => slices.push(IoSlice::new(bytes)),
-        _ => parts.push(Part::Slices(vec![IoSlice::new(bytes)])),
     }
 }

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::connection::{CallResult, Connection};
-use crate::{ClusterSecret, Lane, Method, RpcError};
+use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
 #[derive(Clone)]
 pub struct Client(Arc<Pool>);
@@ -65,7 +65,8 @@ impl Client {
             Box::pin(connection.wait_until_settled(deadline)).await?;
         }
         let (sender, receiver) = oneshot::channel();
-        connection.start_call(message, payload, deadline, |result| drop(sender.send(result)));
+        let completion = |result| drop(sender.send(result));
+        connection.start_call(message, payload, Transport::Encrypted, deadline, completion);
         receiver.await.unwrap_or_else(|_| Err(RpcError::Disconnected { address: address.into() }))
     }
 
@@ -79,13 +80,26 @@ impl Client {
         deadline: Instant,
         completion: impl FnOnce(CallResult<M>) + Send + 'static,
     ) {
+        self.start_transfer(address, message, payload, Transport::Encrypted, deadline, completion);
+    }
+
+    /// Like [`Self::start_call`], with a choice of how the payloads travel in both directions.
+    pub fn start_transfer<M: Method>(
+        &self,
+        address: &str,
+        message: M,
+        payload: Payload,
+        transport: Transport,
+        deadline: Instant,
+        completion: impl FnOnce(CallResult<M>) + Send + 'static,
+    ) {
         let connection = self.get_connection(address, M::LANE);
         if connection.is_settled() {
-            return connection.start_call(&message, payload, deadline, completion);
+            return connection.start_call(&message, payload, transport, deadline, completion);
         }
         tokio::spawn(TraceId::enter_scope(TraceId::get_current(), async move {
             match connection.wait_until_settled(deadline).await {
-                Ok(()) => connection.start_call(&message, payload, deadline, completion),
+                Ok(()) => connection.start_call(&message, payload, transport, deadline, completion),
                 Err(error) => completion(Err(error)),
             }
         }));

@@ -10,28 +10,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_runtime::{Environment, Stream, TraceId};
+use groupstore_runtime::{Environment, Stream, TraceId, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tokio::io::AsyncRead;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::batch::{FramePayload, MIN_ZERO_COPY_LENGTH};
-use crate::frame::{CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID};
+use crate::batch::FramePayload;
+use crate::frame::{CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
-use crate::socket::split_stream;
-use crate::{ClusterSecret, Lane, Method, RpcError};
+use crate::socket::{Link, SocketReader, split_stream};
+use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PINGS: u32 = 3;
 /// For this long after a failure, calls fail at once instead of reconnecting.
 pub const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-/// Small, because a response payload may stay referenced until a slow client has downloaded it.
-const READ_AHEAD_LENGTH: usize = 12 << 10;
 
 pub struct Connection {
     address: String,
@@ -41,6 +38,12 @@ pub struct Connection {
     state: Mutex<State>,
     /// Signals that `State::next_expiry` has decreased.
     expiry_advanced: Notify,
+}
+
+struct Frame {
+    code: u16,
+    header: Bytes,
+    payload: Bytes,
 }
 
 /// Takes the connection's address and the outcome. Never called under a lock.
@@ -65,13 +68,14 @@ struct State {
     server_time_us: u64,
     received_at: Instant,
     unanswered_ping_count: u32,
-    is_plain_tcp: bool,
+    /// Set once the connection is established.
+    link: Option<Link>,
     /// The zero-copy payloads of expired calls, each with the `last_call_id` at its expiry.
     expired_payloads: VecDeque<(u64, Box<Payload>)>,
 }
 
 fn decode_response<M: Method>(address: &str, frame: Frame) -> CallResult<M> {
-    let reason = if frame.envelope.code == CODE_OK {
+    let reason = if frame.code == CODE_OK {
         match codec::decode(&frame.header) {
             Ok(response) => return Ok((response, frame.payload)),
             Err(error) => error.to_string(),
@@ -97,13 +101,16 @@ impl Connection {
                 server_time_us: 0,
                 received_at: Instant::now(),
                 unanswered_ping_count: 0,
-                is_plain_tcp: false,
+                link: None,
                 expired_payloads: VecDeque::new(),
             }),
         });
         let owner = connection.clone();
         tokio::spawn(async move {
             if let Err(error) = owner.run(&environment, &secret).await {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    warn_rate_limited!(address = owner.address, %error, "closed an RPC connection");
+                }
                 owner.close(error.to_string());
             }
         });
@@ -138,6 +145,7 @@ impl Connection {
         &self,
         header: &M,
         payload: Payload,
+        transport: Transport,
         deadline: Instant,
         completion: impl FnOnce(CallResult<M>) + Send + 'static,
     ) {
@@ -151,8 +159,11 @@ impl Connection {
         });
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        let allows_zero_copy =
-            M::HAS_PAYLOAD_CRC && state.is_plain_tcp && payload.len() >= MIN_ZERO_COPY_LENGTH;
+        let link = state.link.as_ref().expect("a settled connection without a failure has a link");
+        // Pages that are reused after a failure must not leave a connection that has TLS.
+        let allows_zero_copy = M::HAS_PAYLOAD_CRC
+            && link.session.is_none()
+            && link.permits_zero_copy(transport, payload.len());
         let zero_copy_payload = allows_zero_copy.then(|| Box::new(payload.clone()));
         state.waiters.insert(call_id, Waiter { completion, deadline, zero_copy_payload });
         if deadline < state.next_expiry {
@@ -167,10 +178,11 @@ impl Connection {
             true => FramePayload::ZeroCopy(payload),
             false => FramePayload::Copied(payload),
         };
-        let envelope =
-            Envelope { code: M::ID, call_id, server_time_us, trace_id: TraceId::get_current() };
+        let trace_id = TraceId::get_current();
+        let envelope = Envelope { code: M::ID, call_id, server_time_us, trace_id, transport };
+        let session = state.link.as_ref().and_then(|link| link.session.as_deref());
         // Under the lock, so that frames are sent in the order of their IDs.
-        self.outbox.push_frame(envelope, header, payload, delivery);
+        self.outbox.push_frame(envelope, header, payload, delivery, session);
     }
 
     pub fn send_one_way(
@@ -186,6 +198,7 @@ impl Connection {
             header,
             FramePayload::Copied(payload),
             Delivery::Immediate,
+            None,
         );
         Ok(())
     }
@@ -206,10 +219,10 @@ impl Connection {
             perform_handshake(&mut stream, Side::Client, secret, environment).await?;
             io::Result::Ok(stream)
         };
-        let (reader, writer) = split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??);
+        let (reader, writer, link) = split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??)?;
         {
             let mut state = self.state.lock();
-            (state.received_at, state.is_plain_tcp) = (Instant::now(), writer.is_plain_tcp());
+            (state.received_at, state.link) = (Instant::now(), Some(link));
         }
         self.settled.set(()).expect("a connection is established once");
         tokio::select! {
@@ -221,28 +234,31 @@ impl Connection {
         }
     }
 
-    async fn read_responses(&self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
-        let mut reader = FrameReader::new(reader, READ_AHEAD_LENGTH);
+    async fn read_responses(&self, mut reader: SocketReader) -> io::Result<()> {
         loop {
-            let frame = reader.read_frame().await?;
+            let head = reader.read_head().await?;
+            let payload = reader.read_payload(&head).await?;
+            let Envelope { code, call_id, server_time_us, .. } = head.envelope;
             let now = Instant::now();
             let mut state = self.state.lock();
             // A delayed response gives a loose bound, so keep the previous bound where it is
             // tighter. Aging it by 99.9% of the local interval tolerates that much clock drift.
             let elapsed_us = now.duration_since(state.received_at).as_micros() as u64;
-            if frame.envelope.server_time_us >= state.server_time_us + elapsed_us * 999 / 1000 {
-                state.server_time_us = frame.envelope.server_time_us;
+            if server_time_us >= state.server_time_us + elapsed_us * 999 / 1000 {
+                state.server_time_us = server_time_us;
                 state.received_at = now;
             }
             state.unanswered_ping_count = 0;
-            let call_id = frame.envelope.call_id;
             while state.expired_payloads.pop_front_if(|(last_id, _)| *last_id <= call_id).is_some()
             {
             }
             let waiter = state.waiters.remove(&call_id);
             drop(state);
             if let Some(waiter) = waiter {
-                (waiter.completion)(&self.address, Ok(frame));
+                (waiter.completion)(
+                    &self.address,
+                    Ok(Frame { code, header: head.header, payload }),
+                );
             }
         }
     }
@@ -295,7 +311,13 @@ impl Connection {
             state.unanswered_ping_count += 1;
             state.last_call_id += 1;
             let envelope = Envelope::new(CODE_PING, state.last_call_id, 0);
-            self.outbox.push_frame(envelope, &(), FramePayload::default(), Delivery::Immediate);
+            self.outbox.push_frame(
+                envelope,
+                &(),
+                FramePayload::default(),
+                Delivery::Immediate,
+                None,
+            );
         }
     }
 

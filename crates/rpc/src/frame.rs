@@ -1,17 +1,16 @@
 //! The wire format of one message: a fixed prefix, an encoded header and a payload.
 
-use std::io;
 use std::num::NonZeroU64;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut};
 use groupstore_runtime::TraceId;
 use groupstore_types::{codec, compute_crc};
 use serde::Serialize;
-use tokio::io::{AsyncRead, AsyncReadExt};
 
-const PREFIX_LENGTH: usize = 38;
-const MAX_FRAME_LENGTH: usize = 64 << 20;
-const MIN_READ_LENGTH: usize = 8 << 10;
+pub const PREFIX_LENGTH: usize = 39;
+pub const MAX_FRAME_LENGTH: usize = 64 << 20;
+/// Encrypting a shorter payload again costs less than a MAC and its own element of a write.
+const MIN_DETACHED_LENGTH: usize = 1024;
 
 /// The `code` of a request that only asks for a response, and of every successful response.
 pub const CODE_PING: u16 = 0;
@@ -20,6 +19,26 @@ pub const CODE_OK: u16 = 0;
 pub const CODE_FAILED: u16 = 1;
 /// The `call_id` of a request that expects no response.
 pub const ONE_WAY_CALL_ID: u64 = 0;
+
+/// How the payloads of a call and of its response cross a connection that has TLS.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Transport {
+    /// Inside TLS.
+    Encrypted,
+    /// Beside TLS, with a MAC inside it. Only for bytes that are already encrypted.
+    Authenticated,
+    /// Beside TLS. Only for bytes that are already encrypted, and that the receiver authenticates.
+    Unauthenticated,
+}
+
+impl Transport {
+    /// Indexed by the encoded value.
+    pub(crate) const ALL: [Self; 3] = [Self::Encrypted, Self::Authenticated, Self::Unauthenticated];
+
+    pub(crate) fn is_detached(self, payload_length: usize) -> bool {
+        self != Self::Encrypted && payload_length >= MIN_DETACHED_LENGTH
+    }
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Envelope {
@@ -30,18 +49,13 @@ pub struct Envelope {
     /// deadline of a request, or the send time of a response.
     pub server_time_us: u64,
     pub trace_id: Option<TraceId>,
+    pub transport: Transport,
 }
 
 impl Envelope {
     pub fn new(code: u16, call_id: u64, server_time_us: u64) -> Self {
-        Self { code, call_id, server_time_us, trace_id: None }
+        Self { code, call_id, server_time_us, trace_id: None, transport: Transport::Encrypted }
     }
-}
-
-pub struct Frame {
-    pub envelope: Envelope,
-    pub header: Bytes,
-    pub payload: Bytes,
 }
 
 /// Appends everything that precedes the payload to `output`.
@@ -63,34 +77,36 @@ pub fn encode_head(
     prefix.put_u64_le(envelope.call_id);
     prefix.put_u64_le(envelope.server_time_us);
     prefix.put_u64_le(envelope.trace_id.map_or(0, |trace_id| trace_id.0.get()));
+    prefix.put_u8(envelope.transport as u8);
     let crc = compute_crc(&head[4..]);
     head[..4].copy_from_slice(&crc.to_le_bytes());
 }
 
 /// The fixed-length start of a frame. Untrusted until [`Prefix::is_head_valid`] confirms it.
-struct Prefix {
+pub struct Prefix {
     head_crc: u32,
-    head_length: usize,
-    frame_length: usize,
-    envelope: Envelope,
+    pub head_length: usize,
+    pub payload_length: usize,
+    pub envelope: Envelope,
 }
 
 impl Prefix {
-    fn parse(bytes: &[u8]) -> Option<Self> {
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
         let mut bytes = bytes.get(..PREFIX_LENGTH)?;
         let head_crc = bytes.get_u32_le();
         let head_length = PREFIX_LENGTH + bytes.get_u32_le() as usize;
-        let frame_length = head_length + bytes.get_u32_le() as usize;
+        let payload_length = bytes.get_u32_le() as usize;
         let envelope = Envelope {
             code: bytes.get_u16_le(),
             call_id: bytes.get_u64_le(),
             server_time_us: bytes.get_u64_le(),
             trace_id: NonZeroU64::new(bytes.get_u64_le()).map(TraceId),
+            transport: *Transport::ALL.get(usize::from(bytes.get_u8()))?,
         };
-        Some(Self { head_crc, head_length, frame_length, envelope })
+        Some(Self { head_crc, head_length, payload_length, envelope })
     }
 
-    fn is_head_valid(&self, frame: &[u8]) -> bool {
+    pub fn is_head_valid(&self, frame: &[u8]) -> bool {
         frame.get(4..self.head_length).is_some_and(|head| compute_crc(head) == self.head_crc)
     }
 }
@@ -98,58 +114,7 @@ impl Prefix {
 /// The length of the frame that `bytes` starts with, if its head is complete and valid.
 pub fn find_frame_length(bytes: &[u8]) -> Option<usize> {
     let prefix = Prefix::parse(bytes)?;
-    prefix.is_head_valid(bytes).then_some(prefix.frame_length)
-}
-
-pub struct FrameReader<R> {
-    stream: R,
-    buffer: BytesMut,
-    read_ahead_length: usize,
-}
-
-impl<R: AsyncRead + Unpin> FrameReader<R> {
-    /// A larger `read_ahead_length` saves system calls, but each frame that is still referenced
-    /// keeps about that many bytes allocated besides its own.
-    pub fn new(stream: R, read_ahead_length: usize) -> Self {
-        Self { stream, buffer: BytesMut::new(), read_ahead_length }
-    }
-
-    pub async fn read_frame(&mut self) -> io::Result<Frame> {
-        let prefix = loop {
-            match Prefix::parse(&self.buffer) {
-                Some(prefix) => break prefix,
-                None => self.fill_buffer(MIN_READ_LENGTH).await?,
-            }
-        };
-        let Prefix { head_length, frame_length, envelope, .. } = prefix;
-        if frame_length > MAX_FRAME_LENGTH {
-            let message = format!("frame_length={frame_length} exceeds {MAX_FRAME_LENGTH}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        while self.buffer.len() < frame_length {
-            self.fill_buffer(frame_length).await?;
-        }
-        if !prefix.is_head_valid(&self.buffer) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "frame header CRC mismatch"));
-        }
-        let mut header = self.buffer.split_to(frame_length).freeze();
-        let payload = header.split_off(head_length);
-        header.advance(PREFIX_LENGTH);
-        Ok(Frame { envelope, header, payload })
-    }
-
-    /// Reads once, into a buffer of at least `min_capacity` bytes.
-    async fn fill_buffer(&mut self, min_capacity: usize) -> io::Result<()> {
-        if !self.buffer.try_reclaim(min_capacity - self.buffer.len()) {
-            let mut buffer = BytesMut::with_capacity(min_capacity + self.read_ahead_length);
-            buffer.extend_from_slice(&self.buffer);
-            self.buffer = buffer;
-        }
-        match self.stream.read_buf(&mut self.buffer).await? {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => Ok(()),
-        }
-    }
+    prefix.is_head_valid(bytes).then_some(prefix.head_length + prefix.payload_length)
 }
 
 #[cfg(test)]

@@ -80,6 +80,11 @@ async fn read_array<const N: usize>(stream: &mut dyn Stream) -> io::Result<[u8; 
     Ok(bytes)
 }
 
+async fn send_bytes(stream: &mut dyn Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
 pub async fn perform_handshake(
     stream: &mut dyn Stream,
     side: Side,
@@ -89,8 +94,7 @@ pub async fn perform_handshake(
     let refuse = |message: String| Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     let nonce: [u8; 16] = environment.generate_bytes();
     let hello = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &secret.cluster_id, &nonce].concat();
-    stream.write_all(&hello).await?;
-    stream.flush().await?;
+    send_bytes(stream, &hello).await?;
 
     if read_array(stream).await? != MAGIC {
         return refuse("the peer does not speak the groupstore RPC protocol".into());
@@ -113,12 +117,17 @@ pub async fn perform_handshake(
     }
 
     let proof = secret.compute_proof(side, &nonce, &peer_nonce).finalize().into_bytes();
-    stream.write_all(&proof).await?;
-    stream.flush().await?;
-    let peer_proof: [u8; 32] = read_array(stream).await?;
-    let peer_side = match side {
-        Side::Client => Side::Server,
-        Side::Server => Side::Client,
+    // The two ends take turns, so that neither has read a byte beyond the handshake when it ends.
+    let (peer_side, peer_proof): (_, [u8; 32]) = match side {
+        Side::Client => {
+            send_bytes(stream, &proof).await?;
+            (Side::Server, read_array(stream).await?)
+        }
+        Side::Server => {
+            let peer_proof = read_array(stream).await?;
+            send_bytes(stream, &proof).await?;
+            (Side::Client, peer_proof)
+        }
     };
     match secret.compute_proof(peer_side, &peer_nonce, &nonce).verify_slice(&peer_proof) {
         Ok(()) => Ok(()),
@@ -173,9 +182,11 @@ mod tests {
 
     #[tokio::test]
     async fn peer_that_echoes_the_proof_is_refused() {
-        let (client, server) = duplex(1024);
-        let (mut reader, mut writer) = split(client);
+        let (mut client, server) = duplex(1024);
+        let (mut reader, mut writer) = split(server);
         tokio::spawn(async move { copy(&mut reader, &mut writer).await });
-        assert!(get_refusal(server, &generate_secret()).await.contains("different cluster secret"));
+        let (secret, environment) = (generate_secret(), Environment::new_production());
+        let result = perform_handshake(&mut client, Side::Client, &secret, &environment).await;
+        assert!(result.unwrap_err().to_string().contains("different cluster secret"));
     }
 }

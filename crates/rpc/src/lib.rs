@@ -10,12 +10,14 @@ mod connection;
 mod frame;
 mod handshake;
 mod outbox;
+mod reader;
 mod server;
 mod socket;
+mod tls;
 
 pub use client::Client;
 pub use connection::{CallResult, RECONNECT_DELAY};
-pub use frame::find_frame_length;
+pub use frame::{Transport, find_frame_length};
 pub use handshake::ClusterSecret;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

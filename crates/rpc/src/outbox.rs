@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use crate::batch::{Batch, FramePayload};
 use crate::frame::Envelope;
 use crate::socket::SocketWriter;
+use crate::tls::TlsSession;
 
 /// Above this many unsent bytes, a client refuses new calls and a server stops reading requests.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -35,7 +36,7 @@ pub enum Delivery {
 pub struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
-    urged: Notify,
+    flush_requested: Notify,
     drained: Notify,
 }
 
@@ -87,10 +88,11 @@ impl Outbox {
         header: &impl Serialize,
         payload: FramePayload,
         delivery: Delivery,
+        session: Option<&TlsSession>,
     ) {
         let mut queue = self.queue.lock();
         let was_empty = queue.frame_count == 0;
-        queue.byte_count += queue.batch.push_frame(envelope, header, payload);
+        queue.byte_count += queue.batch.push_frame(envelope, header, payload, session);
         queue.frame_count += 1;
         let is_urgent = delivery == Delivery::Immediate || queue.byte_count >= MAX_COALESCED_BYTES;
         let became_urgent = is_urgent && !std::mem::replace(&mut queue.is_urgent, true);
@@ -98,7 +100,7 @@ impl Outbox {
         if was_empty {
             self.filled.notify_one();
         } else if became_urgent {
-            self.urged.notify_waiters();
+            self.flush_requested.notify_waiters();
         }
     }
 
@@ -114,9 +116,9 @@ impl Outbox {
         let mut rate = FrameRate { window_start: now, frame_count: 0, busy_until: now };
         loop {
             self.filled.notified().await;
-            let (now, urged) = (Instant::now(), self.urged.notified());
+            let (now, flush_requested) = (Instant::now(), self.flush_requested.notified());
             if now < rate.busy_until && !self.queue.lock().is_urgent {
-                let _ = timeout(COALESCING_DELAY, urged).await;
+                let _ = timeout(COALESCING_DELAY, flush_requested).await;
             }
             {
                 let mut queue = self.queue.lock();

@@ -4,33 +4,33 @@ use std::fmt::Display;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use groupstore_runtime::{Environment, FileRange, Listener, Stream, TraceId, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::batch::{FramePayload, MIN_ZERO_COPY_LENGTH};
-use crate::frame::{
-    CODE_FAILED, CODE_OK, CODE_PING, Envelope, Frame, FrameReader, ONE_WAY_CALL_ID,
-};
+use crate::batch::FramePayload;
+use crate::frame::{CODE_FAILED, CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
-use crate::socket::split_stream;
-use crate::{ClusterSecret, Method};
+use crate::reader::Head;
+use crate::socket::{Link, SocketReader, split_stream};
+use crate::{ClusterSecret, Method, Transport};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const READ_AHEAD_LENGTH: usize = 256 << 10;
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+const MIN_ALLOCATED_LENGTH: usize = 4 << 10;
 const MAX_TASKS_PER_METHOD: usize = 4096;
 
 pub struct Request<M> {
     pub message: M,
-    /// Shares the connection's read buffer: copy it before keeping it for long.
     pub payload: Bytes,
     /// On this process's clock, and no later than the moment at which the caller stops waiting.
     /// Meaningless for a one-way message.
@@ -40,7 +40,7 @@ pub struct Request<M> {
 struct Session {
     outbox: Outbox,
     accepted_at: Instant,
-    is_plain_tcp: bool,
+    link: Link,
 }
 
 /// The obligation to answer one call. Dropping it sends an error, so no caller is left waiting.
@@ -48,6 +48,7 @@ struct Reply {
     session: Arc<Session>,
     call_id: u64,
     trace_id: Option<TraceId>,
+    transport: Transport,
 }
 
 impl Reply {
@@ -55,11 +56,15 @@ impl Reply {
         let call_id = std::mem::replace(&mut self.call_id, ONE_WAY_CALL_ID);
         if call_id != ONE_WAY_CALL_ID {
             let server_time_us = self.session.accepted_at.elapsed().as_micros() as u64;
-            self.session.outbox.push_frame(
-                Envelope::new(code, call_id, server_time_us),
+            let transport = self.transport;
+            let envelope = Envelope { transport, ..Envelope::new(code, call_id, server_time_us) };
+            let Session { outbox, link, .. } = &*self.session;
+            outbox.push_frame(
+                envelope,
                 header,
                 payload,
                 Delivery::Immediate,
+                link.session.as_deref(),
             );
         }
     }
@@ -102,7 +107,9 @@ impl<M: Method> Responder<M> {
 
     /// Whether [`Self::respond_with_file`] is possible, and cheaper than a copy of `length` bytes.
     pub fn prefers_file(&self, length: usize) -> bool {
-        self.0.session.is_plain_tcp && length >= MIN_ZERO_COPY_LENGTH
+        let Reply { session, transport, .. } = &self.0;
+        let needs_mac = session.link.session.is_some() && *transport == Transport::Authenticated;
+        session.link.permits_zero_copy(*transport, length) && !needs_mac
     }
 
     /// The payload is whatever `range` holds when it is transmitted, so the caller must verify it.
@@ -112,11 +119,19 @@ impl<M: Method> Responder<M> {
     }
 }
 
-type Handler = Box<dyn Fn(Frame, Reply) + Send + Sync>;
+/// Takes the encoded header and the payload's length.
+type Allocator = Box<dyn Fn(&[u8], usize) -> Option<BytesMut> + Send + Sync>;
+/// Takes a payload in either a buffer of its own or the one from its [`Allocator`].
+type Handler = Box<dyn Fn(Head, Bytes, Option<BytesMut>, Reply) + Send + Sync>;
+
+struct Route {
+    allocator: Option<Allocator>,
+    handler: Handler,
+}
 
 #[derive(Default)]
 pub struct Router {
-    handlers: FxHashMap<u16, Handler>,
+    routes: FxHashMap<u16, Route>,
 }
 
 impl Router {
@@ -125,17 +140,39 @@ impl Router {
         &mut self,
         handler: impl Fn(Request<M>, Responder<M>) + Send + Sync + 'static,
     ) {
-        let decode_and_handle =
-            move |frame: Frame, mut reply: Reply| match codec::decode(&frame.header) {
+        self.add_route(None, move |request, _, responder| handler(request, responder));
+    }
+
+    /// Like [`Self::add_handler`], and lets `allocate(message, payload_length)` supply the buffer for
+    /// a payload of at least 4 KiB. The payload is appended to that buffer, whose remaining capacity
+    /// may be overwritten, and `handler` gets it instead of [`Request::payload`].
+    pub fn add_handler_with_buffer<M: Method>(
+        &mut self,
+        allocate: impl Fn(&M, usize) -> Option<BytesMut> + Send + Sync + 'static,
+        handler: impl Fn(Request<M>, Option<BytesMut>, Responder<M>) + Send + Sync + 'static,
+    ) {
+        let allocator = move |header: &[u8], length| allocate(&codec::decode(header).ok()?, length);
+        self.add_route(Some(Box::new(allocator)), handler);
+    }
+
+    fn add_route<M: Method>(
+        &mut self,
+        allocator: Option<Allocator>,
+        handler: impl Fn(Request<M>, Option<BytesMut>, Responder<M>) + Send + Sync + 'static,
+    ) {
+        let decode_and_handle = move |head: Head, payload, buffer, mut reply: Reply| {
+            match codec::decode(&head.header) {
                 Ok(message) => {
                     let deadline = reply.session.accepted_at
-                        + Duration::from_micros(frame.envelope.server_time_us);
-                    let request = Request { message, payload: frame.payload, deadline };
-                    handler(request, Responder(reply, PhantomData));
+                        + Duration::from_micros(head.envelope.server_time_us);
+                    let request = Request { message, payload, deadline };
+                    handler(request, buffer, Responder(reply, PhantomData));
                 }
                 Err(error) => reply.send_failure(&error.to_string()),
-            };
-        let previous = self.handlers.insert(M::ID, Box::new(decode_and_handle));
+            }
+        };
+        let route = Route { allocator, handler: Box::new(decode_and_handle) };
+        let previous = self.routes.insert(M::ID, route);
         assert!(previous.is_none(), "method_id={:#x} has two handlers", M::ID);
     }
 
@@ -186,6 +223,9 @@ impl Router {
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                         warn_rate_limited!(%error, "refused an RPC connection");
                     }
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        warn_rate_limited!(%error, "closed an RPC connection");
+                    }
                     result => tracing::debug!(?result, "RPC connection ended"),
                 }
             });
@@ -204,34 +244,59 @@ impl Router {
             perform_handshake(&mut stream, Side::Server, secret, environment),
         )
         .await??;
-        let (reader, writer) = split_stream(stream);
-        let is_plain_tcp = writer.is_plain_tcp();
-        let session = Arc::new(Session { outbox: Outbox::default(), accepted_at, is_plain_tcp });
+        let (reader, writer, link) = split_stream(stream)?;
+        let session = Arc::new(Session { outbox: Outbox::default(), accepted_at, link });
+        let has_received = AtomicBool::new(false);
         tokio::select! {
             biased;
             result = session.outbox.write_frames(writer) => result,
-            result = self.read_requests(reader, &session) => result,
+            result = self.read_requests(reader, &session, &has_received) => result,
+            error = detect_silence(&has_received) => Err(error),
         }
     }
 
     async fn read_requests(
         &self,
-        reader: impl AsyncRead + Unpin,
+        mut reader: SocketReader,
         session: &Arc<Session>,
+        has_received: &AtomicBool,
     ) -> io::Result<()> {
-        let mut reader = FrameReader::new(reader, READ_AHEAD_LENGTH);
         loop {
             session.outbox.wait_for_capacity().await;
-            let frame = reader.read_frame().await?;
-            let Envelope { code, call_id, trace_id, .. } = frame.envelope;
-            let mut reply = Reply { session: session.clone(), call_id, trace_id };
-            match self.handlers.get(&code) {
-                Some(handler) => handler(frame, reply),
+            let head = reader.read_head().await?;
+            has_received.store(true, Relaxed);
+            let Envelope { code, call_id, trace_id, transport, .. } = head.envelope;
+            let route = self.routes.get(&code);
+            let mut buffer = route
+                .and_then(|route| route.allocator.as_ref())
+                .filter(|_| head.payload_length >= MIN_ALLOCATED_LENGTH)
+                .and_then(|allocate| allocate(&head.header, head.payload_length));
+            let payload = match &mut buffer {
+                Some(buffer) => {
+                    reader.append_payload(&head, buffer).await.map(|()| Bytes::new())?
+                }
+                None => reader.read_payload(&head).await?,
+            };
+            let mut reply = Reply { session: session.clone(), call_id, trace_id, transport };
+            match route {
+                Some(route) => (route.handler)(head, payload, buffer, reply),
                 None if code == CODE_PING => reply.send(CODE_OK, &(), FramePayload::default()),
                 None => {
                     reply.send_failure(&format!("this node does not serve method_id={code:#x}"))
                 }
             }
+        }
+    }
+}
+
+/// Resolves when no request arrived for [`SILENCE_TIMEOUT`]. A live client pings every second, so
+/// this one has vanished, or reads no responses.
+async fn detect_silence(has_received: &AtomicBool) -> io::Error {
+    loop {
+        sleep(SILENCE_TIMEOUT).await;
+        if !has_received.swap(false, Relaxed) {
+            let message = format!("the client sent nothing for {SILENCE_TIMEOUT:?}");
+            return io::Error::new(io::ErrorKind::TimedOut, message);
         }
     }
 }

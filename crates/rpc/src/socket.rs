@@ -1,10 +1,11 @@
-//! The two directions of a connection, and zero-copy sends on plain TCP (`journal/zero-copy.md`).
+//! The two directions of a connection, and zero-copy sends on TCP (`journal/zero-copy.md`).
 //!
 //! A zero-copy send gives the socket references to the caller's pages. The peer receives whatever
 //! they hold when they are transmitted, so the caller keeps them until the peer has read them.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice, PipeReader, PipeWriter};
+use std::sync::Arc;
 
 use groupstore_runtime::{Stream, unwrap_tcp_stream};
 use rustix::fs::sendfile;
@@ -14,71 +15,158 @@ use tokio::io::{AsyncRead, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 
-use crate::batch::{Batch, Part};
+use crate::Transport;
+use crate::batch::{Batch, MIN_ZERO_COPY_LENGTH, Part};
+use crate::reader::FrameReader;
+use crate::tls::{InternalTlsStream, TlsSession};
 
 /// Linux's `IOV_MAX`.
 const MAX_SLICE_COUNT: usize = 1024;
+/// Bounds the buffers that a section needs on both ends.
+const MAX_SECTION_PLAINTEXT_LENGTH: usize = 128 << 10;
 
 thread_local! {
     /// Always empty: a pipe that a full socket did not drain is dropped.
     static SPARE_PIPE: Cell<Option<(PipeReader, PipeWriter)>> = const { Cell::new(None) };
 }
 
-pub type SocketReader = Box<dyn AsyncRead + Send + Unpin>;
+pub type SocketReader = FrameReader<Box<dyn AsyncRead + Send + Unpin>>;
 
-pub enum SocketWriter {
-    Tcp {
-        writer: OwnedWriteHalf,
-        discards_on_close: bool,
-    },
-    /// TLS, or a simulated stream.
-    Other(WriteHalf<Box<dyn Stream>>),
+/// How payloads can cross one established connection.
+#[derive(Clone)]
+pub struct Link {
+    pub session: Option<Arc<TlsSession>>,
+    is_tcp: bool,
 }
 
-pub fn split_stream(stream: Box<dyn Stream>) -> (SocketReader, SocketWriter) {
-    match unwrap_tcp_stream(stream).map(TcpStream::into_split).map_err(tokio::io::split) {
-        Ok((reader, writer)) => {
-            (Box::new(reader), SocketWriter::Tcp { writer, discards_on_close: false })
-        }
-        Err((reader, writer)) => (Box::new(reader), SocketWriter::Other(writer)),
+impl Link {
+    /// Whether such a payload goes to a TCP socket as it is, and is long enough to avoid its copy.
+    pub fn permits_zero_copy(&self, transport: Transport, length: usize) -> bool {
+        let is_outside_tls = self.session.is_none() || transport.is_detached(length);
+        self.is_tcp && is_outside_tls && length >= MIN_ZERO_COPY_LENGTH
     }
+}
+
+pub struct SocketWriter {
+    socket: Socket,
+    session: Option<Arc<TlsSession>>,
+    section: Vec<u8>,
+}
+
+enum Socket {
+    Tcp { writer: OwnedWriteHalf, discards_on_close: bool },
+    Simulated(WriteHalf<Box<dyn Stream>>),
+}
+
+/// Takes a stream whose handshakes have ended.
+pub fn split_stream(stream: Box<dyn Stream>) -> io::Result<(SocketReader, SocketWriter, Link)> {
+    let (session, stream) = match stream.downcast_established::<InternalTlsStream>() {
+        Ok(stream) => {
+            let (session, stream) = TlsSession::take_over(stream)?;
+            (Some(Arc::new(session)), stream)
+        }
+        Err(stream) => (None, stream),
+    };
+    let (reader, socket): (Box<dyn AsyncRead + Send + Unpin>, _) =
+        match unwrap_tcp_stream(stream).map(TcpStream::into_split).map_err(tokio::io::split) {
+            Ok((reader, writer)) => {
+                (Box::new(reader), Socket::Tcp { writer, discards_on_close: false })
+            }
+            Err((reader, writer)) => (Box::new(reader), Socket::Simulated(writer)),
+        };
+    let link = Link { session: session.clone(), is_tcp: matches!(socket, Socket::Tcp { .. }) };
+    let reader = FrameReader::new(reader, session.clone());
+    Ok((reader, SocketWriter { socket, session, section: Vec::new() }, link))
 }
 
 impl SocketWriter {
-    pub fn is_plain_tcp(&self) -> bool {
-        matches!(self, Self::Tcp { .. })
-    }
-
-    /// Calls `record_progress` with the length of each write.
+    /// Calls `record_progress` with the number of the batch's bytes that each step sent.
     pub async fn send_batch(
         &mut self,
         batch: &Batch,
+        record_progress: impl Fn(usize),
+    ) -> io::Result<()> {
+        let mut parts = batch.list_parts();
+        let Some(session) = &self.session else {
+            return self.socket.send_parts(&parts, record_progress).await;
+        };
+        let mut unsent_parts = &mut parts[..];
+        while !unsent_parts.is_empty() {
+            let mut section = Section::take_from(&mut unsent_parts);
+            session.encrypt_section(&section.plaintext, &mut self.section)?;
+            section.detached_parts.insert(0, Part::Detached(&self.section));
+            self.socket.send_parts(&section.detached_parts, |_| ()).await?;
+            record_progress(section.byte_count);
+        }
+        Ok(())
+    }
+}
+
+/// The parts that one TLS section carries, and those that follow it.
+#[derive(Default)]
+struct Section<'a> {
+    plaintext: Vec<IoSlice<'a>>,
+    detached_parts: Vec<Part<'a>>,
+    byte_count: usize,
+}
+
+impl<'a> Section<'a> {
+    /// Ends a section only before more plaintext, so a payload stays with the end of its head.
+    fn take_from(parts: &mut &mut [Part<'a>]) -> Self {
+        let (mut section, mut free_length) = (Self::default(), MAX_SECTION_PLAINTEXT_LENGTH);
+        while let Some(part) = parts.first_mut() {
+            match part {
+                Part::Stream(bytes) if bytes.len() > free_length => {
+                    let (start, rest) = bytes.split_at(free_length);
+                    section.plaintext.push(IoSlice::new(start));
+                    section.byte_count += start.len();
+                    *bytes = rest;
+                    break;
+                }
+                Part::Stream(bytes) => {
+                    section.plaintext.push(IoSlice::new(bytes));
+                    free_length -= bytes.len();
+                }
+                _ => section.detached_parts.push(*part),
+            }
+            section.byte_count += part.len();
+            parts.split_off_first_mut();
+        }
+        section
+    }
+}
+
+impl Socket {
+    async fn send_parts(
+        &mut self,
+        mut parts: &[Part<'_>],
         record_progress: impl Fn(usize),
     ) -> io::Result<()> {
         let check_progress = |length| {
             record_progress(length);
             if length == 0 { Err(io::Error::from(io::ErrorKind::WriteZero)) } else { Ok(length) }
         };
-        let mut parts = batch.list_parts().into_iter();
-        while let Some(part) = parts.next() {
-            let has_more = parts.len() > 0;
-            match part {
-                Part::Slices(mut slices) => {
-                    let mut slices = &mut slices[..];
-                    while !slices.is_empty() {
-                        let length = check_progress(self.send_slices(slices, has_more).await?)?;
-                        IoSlice::advance_slices(&mut slices, length);
-                    }
-                }
-                Part::ZeroCopy(mut bytes) => {
+        while !parts.is_empty() {
+            let mut slices = Vec::with_capacity(parts.len());
+            while let [Part::Stream(bytes) | Part::Detached(bytes), rest @ ..] = parts {
+                slices.push(IoSlice::new(bytes));
+                parts = rest;
+            }
+            let mut slices = &mut slices[..];
+            while !slices.is_empty() {
+                let length = check_progress(self.send_slices(slices, !parts.is_empty()).await?)?;
+                IoSlice::advance_slices(&mut slices, length);
+            }
+            match parts.split_off_first().copied() {
+                Some(Part::ZeroCopy(mut bytes)) => {
                     let socket = self.prepare_zero_copy()?;
                     while !bytes.is_empty() {
-                        let send = || splice_bytes(socket, bytes, has_more);
+                        let send = || splice_bytes(socket, bytes, !parts.is_empty());
                         let length = socket.async_io(Interest::WRITABLE, send).await?;
                         bytes = &bytes[check_progress(length)?..];
                     }
                 }
-                Part::File(range) => {
+                Some(Part::File(range)) => {
                     let socket = self.prepare_zero_copy()?;
                     let (mut offset, mut length) = (range.offset, range.length);
                     while length > 0 {
@@ -86,18 +174,19 @@ impl SocketWriter {
                         length -= check_progress(socket.async_io(Interest::WRITABLE, send).await?)?;
                     }
                 }
+                Some(Part::Stream(_) | Part::Detached(_)) | None => {}
             }
         }
         match self {
             Self::Tcp { .. } => Ok(()),
-            Self::Other(writer) => writer.flush().await,
+            Self::Simulated(writer) => writer.flush().await,
         }
     }
 
     async fn send_slices(&mut self, slices: &[IoSlice<'_>], has_more: bool) -> io::Result<usize> {
         let socket: &TcpStream = match self {
             Self::Tcp { writer, .. } => (*writer).as_ref(),
-            Self::Other(writer) => return writer.write_vectored(slices).await,
+            Self::Simulated(writer) => return writer.write_vectored(slices).await,
         };
         let slices = &slices[..slices.len().min(MAX_SLICE_COUNT)];
         let mut flags = SendFlags::NOSIGNAL;
@@ -109,7 +198,7 @@ impl SocketWriter {
     /// Makes closing the socket discard its unsent bytes, whose pages may then be reused.
     fn prepare_zero_copy(&mut self) -> io::Result<&TcpStream> {
         let Self::Tcp { writer, discards_on_close } = self else {
-            return Err(io::Error::other("a zero-copy send requires plain TCP"));
+            return Err(io::Error::other("a zero-copy send requires TCP"));
         };
         let socket: &TcpStream = (*writer).as_ref();
         if !std::mem::replace(discards_on_close, true) {

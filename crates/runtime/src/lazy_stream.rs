@@ -32,9 +32,17 @@ pub fn defer_handshake(
 
 /// Returns the socket if `stream` is established plain TCP, and otherwise an equivalent stream.
 pub fn unwrap_tcp_stream(stream: Box<dyn Stream>) -> Result<TcpStream, Box<dyn Stream>> {
-    match downcast_stream(stream) {
-        Ok(LazyStream::Established(stream)) | Err(stream) => downcast_stream(stream),
-        Ok(stream) => Err(Box::new(stream)),
+    stream.downcast_established()
+}
+
+impl dyn Stream {
+    /// Returns the `T` that this stream is, or that its finished handshake produced. Otherwise
+    /// returns an equivalent stream.
+    pub fn downcast_established<T: Any>(self: Box<Self>) -> Result<T, Box<Self>> {
+        match downcast_stream(self) {
+            Ok(LazyStream::Established(stream)) | Err(stream) => downcast_stream(stream),
+            Ok(stream) => Err(Box::new(stream)),
+        }
     }
 }
 

@@ -20,10 +20,8 @@ use crate::identity::{NODE_NAME, create_configurations};
 const PLAINTEXT: u8 = 0;
 /// The content type that starts a TLS handshake record.
 const TLS_HANDSHAKE: u8 = 22;
-/// Without a buffer below it, `rustls` makes one system call for every 4 KiB that it reads.
-const READ_BUFFER_LENGTH: usize = 64 << 10;
-/// How many bytes of a vectored write are encrypted before one system call sends them.
-const WRITE_BUFFER_LENGTH: usize = 256 << 10;
+/// Holds the first byte of a connection for inspection. Later reads bypass the buffer.
+const PEEK_LENGTH: usize = 1;
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum InternalTlsMode {
@@ -84,7 +82,7 @@ impl Network for InternalNetwork {
             }
         }
         let name = NODE_NAME.try_into().expect("NODE_NAME is a DNS name");
-        let stream = BufReader::with_capacity(READ_BUFFER_LENGTH, stream);
+        let stream = BufReader::with_capacity(PEEK_LENGTH, stream);
         finish_handshake(self.connector.connect(name, stream).await.map(TlsStream::from))
     }
 
@@ -105,8 +103,7 @@ struct InternalListener {
 #[async_trait]
 impl Listener for InternalListener {
     async fn accept(&self) -> StreamResult {
-        // The one-byte buffer holds the first byte for inspection; later reads bypass it.
-        let mut stream = BufReader::with_capacity(1, self.inner.accept().await?);
+        let mut stream = BufReader::with_capacity(PEEK_LENGTH, self.inner.accept().await?);
         let (requires_tls, acceptor) = (self.requires_tls, self.acceptor.clone());
         Ok(defer_handshake(async move {
             let first_byte =
@@ -122,7 +119,6 @@ impl Listener for InternalListener {
             if !requires_tls && first_byte != TLS_HANDSHAKE {
                 return Ok(Box::new(stream) as _);
             }
-            let stream = BufReader::with_capacity(READ_BUFFER_LENGTH, stream);
             finish_handshake(acceptor.accept(stream).await.map(TlsStream::from))
         }))
     }
@@ -132,17 +128,14 @@ impl Listener for InternalListener {
     }
 }
 
-fn finish_handshake(result: io::Result<TlsStream<impl Stream + 'static>>) -> StreamResult {
-    let mut stream = result.map_err(|error| match error.kind() {
+/// The RPC layer recognizes this exact type, and takes over its session and socket.
+fn finish_handshake(result: io::Result<TlsStream<BufReader<Box<dyn Stream>>>>) -> StreamResult {
+    let stream = result.map_err(|error| match error.kind() {
         io::ErrorKind::InvalidData => io::Error::new(
             io::ErrorKind::PermissionDenied,
             format!("mutual TLS failed ({error}); both processes need the same --secret-file"),
         ),
         _ => error,
     })?;
-    match &mut stream {
-        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH)),
-        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_LENGTH)),
-    }
     Ok(Box::new(stream))
 }

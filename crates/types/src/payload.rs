@@ -41,6 +41,14 @@ impl Payload {
         self.segments.into_iter()
     }
 
+    /// Copies only if there are several segments.
+    pub fn to_bytes(&self) -> Bytes {
+        match &self.segments[..] {
+            [segment] => segment.clone(),
+            segments => segments.concat().into(),
+        }
+    }
+
     /// Returns `range`, which must be in bounds, without copying.
     pub fn slice(&self, range: Range<usize>) -> Self {
         assert!(range.end <= self.length, "range={range:?} exceeds length={}", self.length);

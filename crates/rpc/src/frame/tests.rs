@@ -1,10 +1,13 @@
 //! Seeded fuzzing of the frame parser.
 
+use std::io;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::AsyncWriteExt;
 
 use super::*;
+use crate::reader::FrameReader;
 
 /// The envelope, encoded header and payload of a frame.
 type Message = (Envelope, Vec<u8>, Vec<u8>);
@@ -22,6 +25,7 @@ fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
     for _ in 0..random.random_range(1..12) {
         let mut envelope = Envelope::new(random.random(), random.random(), random.random());
         envelope.trace_id = NonZeroU64::new(random.random_range(0..3)).map(TraceId);
+        envelope.transport = Transport::ALL[random.random_range(0..3)];
         let (header, payload) = (generate_bytes(random), generate_bytes(random));
         let mut head = Vec::new();
         encode_head(&mut head, envelope, &header, payload.len());
@@ -35,14 +39,17 @@ fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
 /// Parses `stream`, delivered in reads of a random length, up to the first error.
 async fn parse_stream(stream: &[u8], random: &mut StdRng) -> (Vec<Message>, io::ErrorKind) {
     let (mut writer, reader) = tokio::io::duplex(7 << random.random_range(0..14));
-    let mut reader = FrameReader::new(reader, random.random_range(0..1 << 16));
+    let mut reader = FrameReader::new(reader, None);
     let parse = async move {
         let mut messages = Vec::new();
         loop {
-            match reader.read_frame().await {
-                Ok(frame) => {
-                    messages.push((frame.envelope, frame.header.into(), frame.payload.into()))
-                }
+            let read_frame = async {
+                let head = reader.read_head().await?;
+                let payload = reader.read_payload(&head).await?;
+                io::Result::Ok((head.envelope, head.header.into(), payload.into()))
+            };
+            match read_frame.await {
+                Ok(message) => messages.push(message),
                 Err(error) => return (messages, error.kind()),
             }
         }
@@ -80,6 +87,7 @@ async fn corrupt_head_is_never_delivered() {
 
 #[tokio::test]
 async fn oversized_frame_is_refused_before_it_is_read() {
-    let result = parse_stream(&[0xff; PREFIX_LENGTH], &mut StdRng::seed_from_u64(0)).await;
+    let prefix = [&[0xff; PREFIX_LENGTH - 1][..], &[Transport::Encrypted as u8]].concat();
+    let result = parse_stream(&prefix, &mut StdRng::seed_from_u64(0)).await;
     assert_eq!(result, (Vec::new(), io::ErrorKind::InvalidData));
 }
