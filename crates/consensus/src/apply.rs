@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
-use crate::driver::{Event, EventSender, GroupEvent};
+use crate::events::{Event, EventSender, GroupEvent};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::protocol::MembershipError;

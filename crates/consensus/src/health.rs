@@ -141,7 +141,7 @@ impl HealthTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::driver::TICK_INTERVAL;
+    use crate::TICK_INTERVAL;
 
     const TICKS_PER_MINUTE: u32 = 2400;
 

@@ -6,10 +6,15 @@
 
 mod apply;
 mod client;
+mod clock;
+mod context;
 mod driver;
+mod events;
 mod health;
 mod keyspace;
+mod log_disk;
 mod memory;
+mod messages;
 mod node;
 mod proposals;
 pub mod protocol;
@@ -22,22 +27,26 @@ mod replica_log;
 mod row_cache;
 mod shared_log;
 mod snapshot;
+mod space;
 pub mod store;
 mod throttle;
 mod transport;
 mod wire;
 
 use std::io;
+use std::time::Duration;
 
 pub use client::{ExecuteError, GroupClient};
 pub use keyspace::{Reader, RowPrefix, Transaction};
-pub use node::{ConsensusNode, NodeOptions, NodeResources};
+pub use node::{ConsensusNode, NodeCondition, NodeOptions, NodeResources};
 pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};
 pub use throttle::ReplicaThrottle;
 
 /// Group IDs are below this bound.
 pub const MAX_GROUP_COUNT: usize = 1025;
+/// The unit of the driver's timeouts.
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(
     Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -46,13 +55,17 @@ pub struct RaftGroupId(pub u16);
 
 /// The node's log or store is damaged. The node must rejoin with an empty directory and a new
 /// identity. Travels inside an [`io::Error`].
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("the index data is corrupt: {0}")]
 pub struct CorruptionError(pub String);
 
 impl CorruptionError {
     pub fn is_cause_of(error: &io::Error) -> bool {
-        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+        Self::find_in(error).is_some()
+    }
+
+    pub fn find_in(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
     }
 }
 
@@ -69,7 +82,7 @@ pub struct LogTime {
     pub elapsed_ms: u64,
     /// `elapsed_ms` of the preceding entry.
     pub previous_elapsed_ms: u64,
-    /// The proposing leader's wall clock.
+    /// The median of the index nodes' wall clocks, as the proposing leader knew them.
     pub unix_time_ms: u64,
 }
 

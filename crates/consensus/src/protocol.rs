@@ -57,6 +57,9 @@ pub enum GroupError {
     LeadershipLost,
     #[error("query failed: {0}")]
     QueryFailed(String),
+    /// Its node gives up the leadership, so a retry may succeed.
+    #[error("query failed on a damaged replica: {0}")]
+    ReplicaDamaged(String),
 }
 
 /// The response is `None` if the node knows no leader.
@@ -171,6 +174,8 @@ impl Method for GetStatus {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node_id: NodeId,
+    /// The node's own wall clock, uncorrected.
+    pub unix_time_ms: u64,
     pub replicas: Vec<ReplicaStatus>,
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use groupstore_commit_log::{
     Disk, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, WriterOptions,
@@ -22,6 +23,9 @@ const EXTENSION: &str = "raft";
 const MAX_BATCH_BYTES: usize = 16 << 20;
 const MAX_FETCH_BYTES: usize = 1 << 20;
 const FETCH_LENGTH_HINT: usize = 16 << 10;
+/// Verification shares the driver's thread, and pauses after this many bytes.
+const VERIFICATION_STEP_BYTES: u64 = 512 << 10;
+const VERIFICATION_PAUSE: Duration = Duration::from_millis(2);
 
 /// Every record restates its group's whole log state, so an empty record is a checkpoint.
 /// The payload is the list of new entries.
@@ -61,6 +65,9 @@ fn create_corruption_error(detail: String) -> io::Error {
     CorruptionError(format!("Raft log: {detail}")).into()
 }
 
+/// For each file that has records, the offset of the last synced one.
+pub type LastOffsets = BTreeMap<u64, u64>;
+
 #[derive(Clone)]
 pub struct SharedLog {
     disk: Arc<dyn Disk>,
@@ -71,6 +78,7 @@ pub struct SharedLog {
 pub struct RecoveredLog {
     pub shared_log: SharedLog,
     pub file_ids: std::ops::RangeInclusive<u64>,
+    pub last_offsets: LastOffsets,
     pub groups: BTreeMap<RaftGroupId, ReplicaLog>,
 }
 
@@ -84,7 +92,7 @@ impl SharedLog {
         let mut groups: BTreeMap<_, _> =
             metas.iter().map(|(group_id, meta)| (*group_id, ReplicaLog::new(meta))).collect();
         let file_ids = list_file_ids(&*disk, EXTENSION).await?;
-        replay_files(&*disk, &file_ids, &mut groups).await?;
+        let last_offsets = replay_files(&*disk, &file_ids, &mut groups).await?;
 
         let new_file_id = file_ids.last().map_or(0, |last| last + 1);
         let options = WriterOptions {
@@ -107,6 +115,7 @@ impl SharedLog {
         Ok(RecoveredLog {
             shared_log: Self { disk, removal_lock: Arc::default(), writer },
             file_ids,
+            last_offsets,
             groups,
         })
     }
@@ -142,6 +151,38 @@ impl SharedLog {
         Ok(entries)
     }
 
+    /// Seals the open file, and returns an ID that exceeds that of every file with a synced record.
+    pub async fn seal_files(&self) -> u64 {
+        self.writer.seal_file().await;
+        self.writer.get_min_open_file_id()
+    }
+
+    /// Reads a sealed file, and fails unless every record up to `last_offset` is intact.
+    pub async fn verify_file(&self, file_id: u64, last_offset: u64) -> io::Result<()> {
+        let name = format_file_name(file_id, EXTENSION);
+        let mut scanner = Scanner::new(self.disk.open_file(&name).await?, file_id);
+        let (mut is_complete, mut paused_offset) = (false, 0);
+        while let Some(record) = scanner.read_next().await? {
+            is_complete = record.offset >= last_offset;
+            if record.offset >= paused_offset + VERIFICATION_STEP_BYTES {
+                paused_offset = record.offset;
+                tokio::time::sleep(VERIFICATION_PAUSE).await;
+            }
+        }
+        match scanner.classify_end().await? {
+            ScanEnd::EndOfFile if is_complete => Ok(()),
+            end => Err(create_corruption_error(format!(
+                "{name} is damaged or ends before last_offset={last_offset}: {end:?}"
+            ))),
+        }
+    }
+
+    pub async fn has_files_below(&self, end_file_id: u64) -> io::Result<bool> {
+        let _removal = self.removal_lock.lock().await;
+        let file_ids = list_file_ids(&*self.disk, EXTENSION).await?;
+        Ok(file_ids.first().is_some_and(|file_id| *file_id < end_file_id))
+    }
+
     /// Removes files oldest first, so that a crash never leaves a gap.
     pub async fn remove_files_below(&self, end_file_id: u64) -> io::Result<()> {
         let _removal = self.removal_lock.lock().await;
@@ -159,8 +200,8 @@ async fn replay_files(
     disk: &dyn Disk,
     file_ids: &[u64],
     groups: &mut BTreeMap<RaftGroupId, ReplicaLog>,
-) -> io::Result<()> {
-    let mut nonempty_files = Vec::new();
+) -> io::Result<LastOffsets> {
+    let (mut nonempty_files, mut last_offsets) = (Vec::new(), LastOffsets::new());
     for &file_id in file_ids {
         let file = disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
         if file.get_length().await? > 0 {
@@ -171,6 +212,7 @@ async fn replay_files(
     for (file_id, file) in nonempty_files {
         let mut scanner = Scanner::new(file, file_id);
         while let Some(record) = scanner.read_next().await? {
+            last_offsets.insert(file_id, record.offset);
             let header: RecordHeader = codec::decode(&record.header)?;
             if let Some(log) = groups.get_mut(&header.group_id)
                 && log.incarnation == header.incarnation
@@ -193,7 +235,7 @@ async fn replay_files(
             }
         }
     }
-    Ok(())
+    Ok(last_offsets)
 }
 
 fn replay_record(

@@ -20,7 +20,7 @@ use crate::{RaftGroupId, Reader};
 const CHUNK_BYTES: usize = 512 << 10;
 /// Limits a node's outgoing snapshots to 64 MiB/s.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(8);
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+pub const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Keys and values of one group, in key order.
 pub type Rows = Vec<(Bytes, Bytes)>;
@@ -67,6 +67,11 @@ impl Method for SnapshotChunk {
 }
 
 impl SnapshotChunk {
+    /// False for the last chunk with rows, and for the empty one after it.
+    pub fn is_full(&self) -> bool {
+        self.rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() >= CHUNK_BYTES
+    }
+
     /// The message that offers the completed snapshot to the follower's Raft state machine.
     pub fn to_raft_message(&self) -> Option<Message> {
         let meta = self.meta.as_ref()?;
@@ -168,16 +173,21 @@ pub fn compute_next_key(rows: &Rows) -> Option<Vec<u8>> {
     rows.last().map(|(key, _)| [key, &[0][..]].concat())
 }
 
+/// Deletes the rows under `prefix`. A range tombstone slows reads, so none is written if there are
+/// no rows. Blocks.
+pub fn list_cleanup_mutations(store: &dyn Store, prefix: RowPrefix) -> io::Result<Vec<Mutation>> {
+    let mut mutations = Vec::new();
+    store.scan(&prefix.encode_key(&[]), &prefix.encode_key(&[0xff]), &mut |_, _| {
+        mutations.push(prefix.to_deletion());
+        Ok(ScanStep::Stop)
+    })?;
+    Ok(mutations)
+}
+
 /// Writes one chunk's rows under an unused `prefix`. Blocks.
 pub fn stage_rows(store: &dyn Store, prefix: RowPrefix, id: ChunkId, rows: Rows) -> io::Result<()> {
-    let mut mutations = Vec::new();
-    if id.sequence == 0 {
-        // A range tombstone slows reads, so it is written only over an abandoned transfer's rows.
-        store.scan(&prefix.encode_key(&[]), &prefix.encode_key(&[0xff]), &mut |_, _| {
-            mutations.push(prefix.to_deletion());
-            Ok(ScanStep::Stop)
-        })?;
-    }
+    let mut mutations =
+        if id.sequence == 0 { list_cleanup_mutations(store, prefix)? } else { Vec::new() };
     let create_put =
         |(key, value): (Bytes, Bytes)| Mutation::Put(prefix.encode_key(&key), value.into());
     mutations.extend(rows.into_iter().map(create_put));

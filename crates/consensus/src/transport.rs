@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::RaftGroupId;
+use crate::messages::{GroupMessage, WireMessage};
 use crate::protocol::Peer;
-use crate::wire::{GroupMessage, WireMessage};
 
 const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
 const ADDRESS_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +32,8 @@ impl<const IS_DATA: bool> Method for Deliver<IS_DATA> {
 pub struct MessageBatch {
     pub sender: Peer,
     pub recipient_id: NodeId,
+    /// The sender's own wall clock.
+    pub unix_time_ms: u64,
     /// Periodically the sender's address book, through which new members become known.
     pub known_peers: Vec<Peer>,
     pub messages: Vec<(RaftGroupId, GroupMessage)>,
@@ -123,6 +125,7 @@ impl Transport {
             let batch = MessageBatch {
                 sender: self.local.clone(),
                 recipient_id,
+                unix_time_ms: self.client.environment().system.get_unix_time_ms(),
                 known_peers,
                 messages: frame.messages,
             };

@@ -8,6 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::store::SpaceLevel;
+
 const REFUSAL_PERIOD: Duration = Duration::from_millis(50);
 /// Longer than a failover.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,7 +19,7 @@ const STANDING_QUEUE_DELAY: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 struct State {
-    is_out_of_space: bool,
+    space_level: SpaceLevel,
     in_flight_count: usize,
     refused_at: Option<Instant>,
     /// The last success, or else the start of the first command after an idle period.
@@ -43,15 +45,19 @@ fn is_within(time: Option<Instant>, period: Duration) -> bool {
 impl Backpressure {
     pub fn is_overloaded(&self) -> bool {
         let state = self.0.lock();
-        state.is_out_of_space
+        state.space_level > SpaceLevel::Normal
             || is_within(state.refused_at, REFUSAL_PERIOD)
             || (state.in_flight_count > 0 && !is_within(state.progressed_at, STALL_TIMEOUT))
             || (state.in_flight_count >= STANDING_QUEUE_LENGTH
                 && state.last_latency >= STANDING_QUEUE_DELAY)
     }
 
-    pub fn set_out_of_space(&self, is_out_of_space: bool) {
-        self.0.lock().is_out_of_space = is_out_of_space;
+    pub fn set_space_level(&self, level: SpaceLevel) {
+        self.0.lock().space_level = level;
+    }
+
+    pub fn get_space_level(&self) -> SpaceLevel {
+        self.0.lock().space_level
     }
 
     pub fn record_refusal(&self) {

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::backpressure::Backpressure;
 use self::route::{Leader, Route};
 use crate::protocol::{Execute, GroupError, MembershipChange, MembershipError, Operation, Peer};
+use crate::store::SpaceLevel;
 use crate::{MAX_GROUP_COUNT, RaftGroupId};
 
 /// Bounds how long a failed command stays in doubt.
@@ -41,6 +42,9 @@ pub enum ExecuteError {
     /// The command may already be in the log, but can no longer be appended to it.
     #[error("{group_id:?} did not confirm the command ({reason}); retry with the same request ID")]
     OutcomeUnknown { group_id: RaftGroupId, reason: String },
+    /// The leader could not read its store, or decode the query. This is not overload.
+    #[error("{group_id:?} could not answer the query ({reason})")]
+    QueryFailed { group_id: RaftGroupId, reason: String },
     #[error(transparent)]
     Decode(#[from] codec::DecodeError),
 }
@@ -97,8 +101,21 @@ impl GroupClient {
     }
 
     /// Affects only [`Self::is_overloaded`], so commands that free space are still sent.
+    pub fn set_space_level(&self, group_id: RaftGroupId, level: SpaceLevel) {
+        self.get_group(group_id).backpressure.set_space_level(level);
+    }
+
+    pub fn get_space_level(&self, group_id: RaftGroupId) -> SpaceLevel {
+        self.get_group(group_id).backpressure.get_space_level()
+    }
+
     pub fn set_out_of_space(&self, group_id: RaftGroupId, is_out_of_space: bool) {
-        self.get_group(group_id).backpressure.set_out_of_space(is_out_of_space);
+        let level = if is_out_of_space { SpaceLevel::Low } else { SpaceLevel::Normal };
+        self.set_space_level(group_id, level);
+    }
+
+    pub fn get_replica_count(&self, group_id: RaftGroupId) -> usize {
+        self.get_group(group_id).route.get_address_count()
     }
 
     pub(crate) async fn find_leader_address(
@@ -192,7 +209,12 @@ impl GroupClient {
                 sleep_until(time).await;
                 Err(ExecuteError::OutcomeUnknown { group_id, reason })
             }
-            None => Err(ExecuteError::Unavailable { group_id, reason }),
+            None => Err(match error {
+                AttemptError::Group(GroupError::QueryFailed(_) | GroupError::ReplicaDamaged(_)) => {
+                    ExecuteError::QueryFailed { group_id, reason }
+                }
+                _ => ExecuteError::Unavailable { group_id, reason },
+            }),
         }
     }
 

@@ -60,6 +60,10 @@ impl Route {
         }
     }
 
+    pub fn get_address_count(&self) -> usize {
+        self.state.lock().addresses.len()
+    }
+
     /// Returns `None` at `deadline`, or at once if no replica is known.
     pub async fn wait_for_leader(self: &Arc<Self>, deadline: Instant) -> Option<Arc<Leader>> {
         {

@@ -6,9 +6,8 @@
 
 use std::io;
 
-use tokio::sync::oneshot;
-
-use super::{Driver, Event};
+use super::Driver;
+use crate::events::{Confirmation, Event};
 use crate::keyspace::{GroupMeta, RowPrefix, encode_tombstone_key, list_destruction_mutations};
 use crate::protocol::DestroyReplica;
 use crate::recovery::{ImportRows, InitialState};
@@ -27,9 +26,6 @@ pub enum Transition {
     Destroying,
 }
 
-/// Dropped without a message if the request is refused.
-type Confirmation = oneshot::Sender<()>;
-
 /// Writes `meta`, and returns the event that starts its replica.
 fn store_new_replica(
     store: &dyn Store,
@@ -38,17 +34,26 @@ fn store_new_replica(
     confirmation: Option<Confirmation>,
 ) -> io::Result<Option<Event>> {
     store.write(vec![meta.to_mutation(group_id)])?;
-    Ok(Some(Event::Run(Box::new(move |driver| {
-        let mut log = ReplicaLog::new(&meta);
-        reconcile_with_store(group_id, &mut log)?;
-        driver.replicas.insert(group_id, Replica::new(&driver.context, group_id, log)?);
-        driver.finish_transition(group_id, confirmation);
-        Ok(())
-    }))))
+    Ok(Some(Event::ReplicaCreated(group_id, Box::new(meta), confirmation)))
 }
 
 impl Driver {
-    fn finish_transition(&mut self, group_id: RaftGroupId, confirmation: Option<Confirmation>) {
+    pub(super) fn start_replica(
+        &mut self,
+        group_id: RaftGroupId,
+        meta: &GroupMeta,
+    ) -> io::Result<()> {
+        let mut log = ReplicaLog::new(meta);
+        reconcile_with_store(group_id, &mut log)?;
+        self.replicas.insert(group_id, Replica::new(&self.context, group_id, log)?);
+        Ok(())
+    }
+
+    pub(super) fn finish_transition(
+        &mut self,
+        group_id: RaftGroupId,
+        confirmation: Option<Confirmation>,
+    ) {
         self.transitions.remove(&group_id);
         confirmation.map(|confirmation| confirmation.send(()));
     }
@@ -92,8 +97,7 @@ impl Driver {
             .insert(group_id, if meta.is_some() { Transition::Creating } else { importing });
         self.context.apply_pool.submit_task(group_id, move |store| {
             if store.get(&encode_tombstone_key(group_id))?.is_some() {
-                let refuse = move |driver: &mut Self| driver.finish_transition(group_id, None);
-                return Ok(meta.map(|_| Event::from_task(refuse)));
+                return Ok(meta.map(|_| Event::TransitionEnded(group_id, None)));
             }
             stage_rows(store, RowPrefix::new(group_id, 0), chunk_id, rows)?;
             let Some(meta) = meta else {
@@ -123,9 +127,7 @@ impl Driver {
         self.transitions.insert(group_id, Transition::Destroying);
         self.context.apply_pool.submit_task(group_id, move |store| {
             store.write(list_destruction_mutations(group_id))?;
-            let finish =
-                move |driver: &mut Self| driver.finish_transition(group_id, Some(confirmation));
-            Ok(Some(Event::from_task(finish)))
+            Ok(Some(Event::TransitionEnded(group_id, Some(confirmation))))
         });
     }
 }

@@ -1,32 +1,35 @@
 //! The event loop that owns all replicas of a node.
 
-mod context;
-mod events;
+mod condition;
+mod handle;
 mod lifecycle;
 mod pacing;
 mod truncation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-pub use context::Context;
-pub use events::{Event, EventSender, GroupEvent};
+pub use condition::NodeCondition;
+pub use handle::DriverHandle;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::MissedTickBehavior;
+pub use truncation::LogFiles;
 
+use self::handle::DriverTask;
 use self::lifecycle::Transition;
 use self::pacing::CommandPacer;
-use crate::RaftGroupId;
+use crate::clock::ClusterClock;
+use crate::context::Context;
+use crate::events::{Event, GroupEvent};
 use crate::health::TransferReason;
 use crate::proposals::Call;
 use crate::protocol::{GroupError, LeaderAnswer, NodeStatus, Operation};
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::transport::MessageBatch;
+use crate::{RaftGroupId, TICK_INTERVAL};
 
-pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// A node gives away one leadership in this many ticks, so each decision sees the last one's result.
 const BALANCE_INTERVAL_TICKS: u64 = 8;
 const MAX_EVENTS_PER_ITERATION: usize = 4096;
@@ -38,9 +41,10 @@ pub struct Driver {
     transitions: BTreeMap<RaftGroupId, Transition>,
     /// The groups that had an event in this iteration.
     active_groups: BTreeSet<RaftGroupId>,
-    /// The log files whose removal has not started.
-    log_file_ids: RangeInclusive<u64>,
-    retained_log_file_count: u64,
+    pub log_files: LogFiles,
+    pub condition: NodeCondition,
+    disk_timeout: Duration,
+    clock: ClusterClock,
     tick_count: u64,
     pacer: CommandPacer,
 }
@@ -49,8 +53,8 @@ impl Driver {
     pub fn new(
         context: Context,
         logs: BTreeMap<RaftGroupId, ReplicaLog>,
-        log_file_ids: RangeInclusive<u64>,
-        retained_log_file_count: u64,
+        log_files: LogFiles,
+        disk_timeout: Duration,
     ) -> io::Result<Self> {
         let open_replica = |(group_id, log)| Ok((group_id, Replica::new(&context, group_id, log)?));
         Ok(Self {
@@ -58,39 +62,62 @@ impl Driver {
             context,
             transitions: BTreeMap::new(),
             active_groups: BTreeSet::new(),
-            log_file_ids,
-            retained_log_file_count,
+            log_files,
+            condition: NodeCondition::default(),
+            disk_timeout,
+            clock: ClusterClock::default(),
             tick_count: 0,
             pacer: CommandPacer::default(),
         })
     }
 
     /// Runs until the log or the store fails.
-    pub async fn run(mut self, mut receiver: UnboundedReceiver<Event>) -> io::Error {
+    pub async fn run(
+        mut self,
+        mut receiver: UnboundedReceiver<Event>,
+        mut tasks: UnboundedReceiver<DriverTask>,
+    ) -> io::Error {
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         // A node that was paused or starved of CPU must not conclude that its leaders are gone.
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
         loop {
+            let mut task = None;
             let is_tick = tokio::select! {
                 biased;
                 _ = ticker.tick() => true,
+                Some(next) = tasks.recv() => {
+                    task = Some(next);
+                    false
+                }
                 _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => false,
             };
-            if let Err(error) = self.run_iteration(is_tick, &mut events) {
+            if task.is_some() {
+                events.extend((0..receiver.len()).map_while(|_| receiver.try_recv().ok()));
+            }
+            if let Err(error) = self.run_iteration(is_tick, &mut events, task) {
                 return error;
             }
         }
     }
 
-    fn run_iteration(&mut self, is_tick: bool, events: &mut Vec<Event>) -> io::Result<()> {
+    fn run_iteration(
+        &mut self,
+        is_tick: bool,
+        events: &mut Vec<Event>,
+        task: Option<DriverTask>,
+    ) -> io::Result<()> {
         if is_tick {
             self.tick();
         }
         events.drain(..).try_for_each(|event| self.handle_event(event))?;
+        if let Some(task) = task {
+            task(self);
+        }
         for (group_id, call) in self.pacer.take_due_calls(&self.context.events) {
             self.route_call(group_id, call);
         }
+        self.update_clock();
         while let Some(group_id) = self.active_groups.pop_first() {
             if let Some(replica) = self.replicas.get_mut(&group_id) {
                 replica.advance(&mut self.context)?;
@@ -98,7 +125,7 @@ impl Driver {
         }
         self.context.transport.send_frames();
         self.context.apply_pool.dispatch_jobs(is_tick);
-        self.context.queries.dispatch_queries(&self.context.environment, &self.context.events)?;
+        self.context.queries.dispatch_queries(&self.context.environment, &self.context.events);
         for (group_id, request) in std::mem::take(&mut self.context.transport.snapshot_requests) {
             self.context.start_snapshot_transfer(group_id, request);
         }
@@ -108,9 +135,8 @@ impl Driver {
     fn tick(&mut self) {
         self.tick_count += 1;
         self.pacer.tick();
-        let oldest_write =
-            self.replicas.values().filter_map(Replica::find_oldest_unsynced_write).min();
-        self.context.disk_delay = oldest_write.map_or(Duration::ZERO, |time| time.elapsed());
+        self.update_condition();
+        self.context.queries.expire_queries(tokio::time::Instant::now());
         self.context.leader_count = self.replicas.values().filter_map(Replica::leader_term).count();
         self.context.max_released_bytes =
             self.context.log_memory.capacity_bytes() / 4 / self.replicas.len().max(1);
@@ -132,14 +158,28 @@ impl Driver {
             Event::Messages(batch) => self.receive_messages(batch),
             Event::Group(group_id, event) => {
                 if let GroupEvent::Synced(position) = event {
-                    self.log_file_ids = *self.log_file_ids.start()..=position.file_id;
+                    self.log_files.record_sync(position);
                 }
                 self.active_groups.insert(group_id);
                 if let Some(replica) = self.replicas.get_mut(&group_id) {
-                    replica.handle_event(&mut self.context, event)?;
+                    replica.handle_event(&mut self.context, event);
                 }
             }
-            Event::Run(task) => task(self)?,
+            Event::ReplicaCreated(group_id, meta, confirmation) => {
+                self.start_replica(group_id, &meta)?;
+                self.finish_transition(group_id, confirmation);
+            }
+            Event::TransitionEnded(group_id, confirmation) => {
+                self.finish_transition(group_id, confirmation)
+            }
+            Event::QueriesFinished(start_time) => self.context.queries.finish_thread(start_time),
+            Event::StoreFlushed { end_file_id } => self.finish_log_truncation(end_file_id),
+            Event::StoreDamaged(error) => self.record_corruption(error),
+            Event::LogDamaged { file_id } => self.discard_damaged_file(file_id),
+            Event::LogSealed { open_file_id } => {
+                self.log_files.open_id = self.log_files.open_id.max(open_file_id)
+            }
+            Event::Wake => {}
             Event::Failed(error) => return Err(error),
         }
         Ok(())
@@ -158,6 +198,7 @@ impl Driver {
         if batch.recipient_id != self.context.node_id {
             return;
         }
+        self.clock.record_reading(batch.sender.node_id, batch.unix_time_ms);
         for (group_id, message) in batch.messages {
             if let Some(replica) = self.replicas.get_mut(&group_id) {
                 replica.receive_message(&mut self.context, batch.sender.node_id, message);
@@ -176,7 +217,8 @@ impl Driver {
 
     pub fn get_status(&self) -> NodeStatus {
         let replicas = self.replicas.values().map(Replica::get_status).collect();
-        NodeStatus { node_id: self.context.node_id, replicas }
+        let unix_time_ms = self.context.environment.system.get_unix_time_ms();
+        NodeStatus { node_id: self.context.node_id, unix_time_ms, replicas }
     }
 
     pub fn find_leader(&self, group_id: RaftGroupId) -> Option<LeaderAnswer> {

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-use super::{Event, EventSender};
 use crate::RaftGroupId;
+use crate::events::{Event, EventSender};
 use crate::proposals::Call;
 
 const MAX_UNPACED_COMMANDS_PER_TICK: u32 = 64;
@@ -51,7 +51,7 @@ impl CommandPacer {
         if !std::mem::replace(&mut self.has_timer, true) {
             events.spawn_critical(async move {
                 sleep_until(next_release).await;
-                Ok(Some(Event::from_task(|_| {})))
+                Ok(Some(Event::Wake))
             });
         }
         Vec::new()

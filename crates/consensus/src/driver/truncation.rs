@@ -5,32 +5,75 @@
 
 use std::io;
 
-use super::{Driver, Event, Transition};
-use crate::replica::Replica;
-use crate::shared_log::encode_record;
+use groupstore_commit_log::Position;
+use tokio::time::Instant;
 
-/// While a responsive follower catches up, the retention grows by up to this factor. Otherwise a
-/// long snapshot transfer would end behind the start of the log, and be repeated forever.
-const CATCH_UP_RETENTION_FACTOR: u64 = 16;
+use super::{Driver, Transition};
+use crate::events::Event;
+use crate::replica::Replica;
+use crate::shared_log::{LastOffsets, encode_record};
+
 /// The memory of an uncached entry: its file offset, in a queue that grows by doubling.
 const UNCACHED_ENTRY_BYTES: u64 = 8;
 
+/// The log files whose removal has not started.
+pub struct LogFiles {
+    pub first_id: u64,
+    /// The driver has seen the sync of every record in the files below this one.
+    pub open_id: u64,
+    pub last_offsets: LastOffsets,
+    /// The number of sealed files that are kept although no follower lags.
+    pub retained_count: u64,
+    /// The files below this one are removed even if a follower needs them.
+    pub discarded_id: u64,
+    pub flush_start: Option<Instant>,
+}
+
+impl LogFiles {
+    pub fn record_sync(&mut self, position: Position) {
+        self.open_id = self.open_id.max(position.file_id);
+        self.last_offsets.insert(position.file_id, position.offset);
+    }
+
+    /// `end_file_id` must come from [`SharedLog::seal_files`](crate::shared_log::SharedLog).
+    pub fn discard_sealed_files(&mut self, end_file_id: u64) {
+        self.open_id = self.open_id.max(end_file_id);
+        self.discarded_id = self.discarded_id.max(end_file_id);
+    }
+}
+
 impl Driver {
+    /// The oldest file from which a responsive follower still needs an entry.
+    pub fn find_first_unreplicated_file_id(&self) -> Option<u64> {
+        self.replicas.values().filter_map(Replica::find_first_unreplicated_file_id).min()
+    }
+
+    /// While a follower catches up, the log grows as far as the disk and the memory allow.
+    /// Otherwise a long snapshot transfer would end behind the start of the log, and be repeated.
+    fn select_first_retained_file(&self) -> u64 {
+        let LogFiles { first_id, open_id, retained_count, discarded_id, .. } = self.log_files;
+        let limit_id =
+            discarded_id.max(open_id.saturating_sub(self.context.budget.get_max_log_file_count()));
+        let mut file_id = open_id.saturating_sub(retained_count);
+        if file_id > first_id {
+            let logs = self.replicas.values().map(Replica::log);
+            let entry_count: u64 = logs.map(|log| log.get_last_index() - log.base().index).sum();
+            if entry_count * UNCACHED_ENTRY_BYTES < self.context.log_memory.capacity_bytes() as u64
+            {
+                file_id =
+                    self.find_first_unreplicated_file_id().map_or(file_id, |id| id.min(file_id));
+            } else {
+                file_id = first_id + 1;
+            }
+        }
+        file_id.max(limit_id).min(open_id)
+    }
+
     /// Flushes the store if there are log files beyond the retention whose entries are all applied.
     pub(super) fn start_log_truncation(&mut self) {
-        let (first_file_id, last_file_id) = self.log_file_ids.clone().into_inner();
-        let mut end_file_id = last_file_id.saturating_sub(self.retained_log_file_count);
-        if end_file_id <= first_file_id {
+        let mut end_file_id = self.select_first_retained_file();
+        if end_file_id <= self.log_files.first_id || self.log_files.flush_start.is_some() {
             return;
-        }
-        let catch_up_limit =
-            last_file_id.saturating_sub(self.retained_log_file_count * CATCH_UP_RETENTION_FACTOR);
-        let unreplicated =
-            self.replicas.values().filter_map(Replica::find_first_unreplicated_file_id);
-        let logs = self.replicas.values().map(Replica::log);
-        let entry_count: u64 = logs.map(|log| log.get_last_index() - log.base().index).sum();
-        if entry_count * UNCACHED_ENTRY_BYTES < self.context.log_memory.capacity_bytes() as u64 {
-            end_file_id = unreplicated.fold(end_file_id, u64::min).max(catch_up_limit);
         }
         for replica in self.replicas.values_mut() {
             replica.rewrite_uncommitted_entries(&mut self.context, end_file_id);
@@ -40,17 +83,24 @@ impl Driver {
             .values()
             .filter_map(|replica| replica.log().get_first_unreleased_file_id());
         end_file_id = unapplied.fold(end_file_id, u64::min);
-        if end_file_id > first_file_id {
-            self.log_file_ids = end_file_id..=last_file_id;
+        if end_file_id > self.log_files.first_id {
+            self.log_files.flush_start = Some(Instant::now());
             let store = self.context.store.clone();
             self.context.events.spawn_blocking(&self.context.environment, move || {
-                store.flush()?;
-                Ok(Some(Event::from_task(move |driver| driver.finish_log_truncation(end_file_id))))
+                store.flush().map(|()| Some(Event::StoreFlushed { end_file_id }))
             });
         }
     }
 
-    fn finish_log_truncation(&mut self, end_file_id: u64) {
+    pub(super) fn finish_log_truncation(&mut self, end_file_id: u64) {
+        self.log_files.flush_start = None;
+        // A replica whose destruction is not durable yet would get no checkpoint, and may reappear
+        // after a crash. The next tick tries again.
+        if self.transitions.values().any(|transition| *transition == Transition::Destroying) {
+            return;
+        }
+        self.log_files.first_id = end_file_id;
+        self.log_files.last_offsets.retain(|file_id, _| *file_id >= end_file_id);
         let shared_log = self.context.shared_log.clone();
         let mut checkpoints = Vec::new();
         for (group_id, replica) in &mut self.replicas {
@@ -58,16 +108,20 @@ impl Driver {
             let record = encode_record(*group_id, replica.log(), Vec::new());
             checkpoints.push(shared_log.writer.append_and_wait(record));
         }
-        // A replica whose destruction is not durable yet gets no checkpoint, and may reappear
-        // after a crash. The next truncation removes these files.
-        let can_remove =
-            !self.transitions.values().any(|transition| *transition == Transition::Destroying);
         self.context.events.spawn_critical(async move {
             futures::future::try_join_all(checkpoints).await.map_err(io::Error::other)?;
-            if can_remove {
-                shared_log.remove_files_below(end_file_id).await?;
-            }
-            Ok(None)
+            shared_log.remove_files_below(end_file_id).await.map(|()| None)
         });
+    }
+
+    /// The other replicas have the file's entries, and this one has applied or cached them.
+    pub fn discard_damaged_file(&mut self, file_id: u64) {
+        if self.log_files.discarded_id <= file_id {
+            self.log_files.discarded_id = file_id + 1;
+            let shared_log = self.context.shared_log.clone();
+            self.context.events.spawn_critical(async move {
+                Ok(Some(Event::LogSealed { open_file_id: shared_log.seal_files().await }))
+            });
+        }
     }
 }

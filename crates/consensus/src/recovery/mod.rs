@@ -13,12 +13,11 @@ pub use import::GroupImport;
 pub(crate) use import::{ImportRows, InitialState};
 use tokio::time::{Instant, sleep};
 
-use crate::driver::TICK_INTERVAL;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, ForceMembership, GetStatus, Peer, ReplicaStatus,
 };
 pub use crate::snapshot::Rows;
-use crate::{ExecuteError, RaftGroupId};
+use crate::{ExecuteError, RaftGroupId, TICK_INTERVAL};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -5,11 +5,11 @@ use std::io;
 use groupstore_types::NodeId;
 
 use super::Replica;
-use crate::driver::Context;
+use crate::context::Context;
+use crate::messages::GroupMessage;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{GroupError, Operation};
 use crate::queries::RunnableQuery;
-use crate::wire::GroupMessage;
 
 const MAX_PENDING_WRITES: usize = 256;
 
@@ -76,8 +76,7 @@ impl Replica {
     fn propose_commands(&mut self, context: &Context) {
         while self.can_propose()
             && !self.is_congested()
-            && let Some((data, calls)) =
-                self.proposals.take_batch(|| context.environment.system.get_unix_time_ms())
+            && let Some((data, calls)) = self.proposals.take_batch(|| context.get_unix_time_ms())
         {
             match self.node.propose(Vec::new(), data) {
                 Ok(()) => self.proposals.record_proposal(self.get_last_entry(), calls),

@@ -5,9 +5,10 @@ use std::time::Duration;
 use groupstore_runtime::metrics;
 use groupstore_types::NodeId;
 use raft::{ProgressState, StateRole};
+use tokio::time::Instant;
 
 use super::Replica;
-use crate::driver::Context;
+use crate::context::Context;
 use crate::health::TransferReason;
 
 pub const HEARTBEAT_TICKS: usize = 2;
@@ -47,12 +48,15 @@ impl Replica {
             && !self.is_congested()
     }
 
+    pub fn find_oldest_unfinished_apply(&self) -> Option<Instant> {
+        let (probe_index, probe_time) = self.apply_probe;
+        (self.log().applied.index < probe_index).then_some(probe_time)
+    }
+
     /// The age of the oldest unfinished log write or apply.
     pub(super) fn measure_delay(&self) -> Duration {
-        let (probe_index, probe_time) = self.apply_probe;
-        let apply_start = (self.log().applied.index < probe_index).then_some(probe_time);
         let write_start = self.pending_writes.front().map(|write| write.started_at);
-        apply_start
+        self.find_oldest_unfinished_apply()
             .into_iter()
             .chain(write_start)
             .min()
@@ -82,7 +86,7 @@ impl Replica {
             }
         }
         self.observe_leadership();
-        let reason = if context.is_stopping {
+        let reason = if context.is_stopping || context.is_degraded {
             TransferReason::Departure
         } else {
             TransferReason::SlowLeader

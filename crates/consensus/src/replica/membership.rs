@@ -9,7 +9,7 @@ use groupstore_types::{NodeId, codec};
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 
 use super::Replica;
-use crate::driver::Context;
+use crate::context::Context;
 use crate::health::TransferReason;
 use crate::proposals::Call;
 use crate::protocol::{MembershipChange, MembershipError};

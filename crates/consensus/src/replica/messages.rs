@@ -5,9 +5,10 @@ use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
-use crate::driver::Context;
+use crate::context::Context;
 use crate::health::HealthReport;
-use crate::wire::{EntryId, GroupMessage};
+use crate::messages::GroupMessage;
+use crate::wire::EntryId;
 
 impl Replica {
     pub fn receive_message(
@@ -83,7 +84,7 @@ impl Replica {
         let report = HealthReport {
             peak_delay_ms: self.health.peak_delay_ms(),
             is_congested: self.is_congested(),
-            can_lead: self.can_lead(context),
+            can_lead: self.can_lead(context) && !context.is_degraded,
             leader_count: context.leader_count,
         };
         context.transport.queue_message(self.group_id, leader_id, GroupMessage::Health(report));

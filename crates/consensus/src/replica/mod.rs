@@ -12,13 +12,16 @@ mod writes;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
 use raft::{Config, RawNode};
+use slog::Drain;
 use tokio::time::Instant;
 
 use self::leadership::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
 use self::writes::PendingWrite;
-use crate::driver::{Context, GroupEvent};
+use crate::context::Context;
+use crate::events::{Event, GroupEvent};
 use crate::health::HealthTracker;
 use crate::proposals::ProposalQueue;
 use crate::reads::ReadQueue;
@@ -54,10 +57,20 @@ pub struct Replica {
     /// An index that was submitted at that time.
     apply_probe: (u64, Instant),
     next_snapshot_chunk: Option<ChunkId>,
+    snapshot_chunk_time: Instant,
     /// Raft accepted a snapshot. No `Ready` is processed until the store has made it durable.
     is_installing_snapshot: bool,
     is_fetching: bool,
     throttle: Option<ThrottleState>,
+}
+
+/// `raft` describes every vote at the info level, which is shown only with debug logging.
+fn create_raft_logger(group_id: RaftGroupId) -> slog::Logger {
+    let is_shown = |record: &slog::Record| {
+        record.level().is_at_least(slog::Level::Warning) || tracing::enabled!(tracing::Level::DEBUG)
+    };
+    let drain = tracing_slog::TracingSlogDrain.filter(is_shown).ignore_res();
+    slog::Logger::root(drain, slog::o!("group_id" => group_id.0))
 }
 
 impl Replica {
@@ -76,7 +89,7 @@ impl Replica {
             skip_bcast_commit: true,
             ..Config::default()
         };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let logger = create_raft_logger(group_id);
         let nonce = context.environment.generate_bytes();
         let memberships = log.list_memberships().commit_up_to(log.hard_state.commit);
         Ok(Self {
@@ -95,6 +108,7 @@ impl Replica {
             pending_writes: VecDeque::new(),
             apply_probe: (0, Instant::now()),
             next_snapshot_chunk: None,
+            snapshot_chunk_time: Instant::now(),
             is_installing_snapshot: false,
             is_fetching: false,
             throttle: None,
@@ -137,16 +151,22 @@ impl Replica {
         }
     }
 
-    pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) -> io::Result<()> {
+    pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) {
         match event {
             GroupEvent::Synced(position) => self.complete_write(position),
             GroupEvent::ThrottleElapsed => {}
             GroupEvent::Applied(applied) => self.log_mut().applied = applied,
             GroupEvent::EntriesFetched(request, result) => {
                 self.is_fetching = false;
-                // Otherwise the log was truncated meanwhile, and the file may have been removed.
-                if request.first_index > self.log().base().index {
-                    self.log_mut().fetched = result?;
+                match result {
+                    // The log was truncated meanwhile, and the file may have been removed.
+                    _ if request.first_index <= self.log().base().index => {}
+                    Ok(entries) => self.log_mut().fetched = entries,
+                    Err(error) => {
+                        let file_id = request.positions[0].file_id;
+                        warn_rate_limited!(file_id, %error, "discarding an unreadable log file");
+                        return context.events.send(Event::LogDamaged { file_id });
+                    }
                 }
                 self.node.on_entries_fetched(request.context);
                 self.log_mut().fetched = Vec::new();
@@ -154,11 +174,10 @@ impl Replica {
             GroupEvent::SnapshotChunk(chunk, responder) => {
                 self.receive_snapshot_chunk(context, *chunk, responder)
             }
-            GroupEvent::SnapshotInstalled(meta) => self.finish_snapshot_installation(meta),
+            GroupEvent::SnapshotInstalled(meta) => self.finish_snapshot_installation(*meta),
             GroupEvent::SnapshotSent(recipient_id, status) => {
                 self.node.report_snapshot(recipient_id, status)
             }
         }
-        Ok(())
     }
 }

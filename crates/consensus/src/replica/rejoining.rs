@@ -3,9 +3,10 @@
 use groupstore_types::NodeId;
 
 use super::Replica;
-use crate::driver::Context;
+use crate::context::Context;
+use crate::messages::GroupMessage;
 use crate::rejoin::{Floor, RejoinAnswer, RejoinRequest};
-use crate::wire::{EntryId, GroupMessage};
+use crate::wire::EntryId;
 
 impl Replica {
     /// A silent replica is part of no vote, commit or ReadIndex quorum.

@@ -1,9 +1,12 @@
 //! Receives a snapshot: stages its rows, and installs them if `raft` accepts the last chunk.
 
 use groupstore_rpc::Responder;
+use groupstore_runtime::warn_rate_limited;
+use tokio::time::Instant;
 
 use super::Replica;
-use crate::driver::{Context, Event, GroupEvent};
+use crate::context::Context;
+use crate::events::{Confirmation, Event, GroupEvent};
 use crate::keyspace::GroupMeta;
 use crate::snapshot::{self, SnapshotChunk};
 
@@ -20,7 +23,16 @@ impl Replica {
         if !is_current || !is_ready || !chunk.id.is_expected(self.next_snapshot_chunk) {
             return responder.respond(&false);
         }
+        // A group that fits in one chunk, such as the controller, is always accepted.
+        if chunk.is_full() && !context.budget.accepts_snapshots() {
+            warn_rate_limited!(group_id = self.group_id.0, "refusing a snapshot: the disk is full");
+            if self.next_snapshot_chunk.is_some() {
+                self.discard_staged_rows(context, None);
+            }
+            return responder.respond(&false);
+        }
         self.next_snapshot_chunk = Some(chunk.id.get_next());
+        self.snapshot_chunk_time = Instant::now();
         if let Some(message) = chunk.to_raft_message() {
             self.step_message(message);
             self.is_installing_snapshot = self.node.snap().is_some();
@@ -34,11 +46,35 @@ impl Replica {
             match chunk.meta {
                 Some(meta) if is_accepted => {
                     snapshot::install_snapshot(store, group_id, &local, meta.clone())?;
-                    Ok(Some(Event::Group(group_id, GroupEvent::SnapshotInstalled(meta))))
+                    Ok(Some(Event::Group(group_id, GroupEvent::SnapshotInstalled(Box::new(meta)))))
                 }
                 Some(_) => store.write(vec![staging.to_deletion()]).map(|()| None),
                 None => Ok(None),
             }
+        });
+    }
+
+    /// Deletes the rows of a transfer that its sender gave up, or that a restart interrupted.
+    pub fn discard_abandoned_snapshot(
+        &mut self,
+        context: &mut Context,
+        confirmation: Confirmation,
+    ) {
+        if self.next_snapshot_chunk.is_none()
+            || self.snapshot_chunk_time.elapsed() >= snapshot::CHUNK_TIMEOUT
+        {
+            self.discard_staged_rows(context, Some(confirmation));
+        }
+    }
+
+    fn discard_staged_rows(&mut self, context: &mut Context, confirmation: Option<Confirmation>) {
+        self.next_snapshot_chunk = None;
+        let group_id = self.group_id;
+        context.apply_pool.submit_task(group_id, move |store| {
+            let staging = GroupMeta::load(store, group_id)?.get_staging_prefix(group_id);
+            store.write(snapshot::list_cleanup_mutations(store, staging)?)?;
+            confirmation.map(|confirmation| confirmation.send(()));
+            Ok(None)
         });
     }
 

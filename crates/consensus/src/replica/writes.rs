@@ -12,7 +12,8 @@ use raft::{ProgressState, Ready};
 use tokio::time::Instant;
 
 use super::Replica;
-use crate::driver::{Context, Event, GroupEvent};
+use crate::context::Context;
+use crate::events::{Event, GroupEvent};
 use crate::shared_log::encode_record;
 use crate::wire::{EntryId, Membership};
 

@@ -11,19 +11,22 @@ use bytesize::ByteSize;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
 use groupstore_consensus::{
-    ConsensusNode, CorruptionError, NodeOptions as ConsensusOptions, NodeResources,
+    ConsensusNode, CorruptionError, NodeCondition, NodeOptions as ConsensusOptions, NodeResources,
 };
 use groupstore_controller::{ControllerService, Role, ServiceOptions, add_space_handler};
 use groupstore_rpc::Router;
+use groupstore_runtime::problems::{clear_problem, raise_problem};
 
 use self::memory::MemoryBudget;
 use super::faults::{FaultInjector, FaultOptions};
-use super::quarantine::{begin_quarantine, finish_quarantine};
+use super::quarantine::{begin_quarantine, expire_quarantined_files, finish_quarantine};
 use super::{NodeOptions, lifecycle};
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than an election or a leadership transfer.
 const UNREADY_DELAY: Duration = Duration::from_secs(5);
+/// A smaller difference from the other index nodes is corrected, but not reported.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(30);
 const MIN_DOWN_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(384);
 
@@ -112,11 +115,13 @@ impl Options {
         // A removed index node exits through `service` instead of registering again.
         let shutdown = lifecycle::listen_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
+        tokio::spawn(expire_quarantined_files(directory.to_owned(), node.controller.clone()));
 
         // A rolling restart may stop the next node only once every replica here votes again.
         let track_readiness = async {
             let mut ready_at = None;
             loop {
+                report_condition(consensus.get_condition().await);
                 let replicas = consensus.get_status().await.replicas;
                 let is_voting = replicas.iter().all(|replica| replica.waiting_for.is_none());
                 if is_voting && node.controller.get_cached_map().is_some() {
@@ -135,6 +140,33 @@ impl Options {
                 consensus.hand_off_leadership().await;
                 Ok(())
             }
+        }
+    }
+}
+
+fn report_condition(condition: NodeCondition) {
+    let NodeCondition { disk_stall, is_disk_full, clock_correction_ms, corruption } = condition;
+    let describe_stall = |stall: Duration| {
+        let cause = if is_disk_full { "is full" } else { "hangs" };
+        format!("its index disk {cause}: an I/O has been waiting for {} s", stall.as_secs())
+    };
+    let clock_offset = Duration::from_secs(clock_correction_ms.unsigned_abs() / 1000);
+    let describe_clock = || {
+        let direction = if clock_correction_ms > 0 { "behind" } else { "ahead of" };
+        let offset = humantime::format_duration(clock_offset);
+        format!("its clock is {offset} {direction} the other index nodes")
+    };
+    let describe_corruption =
+        |error| format!("it will be rebuilt once the other index nodes are healthy: {error}");
+    let problems = [
+        ("index_disk_stalled", disk_stall.map(describe_stall)),
+        ("index_clock_offset", (clock_offset > MAX_CLOCK_OFFSET).then(describe_clock)),
+        ("index_store_damaged", corruption.map(describe_corruption)),
+    ];
+    for (name, description) in problems {
+        match description {
+            Some(description) => raise_problem(name, "", description),
+            None => clear_problem(name, ""),
         }
     }
 }

@@ -3,15 +3,23 @@
 //! The pending directory is the durable record of the decision. A node that crashes partway
 //! finishes the move at its next start, and never runs its old identity on a part of its files.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
-use std::time::SystemTime;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
+use anyhow::{Context, ensure};
 use groupstore_commit_log::LocalDisk;
+use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::GetStatus;
+use groupstore_controller::{ControllerClient, Role};
+use tokio::time::{Instant, sleep};
 
 const PREFIX: &str = "damaged-";
 const PENDING_NAME: &str = "damaged-pending";
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(600);
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whether a directory that holds only entries like `name` counts as empty.
 pub fn is_foreign_entry(name: &str) -> bool {
@@ -46,4 +54,49 @@ pub fn finish_quarantine(directory: &Path) -> io::Result<()> {
     fs::rename(pending, &destination)?;
     tracing::warn!(?destination, "moved the damaged files aside; rejoining as a new node");
     File::open(directory)?.sync_all()
+}
+
+/// Fails unless every voter of every group is running with its data and votes.
+async fn check_all_replicas(controller: &ControllerClient) -> anyhow::Result<()> {
+    let map = controller.get_cached_map().context("the cluster map is unknown")?;
+    let mut voting_replicas = BTreeSet::new();
+    for (_, node) in map.list_nodes(Role::Index).filter(|(_, node)| node.is_up) {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let status = controller.rpc_client().call(&node.address, &GetStatus, deadline).await?;
+        let voting = status.replicas.iter().filter(|replica| replica.waiting_for.is_none());
+        voting_replicas.extend(voting.map(|replica| (replica.group_id, status.node_id)));
+    }
+    for (group_id, voters) in (0..).map(RaftGroupId).zip(&map.groups) {
+        let is_complete = voters.iter().all(|voter| voting_replicas.contains(&(group_id, *voter)));
+        ensure!(is_complete, "a replica of {group_id:?} is missing");
+    }
+    Ok(())
+}
+
+/// Deletes the quarantined files, which hold the names of deleted objects. Fails while they may be
+/// needed, because some replica has not been rebuilt.
+pub async fn remove_quarantined_files(
+    directory: &Path,
+    controller: &ControllerClient,
+) -> anyhow::Result<()> {
+    let mut entries = tokio::fs::read_dir(directory).await?;
+    while let Some(entry) = entries.next_entry().await? {
+        let (name, path) = (entry.file_name(), entry.path());
+        if name != PENDING_NAME && is_quarantine_entry(&name.to_string_lossy()) {
+            (check_all_replicas(controller).await)
+                .with_context(|| format!("keeping {}", path.display()))?;
+            tokio::fs::remove_dir_all(&path).await?;
+            tracing::info!(?path, "deleted the damaged files");
+        }
+    }
+    Ok(())
+}
+
+pub async fn expire_quarantined_files(directory: PathBuf, controller: ControllerClient) {
+    loop {
+        sleep(REMOVAL_INTERVAL).await;
+        if let Err(error) = remove_quarantined_files(&directory, &controller).await {
+            tracing::warn!("{error:#}");
+        }
+    }
 }

@@ -1,13 +1,16 @@
 //! Hosts that advance in lockstep, with methods to fail and inspect them.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
 use groupstore_consensus::protocol::{CreateReplicas, Peer, ReplicaStatus};
 use groupstore_consensus::store::Store;
-use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources, RaftGroupId};
+use groupstore_consensus::{
+    ConsensusNode, GroupClient, NodeCondition, NodeOptions, NodeResources, RaftGroupId,
+};
 use groupstore_rpc::{Client, ClusterSecret, Method, Router};
 use groupstore_runtime::Environment;
 use groupstore_simulation::Directory;
@@ -29,11 +32,14 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const SHORT_LOG: NodeOptions = NodeOptions {
     max_log_file_bytes: 16 << 10,
     retained_log_file_count: 2,
+    max_log_age: Duration::from_secs(3600),
+    disk_timeout: Duration::from_secs(30),
     apply_worker_count: 2,
     pool_bytes: 64 << 20,
 };
 pub const LONG_LOG: NodeOptions = NodeOptions { retained_log_file_count: 10_000, ..SHORT_LOG };
 const STEP_DURATION: Duration = Duration::from_millis(2);
+const INITIAL_UNIX_TIME_MS: u64 = 1 << 40;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn create_deadline() -> Instant {
@@ -49,6 +55,7 @@ pub struct Host {
     pub is_paused: bool,
     /// Why the node stopped by itself.
     pub failure: Option<io::Error>,
+    pub system: Arc<SimulatedSystem>,
     environment: Environment,
     process: Option<Process>,
     node: Arc<OnceLock<Arc<ConsensusNode>>>,
@@ -80,24 +87,21 @@ impl Cluster {
         let seed = std::env::var("GROUPSTORE_TEST_SEED").map_or(0, |seed| seed.parse().unwrap());
         let (random, fabric) = (Random::new(seed), Arc::<Mutex<Fabric>>::default());
         fabric.lock().host_names = (0..=node_count).map(|host| get_peer(host).address).collect();
-        let create_host = |host_index| Host {
-            directory: Directory::new(&random),
-            is_paused: false,
-            failure: None,
-            environment: Environment {
-                network: Arc::new(SimulatedNetwork {
-                    fabric: fabric.clone(),
-                    host_index,
-                    random: random.clone(),
-                }),
-                system: Arc::new(SimulatedSystem {
-                    random: random.clone(),
-                    unix_time_ms: 0.into(),
-                }),
-            },
-            process: None,
-            node: Arc::default(),
-            rocks_directory: None,
+        let create_host = |host_index| {
+            let unix_time_ms = INITIAL_UNIX_TIME_MS.into();
+            let system = Arc::new(SimulatedSystem { random: random.clone(), unix_time_ms });
+            let network =
+                SimulatedNetwork { fabric: fabric.clone(), host_index, random: random.clone() };
+            Host {
+                directory: Directory::new(&random),
+                is_paused: false,
+                failure: None,
+                environment: Environment { network: Arc::new(network), system: system.clone() },
+                system,
+                process: None,
+                node: Arc::default(),
+                rocks_directory: None,
+            }
         };
         let mut hosts: Vec<_> = (0..=node_count).map(create_host).collect();
         hosts[node_count].process = Some(Process::start(std::future::pending()));
@@ -217,6 +221,7 @@ impl Cluster {
         Fabric::deliver_packets(&self.fabric, self.now);
         for host_index in 0..self.hosts.len() {
             let host = &mut self.hosts[host_index];
+            host.system.unix_time_ms.fetch_add(STEP_DURATION.as_millis() as u64, Ordering::Relaxed);
             if let Some(process) = host.process.as_mut().filter(|_| !host.is_paused)
                 && let Some(result) = process.run_for(STEP_DURATION)
             {
@@ -279,6 +284,24 @@ impl Cluster {
 
     pub fn get_node(&self, host: usize) -> Arc<ConsensusNode> {
         self.hosts[host].node.get().unwrap().clone()
+    }
+
+    /// Runs `task` in the node's process, and returns its output.
+    pub fn run_on_node<F: Future<Output: Send> + Send + 'static>(
+        &mut self,
+        host: usize,
+        task: impl FnOnce(Arc<ConsensusNode>) -> F,
+    ) -> F::Output {
+        self.join_task(self.spawn_task_on(host, task(self.get_node(host))))
+    }
+
+    pub fn get_condition(&mut self, host: usize) -> NodeCondition {
+        self.run_on_node(host, async |node| node.get_condition().await)
+    }
+
+    pub fn count_leaderships(&mut self, host: usize) -> usize {
+        let replicas = self.list_replicas(host).into_iter();
+        replicas.filter(|status| status.leader_id == Some(get_peer(host).node_id)).count()
     }
 
     /// Empty for a node that is stopped or paused.

@@ -1,5 +1,7 @@
 //! Scripted faults against consensus nodes on a simulated network, disks and clock.
 
+mod clocks;
+mod disk_faults;
 mod failover;
 mod harness;
 mod log;

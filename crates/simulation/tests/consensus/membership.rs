@@ -58,13 +58,6 @@ impl Cluster {
         ![voters, learners].concat().contains(&get_peer(host).node_id)
             && self.call_node(host, DestroyReplica { group_id: GROUP_ID, membership_index })
     }
-
-    fn count_leaderships(&mut self, host: usize) -> usize {
-        self.list_replicas(host)
-            .iter()
-            .filter(|status| status.leader_id == Some(get_peer(host).node_id))
-            .count()
-    }
 }
 
 #[test]

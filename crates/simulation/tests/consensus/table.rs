@@ -16,20 +16,21 @@ use crate::harness::{Cluster, GROUP_ID, create_deadline};
 
 pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
 
+/// A write returns the time in its log entry.
 pub struct Table;
 
 impl StateMachine for Table {
     fn apply(
         &self,
         transaction: &mut Transaction,
-        _: LogTime,
+        time: LogTime,
         commands: &[&[u8]],
     ) -> io::Result<Vec<Vec<u8>>> {
         for command in commands {
             let (key, value): (u32, &str) = codec::decode(command)?;
             transaction.put(key.to_be_bytes().into(), &value);
         }
-        Ok(vec![Vec::new(); commands.len()])
+        Ok(vec![codec::encode(&time.unix_time_ms); commands.len()])
     }
 
     fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>> {
@@ -46,7 +47,7 @@ pub async fn write_row(
     group_id: RaftGroupId,
     key: u32,
     value: String,
-) -> Result<(), ExecuteError> {
+) -> Result<u64, ExecuteError> {
     client.execute(group_id, Operation::Command, &(key, value), create_deadline()).await
 }
 
@@ -85,7 +86,7 @@ impl Cluster {
             for key in 0..write_count {
                 let (start, write) =
                     (Instant::now(), write_row(client.clone(), group_id, key, create_value(key)));
-                writes.spawn(async move { write.await.map(|()| (key, start.elapsed())).unwrap() });
+                writes.spawn(async move { write.await.map(|_| (key, start.elapsed())).unwrap() });
                 sleep(WRITE_INTERVAL).await;
             }
             let mut latencies = writes.join_all().await;

@@ -1,21 +1,29 @@
 //! Starts a consensus node, and admits requests to its driver.
 
+mod log_upkeep;
+mod rebuild;
+
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use groupstore_commit_log::Disk;
 use groupstore_rpc::{Client, Method, Request, Responder, Router};
-use groupstore_runtime::Environment;
-use tokio::sync::{Mutex, mpsc, oneshot};
+use groupstore_types::NodeId;
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::apply::ApplyPool;
-use crate::driver::{Context, Driver, Event, EventSender, GroupEvent, TICK_INTERVAL};
+use crate::context::Context;
+pub use crate::driver::NodeCondition;
+use crate::driver::{Driver, DriverHandle, LogFiles};
+use crate::events::{Event, EventSender, GroupEvent};
 use crate::keyspace::{GroupMeta, load_address_book};
+use crate::log_disk::LogDisk;
 use crate::memory::{GroupQuota, MemoryPool};
 use crate::proposals::Call;
 use crate::protocol::{
@@ -27,9 +35,10 @@ use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
 use crate::replica::Replica;
 use crate::shared_log::SharedLog;
 use crate::snapshot::{ChunkId, SnapshotChunk, SnapshotSender};
+use crate::space::SpaceBudget;
 use crate::store::Store;
 use crate::transport::{Deliver, Transport};
-use crate::{MAX_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector};
+use crate::{MAX_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector, TICK_INTERVAL};
 
 const HAND_OFF_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a call is charged besides its input.
@@ -37,10 +46,14 @@ const CALL_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Debug, Clone, Copy)]
 pub struct NodeOptions {
-    /// At most 2 GiB.
+    /// At most 2 GiB. Files are shorter on a disk that holds fewer than 64 of them.
     pub max_log_file_bytes: u64,
-    /// A follower that lags by more than this many sealed log files needs a snapshot.
+    /// The number of sealed log files that are kept although no follower lags.
     pub retained_log_file_count: u64,
+    /// A log record is removed between one and two of these periods after it was written, at most.
+    pub max_log_age: Duration,
+    /// A node whose oldest I/O is this old reports a hung disk.
+    pub disk_timeout: Duration,
     /// An upper bound. Workers start as the backlog grows.
     pub apply_worker_count: usize,
     /// The capacity of each of the node's [`Self::POOL_COUNT`] memory pools.
@@ -58,6 +71,8 @@ impl Default for NodeOptions {
         Self {
             max_log_file_bytes: 128 << 20,
             retained_log_file_count: 8,
+            max_log_age: Duration::from_secs(3600),
+            disk_timeout: Duration::from_secs(30),
             apply_worker_count: 16,
             pool_bytes: 64 << 20,
         }
@@ -74,7 +89,12 @@ pub struct NodeResources {
 }
 
 pub struct ConsensusNode {
-    environment: Environment,
+    client: Client,
+    node_id: NodeId,
+    driver: DriverHandle,
+    shared_log: SharedLog,
+    /// Set while a damaged node checks whether its groups can spare it, and after they can.
+    is_leaving: AtomicBool,
     exports: Arc<ExportService>,
     events: EventSender,
     /// Indexed by group ID and `Operation::is_write`.
@@ -92,16 +112,19 @@ impl ConsensusNode {
         let NodeResources { client, local, log_disk, store, select_state_machine } = resources;
         let environment = client.environment().clone();
         let metas = GroupMeta::load_all(&*store)?;
-        let recovered = SharedLog::recover(log_disk, &metas, options.max_log_file_bytes).await?;
+        let log_disk = Arc::new(LogDisk(log_disk));
+        let budget = SpaceBudget::new(log_disk.get_space().await?, options.max_log_file_bytes);
+        let recovered = SharedLog::recover(log_disk.clone(), &metas, budget.log_file_bytes).await?;
+        let node_id = local.node_id;
 
         let (sender, receiver) = mpsc::unbounded_channel();
         let events = EventSender(sender);
         let context = Context {
             environment: environment.clone(),
-            node_id: local.node_id,
+            node_id,
             events: events.clone(),
             store: store.clone(),
-            shared_log: recovered.shared_log,
+            shared_log: recovered.shared_log.clone(),
             transport: Transport::new(
                 client.clone(),
                 local,
@@ -115,27 +138,46 @@ impl ConsensusNode {
                 &events,
                 options.apply_worker_count,
             ),
-            snapshot_sender: Arc::new(SnapshotSender::new(client, store.clone())),
+            snapshot_sender: Arc::new(SnapshotSender::new(client.clone(), store.clone())),
             queries: QueryRunner::new(&store, select_state_machine),
             log_memory: MemoryPool::new(options.pool_bytes),
             max_released_bytes: 0,
             disk_delay: Duration::ZERO,
+            budget,
+            clock_correction_ms: 0,
+            is_degraded: false,
             leader_count: 0,
             is_stopping: false,
         };
-        let driver = Driver::new(
-            context,
-            recovered.groups,
-            recovered.file_ids,
-            options.retained_log_file_count,
-        )?;
-        let exports = ExportService::start(environment.clone(), store);
+        let log_files = LogFiles {
+            first_id: *recovered.file_ids.start(),
+            open_id: *recovered.file_ids.end(),
+            last_offsets: recovered.last_offsets,
+            retained_count: options.retained_log_file_count,
+            discarded_id: 0,
+            flush_start: None,
+        };
+        let driver = Driver::new(context, recovered.groups, log_files, options.disk_timeout)?;
+        let exports = ExportService::start(environment, store);
         let pools = std::array::from_fn(|_| MemoryPool::new(options.pool_bytes));
         let create_quotas = |_| pools.each_ref().map(MemoryPool::create_quota);
         let queue_quotas = (0..MAX_GROUP_COUNT).map(create_quotas).collect();
-        let node =
-            Self { environment, exports, events, queue_quotas, creation_lock: Mutex::default() };
-        Ok((Arc::new(node), tokio::spawn(driver.run(receiver))))
+        let (task_sender, tasks) = mpsc::unbounded_channel();
+        let node = Arc::new(Self {
+            client,
+            node_id,
+            driver: DriverHandle(task_sender),
+            shared_log: recovered.shared_log,
+            is_leaving: AtomicBool::new(false),
+            exports,
+            events,
+            queue_quotas,
+            creation_lock: Mutex::default(),
+        });
+        tokio::spawn(node.clone().track_free_space(log_disk));
+        tokio::spawn(node.clone().expire_log_files(options.max_log_age));
+        tokio::spawn(node.clone().stop_when_damaged());
+        Ok((node, tokio::spawn(driver.run(receiver, tasks))))
     }
 
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
@@ -157,16 +199,18 @@ impl ConsensusNode {
             node.import_rows(request.message).await
         });
         router.add_async_handler(self, |node, request: Request<DestroyReplica>| async move {
-            node.ask_driver(|driver, sender| driver.destroy_replica(request.message, sender))
+            node.driver
+                .request_answer(|driver, sender| driver.destroy_replica(request.message, sender))
                 .await
                 .is_some()
         });
-        router.add_async_handler(
-            &self.exports,
-            |exports, request: Request<ReadExport>| async move {
-                exports.read_page(request.message).await.map_err(|error| error.to_string())
-            },
-        );
+        router.add_async_handler(self, |node, request: Request<ReadExport>| async move {
+            node.exports.read_page(request.message).await.map_err(|error| {
+                node.events.report_if_corrupt(&error);
+                error.to_string()
+            })
+        });
+        self.add_rebuild_handler(router);
         self.add_driver_handler(router, |driver, GetStatus| driver.get_status());
         self.add_driver_handler(router, |driver, FindLeader { group_id }| {
             driver.find_leader(group_id)
@@ -187,11 +231,9 @@ impl ConsensusNode {
         router: &mut Router,
         handler: fn(&mut Driver, M) -> M::Response,
     ) {
-        let events = self.events.clone();
+        let driver = self.driver.clone();
         router.add_handler(move |request: Request<M>, responder| {
-            events.send(Event::from_task(move |driver| {
-                responder.respond(&handler(driver, request.message))
-            }));
+            driver.submit_task(move |driver| responder.respond(&handler(driver, request.message)));
         });
     }
 
@@ -224,30 +266,14 @@ impl ConsensusNode {
         self.events.send(Event::Call(group_id, call));
     }
 
-    /// Returns `None` if `task` drops the sender, or the node has failed.
-    async fn ask_driver<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Driver, oneshot::Sender<T>) + Send + 'static,
-    ) -> Option<T> {
-        let (sender, receiver) = oneshot::channel();
-        self.events.send(Event::from_task(|driver| task(driver, sender)));
-        receiver.await.ok()
-    }
-
-    /// Never returns if the node has failed.
-    async fn run_on_driver<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Driver) -> T + Send + 'static,
-    ) -> T {
-        match self.ask_driver(|driver, sender| drop(sender.send(task(driver)))).await {
-            Some(output) => output,
-            None => std::future::pending().await,
-        }
-    }
-
     /// Never returns if the node has failed.
     pub async fn get_status(&self) -> NodeStatus {
-        self.run_on_driver(|driver| driver.get_status()).await
+        self.driver.run_task(|driver| driver.get_status()).await
+    }
+
+    /// Never returns if the node has failed.
+    pub async fn get_condition(&self) -> NodeCondition {
+        self.driver.run_task(|driver| driver.condition.clone()).await
     }
 
     /// Never returns if the node has failed.
@@ -258,17 +284,20 @@ impl ConsensusNode {
         let create_replica = |(group_id, voters)| {
             self.import_rows(ImportRows {
                 group_id,
-                chunk_id: ChunkId::generate(&self.environment),
+                chunk_id: ChunkId::generate(self.client.environment()),
                 rows: Vec::new(),
                 initial_state: Some(InitialState { voters, elapsed_ms: 0 }),
             })
         };
         join_all(request.groups.into_iter().map(create_replica)).await;
-        self.run_on_driver(|_| ()).await;
+        self.driver.run_task(|_| ()).await;
     }
 
     async fn import_rows(&self, request: ImportRows) -> bool {
-        self.ask_driver(|driver, sender| driver.import_rows(request, sender)).await.is_some()
+        self.driver
+            .request_answer(|driver, sender| driver.import_rows(request, sender))
+            .await
+            .is_some()
     }
 
     /// Prepares for a shutdown: transfers every leadership that another node can take, and never
@@ -279,7 +308,7 @@ impl ConsensusNode {
             driver.replicas.values().any(Replica::has_transferable_leadership)
         };
         let hand_off = async {
-            while self.run_on_driver(request_hand_off).await {
+            while self.driver.run_task(request_hand_off).await {
                 sleep(TICK_INTERVAL).await;
             }
             // Lets the redirections of the last requests reach their clients.
@@ -291,13 +320,13 @@ impl ConsensusNode {
     }
 
     pub fn update_peer(&self, peer: Peer) {
-        self.events.send(Event::from_task(|driver| driver.context.update_peer(peer)));
+        self.driver.submit_task(|driver| driver.context.update_peer(peer));
     }
 
     /// Throttles one replica, or all of them if `group_id` is `None`.
     pub fn set_throttle(&self, group_id: Option<RaftGroupId>, settings: ReplicaThrottle) {
-        self.events.send(Event::from_task(move |driver| {
+        self.driver.submit_task(move |driver| {
             driver.select_replicas(group_id).for_each(|replica| replica.set_throttle(settings))
-        }));
+        });
     }
 }

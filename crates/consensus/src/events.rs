@@ -8,44 +8,57 @@ use groupstore_runtime::Environment;
 use raft::SnapshotStatus;
 use raft::eraftpb::Entry;
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
-use super::Driver;
-use crate::RaftGroupId;
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::replica_log::FetchRequest;
 use crate::snapshot::SnapshotChunk;
 use crate::transport::MessageBatch;
 use crate::wire::EntryId;
+use crate::{CorruptionError, RaftGroupId};
 
-type DriverTask = Box<dyn FnOnce(&mut Driver) -> io::Result<()> + Send>;
+/// Dropped without a message if the request is refused.
+pub type Confirmation = oneshot::Sender<()>;
 
 pub enum Event {
     Call(RaftGroupId, Call),
     Messages(MessageBatch),
     Group(RaftGroupId, GroupEvent),
-    /// Work outside the data path.
-    Run(DriverTask),
+    /// The store durably holds a new replica with this state.
+    ReplicaCreated(RaftGroupId, Box<GroupMeta>, Option<Confirmation>),
+    /// A replica was durably destroyed, or its creation was refused.
+    TransitionEnded(RaftGroupId, Option<Confirmation>),
+    /// The blocking thread that started at this time has answered its queries.
+    QueriesFinished(Instant),
+    /// The store is durable up to every entry in the log files below this ID.
+    StoreFlushed {
+        end_file_id: u64,
+    },
+    /// A read found damage in the store. The node keeps running until it can be rebuilt.
+    StoreDamaged(CorruptionError),
+    /// A read found damage in a log file.
+    LogDamaged {
+        file_id: u64,
+    },
+    /// Follows the syncs of all records in the files below `open_file_id`.
+    LogSealed {
+        open_file_id: u64,
+    },
+    /// Only starts an iteration.
+    Wake,
     /// The log or the store failed. The node must stop without acknowledging anything more.
     Failed(io::Error),
-}
-
-impl Event {
-    pub fn from_task(task: impl FnOnce(&mut Driver) + Send + 'static) -> Self {
-        Self::Run(Box::new(|driver| {
-            task(driver);
-            Ok(())
-        }))
-    }
 }
 
 pub enum GroupEvent {
     Synced(Position),
     ThrottleElapsed,
     Applied(EntryId),
-    EntriesFetched(FetchRequest, io::Result<Vec<Entry>>),
+    EntriesFetched(Box<FetchRequest>, io::Result<Vec<Entry>>),
     SnapshotChunk(Box<SnapshotChunk>, Responder<SnapshotChunk>),
-    SnapshotInstalled(GroupMeta),
+    SnapshotInstalled(Box<GroupMeta>),
     SnapshotSent(u64, SnapshotStatus),
 }
 
@@ -58,6 +71,12 @@ impl EventSender {
     /// After the driver has stopped, the event is dropped, which fails any caller in it.
     pub fn send(&self, event: Event) {
         drop(self.0.send(event));
+    }
+
+    /// Reports `error` if it shows damage in the store, and returns whether it does.
+    pub fn report_if_corrupt(&self, error: &io::Error) -> bool {
+        let corruption = CorruptionError::find_in(error);
+        corruption.inspect(|cause| self.send(Event::StoreDamaged((*cause).clone()))).is_some()
     }
 
     fn send_result(&self, result: io::Result<Option<Event>>) {

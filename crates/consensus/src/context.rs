@@ -8,8 +8,9 @@ use groupstore_types::NodeId;
 use raft::SnapshotStatus;
 use raft::eraftpb::Message;
 
-use super::{Event, EventSender, GroupEvent};
+use crate::RaftGroupId;
 use crate::apply::ApplyPool;
+use crate::events::{Event, EventSender, GroupEvent};
 use crate::keyspace::encode_peer;
 use crate::memory::MemoryPool;
 use crate::protocol::Peer;
@@ -17,9 +18,9 @@ use crate::queries::QueryRunner;
 use crate::replica_log::FetchRequest;
 use crate::shared_log::SharedLog;
 use crate::snapshot::SnapshotSender;
+use crate::space::SpaceBudget;
 use crate::store::Store;
 use crate::transport::Transport;
-use crate::{CorruptionError, RaftGroupId};
 
 pub struct Context {
     pub environment: Environment,
@@ -35,8 +36,13 @@ pub struct Context {
     /// How many bytes of entries a replica may cache only for lagging followers.
     pub max_released_bytes: usize,
     pub snapshot_sender: Arc<SnapshotSender>,
-    /// The age of the node's oldest unsynced log write at the last tick.
+    /// The age of the node's oldest unsynced log write or overdue query at the last tick.
     pub disk_delay: Duration,
+    pub budget: SpaceBudget,
+    /// What is added to the local wall clock in new entries.
+    pub clock_correction_ms: i64,
+    /// The node gives up every leadership that another node takes, and leads only as a last resort.
+    pub is_degraded: bool,
     /// The number of groups that the node led at the last tick.
     pub leader_count: usize,
     /// The node gives up every leadership and accepts none.
@@ -44,23 +50,27 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.environment.system.get_unix_time_ms().saturating_add_signed(self.clock_correction_ms)
+    }
+
     pub fn start_fetch(&self, group_id: RaftGroupId, request: FetchRequest) {
         let shared_log = self.shared_log.clone();
         self.events.spawn_critical(async move {
             let result = shared_log.fetch_entries(request.first_index, &request.positions).await;
-            Ok(Some(Event::Group(group_id, GroupEvent::EntriesFetched(request, result))))
+            Ok(Some(Event::Group(group_id, GroupEvent::EntriesFetched(Box::new(request), result))))
         });
     }
 
     pub fn start_snapshot_transfer(&self, group_id: RaftGroupId, request: Message) {
-        let sender = self.snapshot_sender.clone();
+        let (sender, events) = (self.snapshot_sender.clone(), self.events.clone());
         let address =
             self.transport.addresses.get(&NodeId(request.to)).cloned().unwrap_or_default();
         self.events.spawn_critical(async move {
             let status = match sender.send_snapshot(group_id, &request, &address).await {
                 Ok(()) => SnapshotStatus::Finish,
-                Err(error) if CorruptionError::is_cause_of(&error) => return Err(error),
                 Err(error) => {
+                    events.report_if_corrupt(&error);
                     tracing::warn!(group_id = group_id.0, address, %error, "snapshot transfer failed");
                     SnapshotStatus::Failure
                 }
@@ -78,7 +88,7 @@ impl Context {
         // All addresses go through one group's queue, which keeps them in order.
         self.apply_pool.submit_task(RaftGroupId(0), move |store| {
             store.write(vec![encode_peer(&peer)])?;
-            Ok(Some(Event::from_task(move |_| tracing::debug!(?peer, "stored a peer's address"))))
+            Ok(Some(Event::Wake))
         });
     }
 }
