@@ -1,87 +1,17 @@
-import contextlib
-import json
 import os
 import random
 import shutil
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from populated_cluster import BUCKET, PopulatedCluster
 
 from cluster_health import wait_until_healthy
-from local_cluster import BINARY, LocalCluster, is_running, wait_until
-from s3_clients import create_client, read_object
+from local_cluster import is_running, wait_until
 
-BUCKET = "photos"
 REBUILT_METRIC = 'groupstore_events_total{event="rebuilt_fragments"}'
-# Replicated, erasure-coded, and several chunks.
-SIZES = [3000, 200 << 10] * 20 + [9 << 20]
-
-
-class PopulatedCluster(LocalCluster):
-    def __init__(self, directory, storage_node_count, storage_arguments="", repair_delay="1h"):
-        super().__init__(
-            directory,
-            f"--storage-nodes={storage_node_count}",
-            "--gateways=1",
-            "--shards=4",
-            f"--index-args=--down-timeout=2s --repair-delay={repair_delay}",
-            f"--storage-args=--group-size=1MiB {storage_arguments}",
-            "--gateway-args=--download-grace=0s",
-        )
-
-    def __enter__(self):
-        super().__enter__()
-        self.client, self.bodies = create_client(self), {}
-        self.client.create_bucket(Bucket=BUCKET)
-        self.put_objects("first")
-        return self
-
-    def put_objects(self, prefix):
-        def put_object(index, size):
-            key = f"{prefix}/{index}"
-            self.bodies[key] = random.Random(key).randbytes(size)
-            self.client.put_object(Bucket=BUCKET, Key=key, Body=self.bodies[key])
-
-        with ThreadPoolExecutor(4) as pool:
-            list(pool.map(put_object, range(len(SIZES)), SIZES))
-
-    def verify_objects(self):
-        for key, body in self.bodies.items():
-            assert read_object(self.client, BUCKET, key) == body, key
-
-    def run_admin(self, *arguments):
-        return super().run_admin(*arguments, f"--cluster={self.directory}")
-
-    def check_admin(self, *arguments):
-        result = self.run_admin(*arguments)
-        assert result.returncode == 0, result.stdout + result.stderr
-        return result.stdout
-
-    def read_status(self):
-        return subprocess.check_output([BINARY, "status", f"--cluster={self.directory}"], text=True)
-
-    def run_fsck(self):
-        return json.loads(self.run_admin("fsck", "--read-data", "--json").stdout)
-
-    def is_fully_redundant(self):
-        return self.run_admin("fsck", "--read-data", "--strict").returncode == 0
-
-    def find_on_disk(self, pattern):
-        """Returns the path and offset of `pattern` in each group file that contains it."""
-        matches = []
-        for path in self.directory.rglob("*.group"):
-            with contextlib.suppress(FileNotFoundError, ValueError):
-                matches.append((path, path.read_bytes().index(pattern)))
-        return matches
-
-    def corrupt_fragments(self, key, copy_count=1, relative_offset=0):
-        for path, offset in self.find_on_disk(self.bodies[key][:32])[:copy_count]:
-            with path.open("r+b") as file:
-                file.seek(offset + relative_offset)
-                file.write(b"corrupt")
 
 
 def test_two_lost_nodes_are_repaired_and_two_more_lose_nothing(tmp_path):

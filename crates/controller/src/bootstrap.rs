@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer, ReplicaStatus};
+use groupstore_index::maintenance::{self, IndexId};
 use groupstore_index::protocol::Command as ShardCommand;
 use groupstore_rpc::{Client, RpcError};
 use groupstore_types::NodeId;
@@ -68,15 +69,25 @@ pub async fn initialize_cluster(
 
     let controller = ControllerClient::new(client.clone(), index_addresses);
     let index = &controller.create_index_client(&map);
+    let index_id = derive_index_id(&peers);
+    let set_index_id = &ShardCommand::Maintenance(maintenance::Command::SetIndexId(index_id));
     let configure = &ShardCommand::Configure(map.settings.shard);
     try_join_all(index.list_shards().map(|shard_id| {
         retry_until_available(move |deadline| async move {
+            // In this order, because a shard with settings and no ID belongs to a legacy index.
+            let _always_done = index.run_command(shard_id, set_index_id, deadline).await?;
             Ok(index.run_command(shard_id, configure, deadline).await?)
         })
     }))
     .await?;
-    let initialize = Command::Initialize { map, root_credential };
+    let initialize = Command::InitializeIndex { index_id, map, root_credential };
     Ok(retry_until_available(|deadline| controller.run_command(&initialize, deadline)).await?)
+}
+
+/// A node ID is random and is lost with its directory. So a repeated initialization derives the
+/// same ID, and one on wiped nodes derives another.
+fn derive_index_id(peers: &[Peer]) -> IndexId {
+    IndexId(peers.iter().map(|peer| peer.node_id.0).fold(0, u64::wrapping_add).max(1))
 }
 
 /// Tells running index nodes one another's addresses, which they need if all have changed at once.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::protocol::Query;
 use crate::{ClusterMap, ControllerClient, DiskSpace, DiskState, MapWatch, Role};
 
 /// Applies until the first response.
@@ -99,6 +100,13 @@ impl ControllerClient {
                     interval = response.interval;
                     map = client.install_map(response.newer_map.unwrap_or(map));
                     if response.is_leader {
+                        if let Some(node_id) = node_id
+                            && response.leader_id.is_some_and(|id| !map.nodes.contains_key(&id))
+                            && client.is_controller_replaced(node_id, &map, deadline).await
+                        {
+                            tracing::warn!(address, "the index was restored or initialized again");
+                            client.request_restart();
+                        }
                         (leader_address, delay, probe_index) = (Some(address), interval, 0);
                     } else if let Some(leader) = response.leader_id.and_then(|id| map.find_peer(id))
                     {
@@ -117,6 +125,22 @@ impl ControllerClient {
             }
         });
         receiver
+    }
+
+    /// Whether the controller that answers is older than `map`. Its maps are then never installed,
+    /// so the node would keep its obsolete registration. An index node has its own copy of the
+    /// controller's state, and is exempt.
+    async fn is_controller_replaced(
+        &self,
+        node_id: NodeId,
+        map: &ClusterMap,
+        deadline: Instant,
+    ) -> bool {
+        if map.nodes.get(&node_id).is_some_and(|node| node.role == Role::Index) {
+            return false;
+        }
+        let query = Query::GetMap { known_version: map.version.saturating_sub(1) };
+        matches!(self.run_query::<Option<ClusterMap>>(&query, deadline).await, Ok(None))
     }
 }
 

@@ -1,15 +1,16 @@
 //! The commands and queries of the controller. Each returns `Result<T, Rejection>`.
 
 use groupstore_consensus::protocol::Peer;
+use groupstore_index::maintenance::IndexId;
 use groupstore_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential};
-use crate::{ClusterMap, MapChange, Registration};
+use crate::{ClusterMap, DiskEntry, MapChange, Registration};
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    /// Returns `()`. Repeating it with the same credential changes nothing.
+    /// [`Self::InitializeIndex`] as the logs of formats 1 and 2 hold it.
     Initialize {
         map: ClusterMap,
         root_credential: Credential,
@@ -35,6 +36,12 @@ pub enum Command {
         incarnation: u32,
     },
     Catalog(catalog::Command),
+    /// Returns `()`. Repeating it with the same credential changes nothing.
+    InitializeIndex {
+        index_id: IndexId,
+        map: ClusterMap,
+        root_credential: Credential,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,6 +53,20 @@ pub enum Query {
     Catalog(catalog::Query),
     /// Returns the `u32` that no incarnation of a directory outside the map exceeds.
     GetIncarnationFloor,
+    /// Returns [`DirectoryRegistration`].
+    FindDirectory {
+        directory_id: u64,
+    },
+}
+
+/// What the controller knows about one storage directory, read from one snapshot.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DirectoryRegistration {
+    pub index_id: IndexId,
+    pub map_version: u64,
+    pub reclamation_hold: Option<String>,
+    /// `None` if the directory is not in the map.
+    pub disk: Option<(DiskId, DiskEntry)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

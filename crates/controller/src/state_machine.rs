@@ -7,23 +7,26 @@
 //! | `n` | [`Counters`] |
 //! | `o`, node ID | empty; marks a removed node |
 //! | `p` | empty; exists from a restore until one of the map's directories registers |
+//! | `x` | [`IndexId`] |
 
 use std::io;
 
 use groupstore_consensus::{LogTime, Reader, StateMachine, Transaction};
+use groupstore_index::maintenance::IndexId;
 use groupstore_types::{NodeId, codec};
 use serde::Serialize;
 
 use crate::bootstrap::{describe_peer, set_index_nodes};
 use crate::catalog::{self, Credential};
 use crate::membership::{Counters, mark_evacuated, raise_identifier};
-use crate::protocol::{Command, Query, Rejection};
+use crate::protocol::{Command, DirectoryRegistration, Query, Rejection};
 use crate::{ClusterMap, Registration, Role};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
 /// Only a storage directory can show that the restore's ID range was used before.
 const UNCHECKED_RESTORE_KEY: &[u8] = b"p";
+const INDEX_ID_KEY: &[u8] = b"x";
 
 fn encode_removed_node_key(node_id: NodeId) -> Vec<u8> {
     codec::encode_after(b"o".to_vec(), &node_id)
@@ -63,6 +66,15 @@ impl StateMachine for ControllerStateMachine {
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
             Query::Catalog(query) => catalog::run_query(reader, query)?,
             Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
+            Query::FindDirectory { directory_id } => {
+                let map = require_map(reader.get(MAP_KEY)?)?;
+                encode_success(DirectoryRegistration {
+                    index_id: reader.get(INDEX_ID_KEY)?.unwrap_or(IndexId::LEGACY),
+                    map_version: map.version,
+                    disk: map.find_disk(directory_id).map(|(id, disk)| (id, disk.clone())),
+                    reclamation_hold: map.reclamation_hold,
+                })
+            }
         })
     }
 }
@@ -74,12 +86,17 @@ fn apply_command(
 ) -> io::Result<Vec<u8>> {
     let mut counters: Counters = match transaction.get(COUNTERS_KEY)? {
         Some(counters) => counters,
-        None if matches!(command, Command::Initialize { .. }) => Counters::default(),
+        None if matches!(command, Command::Initialize { .. } | Command::InitializeIndex { .. }) => {
+            Counters::default()
+        }
         None => return Ok(encode_rejection(Rejection::NotInitialized)),
     };
     let response = match command {
         Command::Initialize { map, root_credential } => {
-            initialize_state(transaction, &mut counters, map, root_credential)?
+            initialize_state(transaction, &mut counters, IndexId::LEGACY, map, root_credential)?
+        }
+        Command::InitializeIndex { index_id, map, root_credential } => {
+            initialize_state(transaction, &mut counters, index_id, map, root_credential)?
         }
         Command::RegisterNode(registration) => {
             codec::encode(&register_node(transaction, &mut counters, registration)?)
@@ -155,7 +172,11 @@ fn register_node(
 }
 
 fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {
-    transaction.get(MAP_KEY)?.ok_or_else(|| io::Error::other("the cluster map is missing"))
+    require_map(transaction.get(MAP_KEY)?)
+}
+
+fn require_map(row: Option<ClusterMap>) -> io::Result<ClusterMap> {
+    row.ok_or_else(|| io::Error::other("the cluster map is missing"))
 }
 
 /// Stores the edited map, unless `edit` fails or changes nothing.
@@ -187,11 +208,13 @@ fn store_map(transaction: &mut Transaction, counters: &mut Counters, map: &mut C
 fn initialize_state(
     transaction: &mut Transaction,
     counters: &mut Counters,
+    index_id: IndexId,
     mut map: ClusterMap,
     root_credential: Credential,
 ) -> io::Result<Vec<u8>> {
     if counters.map_version == 0 {
         store_map(transaction, counters, &mut map);
+        transaction.put(INDEX_ID_KEY.to_vec(), &index_id);
         catalog::store_root_key(transaction, root_credential);
     } else if !catalog::has_credential(transaction, &root_credential)? {
         return Ok(encode_rejection(Rejection::AlreadyInitialized));

@@ -1,4 +1,6 @@
-//! Confirms that every fragment that the index references exists. Changes nothing.
+//! Confirms that every fragment that the index references exists.
+//!
+//! It repairs nothing, and records the unreadable chunks in their shards, where `status` finds them.
 
 use futures::future::try_join_all;
 use groupstore_controller::{ClusterMap, ControllerClient};
@@ -9,8 +11,9 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 
 use crate::MaintenanceOptions;
-use crate::context::{Context, Result};
-use crate::verify::Defect;
+use crate::context::Context;
+use crate::error::Result;
+use crate::verify::{Defect, Readability};
 
 const MAX_CONCURRENT_SHARDS: usize = 8;
 const MAX_LISTED_OBJECTS: usize = 1000;
@@ -73,7 +76,7 @@ pub async fn run_fsck(
     report_progress: impl Fn(&FsckReport),
 ) -> Result<FsckReport> {
     let context =
-        &Context::new(controller, controller.watch_map(map), MaintenanceOptions::default());
+        &Context::new(controller, controller.watch_map(map), None, MaintenanceOptions::default());
     let (report, permits) =
         (&Mutex::new(FsckReport::default()), &Semaphore::new(MAX_CONCURRENT_SHARDS));
     let report_progress = &report_progress;
@@ -83,6 +86,12 @@ pub async fn run_fsck(
         while let Some(cursor) = next_cursor {
             let page = context.index.scan_page(shard_id, cursor, None).await?;
             let defects = context.find_defects(&page.chunks, mode, |_| true).await?;
+            let map = context.get_map();
+            let unreadable = page.chunks.iter().filter(|(_, chunk)| {
+                Readability::from_defects(chunk, &defects, &map) == Readability::Unreadable
+            });
+            let owners = unreadable.map(|(owner, _)| owner.clone()).collect();
+            context.index.set_unreadable(owners, true).await?;
             next_cursor = page.next_cursor;
             let mut report = report.lock();
             for (owner, chunk) in &page.chunks {
@@ -95,6 +104,6 @@ pub async fn run_fsck(
         }
         Result::<()>::Ok(())
     };
-    try_join_all(context.index.0.list_shards().map(check_shard)).await?;
+    try_join_all(context.index.client.list_shards().map(check_shard)).await?;
     Ok(report.lock().clone())
 }

@@ -6,18 +6,22 @@
 
 mod context;
 mod disk;
+mod error;
 pub mod fsck;
+mod index;
 mod node;
 mod options;
 mod pacer;
 pub mod protocol;
 mod rebuild;
+mod registration;
 mod shard;
 mod status;
 mod verify;
 
-pub use context::MaintenanceError;
+pub use error::MaintenanceError;
+pub use index::MaintenanceIndex;
 pub use node::{StorageNode, start_storage_node};
 pub use options::MaintenanceOptions;
 pub use rebuild::create_damage_handler;
-pub use status::{MaintenanceStatus, Progress, fetch_errors, fetch_status, request_pass};
+pub use status::{MaintenanceProblem, MaintenanceStatus, Progress, fetch_status, request_pass};

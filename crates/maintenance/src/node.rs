@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_commit_log::Disk;
-use groupstore_controller::{ControllerClient, ControllerError, DiskReport, NodeDescriptor};
+use groupstore_controller::{
+    ControllerClient, ControllerError, DiskEntry, DiskReport, NodeDescriptor,
+};
+use groupstore_index::maintenance::IndexId;
 use groupstore_rpc::{Request, Router};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{VolumeOptions, add_storage_handlers};
@@ -15,11 +18,11 @@ use groupstore_types::{DiskId, NodeId};
 use tokio::time::timeout;
 
 use crate::MaintenanceOptions;
-use crate::context::{Context, Result};
+use crate::context::Context;
 use crate::disk::DiskWorker;
-use crate::protocol::{
-    GetDiskProgress, ListErrors, ListUnreportedDisks, ReportDamage, ReportDeadBytes, RequestPass,
-};
+use crate::error::{MaintenanceError, Result};
+use crate::protocol::{GetProgress, NodeProgress, ReportDamage, ReportDeadBytes, RequestPass};
+use crate::registration::{DiskRegistration, bind_directory};
 use crate::shard::supervise_shard;
 
 /// A stuck disk must not keep the process from exiting.
@@ -42,6 +45,31 @@ impl StorageNode {
     }
 }
 
+struct BoundDirectory {
+    directory_id: u64,
+    index_id: IndexId,
+    disk: Arc<dyn Disk>,
+}
+
+/// Returns at least one directory. The controller treats an omitted one as a failed disk.
+async fn bind_directories(
+    controller: &ControllerClient,
+    disks: Vec<(u64, Arc<dyn Disk>)>,
+) -> Result<Vec<BoundDirectory>> {
+    let (mut directories, mut last_error) = (Vec::new(), io::Error::other("the node has no disk"));
+    for (directory_id, disk) in disks {
+        match bind_directory(controller, directory_id, &*disk).await {
+            Ok(index_id) => directories.push(BoundDirectory { directory_id, index_id, disk }),
+            Err(MaintenanceError::Io(error)) => {
+                tracing::error!(directory_id, %error, "cannot open the disk; running without it");
+                last_error = error;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    if directories.is_empty() { Err(last_error.into()) } else { Ok(directories) }
+}
+
 /// Registers the node, opens `disks` (each with its directory ID), adds every storage and
 /// maintenance handler to `router`, and spawns the heartbeats and the workers. Fails if no disk opens.
 ///
@@ -55,26 +83,27 @@ pub async fn start_storage_node(
     options: MaintenanceOptions,
     router: &mut Router,
 ) -> Result<StorageNode> {
-    let directory_ids = disks.iter().map(|(directory_id, _)| *directory_id).collect();
+    let directories = bind_directories(controller, disks).await?;
+    let index_id = directories[0].index_id;
+    let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
     let registration = controller.register_node(node_id, descriptor, directory_ids);
     let map = registration.await.map_err(ControllerError::from)?;
     let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
-    let (mut workers, mut failed_disks, disk_count) = (BTreeMap::new(), Vec::new(), disks.len());
-    for (directory_id, disk) in disks {
-        let (disk_id, entry) = map.find_disk(directory_id).ok_or_else(|| {
-            io::Error::other(format!("directory_id={directory_id} was not registered"))
-        })?;
-        let worker = DiskWorker::open(disk, disk_id, entry.incarnation, volume_options, now_ms);
-        match worker.await {
+    let (mut workers, mut failed_disks) = (BTreeMap::new(), Vec::new());
+    let disk_count = directories.len();
+    for BoundDirectory { directory_id, index_id, disk } in directories {
+        let (disk_id, &DiskEntry { incarnation, .. }) =
+            map.find_disk(directory_id).ok_or_else(|| {
+                io::Error::other(format!("directory_id={directory_id} was not registered"))
+            })?;
+        let registration = DiskRegistration { index_id, directory_id, disk_id, incarnation };
+        match DiskWorker::open(disk, registration, volume_options, now_ms).await {
             Ok(worker) => drop(workers.insert(disk_id, Arc::new(worker))),
             Err(error) if failed_disks.len() + 1 == disk_count => return Err(error.into()),
             Err(error) => {
                 tracing::error!(%disk_id, %error, "cannot open the disk; running without it");
-                failed_disks.push(DiskReport {
-                    disk_id,
-                    space: Default::default(),
-                    has_failed: true,
-                });
+                let space = Default::default();
+                failed_disks.push(DiskReport { disk_id, space, has_failed: true });
             }
         }
     }
@@ -89,12 +118,12 @@ pub async fn start_storage_node(
             .collect()
     };
     let maps = controller.start_heartbeats(node_id, map, report_disks);
-    let context = Arc::new(Context::new(controller, maps, options));
+    let context = Arc::new(Context::new(controller, maps, Some(index_id), options));
     for worker in workers.values() {
         tokio::spawn(worker.clone().report_restart(context.clone()));
         tokio::spawn(worker.clone().run(context.clone()));
     }
-    for shard_id in context.index.0.list_shards() {
+    for shard_id in context.index.client.list_shards() {
         tokio::spawn(supervise_shard(context.clone(), node_id, shard_id));
     }
     add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
@@ -123,19 +152,16 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
             }
         },
     );
-    router.add_async_handler(state, |(context, workers), _: Request<GetDiskProgress>| async move {
-        workers
-            .iter()
-            .map(|(id, worker)| (*id, worker.lock_table(&context).get_progress()))
-            .collect()
-    });
-    router.add_async_handler(state, |(context, workers), _: Request<ListErrors>| async move {
-        let errors = workers.values().filter_map(|worker| worker.lock_table(&context).find_error());
-        errors.chain(context.last_repair_error.lock().clone()).collect()
-    });
-    router.add_async_handler(state, |(_, workers), _: Request<ListUnreportedDisks>| async move {
-        let unreported = workers.iter().filter(|(_, worker)| !worker.is_restart_reported());
-        unreported.map(|(disk_id, _)| *disk_id).collect()
+    router.add_async_handler(state, |(context, workers), _: Request<GetProgress>| async move {
+        let mut progress = NodeProgress::default();
+        for (disk_id, worker) in workers.iter() {
+            progress.unreported_disks.extend((!worker.is_restart_reported()).then_some(disk_id));
+            let table = worker.lock_table(&context);
+            progress.disks.insert(*disk_id, table.get_progress());
+            progress.errors.extend(table.find_error());
+        }
+        progress.errors.extend(context.last_repair_error.lock().clone());
+        progress
     });
     router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {
         if let Err(error) = context.repair_damage(request.message).await {

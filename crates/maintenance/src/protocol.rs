@@ -48,12 +48,21 @@ impl Method for RequestPass {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GetDiskProgress;
+pub struct GetProgress;
 
-impl Method for GetDiskProgress {
+impl Method for GetProgress {
     const ID: u16 = 0x0504;
     const LANE: Lane = Lane::Control;
-    type Response = BTreeMap<DiskId, DiskProgress>;
+    type Response = NodeProgress;
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct NodeProgress {
+    pub disks: BTreeMap<DiskId, DiskProgress>,
+    /// The disks that may have been rolled back, and that the shards do not know as suspects yet.
+    pub unreported_disks: Vec<DiskId>,
+    /// The last failure to verify or repair a chunk, and one failing collection of each disk.
+    pub errors: Vec<String>,
 }
 
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
@@ -66,24 +75,4 @@ pub struct DiskProgress {
     pub requested_group_count: u64,
     /// The requested groups whose collection keeps failing.
     pub failing_group_count: u64,
-}
-
-/// Returns the node's last failure to repair a chunk, and one failing collection of each disk.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ListErrors;
-
-impl Method for ListErrors {
-    const ID: u16 = 0x0505;
-    const LANE: Lane = Lane::Control;
-    type Response = Vec<String>;
-}
-
-/// Returns the disks that may have been rolled back, and that the shards do not know as suspects yet.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ListUnreportedDisks;
-
-impl Method for ListUnreportedDisks {
-    const ID: u16 = 0x0506;
-    const LANE: Lane = Lane::Control;
-    type Response = Vec<DiskId>;
 }

@@ -15,11 +15,10 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, Layout, Location};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::MaintenanceError;
-use crate::context::{
-    Context, MAX_REBUILD_BYTES_IN_PROGRESS, Result, find_up_address, start_deadline,
-};
+use crate::context::{Context, MAX_REBUILD_BYTES_IN_PROGRESS, find_up_address, start_deadline};
+use crate::error::{MaintenanceError, Result};
 use crate::protocol::ReportDamage;
+use crate::verify::{Defect, Readability};
 
 /// What a small operation counts toward the repair rate, which thereby also limits CPU use.
 pub const MIN_OPERATION_BYTES: u32 = 64 << 10;
@@ -32,6 +31,7 @@ const MAX_DAMAGE_REPORTS_IN_PROGRESS: usize = 32;
 impl Context {
     /// Success means that the index references none of the locations that `is_selected` accepts.
     /// Compaction may have moved fragments since `chunk` was read, so a failure rereads the row.
+    /// A chunk that turns out to be unreadable is recorded in its shard.
     pub async fn repair_chunk(
         &self,
         owner: &ChunkOwner,
@@ -51,6 +51,11 @@ impl Context {
             let Err(error) = rebuild.await else { break };
             let Some(current) = self.index.find_chunk(owner).await? else { break };
             if current == chunk || attempt == MAX_REPAIR_ATTEMPTS {
+                if matches!(error, MaintenanceError::Blob(BlobError::FragmentsMissing))
+                    && self.assess_chunk(owner, &current).await? == Readability::Unreadable
+                {
+                    self.index.set_unreadable(vec![owner.clone()], true).await?;
+                }
                 return Err(error);
             }
             chunk = current;
@@ -139,7 +144,7 @@ impl Context {
             let relocated = write(start_deadline()).await?;
             let relocation =
                 Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
-            let shard_id = self.index.0.find_shard(&owner.object);
+            let shard_id = self.index.client.find_shard(&owner.object);
             self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await
         };
         let result = replace.await;
@@ -152,7 +157,8 @@ impl Context {
     pub async fn repair_damage(&self, ReportDamage { owner, location }: ReportDamage) -> Result {
         let Some(chunk) = self.index.find_chunk(&owner).await? else { return Ok(()) };
         let (chunks, is_reported) = ([(owner, chunk)], |other: &Location| *other == location);
-        if self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?.is_empty() {
+        let defects = self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?;
+        if defects.values().all(|defect| *defect == Defect::Unreachable) {
             return Ok(());
         }
         warn_rate_limited!(?location, "repairing a fragment that a read found damaged");

@@ -2,20 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join, join_all, try_join_all};
-use groupstore_controller::{ClusterMap, ControllerClient, NodeEntry, Role};
-use groupstore_index::maintenance::{Command, GroupRanges};
+use futures::future::{join_all, try_join_all};
+use groupstore_controller::{ClusterMap, ControllerClient, DiskEntry, DiskState, NodeEntry, Role};
+use groupstore_index::maintenance::Command;
 use groupstore_storage::ScanMode;
 use groupstore_types::{DiskId, NodeId};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
-use crate::MaintenanceError;
-use crate::context::{MaintenanceIndex, Result, start_deadline};
-use crate::protocol::{
-    DiskProgress, GetDiskProgress, ListErrors, ListUnreportedDisks, RequestPass,
-};
-use crate::shard::{SCRUB_REQUEST, ShardProgress, Urgency, needs_evacuation};
+use crate::MaintenanceIndex;
+use crate::context::start_deadline;
+use crate::error::{MaintenanceError, Result};
+use crate::protocol::{DiskProgress, GetProgress, RequestPass};
+use crate::shard::{ShardProgress, Urgency, needs_evacuation};
 
 #[derive(Debug, Default, Clone, Copy, Serialize)]
 pub struct Progress {
@@ -31,6 +30,8 @@ pub struct MaintenanceStatus {
     pub degraded_chunk_count: u64,
     /// How many more fragments the worst degraded chunk can lose. Negative if it is unreadable.
     pub min_spare_fragment_count: Option<i8>,
+    /// The chunks that a read, a scrub or `fsck` found unreadable, and that still are.
+    pub unreadable_chunk_count: u64,
     /// The evacuation of lost and draining disks, while there is one.
     pub repair: Option<Progress>,
     /// The shards that are verifying references for a scrub, or after a crash or damage.
@@ -40,17 +41,94 @@ pub struct MaintenanceStatus {
     pub unreachable_shard_count: u64,
     /// The disks that may lack fragments after a crash or damage, until every shard has checked them.
     pub unverified_disks: BTreeSet<DiskId>,
+    /// The disks that the map shows as available, but whose nodes did not answer.
+    pub silent_disks: BTreeSet<DiskId>,
     /// The disks whose nodes answered.
     pub disks: BTreeMap<DiskId, DiskProgress>,
+    /// The storage nodes' latest failures to collect, verify or repair.
+    pub errors: Vec<String>,
+}
+
+pub struct MaintenanceProblem {
+    /// Whether requests fail because of it.
+    pub fails_requests: bool,
+    pub description: String,
+}
+
+/// Lists those of `disk_ids` that count as redundancy, with their nodes' names.
+fn describe_disks<'a>(map: &ClusterMap, disk_ids: impl IntoIterator<Item = &'a DiskId>) -> String {
+    let descriptions = disk_ids.into_iter().filter_map(|disk_id| {
+        let disk = map.disks.get(disk_id).filter(|disk| disk.provides_redundancy())?;
+        Some(format!("{disk_id} on {}", map.nodes[&disk.node_id].name))
+    });
+    descriptions.collect::<Vec<_>>().join(", ")
 }
 
 impl MaintenanceStatus {
+    pub fn list_problems(&self, map: &ClusterMap) -> Vec<MaintenanceProblem> {
+        let mut problems = Vec::new();
+        let mut add_problem = |fails_requests, description| {
+            problems.push(MaintenanceProblem { fails_requests, description });
+        };
+        if let count @ 1.. = self.unreadable_chunk_count {
+            let advice = "`groupstore admin fsck --read-data` lists their keys";
+            add_problem(true, format!("{count} object chunks cannot be read; {advice}"));
+        }
+        if let Some(spare_count) = self.min_spare_fragment_count {
+            let detail = match spare_count {
+                ..0 => "some are unreadable".into(),
+                _ => format!("the worst can lose {spare_count} more fragments"),
+            };
+            let count = self.degraded_chunk_count;
+            let description = format!("{count} object chunks are below full redundancy; {detail}");
+            add_problem(spare_count < 0, description);
+        }
+        if let count @ 1.. = self.unreachable_shard_count {
+            add_problem(false, format!("the redundancy is unknown: {count} shards do not answer"));
+        }
+        for (title, disks) in [
+            (
+                "disks under verification after a crash or damage",
+                describe_disks(map, &self.unverified_disks),
+            ),
+            ("disks whose nodes do not answer", describe_disks(map, &self.silent_disks)),
+        ] {
+            if !disks.is_empty() {
+                add_problem(false, format!("{title}: {disks}"));
+            }
+        }
+        problems
+    }
+
+    /// How many more failure domains can fail before an object may become unreadable. A disk whose
+    /// state is unknown counts as failed, so a node may be taken out whenever this is positive.
+    pub fn count_tolerated_failures(&self, map: &ClusterMap) -> usize {
+        if self.unreachable_shard_count > 0 {
+            return 0;
+        }
+        let is_intact = |disk_id: &DiskId, disk: &DiskEntry| {
+            disk.provides_redundancy()
+                && map.is_disk_available(disk)
+                && !self.unverified_disks.contains(disk_id)
+                && !self.silent_disks.contains(disk_id)
+        };
+        let failed_disks = (map.disks.iter())
+            .filter(|(id, disk)| disk.state != DiskState::Evacuated && !is_intact(id, disk));
+        let failed_domains: BTreeSet<_> =
+            failed_disks.map(|(_, disk)| map.get_failure_domain(disk)).collect();
+        let spare_count = self.min_spare_fragment_count.unwrap_or(i8::MAX).max(0) as usize;
+        usize::from(map.settings.parity_count).saturating_sub(failed_domains.len()).min(spare_count)
+    }
+
     fn add_shard(&mut self, shard: &ShardProgress, repair: &mut Progress) {
         let checkpoint = &shard.checkpoint;
         self.verifying_shard_count += u64::from(
-            shard.list_suspect_disks().next().is_some() || !checkpoint.scrub.is_finished(),
+            shard.list_suspect_disks().next().is_some()
+                || shard.is_scrub_requested
+                || !checkpoint.scrub.is_finished(),
         );
-        self.unverified_disks.extend(shard.list_suspect_disks().filter(|id| **id != SCRUB_REQUEST));
+        self.unverified_disks.extend(shard.list_suspect_disks());
+        self.unreadable_chunk_count += shard.unreadable_chunk_count;
         self.failing_shard_count +=
             u64::from(shard.is_verification_failing() || checkpoint.scrub.is_failing());
         repair.done_count += checkpoint.evacuation.repaired_count;
@@ -75,33 +153,38 @@ pub fn list_up_storage_nodes(
     map.nodes.iter().filter(|(_, node)| node.role == Role::Storage && node.is_up)
 }
 
-/// Sends one small request to each shard, and two to each storage node.
+/// Sends one small request to each storage node and to each shard.
 pub async fn fetch_status(
     controller: &ControllerClient,
     map: &ClusterMap,
     deadline: Instant,
 ) -> MaintenanceStatus {
-    let (index, client) =
-        (MaintenanceIndex(controller.create_index_client(map)), controller.rpc_client());
-    let shards = index
-        .0
-        .list_shards()
-        .map(|shard_id| timeout_at(deadline, ShardProgress::fetch(&index, shard_id)));
-    let nodes = list_up_storage_nodes(map)
-        .map(|(_, node)| client.call(&node.address, &GetDiskProgress, deadline));
+    let (mut status, mut repair) = (MaintenanceStatus::default(), Progress::default());
     // A disk passes from its node's list to the shards' suspects, so the nodes are asked first.
     let now = Instant::now();
-    let unreported_deadline = now + (deadline - now) / 3;
-    let unreported = list_up_storage_nodes(map)
-        .map(|(_, node)| client.call(&node.address, &ListUnreportedDisks, unreported_deadline));
-    let unreported = join_all(unreported).await;
-    let (shards, nodes) = join(join_all(shards), join_all(nodes)).await;
+    let node_deadline = now + (deadline - now) / 2;
+    let calls = list_up_storage_nodes(map)
+        .map(|(_, node)| controller.rpc_client().call(&node.address, &GetProgress, node_deadline));
+    for ((_, node), result) in list_up_storage_nodes(map).zip(join_all(calls).await) {
+        let errors = match result {
+            Ok(progress) => {
+                status.disks.extend(progress.disks);
+                status.unverified_disks.extend(progress.unreported_disks);
+                progress.errors
+            }
+            Err(error) => vec![error.to_string()],
+        };
+        status.errors.extend(errors.iter().map(|error| format!("{}: {error}", node.name)));
+    }
+    for (disk_id, disk) in &map.disks {
+        if map.is_disk_available(disk) && !status.disks.contains_key(disk_id) {
+            status.silent_disks.insert(*disk_id);
+        }
+    }
 
-    let disks = nodes.into_iter().flatten().flatten().collect();
-    let unverified_disks = unreported.into_iter().flatten().flatten().collect();
-    let (mut status, mut repair) =
-        (MaintenanceStatus { disks, unverified_disks, ..Default::default() }, Progress::default());
-    for shard in shards {
+    let index = MaintenanceIndex::for_operator(controller.create_index_client(map));
+    let fetch_shard = |shard_id| timeout_at(deadline, ShardProgress::fetch(&index, shard_id));
+    for shard in join_all(index.client.list_shards().map(fetch_shard)).await {
         match shard {
             Ok(Ok(shard)) => status.add_shard(&shard, &mut repair),
             _ => status.unreachable_shard_count += 1,
@@ -109,15 +192,6 @@ pub async fn fetch_status(
     }
     status.repair = map.disks.values().any(needs_evacuation).then_some(repair);
     status
-}
-
-/// Returns why a pass fails, as far as the storage nodes that answer know.
-pub async fn fetch_errors(controller: &ControllerClient, map: &ClusterMap) -> Vec<String> {
-    let calls = list_up_storage_nodes(map).map(async |(_, node)| {
-        let errors = controller.rpc_client().call(&node.address, &ListErrors, start_deadline());
-        errors.await.into_iter().flatten().map(|error| format!("{}: {error}", node.name))
-    });
-    join_all(calls).await.into_iter().flatten().collect()
 }
 
 /// Has every storage node that is up collect all its groups. [`ScanMode::Payloads`] makes that a
@@ -135,9 +209,8 @@ pub async fn request_pass(
         .map(|(_, node)| client.call(&node.address, &request, start_deadline()));
     try_join_all(calls).await?;
     if mode == ScanMode::Payloads {
-        let ranges = GroupRanges([(SCRUB_REQUEST, Default::default())].into());
-        let index = MaintenanceIndex(controller.create_index_client(map));
-        index.broadcast_command(Command::AddSuspects(ranges)).await?;
+        let index = MaintenanceIndex::for_operator(controller.create_index_client(map));
+        index.broadcast_command(Command::SetScrubRequest(true)).await?;
     }
     Ok(())
 }

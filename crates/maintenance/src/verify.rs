@@ -4,13 +4,18 @@
 //! its disk has answered. Any other may have been deleted or relocated since its row was read.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use futures::future::{join_all, try_join_all};
+use groupstore_controller::{ClusterMap, DiskEntry};
+use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
 use groupstore_storage::protocol::{MAX_VERIFY_COUNT, ReadFragment, StorageError};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 
-use crate::context::{Context, Result, find_up_address, start_deadline};
+use crate::context::{Context, find_up_address, start_deadline};
+use crate::error::Result;
+use crate::rebuild::MIN_OPERATION_BYTES;
 
 /// Keeps a request that reads payloads within its deadline.
 const MAX_PAYLOADS_PER_REQUEST: usize = 16;
@@ -18,13 +23,65 @@ const MAX_PAYLOADS_PER_REQUEST: usize = 16;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Defect {
     Missing,
-    /// It fails its CRC, or its read fails.
+    /// It fails its CRC, or its disk cannot read it.
     Corrupt,
-    /// Its node gave no answer.
+    /// Its node or its disk gave no answer, so its state is unknown.
     Unreachable,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Readability {
+    Readable,
+    /// It depends on disks that are unreachable and not yet lost.
+    Unknown,
+    Unreadable,
+}
+
+impl Readability {
+    /// `defects` must cover all fragments of `chunk`.
+    pub fn from_defects(
+        chunk: &Chunk,
+        defects: &BTreeMap<Location, Defect>,
+        map: &ClusterMap,
+    ) -> Self {
+        let found = chunk.locations.iter().filter_map(|location| defects.get_key_value(location));
+        let permanent = found.clone().filter(|(location, defect)| {
+            **defect != Defect::Unreachable
+                || !map.disks.get(&location.disk_id).is_some_and(DiskEntry::provides_redundancy)
+        });
+        let parity_count = usize::from(chunk.layout.parity_count);
+        if permanent.count() > parity_count {
+            Self::Unreadable
+        } else if found.count() > parity_count {
+            Self::Unknown
+        } else {
+            Self::Readable
+        }
+    }
+}
+
 impl Context {
+    /// Verifies all fragments of one chunk, within the repair rate.
+    pub async fn assess_chunk(&self, owner: &ChunkOwner, chunk: &Chunk) -> Result<Readability> {
+        let chunks = [(owner.clone(), chunk.clone())];
+        for (mode, byte_count) in [(ScanMode::Headers, 0), (ScanMode::Payloads, chunk.length)] {
+            self.verify_pacer.consume_units(byte_count.max(MIN_OPERATION_BYTES).into()).await;
+            let defects = self.find_defects(&chunks, mode, |_| true).await?;
+            let readability = Readability::from_defects(chunk, &defects, &self.get_map());
+            if readability != Readability::Readable {
+                return Ok(readability);
+            }
+        }
+        Ok(Readability::Readable)
+    }
+
+    /// Logs why a disk's fragments are unverified, and keeps that for the command that waits.
+    fn record_verification_error(&self, disk_id: DiskId, error: impl Display) {
+        let message = format!("cannot verify the fragments on disk_id={disk_id}: {error}");
+        warn_rate_limited!("{message}");
+        *self.last_repair_error.lock() = Some(message);
+    }
+
     /// Returns the defects of the fragments of `chunks` that `is_selected` accepts.
     pub async fn find_defects(
         &self,
@@ -77,7 +134,10 @@ impl Context {
             if is_reachable {
                 let call =
                     self.blobs.verify_fragments(disk_id, batch.into(), mode, start_deadline());
-                results = call.await.unwrap_or_default();
+                match call.await {
+                    Ok(answers) => results = answers,
+                    Err(error) => self.record_verification_error(disk_id, error),
+                }
                 is_reachable = !results.is_empty();
             }
             for (index, fragment) in batch.iter().enumerate() {
@@ -85,7 +145,11 @@ impl Context {
                     Some(Ok(())) => continue,
                     Some(Err(StorageError::Missing(_))) => Defect::Missing,
                     Some(Err(StorageError::Corrupt(_) | StorageError::Io(_))) => Defect::Corrupt,
-                    _ => Defect::Unreachable,
+                    Some(Err(error)) => {
+                        self.record_verification_error(disk_id, error);
+                        Defect::Unreachable
+                    }
+                    None => Defect::Unreachable,
                 };
                 defects.push((fragment.location, defect));
             }

@@ -8,9 +8,7 @@ use groupstore_controller::ClusterMap;
 use groupstore_controller::catalog::{self, BucketSummary};
 use groupstore_controller::protocol::Query;
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
-use groupstore_maintenance::{
-    MaintenanceError, MaintenanceStatus, fetch_errors, fetch_status, request_pass,
-};
+use groupstore_maintenance::{MaintenanceError, MaintenanceStatus, fetch_status, request_pass};
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -27,7 +25,7 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Command {
     /// Confirm that the fragments of every index entry exist
     ///
-    /// Changes nothing, and is safe under load. Fails if an object cannot be read.
+    /// Repairs nothing, and is safe under load. Fails if an object cannot be read.
     Fsck(FsckOptions),
     /// Physically erase the bytes of all deleted and overwritten objects now
     Reclaim(PassOptions),
@@ -197,7 +195,7 @@ impl PassOptions {
             let failure = find_failure(&maps.borrow(), &status, mode);
             failing_since = failure.as_ref().and(failing_since.or(Some(Instant::now())));
             if failing_since.is_some_and(|time| time.elapsed() >= FAILURE_TIMEOUT) {
-                let lines = failure.into_iter().chain(fetch_errors(&controller, &map).await);
+                let lines = failure.into_iter().chain(status.errors);
                 anyhow::bail!(lines.collect::<Vec<_>>().join("\n"));
             }
             total_count = group_count.max(total_count);

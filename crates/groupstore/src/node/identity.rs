@@ -5,14 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use groupstore_commit_log::{
-    Disk, FORMAT_VERSION, LocalDisk, list_file_ids, read_state_file, write_state_file,
-};
+use groupstore_commit_log::{Disk, FORMAT_VERSION, LocalDisk, read_state_file, write_state_file};
 use groupstore_controller::Role;
-use groupstore_recovery::skip_used_ids;
 use groupstore_runtime::Environment;
-use groupstore_storage::GROUP_FILE_EXTENSION;
-use groupstore_types::{GroupId, NodeId};
+use groupstore_types::NodeId;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
@@ -122,14 +118,6 @@ impl Node {
             }
             tokio::spawn(track_index_addresses(self.controller.clone(), disk.clone()));
             directories.push((disk, identity));
-        }
-        for (disk, identity) in &directories {
-            // A disk that cannot be listed fails when its volume opens.
-            let file_ids = list_file_ids(&**disk, GROUP_FILE_EXTENSION).await.unwrap_or_default();
-            if let Some(group_id) = file_ids.last().copied().map(GroupId::from) {
-                skip_used_ids(&self.controller, identity.directory_id, group_id.incarnation)
-                    .await?;
-            }
         }
         Ok(directories)
     }

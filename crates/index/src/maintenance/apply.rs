@@ -5,13 +5,16 @@ use std::collections::btree_map::Entry;
 use std::io;
 
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_types::{Chunk, DiskId, GroupId, Location, codec};
+use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, codec};
 
 use super::query::{ChunkRow, find_chunk_row};
 use super::{
-    Command, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedFragment, Relocation, RepairState, locate_fence,
+    Command, INDEX_ID_KEY, IndexId, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedFragment, Relocation,
+    RepairState, SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, encode_unreadable_key, find_index_id,
+    locate_fence,
 };
 use crate::apply::{ApplyError, ApplyResult};
+use crate::keys::SETTINGS_KEY;
 use crate::protocol::Rejection;
 use crate::rows::Content;
 
@@ -97,6 +100,22 @@ impl LocationTracker {
                 let state = RepairState { version: version + 1, checkpoint, suspects };
                 transaction.put(REPAIR_STATE_KEY.to_vec(), &state);
             }
+            Command::SetIndexId(index_id) => {
+                if load_index_id(transaction)?.is_none() {
+                    transaction.put(INDEX_ID_KEY.to_vec(), &index_id);
+                }
+            }
+            Command::ForIndex { index_id, command } => {
+                if load_index_id(transaction)? != Some(index_id) {
+                    return Err(Rejection::Conflict.into());
+                }
+                return self.apply_command(transaction, *command);
+            }
+            Command::SetScrubRequest(true) => transaction.put(SCRUB_REQUEST_KEY.to_vec(), &()),
+            Command::SetScrubRequest(false) => transaction.delete(SCRUB_REQUEST_KEY.to_vec()),
+            Command::SetUnreadable { owners, is_unreadable } => {
+                set_unreadable(transaction, &owners, is_unreadable)?;
+            }
         }
         Ok(())
     }
@@ -140,6 +159,31 @@ impl LocationTracker {
         }
         Ok(())
     }
+}
+
+fn load_index_id(transaction: &Transaction) -> io::Result<Option<IndexId>> {
+    find_index_id(transaction.get_cached(INDEX_ID_KEY)?, || transaction.get_cached(SETTINGS_KEY))
+}
+
+fn set_unreadable(
+    transaction: &mut Transaction,
+    owners: &[ChunkOwner],
+    is_unreadable: bool,
+) -> io::Result<()> {
+    let mut row_count: u64 = transaction.get(UNREADABLE_COUNT_KEY)?.unwrap_or_default();
+    for owner in owners {
+        let key = encode_unreadable_key(owner);
+        let has_row = transaction.get::<ChunkOwner>(&key)?.is_some();
+        if is_unreadable && !has_row {
+            transaction.put(key, owner);
+            row_count += 1;
+        } else if has_row && !is_unreadable {
+            transaction.delete(key);
+            row_count = row_count.saturating_sub(1);
+        }
+    }
+    transaction.put(UNREADABLE_COUNT_KEY.to_vec(), &row_count);
+    Ok(())
 }
 
 /// Gives the fragments that do not move their `current` locations, and returns whether the

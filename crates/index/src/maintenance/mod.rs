@@ -8,12 +8,17 @@
 //! |---|---|
 //! | `f`, page index | the fences of 128 consecutive disk IDs |
 //! | `h`, elapsed time, location | the [`ReleasedFragment`]s of one log entry |
+//! | `i` | [`IndexId`] |
+//! | `l`, blob ID, chunk index | the `ChunkOwner` of a chunk that was found unreadable |
 //! | `m` | [`RepairState`] |
+//! | `ml` | the number of `l` rows |
+//! | `ms` | empty; exists while a scrub is requested |
 
 mod apply;
 mod query;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
 pub(crate) use apply::LocationTracker;
@@ -21,9 +26,39 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, ObjectKey};
 pub(crate) use query::run_query;
 use serde::{Deserialize, Serialize};
 
+use crate::rows::ShardSettings;
+
 const DISKS_PER_FENCE_PAGE: u32 = 128;
 const RELEASE_TAG: u8 = b'h';
+const INDEX_ID_KEY: &[u8] = b"i";
+const UNREADABLE_TAG: u8 = b'l';
 const REPAIR_STATE_KEY: &[u8] = b"m";
+const UNREADABLE_COUNT_KEY: &[u8] = b"ml";
+const SCRUB_REQUEST_KEY: &[u8] = b"ms";
+
+/// Tells apart the indexes that were initialized with one cluster secret. A backup keeps it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexId(pub u64);
+
+impl IndexId {
+    /// The ID of every index that was initialized in format 1 or 2, and so stores none.
+    pub const LEGACY: Self = Self(0);
+}
+
+/// Returns `None` for a shard that is not initialized.
+fn find_index_id(
+    stored_id: Option<IndexId>,
+    get_settings: impl FnOnce() -> io::Result<Option<ShardSettings>>,
+) -> io::Result<Option<IndexId>> {
+    match stored_id {
+        Some(index_id) => Ok(Some(index_id)),
+        None => Ok(get_settings()?.map(|_| IndexId::LEGACY)),
+    }
+}
+
+fn encode_unreadable_key(owner: &ChunkOwner) -> Vec<u8> {
+    [&[UNREADABLE_TAG][..], &owner.blob_id.0, &owner.chunk_index.to_be_bytes()].concat()
+}
 
 /// Returns the key of the row that holds the disk's fence, and the fence's index in that row.
 fn locate_fence(disk_id: DiskId) -> ([u8; 5], usize) {
@@ -44,6 +79,22 @@ pub enum Command {
     AddSuspects(GroupRanges),
     /// Answers `Conflict` unless [`RepairState::version`] is `expected_version`.
     SaveCheckpoint { expected_version: u64, checkpoint: Vec<u8>, taken_suspects: GroupRanges },
+    /// Takes effect only on a shard that is not initialized.
+    SetIndexId(IndexId),
+    /// Applies `command` if the shard belongs to `index_id`, and otherwise answers `Conflict`.
+    ForIndex { index_id: IndexId, command: Box<Command> },
+    /// Sets [`MaintenanceState::is_scrub_requested`].
+    SetScrubRequest(bool),
+    /// Adds the chunks to those that [`Query::ListUnreadable`] returns, or removes them.
+    SetUnreadable { owners: Vec<ChunkOwner>, is_unreadable: bool },
+}
+
+/// The response to every [`Query`]. An absent reference means nothing in another index.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer<T> {
+    /// `None` if the shard is not initialized.
+    pub index_id: Option<IndexId>,
+    pub value: T,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -55,8 +106,12 @@ pub enum Query {
     ScanChunks { cursor: Vec<u8>, filter: Option<GroupRanges> },
     /// Returns [`ReleasePage`].
     ListReleases { min_elapsed_ms: u64 },
-    /// Returns [`RepairState`].
-    GetRepairState,
+    /// Returns [`MaintenanceState`].
+    GetState,
+    /// Returns `Vec<ChunkOwner>`: a bounded number of the chunks that were found unreadable.
+    ListUnreadable { after: Option<ChunkOwner> },
+    /// Returns `Vec<Option<Chunk>>`: the current chunk of each owner.
+    FindChunks(Vec<ChunkOwner>),
 }
 
 /// A compare-and-swap of the locations in which `relocated` differs from `expected`.
@@ -131,4 +186,12 @@ pub struct RepairState {
     pub checkpoint: Vec<u8>,
     /// The groups whose verification no checkpoint has taken over yet.
     pub suspects: GroupRanges,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MaintenanceState {
+    pub repair: RepairState,
+    /// Whether an operator has requested a scrub that no checkpoint has taken over yet.
+    pub is_scrub_requested: bool,
+    pub unreadable_chunk_count: u64,
 }

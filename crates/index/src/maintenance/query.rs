@@ -5,13 +5,16 @@ use std::io;
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, GroupId, ObjectKey, codec};
+use serde::Serialize;
 
 use super::{
-    ChunkPage, GroupRanges, Query, RELEASE_TAG, REPAIR_STATE_KEY, References, ReleasePage,
-    ReleasedFragment, RepairState, locate_fence,
+    Answer, ChunkPage, GroupRanges, INDEX_ID_KEY, MaintenanceState, Query, RELEASE_TAG,
+    REPAIR_STATE_KEY, References, ReleasePage, ReleasedFragment, SCRUB_REQUEST_KEY,
+    UNREADABLE_COUNT_KEY, UNREADABLE_TAG, encode_unreadable_key, find_index_id, locate_fence,
 };
 use crate::keys::{
-    OBJECT_PREFIX_LENGTH, OBJECT_TAG, encode_blob_key, encode_chunk_key, encode_object_key,
+    OBJECT_PREFIX_LENGTH, OBJECT_TAG, SETTINGS_KEY, encode_blob_key, encode_chunk_key,
+    encode_object_key,
 };
 use crate::rows::{BlobRow, Content, ObjectRow};
 
@@ -22,28 +25,54 @@ const MAX_CHUNKS_PER_PAGE: usize = 256;
 const MAX_RELEASES_PER_PAGE: usize = 16_384;
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
-    Ok(match query {
+    match query {
         Query::FindReferences { disk_id, owners } => {
             let (key, index) = locate_fence(disk_id);
             let page: Vec<GroupId> = reader.get(&key)?.unwrap_or_default();
-            let find_chunk = |owner| {
-                let row = find_chunk_row(owner, |key| reader.get(key), |key| reader.get(key))?;
-                Ok(row.map(|row| row.chunk))
-            };
-            let chunks = owners.iter().map(find_chunk).collect::<io::Result<_>>()?;
             let fence = page.get(index).copied().unwrap_or_default();
-            codec::encode(&References { fence, chunks })
+            encode_answer(reader, References { fence, chunks: find_chunks(reader, &owners)? })
         }
+        Query::FindChunks(owners) => encode_answer(reader, find_chunks(reader, &owners)?),
         Query::ScanChunks { cursor, filter } => {
-            codec::encode(&scan_chunks(reader, &cursor, filter.as_ref())?)
+            encode_answer(reader, scan_chunks(reader, &cursor, filter.as_ref())?)
         }
         Query::ListReleases { min_elapsed_ms } => {
-            codec::encode(&list_releases(reader, min_elapsed_ms)?)
+            encode_answer(reader, list_releases(reader, min_elapsed_ms)?)
         }
-        Query::GetRepairState => {
-            codec::encode(&reader.get::<RepairState>(REPAIR_STATE_KEY)?.unwrap_or_default())
+        Query::GetState => {
+            let state = MaintenanceState {
+                repair: reader.get(REPAIR_STATE_KEY)?.unwrap_or_default(),
+                is_scrub_requested: reader.get::<()>(SCRUB_REQUEST_KEY)?.is_some(),
+                unreadable_chunk_count: reader.get(UNREADABLE_COUNT_KEY)?.unwrap_or_default(),
+            };
+            encode_answer(reader, state)
         }
-    })
+        Query::ListUnreadable { after } => encode_answer(reader, list_unreadable(reader, after)?),
+    }
+}
+
+fn encode_answer(reader: &Reader, value: impl Serialize) -> io::Result<Vec<u8>> {
+    let index_id = find_index_id(reader.get(INDEX_ID_KEY)?, || reader.get(SETTINGS_KEY))?;
+    Ok(codec::encode(&Answer { index_id, value }))
+}
+
+fn find_chunks(reader: &Reader, owners: &[ChunkOwner]) -> io::Result<Vec<Option<Chunk>>> {
+    let find_chunk = |owner| {
+        let row = find_chunk_row(owner, |key| reader.get(key), |key| reader.get(key))?;
+        Ok(row.map(|row| row.chunk))
+    };
+    owners.iter().map(find_chunk).collect()
+}
+
+fn list_unreadable(reader: &Reader, after: Option<ChunkOwner>) -> io::Result<Vec<ChunkOwner>> {
+    let mut start = after.map_or(vec![UNREADABLE_TAG], |owner| encode_unreadable_key(&owner));
+    start.push(0);
+    let mut owners = Vec::new();
+    reader.scan(&start, &[UNREADABLE_TAG + 1], &mut |_, value| {
+        owners.push(codec::decode(value)?);
+        Ok(if owners.len() < MAX_CHUNKS_PER_PAGE { ScanStep::Next } else { ScanStep::Stop })
+    })?;
+    Ok(owners)
 }
 
 /// The row that references a chunk.

@@ -7,7 +7,7 @@
 use std::io::ErrorKind;
 
 use futures::future::{join_all, try_join_all};
-use groupstore_controller::{ClusterMap, DiskState, protocol};
+use groupstore_controller::DiskState;
 use groupstore_index::maintenance::{Command, Query, References, Relocation};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
@@ -19,8 +19,8 @@ use super::reader::{BatchReader, MAX_BATCH_RECORDS};
 use super::survey::{Extent, ReclaimMethod, Survey};
 use super::table::{Job, Purpose};
 use super::{DiskWorker, rebalance};
-use crate::MaintenanceError;
-use crate::context::{Context, Result, start_deadline};
+use crate::context::{Context, start_deadline};
+use crate::error::{MaintenanceError, Result};
 use crate::pacer::Pacer;
 use crate::shard::ShardProgress;
 
@@ -138,7 +138,7 @@ impl Collection<'_> {
     }
 
     async fn pack_group(&self, survey: &Survey) -> Result {
-        self.check_hold().await?;
+        self.worker.registration.confirm(self.context).await?;
         let old_file = self.worker.volume.pack_group(self.group_id, &survey.dead_extents).await?;
         self.context.controller.rpc_client().environment().run_blocking(|| drop(old_file)).await;
         get_event_counter("packed_bytes").inc_by(survey.get_live_bytes());
@@ -146,7 +146,7 @@ impl Collection<'_> {
     }
 
     async fn delete_group(&self) -> Result {
-        self.check_hold().await?;
+        self.worker.registration.confirm(self.context).await?;
         Ok(self.worker.volume.delete_group(self.group_id).await?)
     }
 
@@ -330,21 +330,10 @@ impl Collection<'_> {
     async fn erase_extents(&self, extents: &[Extent]) -> Result {
         if !extents.is_empty() {
             let _guard = self.worker.erasure_lock.lock().await;
-            self.check_hold().await?;
+            self.worker.registration.confirm(self.context).await?;
             self.worker.volume.erase_records(self.group_id, extents).await?;
         }
         Ok(())
-    }
-
-    /// A restore sets the hold before its index answers, so this linearizable read, which follows
-    /// the verdicts, sees the hold of any restored index that gave them.
-    /// A restored controller may have a lower map version than this node, so the cache is not used.
-    async fn check_hold(&self) -> Result {
-        let query = protocol::Query::GetMap { known_version: 0 };
-        let map: Option<ClusterMap> =
-            self.context.controller.run_query(&query, start_deadline()).await?;
-        let map = map.ok_or_else(|| std::io::Error::other("the controller has no cluster map"))?;
-        map.reclamation_hold.map_or(Ok(()), |reason| Err(MaintenanceError::ReclamationHeld(reason)))
     }
 
     async fn open_reader<'a>(

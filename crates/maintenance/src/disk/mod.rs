@@ -17,13 +17,15 @@ use groupstore_controller::{DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{GroupStatus, Volume, VolumeOptions};
-use groupstore_types::{DiskId, GroupId, ShardId};
+use groupstore_types::{GroupId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
 use table::{GroupTable, Job, Purpose};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::context::{Context, MaintenanceError, Result};
+use crate::context::Context;
+use crate::error::{MaintenanceError, Result};
+use crate::registration::DiskRegistration;
 
 const TABLE_FILE_NAME: &str = "maintenance";
 const POLLS_PER_SAVE: u32 = 240;
@@ -34,6 +36,7 @@ const NEARLY_FULL_FREE_PERCENT: u64 = 10;
 pub struct DiskWorker {
     pub volume: Arc<Volume>,
     disk: Arc<dyn Disk>,
+    registration: DiskRegistration,
     max_group_bytes: u64,
     table: Mutex<GroupTable>,
     save_at: Mutex<Instant>,
@@ -52,11 +55,11 @@ pub struct DiskWorker {
 impl DiskWorker {
     pub async fn open(
         disk: Arc<dyn Disk>,
-        disk_id: DiskId,
-        incarnation: u32,
+        registration: DiskRegistration,
         options: VolumeOptions,
         unix_time_ms: u64,
     ) -> io::Result<Self> {
+        let DiskRegistration { disk_id, incarnation, .. } = registration;
         let volume = Arc::new(Volume::open(disk.clone(), disk_id, incarnation, options).await?);
         let saved_table = read_state_file(&*disk, TABLE_FILE_NAME).await.unwrap_or_else(|error| {
             tracing::warn!(%disk_id, %error, "cannot read the group table; collecting every group");
@@ -73,6 +76,7 @@ impl DiskWorker {
             restart_suspects: suspects.await,
             volume,
             disk,
+            registration,
             max_group_bytes: options.max_group_bytes,
             table: Mutex::new(table),
             save_at: Mutex::new(Instant::now()),
@@ -140,8 +144,9 @@ impl DiskWorker {
             if Instant::now() >= *self.save_at.lock() {
                 self.save_table(&context).await;
             }
-            if context.get_map().reclamation_hold.is_none() {
-                scheduler.start_jobs();
+            match &context.get_map().reclamation_hold {
+                Some(reason) => warn_rate_limited!(reason, "reclamation is on hold"),
+                None => scheduler.start_jobs(),
             }
             scheduler.wait_for_job().await;
         }

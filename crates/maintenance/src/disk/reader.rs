@@ -5,7 +5,7 @@ use std::ops::Range;
 use groupstore_storage::{GroupEntry, GroupScanner, ScannedFragment};
 
 use super::survey::{BLOCK_LENGTH, Extent};
-use crate::context::Result;
+use crate::error::Result;
 use crate::pacer::Pacer;
 
 pub const MAX_BATCH_RECORDS: usize = 4096;

@@ -6,6 +6,7 @@
 mod page;
 mod pass;
 mod releases;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use futures::future::{join, try_join, try_join_all};
 use groupstore_controller::protocol::Command as ControllerCommand;
 use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
-use groupstore_index::maintenance::{Command, GroupRanges, Query, RepairState};
+use groupstore_index::maintenance::{Command, GroupRanges, MaintenanceState, Query, RepairState};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, NodeId, ShardId, codec};
 use page::Goal;
@@ -21,44 +22,47 @@ pub use page::Urgency;
 use pass::Pass;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
+use unreadable::UnreadableChunks;
 
-use crate::context::{Context, MaintenanceIndex, Result, select_disk_ranges, start_deadline};
+use crate::MaintenanceIndex;
+use crate::context::{Context, select_disk_ranges, start_deadline};
+use crate::error::Result;
 use crate::status::list_up_storage_nodes;
-
-/// No disk has this ID. As a suspect it requests a scrub, which has a pass of its own because it
-/// can take days, and the repair of a rolled-back disk must not wait for it.
-pub const SCRUB_REQUEST: DiskId = DiskId(0);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub evacuation: Pass,
     /// Verifies the groups that were reported as suspect.
     pub verification: Pass,
+    /// Separate, because it can take days, and the repair of a rolled-back disk must not wait.
     pub scrub: Pass,
     /// The shard has no reference to these disks up to these incarnations.
     evacuated_incarnations: BTreeMap<DiskId, u32>,
     scrub_start_unix_ms: Option<u64>,
 }
 
-/// A shard's [`RepairState`], decoded.
+/// A shard's [`MaintenanceState`], decoded.
 #[derive(Default)]
 pub struct ShardProgress {
     pub checkpoint: Checkpoint,
+    pub is_scrub_requested: bool,
+    pub unreadable_chunk_count: u64,
     stored: RepairState,
 }
 
 impl ShardProgress {
     pub async fn fetch(index: &MaintenanceIndex, shard_id: ShardId) -> Result<Self> {
-        let stored: RepairState = index.run_query(shard_id, Query::GetRepairState).await?;
+        let MaintenanceState { repair: stored, is_scrub_requested, unreadable_chunk_count } =
+            index.run_query(shard_id, Query::GetState).await?;
         let checkpoint = match stored.version {
             0 => Checkpoint::default(),
             _ => codec::decode(&stored.checkpoint).map_err(std::io::Error::from)?,
         };
-        Ok(Self { checkpoint, stored })
+        Ok(Self { checkpoint, is_scrub_requested, unreadable_chunk_count, stored })
     }
 
     pub async fn fetch_all(index: &MaintenanceIndex) -> Result<Vec<Self>> {
-        try_join_all(index.0.list_shards().map(|shard_id| Self::fetch(index, shard_id))).await
+        try_join_all(index.client.list_shards().map(|shard_id| Self::fetch(index, shard_id))).await
     }
 
     /// The disks with suspect groups whose verification has not finished.
@@ -88,7 +92,12 @@ pub async fn supervise_shard(context: Arc<Context>, node_id: NodeId, shard_id: S
     };
     let mut maps = context.maps.clone();
     while maps.wait_for(is_assigned).await.is_ok() {
-        let worker = Worker { context: &context, shard_id, progress: ShardProgress::default() };
+        let worker = Worker {
+            context: &context,
+            shard_id,
+            progress: ShardProgress::default(),
+            unreadable: UnreadableChunks::new(),
+        };
         tokio::select! {
             biased;
             result = maps.wait_for(|map| !is_assigned(map)) => if result.is_err() { return },
@@ -101,6 +110,7 @@ struct Worker<'a> {
     context: &'a Context,
     shard_id: ShardId,
     progress: ShardProgress,
+    unreadable: UnreadableChunks,
 }
 
 impl Worker<'_> {
@@ -121,13 +131,15 @@ impl Worker<'_> {
     /// Loads the state, advances the passes and saves the progress. Returns whether there was work.
     async fn run_round(&mut self) -> Result<bool> {
         let (context, shard_id) = (self.context, self.shard_id);
-        let latest = ShardProgress::fetch(&context.index, shard_id).await?;
+        let mut latest = ShardProgress::fetch(&context.index, shard_id).await?;
         if latest.stored.version == self.progress.stored.version {
-            self.progress.stored = latest.stored;
-        } else {
-            self.progress = latest;
+            // The copy in memory also has the backoffs.
+            latest.checkpoint = std::mem::take(&mut self.progress.checkpoint);
         }
+        self.progress = latest;
+        self.unreadable.set_count(self.progress.unreadable_chunk_count);
         self.plan_evacuation().await?;
+        self.plan_scrub().await?;
         self.plan_verification().await?;
 
         let had_work = self.run_passes().await?;
@@ -135,6 +147,7 @@ impl Worker<'_> {
         if shard_id == ShardId(0) {
             self.report_evacuated_disks().await?;
         }
+        self.unreadable.check_next_page(context, shard_id).await?;
         Ok(had_work)
     }
 
@@ -158,11 +171,9 @@ impl Worker<'_> {
         Ok(())
     }
 
-    async fn plan_verification(&mut self) -> Result {
+    async fn plan_scrub(&mut self) -> Result {
         let (checkpoint, now_ms) = (&mut self.progress.checkpoint, self.context.get_unix_time_ms());
-        let mut suspects = self.progress.stored.suspects.clone();
-        let mut taken = GroupRanges(suspects.0.remove_entry(&SCRUB_REQUEST).into_iter().collect());
-        let is_requested = !taken.0.is_empty();
+        let is_requested = self.progress.is_scrub_requested;
         let scrub_start_ms = checkpoint.scrub_start_unix_ms.get_or_insert(now_ms);
         let is_due = u128::from(now_ms.abs_diff(*scrub_start_ms))
             >= self.context.options.scrub_period.as_millis();
@@ -173,15 +184,22 @@ impl Worker<'_> {
                 !is_requested || map.is_disk_available(disk)
             }));
         }
+        if is_requested {
+            self.save_checkpoint(GroupRanges::default()).await?;
+            self.context.index.run_command(self.shard_id, Command::SetScrubRequest(false)).await?;
+        }
+        Ok(())
+    }
+
+    async fn plan_verification(&mut self) -> Result {
+        let (checkpoint, suspects) =
+            (&mut self.progress.checkpoint, &self.progress.stored.suspects);
         if checkpoint.verification.is_between_scans() && !suspects.0.is_empty() {
             let mut ranges = suspects.clone();
             ranges.merge_ranges(checkpoint.verification.ranges.clone());
             checkpoint.verification = Pass::new(ranges);
-            taken.merge_ranges(suspects);
-        }
-        if !taken.0.is_empty() {
             // Before the scan starts, so that a suspect that is reported again during it is kept.
-            self.save_checkpoint(taken).await?;
+            self.save_checkpoint(suspects.clone()).await?;
         }
         Ok(())
     }

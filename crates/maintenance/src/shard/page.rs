@@ -11,7 +11,8 @@ use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 use serde::{Deserialize, Serialize};
 
-use crate::context::{Context, Result};
+use crate::context::Context;
+use crate::error::Result;
 use crate::rebuild::MIN_OPERATION_BYTES;
 use crate::verify::Defect;
 

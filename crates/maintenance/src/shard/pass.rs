@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::page::{Goal, PageRepair, Urgency};
-use crate::context::{Context, Result, SCAN_DELAY_PER_ROW};
+use crate::context::Context;
+use crate::error::Result;
+use crate::index::SCAN_DELAY_PER_ROW;
 
 /// The first scan of an evacuation only counts, so that progress has a total. Past this many rows
 /// the count takes too long, and it also repairs the chunks that have no spare fragment.

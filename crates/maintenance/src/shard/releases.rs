@@ -7,7 +7,8 @@ use groupstore_index::maintenance::{Command, Query, ReleasePage, ReleasedFragmen
 use groupstore_types::ShardId;
 use tokio::time::sleep;
 
-use crate::context::{Context, Result, find_up_address, start_deadline};
+use crate::context::{Context, find_up_address, start_deadline};
+use crate::error::Result;
 use crate::protocol::{DeadRecords, ReportDeadBytes};
 
 /// The record prefix and a header with a short key.

@@ -18,12 +18,12 @@ use groupstore_controller::{
     Role, ServiceOptions, initialize_cluster, select_state_machine,
 };
 use groupstore_index::IndexClient;
-use groupstore_index::maintenance::{self, References};
-use groupstore_index::protocol::{Command, Mutation, Outcome, Query};
+use groupstore_index::protocol::{Command, Mutation, Outcome};
 use groupstore_index::rows::{Content, ObjectValue, RequestIdentity};
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
 use groupstore_maintenance::{
-    MaintenanceOptions, MaintenanceStatus, fetch_status, request_pass, start_storage_node,
+    MaintenanceIndex, MaintenanceOptions, MaintenanceStatus, fetch_status, request_pass,
+    start_storage_node,
 };
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
@@ -42,6 +42,8 @@ const STEP: Duration = Duration::from_millis(1);
 const TIMEOUT: Duration = Duration::from_secs(120);
 const INDEX_ADDRESS: &str = "index";
 const MAX_STORAGE_NODE_COUNT: usize = 8;
+const INDEX_HOST_INDEX: usize = MAX_STORAGE_NODE_COUNT;
+const CLIENT_HOST_INDEX: usize = INDEX_HOST_INDEX + 1;
 
 pub fn start_deadline() -> Instant {
     Instant::now() + Duration::from_secs(5)
@@ -66,7 +68,10 @@ pub struct Hosts {
     pub options: MaintenanceOptions,
     pub disks: Vec<SimulatedDisk>,
     storage_processes: Mutex<Vec<Option<Process>>>,
-    /// Runs the index node and the client's tasks.
+    /// The errors with which storage nodes failed to start.
+    pub start_errors: Arc<Mutex<Vec<String>>>,
+    index_process: Mutex<Option<Process>>,
+    /// Runs the client's tasks.
     main_process: Mutex<Process>,
     fabric: Arc<Mutex<Fabric>>,
     system: Arc<SimulatedSystem>,
@@ -80,18 +85,45 @@ async fn serve_requests(client: Client, address: &str, router: Router) -> anyhow
     Ok(())
 }
 
+async fn run_index_node(
+    controller: ControllerClient,
+    log_disk: Arc<dyn Disk>,
+) -> anyhow::Result<()> {
+    let client = controller.rpc_client().clone();
+    let node_id = NodeId(client.environment().generate_in_range(100..1 << 48));
+    let resources = NodeResources {
+        client: client.clone(),
+        local: Peer { node_id, address: INDEX_ADDRESS.into() },
+        log_disk,
+        store: Arc::new(MemoryStore::default()),
+        select_state_machine,
+    };
+    let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
+    let mut router = Router::default();
+    consensus.add_handlers(&mut router);
+    let down_timeout = Duration::from_secs(1);
+    let options = ServiceOptions { down_timeout, repair_delay: TIMEOUT, replace_delay: TIMEOUT };
+    let descriptor = NodeDescriptor::new(Role::Index, INDEX_ADDRESS, INDEX_ADDRESS);
+    let service = ControllerService::new(controller, consensus, node_id, descriptor, options);
+    service.add_handlers(&mut router);
+    tokio::spawn(service.run());
+    serve_requests(client, INDEX_ADDRESS, router).await
+}
+
 impl Hosts {
     fn new(seed: u64, options: MaintenanceOptions) -> Self {
         let (random, mut fabric) = (Random::new(seed), Fabric::default());
         fabric.host_names =
             (0..MAX_STORAGE_NODE_COUNT).map(|index| format!("storage-{index}")).collect();
-        fabric.host_names.push(INDEX_ADDRESS.into());
+        fabric.host_names.extend([INDEX_ADDRESS.into(), "client".into()]);
         Self {
             options,
             disks: (0..MAX_STORAGE_NODE_COUNT)
                 .map(|_| SimulatedDisk::new(random.clone()))
                 .collect(),
             storage_processes: Mutex::new((0..MAX_STORAGE_NODE_COUNT).map(|_| None).collect()),
+            start_errors: Arc::default(),
+            index_process: Mutex::default(),
             main_process: Mutex::new(Process::start(std::future::pending())),
             secret: OnceLock::new(),
             shutdown_signals: Default::default(),
@@ -108,27 +140,17 @@ impl Hosts {
         ControllerClient::new(Client::new(environment, secret), &[INDEX_ADDRESS.into()])
     }
 
-    async fn start_index_node(&self, max_data_count: u8) -> anyhow::Result<()> {
-        let controller = self.create_controller_client(MAX_STORAGE_NODE_COUNT);
-        let (client, node_id) = (controller.rpc_client().clone(), NodeId(100));
-        let resources = NodeResources {
-            client: client.clone(),
-            local: Peer { node_id, address: INDEX_ADDRESS.into() },
-            log_disk: Arc::new(SimulatedDisk::new(self.system.random.clone())),
-            store: Arc::new(MemoryStore::default()),
-            select_state_machine,
-        };
-        let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
-        let mut router = Router::default();
-        consensus.add_handlers(&mut router);
-        let down_timeout = Duration::from_secs(1);
-        let options =
-            ServiceOptions { down_timeout, repair_delay: TIMEOUT, replace_delay: TIMEOUT };
-        let descriptor = NodeDescriptor::new(Role::Index, INDEX_ADDRESS, INDEX_ADDRESS);
-        let service = ControllerService::new(controller, consensus, node_id, descriptor, options);
-        service.add_handlers(&mut router);
-        tokio::spawn(service.run());
-        tokio::spawn(serve_requests(client.clone(), INDEX_ADDRESS, router));
+    /// Replaces the index node, if there is one, with an empty one, and initializes a cluster on it.
+    pub fn create_index(&self, max_data_count: u8) {
+        let controller = self.create_controller_client(INDEX_HOST_INDEX);
+        let log_disk = Arc::new(SimulatedDisk::new(self.system.random.clone()));
+        *self.index_process.lock() = None;
+        *self.index_process.lock() = Some(Process::start(run_index_node(controller, log_disk)));
+        self.run(self.initialize_cluster(max_data_count)).unwrap();
+    }
+
+    async fn initialize_cluster(&self, max_data_count: u8) -> anyhow::Result<()> {
+        let client = self.create_controller_client(CLIENT_HOST_INDEX).rpc_client().clone();
         let settings = ClusterSettings {
             region: "test".into(),
             shard_count: 2,
@@ -147,6 +169,7 @@ impl Hosts {
         let (id, name) = (index as u64 + 1, format!("storage-{index}"));
         let disks = vec![(id, Arc::new(self.disks[index].clone()) as Arc<dyn Disk>)];
         let shutdown_signal = self.shutdown_signals[index].clone();
+        let start_errors = self.start_errors.clone();
         self.storage_processes.lock()[index] = Some(Process::start(async move {
             let (node, mut router) =
                 (NodeDescriptor::new(Role::Storage, &name, &name), Router::default());
@@ -160,7 +183,10 @@ impl Hosts {
                 options,
                 &mut router,
             )
-            .await?;
+            .await;
+            let Ok(node) = node.map_err(|error| start_errors.lock().push(error.to_string())) else {
+                return std::future::pending().await;
+            };
             tokio::spawn(async move {
                 shutdown_signal.notified().await;
                 node.shut_down().await;
@@ -200,6 +226,9 @@ impl Hosts {
             Fabric::deliver_packets(&self.fabric, now);
             self.system.unix_time_ms.fetch_add(1, Ordering::Relaxed);
             self.main_process.lock().run_for(STEP);
+            if let Some(process) = &mut *self.index_process.lock() {
+                process.run_for(STEP).transpose().unwrap();
+            }
             for process in self.storage_processes.lock().iter_mut().flatten() {
                 process.run_for(STEP).transpose().unwrap();
             }
@@ -237,11 +266,11 @@ impl Cluster {
         options: MaintenanceOptions,
     ) -> Self {
         let hosts = Hosts::new(seed, options);
-        hosts.run(hosts.start_index_node(max_data_count)).unwrap();
+        hosts.create_index(max_data_count);
         (0..node_count).for_each(|index| hosts.start_node(index));
         hosts.advance_time(500);
         let (controller, index, blobs) = hosts.run(async {
-            let controller = hosts.create_controller_client(MAX_STORAGE_NODE_COUNT);
+            let controller = hosts.create_controller_client(CLIENT_HOST_INDEX);
             let map = controller.fetch_map(start_deadline()).await.unwrap();
             let index = controller.create_index_client(&map);
             let blobs =
@@ -335,13 +364,8 @@ impl Cluster {
     }
 
     pub async fn find_chunk(&self, owner: &ChunkOwner) -> Chunk {
-        let owners = vec![owner.clone()];
-        let query =
-            Query::Maintenance(maintenance::Query::FindReferences { disk_id: DiskId(1), owners });
-        let shard_id = self.index.find_shard(&owner.object);
-        let references: References =
-            self.index.run_query(shard_id, &query, start_deadline()).await.unwrap();
-        references.chunks[0].clone().expect("the chunk is referenced")
+        let index = MaintenanceIndex::for_operator(self.index.clone());
+        index.find_chunk(owner).await.unwrap().expect("the chunk is referenced")
     }
 
     pub fn run_fsck(&self) -> FsckReport {
@@ -360,21 +384,22 @@ impl Cluster {
         })));
     }
 
-    /// Whether the synced contents of any disk include the end of any of `bodies`.
-    pub fn has_remains(&self, bodies: &[Body]) -> bool {
-        let suffixes: Vec<&[u8; 8]> =
+    /// Counts the `bodies` whose ends the synced contents of `disk` include.
+    pub fn count_remains(&self, disk: &SimulatedDisk, bodies: &[Body]) -> usize {
+        let mut suffixes: rustc_hash::FxHashSet<&[u8; 8]> =
             bodies.iter().filter_map(|body| body.bytes.last_chunk()).collect();
-        let suffixes: rustc_hash::FxHashSet<_> = suffixes.into_iter().collect();
+        let (disk, mut contents) = (disk.take_snapshot(), Vec::new());
         self.hosts.run(async {
-            let mut contents = Vec::new();
-            for disk in self.hosts.disks.iter().map(SimulatedDisk::take_snapshot) {
-                for name in disk.list_files().await.unwrap() {
-                    let file = disk.open_file(&name).await.unwrap();
-                    contents.extend_from_slice(&file.read_at(0, 1 << 30).await.unwrap());
-                }
+            for name in disk.list_files().await.unwrap() {
+                let file = disk.open_file(&name).await.unwrap();
+                contents.extend_from_slice(&file.read_at(0, 1 << 30).await.unwrap());
             }
-            contents.array_windows().any(|window| suffixes.contains(window))
-        })
+        });
+        contents.array_windows::<8>().filter(|window| suffixes.remove(window)).count()
+    }
+
+    pub fn has_remains(&self, bodies: &[Body]) -> bool {
+        self.hosts.disks.iter().any(|disk| self.count_remains(disk, bodies) > 0)
     }
 
     pub fn fetch_status(&self) -> MaintenanceStatus {

@@ -2,9 +2,9 @@ use std::time::Duration;
 
 use groupstore_commit_log::Disk;
 use groupstore_controller::{DiskState, MapChange};
-use groupstore_index::maintenance::{self, Relocation, RepairState};
-use groupstore_index::protocol::{Command, Query, Receipt, Rejection};
-use groupstore_maintenance::MaintenanceOptions;
+use groupstore_index::maintenance::{self, MaintenanceState, Relocation};
+use groupstore_index::protocol::{Command, Receipt, Rejection};
+use groupstore_maintenance::{MaintenanceIndex, MaintenanceOptions};
 use groupstore_storage::ScanMode;
 use groupstore_types::ShardId;
 use tokio::time::Instant;
@@ -146,11 +146,11 @@ fn damaged_groups_of_one_disk_share_index_scans() {
     let start = cluster.hosts.run(async { Instant::now() });
     cluster.collect_all_groups();
     let duration = cluster.hosts.run(async { start.elapsed() });
-    let query = Query::Maintenance(maintenance::Query::GetRepairState);
-    let fetch_state = async { cluster.index.run_query(ShardId(0), &query, start_deadline()).await };
-    let state: RepairState = cluster.hosts.run(fetch_state).unwrap();
+    let index = MaintenanceIndex::for_operator(cluster.index.clone());
+    let fetch_state = index.run_query(ShardId(0), maintenance::Query::GetState);
+    let state: MaintenanceState = cluster.hosts.run(fetch_state).unwrap();
     // A scan saves a checkpoint at its start and at its end.
-    let scan_count = state.version / 2;
+    let scan_count = state.repair.version / 2;
     assert!(
         scan_count <= GROUP_COUNT / 2 && duration < poll_interval * GROUP_COUNT as u32,
         "scan_count={scan_count} duration={duration:?}"

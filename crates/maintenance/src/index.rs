@@ -1,0 +1,108 @@
+//! The maintenance commands and queries of the shards.
+//!
+//! Invariant: a storage node uses no answer of a shard, and changes no shard, that does not belong
+//! to the index in which its directories are registered.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use groupstore_index::maintenance::{Answer, ChunkPage, Command, GroupRanges, IndexId, Query};
+use groupstore_index::{IndexClient, protocol};
+use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, ShardId};
+use serde::de::DeserializeOwned;
+use tokio::time::sleep;
+
+use crate::context::start_deadline;
+use crate::error::{MaintenanceError, Result};
+
+/// Limits a scan to 200,000 rows a second, about a tenth of a core on the shard's leader.
+pub const SCAN_DELAY_PER_ROW: Duration = Duration::from_micros(5);
+
+pub struct MaintenanceIndex {
+    pub client: IndexClient,
+    /// `None` in a command-line client, which has no directory and frees nothing.
+    pub expected_id: Option<IndexId>,
+}
+
+impl MaintenanceIndex {
+    /// Accepts any initialized shard.
+    pub fn for_operator(client: IndexClient) -> Self {
+        Self { client, expected_id: None }
+    }
+
+    pub async fn run_command(&self, shard_id: ShardId, command: Command) -> Result {
+        let command = protocol::Command::Maintenance(match self.expected_id {
+            Some(index_id) => Command::ForIndex { index_id, command: command.into() },
+            None => command,
+        });
+        self.client.run_command(shard_id, &command, start_deadline()).await??;
+        Ok(())
+    }
+
+    pub async fn broadcast_command(&self, command: Command) -> Result {
+        let run_on_shard = |shard_id| self.run_command(shard_id, command.clone());
+        try_join_all(self.client.list_shards().map(run_on_shard)).await.map(drop)
+    }
+
+    pub async fn run_query<R: DeserializeOwned>(
+        &self,
+        shard_id: ShardId,
+        query: Query,
+    ) -> Result<R> {
+        let query = protocol::Query::Maintenance(query);
+        let Answer { index_id, value } =
+            self.client.run_query(shard_id, &query, start_deadline()).await?;
+        match index_id {
+            Some(id) if self.expected_id.is_none_or(|expected_id| id == expected_id) => Ok(value),
+            _ => Err(MaintenanceError::ForeignShard(shard_id)),
+        }
+    }
+
+    pub async fn scan_page(
+        &self,
+        shard_id: ShardId,
+        cursor: Vec<u8>,
+        filter: Option<GroupRanges>,
+    ) -> Result<ChunkPage> {
+        let page: ChunkPage =
+            self.run_query(shard_id, Query::ScanChunks { cursor, filter }).await?;
+        sleep(SCAN_DELAY_PER_ROW * page.visited_row_count as u32).await;
+        Ok(page)
+    }
+
+    pub async fn find_chunk(&self, owner: &ChunkOwner) -> Result<Option<Chunk>> {
+        let query = Query::FindChunks(vec![owner.clone()]);
+        let mut chunks: Vec<Option<Chunk>> =
+            self.run_query(self.client.find_shard(&owner.object), query).await?;
+        Ok(chunks.pop().flatten())
+    }
+
+    pub fn group_by_shard<T>(
+        &self,
+        items: Vec<T>,
+        get_owner: impl Fn(&T) -> &ChunkOwner,
+    ) -> BTreeMap<ShardId, Vec<T>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for item in items {
+            shards.entry(self.client.find_shard(&get_owner(&item).object)).or_default().push(item);
+        }
+        shards
+    }
+
+    /// Fences `groups`, and then has every shard verify and repair its references into them.
+    pub async fn report_suspects(&self, disk_id: DiskId, groups: Range<GroupId>) -> Result {
+        self.broadcast_command(Command::RaiseFence { disk_id, min_group_id: groups.end }).await?;
+        self.broadcast_command(Command::AddSuspects(GroupRanges([(disk_id, groups)].into()))).await
+    }
+
+    /// Adds `owners` to the chunks that `status` reports as unreadable, or removes them.
+    pub async fn set_unreadable(&self, owners: Vec<ChunkOwner>, is_unreadable: bool) -> Result {
+        let shards = self.group_by_shard(owners, |owner| owner);
+        let commands = shards.into_iter().map(|(shard_id, owners)| {
+            self.run_command(shard_id, Command::SetUnreadable { owners, is_unreadable })
+        });
+        try_join_all(commands).await.map(drop)
+    }
+}

@@ -1,0 +1,69 @@
+//! What is unknown or lost is never reported as good.
+
+use groupstore_commit_log::Disk;
+use groupstore_simulation::disk::SimulatedDisk;
+use groupstore_storage::ScanMode;
+
+use crate::harness::Cluster;
+
+fn truncate_groups(cluster: &Cluster, disks: &[SimulatedDisk]) {
+    cluster.hosts.run(async {
+        for disk in disks {
+            for name in disk.list_files().await.unwrap() {
+                if name.ends_with(".group") {
+                    disk.open_file(&name).await.unwrap().set_length(0).await.unwrap();
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn unreadable_chunks_are_reported_until_they_are_deleted_or_readable() {
+    for is_found_by_fsck in [true, false] {
+        let mut cluster = Cluster::start_replicated(1, 3);
+        let bodies = cluster.put_objects(10, 1000);
+        cluster.collect_all_groups();
+        let snapshot = cluster.hosts.disks[0].take_snapshot();
+        truncate_groups(&cluster, &cluster.hosts.disks[..3]);
+        match is_found_by_fsck {
+            true => assert_eq!(cluster.run_fsck().unreadable_chunk_count, 10),
+            false => cluster.request_pass(ScanMode::Payloads),
+        }
+        cluster.wait_until(|| cluster.fetch_status().unreadable_chunk_count == 10);
+        let problems = cluster.fetch_status().list_problems(&cluster.fetch_map());
+        assert!(problems[0].fails_requests && problems[0].description.starts_with("10 object"));
+
+        // Nodes that do not answer are no evidence that the chunks are readable.
+        (0..2).for_each(|index| cluster.hosts.cut_power(index));
+        cluster.hosts.advance_time(3000);
+        cluster.delete_objects(&bodies[..4]);
+        cluster.wait_until(|| cluster.fetch_status().unreadable_chunk_count <= 6);
+        cluster.hosts.advance_time(3000);
+        assert_eq!(cluster.fetch_status().unreadable_chunk_count, 6);
+
+        cluster.hosts.disks[0] = snapshot;
+        (0..2).for_each(|index| cluster.hosts.start_node(index));
+        cluster.wait_until(|| cluster.fetch_status().unreadable_chunk_count == 0);
+    }
+}
+
+#[test]
+fn silent_or_unverified_node_counts_as_failed() {
+    let cluster = Cluster::start_replicated(2, 4);
+    cluster.put_objects(10, 1000);
+    let (map, disk_id) = (cluster.fetch_map(), cluster.find_disk_id(0));
+    assert_eq!(cluster.fetch_status().count_tolerated_failures(&map), 2);
+
+    cluster.hosts.cut_power(0);
+    let status = cluster.fetch_status();
+    assert_eq!(status.silent_disks, [disk_id].into());
+    assert_eq!(status.count_tolerated_failures(&map), 1);
+    assert!(status.list_problems(&map)[0].description.contains("on storage-0"));
+
+    cluster.hosts.start_node(0);
+    cluster.wait_until(|| cluster.fetch_status().disks.len() == 4);
+    assert_eq!(cluster.fetch_status().count_tolerated_failures(&map), 1);
+    cluster.wait_until(|| cluster.fetch_status().count_tolerated_failures(&map) == 2);
+    assert!(cluster.fetch_status().list_problems(&map).is_empty());
+}
