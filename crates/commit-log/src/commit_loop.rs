@@ -2,15 +2,19 @@
 //!
 //! Invariant: an append succeeds only after a successful sync that started after its write
 //! finished, in a file whose directory entry is synced. A failed write or sync fails every append
-//! beyond the last successful sync and retires the file; neither is retried. The next batch is
-//! written while a sync runs, so there is no batch timer, and no lock is held across I/O.
+//! beyond the last successful sync and retires the file; neither is retried. The exception is a
+//! write that finds the disk full, which is undone and fails only its own appends. The next batch
+//! is written while a sync runs, so there is no batch timer, and no lock is held across I/O.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use groupstore_runtime::metrics::{self, Histogram, IntCounter};
+use groupstore_runtime::warn_rate_limited;
+use rustix::io::Errno;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -27,29 +31,37 @@ const OVERLAPPED_WRITE_BYTES: usize = 256 << 10;
 const MAX_FOREGROUND_BYTES_PER_WRITE: usize = 4 << 20;
 /// Bounds the latency that background appends add to one batch.
 const MAX_BACKGROUND_BYTES_PER_BATCH: usize = 2 << 20;
+/// After an error that the next attempt would likely repeat, appends fail for this long without I/O.
+const BACKOFF_DURATION: Duration = Duration::from_secs(1);
 
 struct OpenFile {
     file: Arc<dyn DiskFile>,
     file_id: u64,
     written_length: u64,
     synced_length: u64,
+    /// From a write that was undone. Nothing more is written until after a backoff.
+    space_error: Option<io::Error>,
 }
 
 struct Metrics {
     queue_delay: Histogram,
     write_latency: Histogram,
-    sync_latency: Histogram,
+    /// Of this kind of log, and of this disk.
+    sync_latencies: [Histogram; 2],
     records_per_sync: Histogram,
     sync_count: IntCounter,
     written_bytes: IntCounter,
 }
 
 impl Metrics {
-    fn new(prefix: &str) -> Self {
+    fn new(prefix: &str, disk_name: &str) -> Self {
         Self {
             queue_delay: metrics::get_stage_histogram(&format!("{prefix}_queue")),
             write_latency: metrics::get_stage_histogram(&format!("{prefix}_write")),
-            sync_latency: metrics::get_stage_histogram(&format!("{prefix}_sync")),
+            sync_latencies: [
+                metrics::get_stage_histogram(&format!("{prefix}_sync")),
+                metrics::get_disk_sync_histogram(disk_name),
+            ],
             records_per_sync: metrics::get_batch_histogram(&format!("{prefix}_records_per_sync")),
             sync_count: metrics::get_event_counter(&format!("{prefix}_sync")),
             written_bytes: metrics::get_event_counter(&format!("{prefix}_written_bytes")),
@@ -71,6 +83,12 @@ pub struct CommitLoop {
     seal_requests: Vec<oneshot::Sender<()>>,
 }
 
+/// Whether the node lacks space or descriptors, which says nothing about the disk's health.
+fn is_resource_error(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
 fn complete_batch(batch: Vec<(Completion, Position)>, result: &io::Result<()>) {
     let result = result.as_ref().map_err(AppendError::from);
     for (completion, position) in batch {
@@ -82,8 +100,8 @@ impl CommitLoop {
     /// Creates the first file and spawns the task.
     pub async fn start(disk: Arc<dyn Disk>, shared: Arc<Shared>) -> io::Result<()> {
         let mut task = Self {
+            metrics: Metrics::new(shared.options.extension, disk.get_name()),
             disk,
-            metrics: Metrics::new(shared.options.extension),
             next_file: None,
             batch: Vec::new(),
             batch_budget_bytes: shared.options.max_batch_bytes,
@@ -99,28 +117,38 @@ impl CommitLoop {
         let mut file_id = first_file.file_id;
         let mut file = Ok(first_file);
         loop {
+            let was_created = file.is_ok();
             let result = match file {
                 Ok(file) => self.fill_file(file).await,
                 Err(error) => {
-                    self.fail_next_appends(&error).await;
+                    self.fail_queued_requests(&error);
                     Err(error)
                 }
             };
             if let Err(error) = &result {
                 tracing::error!(file_id, %error, "a write or sync failed; the file is retired");
-                if error.kind() != io::ErrorKind::StorageFull {
+                if !is_resource_error(error) {
                     self.shared.consecutive_failure_count.fetch_add(1, Ordering::Relaxed);
                 }
                 complete_batch(self.take_batch(), &result);
                 if self.shared.options.stop_after_failure {
                     loop {
-                        self.fail_next_appends(error).await;
+                        self.shared.queue.wait_for_work(0).await;
+                        self.fail_queued_requests(error);
                     }
                 }
             }
             file_id += 1;
             self.shared.min_open_file_id.store(file_id, Ordering::Release);
             self.seal_requests.clear();
+            if let Err(error) = result
+                && (is_resource_error(&error) || self.shared.has_failed())
+            {
+                self.back_off(&error).await;
+            }
+            if !was_created {
+                self.shared.queue.wait_for_work(0).await;
+            }
             file = async { self.start_file_creation(file_id).await? }.await;
         }
     }
@@ -142,6 +170,11 @@ impl CommitLoop {
                 self.write_appends(&mut open, appends).await?;
             }
             self.sync_batch(&mut open).await?;
+            if self.batch.is_empty()
+                && let Some(error) = open.space_error.take()
+            {
+                self.back_off(&error).await;
+            }
             if open.written_length >= self.shared.options.max_file_bytes / 2 {
                 self.next_file = Some(self.start_file_creation(open.file_id + 1));
             }
@@ -149,7 +182,9 @@ impl CommitLoop {
     }
 
     fn accepts_writes(&self, open: &OpenFile) -> bool {
-        open.written_length < self.shared.options.max_file_bytes && self.seal_requests.is_empty()
+        open.written_length < self.shared.options.max_file_bytes
+            && self.seal_requests.is_empty()
+            && open.space_error.is_none()
     }
 
     /// Syncs and completes the current batch, and meanwhile writes the next one.
@@ -161,12 +196,13 @@ impl CommitLoop {
         self.metrics.records_per_sync.observe(batch.len() as f64);
         self.metrics.sync_count.inc();
         let (file, end_offset) = (open.file.clone(), open.written_length);
-        let (sync_latency, shared) = (self.metrics.sync_latency.clone(), self.shared.clone());
+        let (sync_latencies, shared) = (self.metrics.sync_latencies.clone(), self.shared.clone());
         let (sync_guard, mut sync_ended) = oneshot::channel::<()>();
         let sync = async move {
             let start = Instant::now();
             let result = file.sync_data().await;
-            sync_latency.observe(start.elapsed().as_secs_f64());
+            let seconds = start.elapsed().as_secs_f64();
+            sync_latencies.iter().for_each(|histogram| histogram.observe(seconds));
             match shared.is_stopped.load(Ordering::SeqCst) {
                 true => complete_batch(batch, &Err(io::Error::other("the node is shutting down"))),
                 false => complete_batch(batch, &result),
@@ -211,9 +247,24 @@ impl CommitLoop {
         appends
     }
 
-    async fn fail_next_appends(&mut self, error: &io::Error) {
-        self.shared.queue.wait_for_work(0).await;
+    fn fail_queued_requests(&mut self, error: &io::Error) {
         self.seal_requests = self.shared.queue.take_seal_requests();
+        self.fail_queued_appends(error);
+    }
+
+    /// Fails every append until the backoff ends, or until a caller waits for the file's seal.
+    async fn back_off(&mut self, error: &io::Error) {
+        let end = Instant::now() + BACKOFF_DURATION;
+        while self.seal_requests.is_empty()
+            && Instant::now() < end
+            && tokio::time::timeout_at(end, self.shared.queue.wait_for_work(0)).await.is_ok()
+            && !self.shared.queue.has_seal_requests()
+        {
+            self.fail_queued_appends(error);
+        }
+    }
+
+    fn fail_queued_appends(&mut self, error: &io::Error) {
         for append in self.take_appends(usize::MAX) {
             (append.completion)(Err(error.into()));
         }
@@ -256,7 +307,21 @@ impl CommitLoop {
         if end_offset > position.offset {
             segments.push(Bytes::from(vec![0; (end_offset - position.offset) as usize]));
         }
-        open.file.write_at(open.written_length, segments).await?;
+        if let Err(error) = open.file.write_at(open.written_length, segments).await {
+            // A gapless log must not go on without these records.
+            if self.shared.options.stop_after_failure
+                || !is_resource_error(&error)
+                || open.file.set_length(open.written_length).await.is_err()
+            {
+                return Err(error);
+            }
+            warn_rate_limited!(%error, "the disk is full; refusing appends");
+            for (completion, _) in self.batch.drain(previous_count..) {
+                completion(Err((&error).into()));
+            }
+            open.space_error = Some(error);
+            return Ok(());
+        }
         self.metrics.write_latency.observe(start.elapsed().as_secs_f64());
         self.metrics.written_bytes.inc_by(end_offset - open.written_length);
         open.written_length = end_offset;
@@ -273,7 +338,13 @@ impl CommitLoop {
                     false => disk.create_direct_file(&name).await?,
                 };
                 disk.sync_directory().await?;
-                Ok(OpenFile { file, file_id, written_length: 0, synced_length: 0 })
+                Ok(OpenFile {
+                    file,
+                    file_id,
+                    written_length: 0,
+                    synced_length: 0,
+                    space_error: None,
+                })
             })
         })
     }

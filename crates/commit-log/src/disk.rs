@@ -9,11 +9,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use groupstore_runtime::FileRange;
 use groupstore_types::{codec, compute_crc};
+use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Starts each state file, and covers its whole directory. Every earlier version is a subset.
 pub const FORMAT_VERSION: u8 = 2;
+/// The unit in which file systems allocate space and cache it.
+pub const BLOCK_LENGTH: u64 = 4096;
+const MAX_READ_ATTEMPTS: usize = 4;
 
 #[derive(Debug, Clone, Copy)]
 pub struct DiskSpace {
@@ -24,6 +28,11 @@ pub struct DiskSpace {
 /// Creations, renames and removals are durable only after [`Disk::sync_directory`].
 #[async_trait]
 pub trait Disk: Send + Sync {
+    /// Identifies the disk in metrics and reports.
+    fn get_name(&self) -> &str {
+        ""
+    }
+
     /// Fails if `name` exists.
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
 
@@ -86,6 +95,29 @@ pub trait DiskFile: Send + Sync {
     fn get_write_alignment(&self) -> usize {
         1
     }
+}
+
+/// Whether the device or the file system could not return the stored bytes, as opposed to a lack
+/// of memory or descriptors, a timeout or a missing file.
+pub fn is_media_error(error: &io::Error) -> bool {
+    // File systems report a failed checksum of their own as `EBADMSG` or `EUCLEAN`.
+    let media_errors = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
+    Errno::from_io_error(error).is_some_and(|errno| media_errors.contains(&errno))
+}
+
+/// Like [`DiskFile::read_at`], but a media error that it returns is persistent.
+pub async fn read_with_retries(
+    file: &dyn DiskFile,
+    offset: u64,
+    length: usize,
+) -> io::Result<Bytes> {
+    for _ in 1..MAX_READ_ATTEMPTS {
+        match file.read_at(offset, length).await {
+            Err(error) if is_media_error(&error) => {}
+            result => return result,
+        }
+    }
+    file.read_at(offset, length).await
 }
 
 /// Atomically and durably replaces the small file `name`: format version, `value`, CRC.

@@ -2,11 +2,13 @@
 //!
 //! Storage nodes keep their group files with it, and index nodes their Raft log.
 
+mod blocking;
 mod commit_loop;
 mod direct_io;
 mod disk;
 mod format;
 mod local_disk;
+mod monitor;
 mod page_cache;
 mod queue;
 mod reader;
@@ -14,13 +16,17 @@ mod sparse;
 mod sync_latency;
 mod writer;
 
-pub use disk::{Disk, DiskFile, DiskSpace, FORMAT_VERSION, read_state_file, write_state_file};
+pub use disk::{
+    BLOCK_LENGTH, Disk, DiskFile, DiskSpace, FORMAT_VERSION, is_media_error, read_state_file,
+    read_with_retries, write_state_file,
+};
 pub use format::{Record, format_file_name};
 pub use local_disk::LocalDisk;
+pub use monitor::{DEFAULT_IO_TIMEOUT, MonitoredDisk};
 pub use queue::Priority;
 pub use reader::{
-    CachedRecord, ReadError, ScanEnd, Scanner, StoredRecord, find_cached_record, list_file_ids,
-    read_record,
+    CachedRecord, ReadError, RecordRange, ScanEnd, Scanner, StoredRecord, find_cached_record,
+    list_file_ids, read_record, read_record_range,
 };
 pub use sparse::{ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records};
 pub use sync_latency::{DelayedDisk, SyncLatency};

@@ -13,9 +13,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use groupstore_runtime::FileRange;
 use rustix::buffer::spare_capacity;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, pread, preadv2, pwritev};
 
+use crate::blocking::DiskThreads;
 use crate::direct_io::DirectWriter;
 use crate::page_cache::is_range_cached;
 use crate::{Disk, DiskFile, DiskSpace};
@@ -27,23 +28,40 @@ const MAX_INLINE_WRITE_LENGTH: usize = 4 << 20;
 pub struct LocalDisk {
     is_in_memory: bool,
     path: PathBuf,
+    name: String,
     /// Holds the exclusive lock on the directory.
     directory: Arc<File>,
+    threads: Arc<DiskThreads>,
 }
 
 struct LocalFile {
     /// tmpfs refuses `RWF_NOWAIT`, but its reads and writes wait for no device.
     is_in_memory: bool,
-    file: Arc<File>,
+    file: Option<Arc<File>>,
+    threads: Arc<DiskThreads>,
     direct_writer: Option<Arc<DirectWriter>>,
     /// An unreadable page stays in the page cache, where it looks like any other.
     has_failed_read: AtomicBool,
 }
 
-async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+/// Closing the last descriptor of a removed file frees its blocks, which waits for the device.
+impl Drop for LocalFile {
+    fn drop(&mut self) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            let (file, frees) = (self.file.take(), self.threads.frees.clone());
+            let close = move || {
+                drop(file);
+                Ok(())
+            };
+            runtime.spawn(async move { frees.run(close).await });
+        }
+    }
+}
+
+impl LocalFile {
+    fn file(&self) -> &Arc<File> {
+        self.file.as_ref().expect("only `drop` takes the file")
+    }
 }
 
 fn write_vectored(file: &File, mut offset: u64, segments: &[Bytes]) -> io::Result<()> {
@@ -83,16 +101,31 @@ impl LocalDisk {
             TryLockError::Error(error) => error,
         })?;
         let is_in_memory = rustix::fs::fstatfs(&directory)?.f_type == TMPFS_MAGIC;
-        Ok(Self { is_in_memory, path, directory: Arc::new(directory) })
+        let name = path.display().to_string();
+        Ok(Self {
+            is_in_memory,
+            path,
+            name,
+            directory: Arc::new(directory),
+            threads: Arc::default(),
+        })
     }
 
     async fn open_with(&self, name: &str, create: bool) -> io::Result<LocalFile> {
         let path = self.path.join(name);
-        let open = move || File::options().read(true).write(true).create_new(create).open(path);
-        let file = Arc::new(run_blocking(open).await?);
+        let open = move || {
+            let file = File::options().read(true).write(true).create_new(create).open(path)?;
+            // Readers choose their own lengths. Read-ahead would also let a read of cached bytes
+            // start I/O, and so block the network thread.
+            fadvise(&file, 0, None, Advice::Random)?;
+            Ok(file)
+        };
+        let limit = if create { &self.threads.writes } else { &self.threads.reads };
+        let file = Some(Arc::new(limit.run(open).await?));
         Ok(LocalFile {
             is_in_memory: self.is_in_memory,
             file,
+            threads: self.threads.clone(),
             direct_writer: None,
             has_failed_read: false.into(),
         })
@@ -101,13 +134,17 @@ impl LocalDisk {
 
 #[async_trait]
 impl Disk for LocalDisk {
+    fn get_name(&self) -> &str {
+        &self.name
+    }
+
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         Ok(Arc::new(self.open_with(name, true).await?))
     }
 
     async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut created = self.open_with(name, true).await?;
-        created.direct_writer = DirectWriter::enable(&created.file)?.map(Arc::new);
+        created.direct_writer = DirectWriter::enable(created.file())?.map(Arc::new);
         Ok(Arc::new(created))
     }
 
@@ -117,32 +154,34 @@ impl Disk for LocalDisk {
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let (old_path, new_path) = (self.path.join(old_name), self.path.join(new_name));
-        run_blocking(move || fs::rename(old_path, new_path)).await
+        self.threads.writes.run(move || fs::rename(old_path, new_path)).await
     }
 
     async fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        run_blocking(move || fs::remove_file(path)).await
+        self.threads.frees.run(move || fs::remove_file(path)).await
     }
 
     async fn list_files(&self) -> io::Result<Vec<String>> {
         let path = self.path.clone();
-        run_blocking(move || {
-            fs::read_dir(path)?
-                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-                .collect()
-        })
-        .await
+        self.threads
+            .reads
+            .run(move || {
+                fs::read_dir(path)?
+                    .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                    .collect()
+            })
+            .await
     }
 
     async fn sync_directory(&self) -> io::Result<()> {
         let directory = self.directory.clone();
-        run_blocking(move || directory.sync_all()).await
+        self.threads.writes.run(move || directory.sync_all()).await
     }
 
     async fn get_space(&self) -> io::Result<DiskSpace> {
         let directory = self.directory.clone();
-        let status = run_blocking(move || Ok(rustix::fs::fstatvfs(&directory)?)).await?;
+        let status = self.threads.reads.run(move || Ok(rustix::fs::fstatvfs(&directory)?)).await?;
         Ok(DiskSpace {
             total_bytes: status.f_blocks * status.f_frsize,
             available_bytes: status.f_bavail * status.f_frsize,
@@ -153,14 +192,18 @@ impl Disk for LocalDisk {
 #[async_trait]
 impl DiskFile for LocalFile {
     async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
-        let (file, direct_writer) = (self.file.clone(), self.direct_writer.clone());
+        let (file, direct_writer) = (self.file().clone(), self.direct_writer.clone());
         // The bytes of a short write are still in this core's cache, so this thread copies them,
         // and another thread only waits for the device.
         if segments.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_LENGTH {
             if let Some(writer) = direct_writer {
                 let bytes = writer.copy_segments(&segments);
                 drop(segments);
-                return run_blocking(move || writer.write_at(&file, offset, bytes)).await;
+                return self
+                    .threads
+                    .writes
+                    .run(move || writer.write_at(&file, offset, bytes))
+                    .await;
             } else if self.is_in_memory {
                 return write_vectored(&file, offset, &segments);
             }
@@ -173,7 +216,7 @@ impl DiskFile for LocalFile {
             // Freeing the segments is cheaper on the thread that allocated them.
             Ok(segments)
         };
-        run_blocking(write).await.map(drop)
+        self.threads.writes.run(write).await.map(drop)
     }
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
@@ -181,32 +224,34 @@ impl DiskFile for LocalFile {
         // Two thread wakeups cost more than copying a short range that is in memory.
         if length <= MAX_INLINE_READ_LENGTH {
             if self.is_in_memory {
-                return read_remainder(&self.file, offset, buffer);
+                return read_remainder(self.file(), offset, buffer);
             }
-            buffer.resize(length, 0);
-            let cached_length = self.read_cached(offset, &mut buffer);
-            buffer.truncate(cached_length);
+            if length > 0 && is_range_cached(self.file(), offset, length as u64) {
+                buffer.resize(length, 0);
+                let cached_length = self.read_cached(offset, &mut buffer);
+                buffer.truncate(cached_length);
+            }
             if buffer.len() == length {
                 return Ok(buffer.into());
             }
         }
-        let file = self.file.clone();
-        let result = run_blocking(move || read_remainder(&file, offset, buffer)).await;
+        let file = self.file().clone();
+        let result = self.threads.reads.run(move || read_remainder(&file, offset, buffer)).await;
         result.inspect_err(|_| self.has_failed_read.store(true, Ordering::Relaxed))
     }
 
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> usize {
         let flags =
             if self.is_in_memory { ReadWriteFlags::empty() } else { ReadWriteFlags::NOWAIT };
-        preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, flags).unwrap_or(0)
+        preadv2(self.file(), &mut [IoSliceMut::new(buffer)], offset, flags).unwrap_or(0)
     }
 
     fn find_cached_range(&self, offset: u64, length: usize) -> Option<FileRange> {
         let last_offset = offset.checked_add(length.checked_sub(1)? as u64)?;
         let is_cached = !self.has_failed_read.load(Ordering::Relaxed)
-            && is_range_cached(&self.file, offset, length as u64)
+            && is_range_cached(self.file(), offset, length as u64)
             && self.read_cached(last_offset, &mut [0]) == 1;
-        is_cached.then(|| FileRange { file: self.file.clone(), offset, length })
+        is_cached.then(|| FileRange { file: self.file().clone(), offset, length })
     }
 
     async fn sync_data(&self) -> io::Result<()> {
@@ -214,36 +259,36 @@ impl DiskFile for LocalFile {
     }
 
     async fn sync_data_after(&self, delay: Duration) -> io::Result<()> {
-        let file = self.file.clone();
+        let file = self.file().clone();
         // Like a slow device, this blocks one thread once. Tokio's timer would add up to 2 ms.
         let sync = move || {
             std::thread::sleep(delay);
             file.sync_data()
         };
-        run_blocking(sync).await
+        self.threads.writes.run(sync).await
     }
 
     async fn get_length(&self) -> io::Result<u64> {
-        let file = self.file.clone();
-        run_blocking(move || Ok(file.metadata()?.len())).await
+        let file = self.file().clone();
+        self.threads.reads.run(move || Ok(file.metadata()?.len())).await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
-        let file = self.file.clone();
-        run_blocking(move || file.set_len(length)).await
+        let file = self.file().clone();
+        self.threads.writes.run(move || file.set_len(length)).await
     }
 
     async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
-        let file = self.file.clone();
+        let file = self.file().clone();
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         let punch =
             move |range: Range<u64>| fallocate(&file, mode, range.start, range.end - range.start);
-        run_blocking(move || Ok(ranges.into_iter().try_for_each(punch)?)).await
+        self.threads.frees.run(move || Ok(ranges.into_iter().try_for_each(punch)?)).await
     }
 
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
-        let file = self.file.clone();
-        run_blocking(move || Ok(file.metadata()?.blocks() * 512)).await
+        let file = self.file().clone();
+        self.threads.reads.run(move || Ok(file.metadata()?.blocks() * 512)).await
     }
 
     fn get_write_alignment(&self) -> usize {

@@ -85,6 +85,10 @@ impl AppendQueue {
         self.update_and_wake(|state| state.seal_requests.push(request));
     }
 
+    pub fn has_seal_requests(&self) -> bool {
+        !self.0.lock().seal_requests.is_empty()
+    }
+
     pub fn take_seal_requests(&self) -> Vec<oneshot::Sender<()>> {
         std::mem::take(&mut self.0.lock().seal_requests)
     }

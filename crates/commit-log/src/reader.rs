@@ -1,15 +1,16 @@
 //! Reads records: one by its offset, or a whole file in order.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use groupstore_runtime::FileRange;
 
 use crate::format::{MARKER_LENGTH, Marker, RECORD_PREFIX_LENGTH, RecordPrefix};
-use crate::{Disk, DiskFile, Position};
+use crate::{Disk, DiskFile, Position, is_media_error, read_with_retries};
 
-pub const SCAN_WINDOW_LENGTH: usize = 4 << 20;
+pub const SCAN_WINDOW_LENGTH: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -47,6 +48,38 @@ pub async fn read_record(
     length_hint: usize,
 ) -> Result<StoredRecord, ReadError> {
     Window::new(offset, length_hint).take_record(file).await
+}
+
+/// Part of a record whose head was verified.
+pub struct RecordRange {
+    pub header: Bytes,
+    pub payload_length: usize,
+    pub payload_crc: u32,
+    /// Not verified.
+    pub bytes: Bytes,
+}
+
+/// Reads the part of `range` that lies within the payload of the record at `offset`.
+pub async fn read_record_range(
+    file: &dyn DiskFile,
+    offset: u64,
+    range: Range<usize>,
+) -> Result<RecordRange, ReadError> {
+    // Reading across a short gap costs less than a second read.
+    const MAX_SKIPPED_LENGTH: usize = 32 << 10;
+    let payload_read_length = if range.start <= MAX_SKIPPED_LENGTH { range.end } else { 0 };
+    let mut window = Window::new(offset, crate::BLOCK_LENGTH as usize + payload_read_length);
+    let prefix = window.peek_head(file).await?;
+    let header = window.bytes.slice(RECORD_PREFIX_LENGTH..prefix.head_length);
+    let payload_length = prefix.record_length - prefix.head_length;
+    let length = range.end.min(payload_length).saturating_sub(range.start);
+    window.advance(prefix.head_length + range.start);
+    window.fill(file, length).await?;
+    if window.bytes.len() < length {
+        return Err(ReadError::Corrupt { offset });
+    }
+    let bytes = window.bytes.slice(..length);
+    Ok(RecordRange { header, payload_length, payload_crc: prefix.payload_crc, bytes })
 }
 
 /// A record whose head was verified, and whose unverified payload is in the page cache.
@@ -93,7 +126,14 @@ impl Window {
 
     pub async fn fill(&mut self, file: &dyn DiskFile, length: usize) -> io::Result<()> {
         if self.bytes.len() < length {
-            self.bytes = file.read_at(self.offset, length.max(self.read_length)).await?;
+            self.bytes = match file.read_at(self.offset, length.max(self.read_length)).await {
+                // The error may be transient, or concern only the bytes that were read ahead.
+                Err(error) if is_media_error(&error) => {
+                    self.read_length /= 8;
+                    read_with_retries(file, self.offset, length).await?
+                }
+                result => result?,
+            };
         }
         Ok(())
     }

@@ -10,11 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::DiskFile;
 use crate::format::{RECORD_PREFIX_LENGTH, RECORD_TAG, RecordPrefix};
 use crate::reader::{ReadError, SCAN_WINDOW_LENGTH, Window};
+use crate::{BLOCK_LENGTH, DiskFile, is_media_error};
 
-const BLOCK_LENGTH: u64 = 4096;
 /// After a record of this length, a scan of heads reads only the next head instead of a window.
 const MIN_SKIPPED_RECORD_LENGTH: usize = 32 << 10;
 const HEAD_WINDOW_LENGTH: usize = 256 << 10;
@@ -140,7 +139,7 @@ pub async fn erase_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> i
             Ok(record) if record.payload_length > 0 => {
                 holes.push(extent.end - record.payload_length as u64..extent.end);
             }
-            Err(ReadError::Io(error)) => return Err(error),
+            Err(ReadError::Io(error)) if !is_media_error(&error) => return Err(error),
             _ => {}
         }
     }
@@ -166,6 +165,9 @@ pub async fn erase_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> i
 
 /// Returns `limit` if there are only zeros between it and `offset`, and otherwise `offset`.
 async fn extend_over_zeros(file: &dyn DiskFile, offset: u64, limit: u64) -> io::Result<u64> {
-    let bytes = file.read_at(offset.min(limit), offset.abs_diff(limit) as usize).await?;
-    Ok(if bytes.iter().all(|byte| *byte == 0) { limit } else { offset })
+    match file.read_at(offset.min(limit), offset.abs_diff(limit) as usize).await {
+        Ok(bytes) if bytes.iter().all(|byte| *byte == 0) => Ok(limit),
+        Err(error) if !is_media_error(&error) => Err(error),
+        _ => Ok(offset),
+    }
 }

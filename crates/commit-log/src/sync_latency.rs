@@ -121,6 +121,10 @@ impl DelayedDisk {
 
 #[async_trait]
 impl Disk for DelayedDisk {
+    fn get_name(&self) -> &str {
+        self.inner.get_name()
+    }
+
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         Ok(self.wrap_file(self.inner.create_file(name).await?))
     }
@@ -146,8 +150,10 @@ impl Disk for DelayedDisk {
     }
 
     async fn sync_directory(&self) -> io::Result<()> {
-        let sync = async |delay| {
-            self.delay.environment.run_blocking(move || std::thread::sleep(delay)).await;
+        let sync = async |delay: Duration| {
+            if !delay.is_zero() {
+                self.delay.environment.run_blocking(move || std::thread::sleep(delay)).await;
+            }
             self.inner.sync_directory().await
         };
         self.delay.run_sync(sync).await

@@ -58,9 +58,15 @@ pub struct Shared {
     pub options: WriterOptions,
     pub queue: AppendQueue,
     pub min_open_file_id: AtomicU64,
-    /// The files retired since the last successful sync, for a cause other than a full disk.
+    /// The files retired since the last successful sync, unless for lack of space or descriptors.
     pub consecutive_failure_count: AtomicU64,
     pub is_stopped: AtomicBool,
+}
+
+impl Shared {
+    pub fn has_failed(&self) -> bool {
+        self.consecutive_failure_count.load(Ordering::Relaxed) >= MAX_CONSECUTIVE_FAILURES
+    }
 }
 
 #[derive(Clone)]
@@ -136,7 +142,7 @@ impl LogWriter {
 
     /// Whether writes or syncs keep failing on new files, although the disk is not full.
     pub fn has_failed(&self) -> bool {
-        self.0.consecutive_failure_count.load(Ordering::Relaxed) >= MAX_CONSECUTIVE_FAILURES
+        self.0.has_failed()
     }
 
     pub fn clear_failures(&self) {

@@ -19,6 +19,8 @@ use crate::random::Random;
 
 const SECTOR_LENGTH: usize = 512;
 const CAPACITY_BYTES: u64 = 1 << 30;
+const HANG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const EIO: i32 = 5;
 
 /// Faults that lose no synced data.
 #[derive(Debug, Default, Clone, Copy)]
@@ -27,9 +29,13 @@ pub struct DiskCondition {
     pub is_full: bool,
     /// Without it, the disk is half empty whatever it holds.
     pub capacity_bytes: Option<u64>,
+    /// The share of the capacity that is reported as free, whatever the disk holds.
+    pub free_fraction: Option<f64>,
     pub extra_latency: Duration,
     /// File syncs that start now never finish.
     pub stalls_syncs: bool,
+    /// Every operation waits until the condition ends, and then completes.
+    pub hangs_io: bool,
 }
 
 trait Change<T> {
@@ -108,17 +114,24 @@ fn create_inode(contents: Vec<u8>) -> Inode {
     Arc::new(Mutex::new(Cached::new(contents)))
 }
 
+/// Reading it fails, and so does changing part of it. Overwriting or freeing all of it mends it.
+struct BrokenSector {
+    inode: Inode,
+    range: Range<usize>,
+}
+
 #[derive(Clone)]
 pub struct SimulatedDisk {
     random: Random,
     directory: Arc<Mutex<Cached<Entries, DirectoryChange>>>,
     condition: Arc<Mutex<DiskCondition>>,
+    broken_sectors: Arc<Mutex<Vec<BrokenSector>>>,
 }
 
 impl SimulatedDisk {
     pub fn new(random: Random) -> Self {
         let directory = Arc::new(Mutex::new(Cached::new(Entries::new())));
-        Self { random, directory, condition: Arc::default() }
+        Self { random, directory, condition: Arc::default(), broken_sectors: Arc::default() }
     }
 
     pub fn set_condition(&self, condition: DiskCondition) {
@@ -152,6 +165,32 @@ impl SimulatedDisk {
         }
     }
 
+    /// Makes the sector of the existing file `name` that holds `offset` fail with EIO.
+    pub fn break_sector(&self, name: &str, offset: u64) {
+        let inode = self.find_inode(name).expect("the file exists");
+        let start = offset as usize / SECTOR_LENGTH * SECTOR_LENGTH;
+        self.broken_sectors
+            .lock()
+            .push(BrokenSector { inode, range: start..start + SECTOR_LENGTH });
+    }
+
+    pub fn break_random_sector(&self) {
+        let files = self.directory.lock().current.clone().into_iter();
+        let files = files.map(|(name, inode)| (name, inode.lock().durable.len() as u64));
+        if let Some((name, length)) = self.random.choose_item(files.filter(|file| file.1 > 0)) {
+            self.break_sector(&name, self.random.draw_number(0..length));
+        }
+    }
+
+    /// The broken sectors that are still part of a file.
+    pub fn count_broken_sectors(&self) -> usize {
+        let directory = self.directory.lock();
+        let is_linked = |sector: &&BrokenSector| {
+            directory.current.values().any(|inode| Arc::ptr_eq(inode, &sector.inode))
+        };
+        self.broken_sectors.lock().iter().filter(is_linked).count()
+    }
+
     /// Sectors of zeros count as holes.
     pub fn count_allocated_bytes(&self) -> u64 {
         self.directory.lock().current.values().map(count_file_bytes).sum()
@@ -162,20 +201,25 @@ impl SimulatedDisk {
         let DiskCondition { error_probability, extra_latency, .. } = *self.condition.lock();
         let latency = Duration::from_millis(self.random.draw_number(0..=max_latency_ms));
         tokio::time::sleep(latency + extra_latency).await;
+        while self.condition.lock().hangs_io {
+            tokio::time::sleep(HANG_POLL_INTERVAL).await;
+        }
         if self.random.draw_bool(error_probability) {
-            return Err(io::Error::other("simulated EIO"));
+            return Err(io::Error::from_raw_os_error(EIO));
         }
         Ok(())
     }
 
     fn measure_space(&self) -> DiskSpace {
-        let DiskCondition { is_full, capacity_bytes, .. } = *self.condition.lock();
-        let available_bytes = match capacity_bytes {
+        let DiskCondition { is_full, capacity_bytes, free_fraction, .. } = *self.condition.lock();
+        let total_bytes = capacity_bytes.unwrap_or(CAPACITY_BYTES);
+        let available_bytes = match (free_fraction, capacity_bytes) {
             _ if is_full => 0,
-            Some(capacity) => capacity.saturating_sub(self.count_allocated_bytes()),
-            None => CAPACITY_BYTES / 2,
+            (Some(fraction), _) => (total_bytes as f64 * fraction) as u64,
+            (None, Some(capacity)) => capacity.saturating_sub(self.count_allocated_bytes()),
+            (None, None) => CAPACITY_BYTES / 2,
         };
-        DiskSpace { total_bytes: capacity_bytes.unwrap_or(CAPACITY_BYTES), available_bytes }
+        DiskSpace { total_bytes, available_bytes }
     }
 
     fn check_space(&self) -> io::Result<()> {
@@ -268,6 +312,25 @@ impl SimulatedFile {
         }
     }
 
+    fn check_readable(&self, range: &Range<usize>) -> io::Result<()> {
+        let is_broken = self.disk.broken_sectors.lock().iter().any(|sector| {
+            Arc::ptr_eq(&sector.inode, &self.inode)
+                && range.start.max(sector.range.start) < range.end.min(sector.range.end)
+        });
+        if is_broken { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
+    }
+
+    /// Mends the sectors that `range` covers. It fails if it must read the rest of a broken one.
+    fn prepare_overwrite(&self, range: &Range<usize>) -> io::Result<()> {
+        let length = self.inode.lock().current.len();
+        self.disk.broken_sectors.lock().retain(|sector| {
+            !Arc::ptr_eq(&sector.inode, &self.inode)
+                || range.start > sector.range.start
+                || range.end < sector.range.end.min(length)
+        });
+        self.check_readable(range)
+    }
+
     fn clamp_range(&self, range: Range<u64>) -> Range<usize> {
         let length = self.inode.lock().current.len();
         length.min(range.start as usize)..length.min(range.end as usize)
@@ -280,6 +343,7 @@ impl DiskFile for SimulatedFile {
     async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
         let result = self.disk.perform_io(1).await.and_then(|()| self.disk.check_space());
         let mut bytes = segments.concat();
+        self.prepare_overwrite(&(offset as usize..offset as usize + bytes.len()))?;
         if result.is_err() {
             bytes.truncate(self.disk.random.draw_number(0..=bytes.len()));
         }
@@ -290,6 +354,7 @@ impl DiskFile for SimulatedFile {
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         self.disk.perform_io(2).await?;
         let range = self.clamp_range(offset..offset + length as u64);
+        self.check_readable(&range)?;
         Ok(Bytes::copy_from_slice(&self.inode.lock().current[range]))
     }
 
@@ -318,6 +383,7 @@ impl DiskFile for SimulatedFile {
         for range in ranges {
             self.disk.perform_io(1).await?;
             let range = self.clamp_range(range);
+            self.prepare_overwrite(&range)?;
             self.write_sectors(range.start, vec![0; range.len()].into());
         }
         Ok(())

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use groupstore_commit_log::{
-    DiskFile, ReadError, ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records,
+    Disk, DiskFile, ReadError, ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records,
     list_file_ids,
 };
 use groupstore_types::{DiskId, GroupId, Location, codec};
 
 use crate::packed::{open_any_format, write_packed_file};
 use crate::protocol::FragmentHeader;
+use crate::unreadable::{FileUse, MaskedFile};
 use crate::volume::format_group_name;
 use crate::{GROUP_FILE_EXTENSION, Volume};
 
@@ -108,6 +109,22 @@ impl Volume {
         Ok(GroupStatus { group_id, length, allocated_bytes })
     }
 
+    /// Returns the last group with any bytes, up to `max_incarnation`. Opens no earlier group.
+    pub async fn find_last_nonempty_group(
+        &self,
+        max_incarnation: u32,
+    ) -> io::Result<Option<GroupStatus>> {
+        let group_ids = self.list_group_ids().await?.into_iter().rev();
+        for group_id in group_ids.filter(|group_id| group_id.incarnation <= max_incarnation) {
+            match self.get_group_status(group_id).await {
+                Ok(status) if status.length > 0 => return Ok(Some(status)),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
     pub async fn list_groups(&self) -> io::Result<Vec<GroupStatus>> {
         let mut groups = Vec::new();
         for group_id in self.list_group_ids().await? {
@@ -120,7 +137,7 @@ impl Volume {
     }
 
     pub async fn scan_group(&self, group_id: GroupId, mode: ScanMode) -> io::Result<GroupScanner> {
-        let file = self.open_sealed_group(group_id).await?;
+        let file = self.open_sealed_group(group_id, FileUse::Scan).await?;
         let (group_length, records) =
             (file.get_length().await?, SparseScanner::open(file, mode).await?);
         Ok(GroupScanner { group_length, disk_id: self.disk_id(), group_id, records })
@@ -128,7 +145,7 @@ impl Volume {
 
     /// Durably erases the records at `extents`, which come from a scan, in ascending order.
     pub async fn erase_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
-        erase_records(self.open_sealed_group(group_id).await?, extents).await
+        erase_records(self.open_sealed_group(group_id, FileUse::Change).await?, extents).await
     }
 
     /// Durably replaces the group's file with a packed one that lacks the ascending `extents`.
@@ -139,7 +156,7 @@ impl Volume {
         extents: &[Range<u64>],
     ) -> io::Result<Arc<dyn DiskFile>> {
         let (source, copy_name) =
-            (self.open_sealed_group(group_id).await?, format_copy_name(group_id));
+            (self.open_sealed_group(group_id, FileUse::Change).await?, format_copy_name(group_id));
         let replace = async {
             let target = self.disk.create_direct_file(&copy_name).await?;
             write_packed_file(&*source, extents, &*target).await?;
@@ -149,6 +166,7 @@ impl Volume {
             return self.remove_partial_copy(group_id).await.and(Err(error));
         }
         self.open_files.lock().evict_group(group_id);
+        self.unreadable.remove_group(group_id);
         self.disk.sync_directory().await.map(|()| source)
     }
 
@@ -164,22 +182,40 @@ impl Volume {
     /// Durably removes the group's file.
     pub async fn delete_group(&self, group_id: GroupId) -> io::Result<()> {
         self.check_sealed(group_id)?;
-        // Closing the last descriptor of a removed file frees its blocks, which would block this
-        // thread, so evict first. Evict again in case a concurrent read reopened the file.
+        let result = self.disk.remove_file(&format_group_name(group_id)).await;
+        // Also if the file had disappeared: its records would still read through a descriptor.
         self.open_files.lock().evict_group(group_id);
-        self.disk.remove_file(&format_group_name(group_id)).await?;
-        self.open_files.lock().evict_group(group_id);
+        result?;
+        self.unreadable.remove_group(group_id);
         self.disk.sync_directory().await
     }
 
-    /// Bypasses the descriptor cache, which belongs to foreground reads.
-    async fn open_sealed_group(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
+    async fn open_sealed_group(
+        &self,
+        group_id: GroupId,
+        file_use: FileUse,
+    ) -> io::Result<Arc<dyn DiskFile>> {
         self.check_sealed(group_id)?;
-        self.open_group_file(group_id).await
+        self.open_masked_group(group_id, file_use).await
     }
 
-    pub(crate) async fn open_group_file(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
-        open_any_format(self.disk.open_file(&format_group_name(group_id)).await?).await
+    /// Bypasses the descriptor cache, which belongs to foreground reads.
+    pub(crate) async fn open_masked_group(
+        &self,
+        group_id: GroupId,
+        file_use: FileUse,
+    ) -> io::Result<Arc<dyn DiskFile>> {
+        let file = self.disk.open_file(&format_group_name(group_id)).await?;
+        let file = MaskedFile { file, group_id, unreadable: self.unreadable.clone(), file_use };
+        let group = open_any_format(Arc::new(file)).await?;
+        // The first bytes tell a packed file from a plain one, so no record is readable without them.
+        if let Some(first) = self.unreadable.find_overlap(group_id, &(0..u64::MAX))
+            && first.start == 0
+            && first.end < u64::MAX
+        {
+            self.unreadable.set_whole_file(group_id);
+        }
+        Ok(group)
     }
 
     fn check_sealed(&self, group_id: GroupId) -> io::Result<()> {

@@ -4,15 +4,20 @@
 //! so start-up scans nothing and memory does not grow with the object count.
 
 mod groups;
+mod options;
 mod packed;
 pub mod protocol;
+mod rate_limit;
 mod recent;
 mod service;
 mod space;
+mod unreadable;
 mod volume;
 
 pub use groups::{GroupEntry, GroupScanner, GroupStatus, ScannedFragment};
 pub use groupstore_commit_log::{AppendError, Priority, ScanMode};
+pub use options::VolumeOptions;
 pub use packed::GRANULE_LENGTH;
 pub use service::add_storage_handlers;
-pub use volume::{GROUP_FILE_EXTENSION, Volume, VolumeOptions};
+pub use space::AppendPurpose;
+pub use volume::{Fragment, GROUP_FILE_EXTENSION, Volume};

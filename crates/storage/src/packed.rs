@@ -13,8 +13,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
-use groupstore_commit_log::DiskFile;
+use groupstore_commit_log::{DiskFile, read_with_retries};
 use groupstore_types::{Payload, compute_crc};
+
+use crate::unreadable::DAMAGE_BYTE;
 
 pub const GRANULE_LENGTH: u64 = 64;
 /// A plain group file starts with a record's tag or with zeros.
@@ -27,8 +29,6 @@ const PAGE_LENGTH: usize = 8 + BITMAP_LENGTH + 4;
 /// The bytes of the group that one page describes.
 const PAGE_SPAN: u64 = BITMAP_LENGTH as u64 * 8 * GRANULE_LENGTH;
 const MIN_WRITE_LENGTH: usize = 1 << 20;
-/// What the span of a corrupt page reads as. A scan reports it as damage, which starts its repair.
-const DAMAGE_BYTE: u8 = 0xff;
 
 /// `seed` ties the CRC to one position in the file.
 fn append_crc(mut bytes: Vec<u8>, seed: u64) -> Bytes {
@@ -58,6 +58,44 @@ fn remove_zeros(span: &mut Vec<u8>) -> [u8; BITMAP_LENGTH] {
     bitmap
 }
 
+/// Returns `range` of `source`, with zeros for the ascending `dropped_extents`.
+async fn read_kept_bytes(
+    source: &dyn DiskFile,
+    range: Range<u64>,
+    dropped_extents: &[Range<u64>],
+) -> io::Result<Vec<u8>> {
+    let (mut kept_ranges, mut offset) = (Vec::new(), range.start);
+    let first_index = dropped_extents.partition_point(|extent| extent.end <= range.start);
+    for extent in
+        dropped_extents[first_index..].iter().take_while(|extent| extent.start < range.end)
+    {
+        kept_ranges.extend((offset < extent.start).then_some(offset..extent.start));
+        offset = offset.max(extent.end);
+    }
+    kept_ranges.extend((offset < range.end).then_some(offset..range.end));
+    let read_exact = async |range: Range<u64>| {
+        let bytes = source.read_at(range.start, range.clone().count()).await?;
+        let is_complete = bytes.len() == range.count();
+        is_complete.then_some(bytes).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
+    };
+    let mut bytes = Vec::with_capacity(range.clone().count());
+    if let (Some(first), Some(last)) = (kept_ranges.first(), kept_ranges.last()) {
+        let covering_start = first.start;
+        let covering = read_exact(covering_start..last.end).await;
+        for kept in kept_ranges {
+            bytes.resize((kept.start - range.start) as usize, 0);
+            match &covering {
+                Ok(covering) => bytes.extend_from_slice(
+                    &covering[(kept.start - covering_start) as usize..][..kept.count()],
+                ),
+                // The error may concern only dropped bytes.
+                Err(_) => bytes.extend_from_slice(&read_exact(kept).await?),
+            }
+        }
+    }
+    Ok(bytes)
+}
+
 /// Writes and syncs a packed copy of `source` without the ascending `dropped_extents`.
 pub async fn write_packed_file(
     source: &dyn DiskFile,
@@ -70,16 +108,7 @@ pub async fn write_packed_file(
     for page_index in 0..length.div_ceil(PAGE_SPAN) {
         let start = page_index * PAGE_SPAN;
         let end = length.min(start + PAGE_SPAN);
-        let mut span = Vec::from(source.read_at(start, (end - start) as usize).await?);
-        if span.len() as u64 != end - start {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        let first_index = dropped_extents.partition_point(|extent| extent.end <= start);
-        for extent in dropped_extents[first_index..].iter().take_while(|extent| extent.start < end)
-        {
-            let (from, to) = (extent.start.max(start) - start, extent.end.min(end) - start);
-            span[from as usize..to as usize].fill(0);
-        }
+        let mut span = read_kept_bytes(source, start..end, dropped_extents).await?;
         let file_offset = written_length + pending.len() as u64;
         let page = [&file_offset.to_le_bytes()[..], &remove_zeros(&mut span)].concat();
         map.put(append_crc(page, page_index));
@@ -103,7 +132,7 @@ pub async fn write_packed_file(
 /// Returns the group that `file` stores, whether or not it is packed. A packed file with a corrupt
 /// header is returned as it is, and its records then count as damage.
 pub async fn open_any_format(file: Arc<dyn DiskFile>) -> io::Result<Arc<dyn DiskFile>> {
-    let header = file.read_at(0, HEADER_LENGTH).await?;
+    let header = read_with_retries(&*file, 0, HEADER_LENGTH).await?;
     let length_bytes =
         strip_crc(&header, 0).and_then(|body| body.strip_prefix(TAG)?.try_into().ok());
     let Some(length) = length_bytes.map(u64::from_le_bytes) else { return Ok(file) };

@@ -1,6 +1,7 @@
 //! The requests that a storage node serves.
 
 use std::fmt::Display;
+use std::ops::Range;
 
 use groupstore_commit_log::{AppendError, ScanMode};
 use groupstore_rpc::{Lane, Method};
@@ -49,6 +50,8 @@ pub struct ReadFragment {
     pub chunk_index: u32,
     pub fragment_index: u8,
     pub length: u32,
+    /// Selects part of the payload, which the storage node then cannot verify.
+    pub range: Option<Range<u32>>,
 }
 
 impl ReadFragment {
@@ -59,7 +62,15 @@ impl ReadFragment {
             chunk_index: owner.chunk_index,
             fragment_index,
             length: chunk.get_fragment_length(),
+            range: None,
         }
+    }
+
+    /// The requested bytes that lie within the payload.
+    pub fn get_payload_range(&self) -> Range<usize> {
+        let range = self.range.clone().unwrap_or(0..self.length);
+        let end = range.end.min(self.length);
+        range.start.min(end) as usize..end as usize
     }
 }
 
@@ -73,8 +84,7 @@ impl Method for ReadFragment {
     }
 }
 
-/// An [`AppendFragment`] or [`ReadFragment`] that yields to foreground requests. Such an append
-/// may use the disk's space reserve.
+/// An [`AppendFragment`] or [`ReadFragment`] that yields to foreground requests.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Background<M>(pub M);
 
@@ -112,9 +122,10 @@ pub enum StorageError {
     Missing(Location),
     #[error("the record at {0:?} is corrupt")]
     Corrupt(Location),
+    /// Says nothing about the fragment. A read that the device fails is [`Self::Corrupt`].
     #[error("read failed: {0}")]
     Io(String),
-    #[error("too many bytes of reads are in progress")]
+    #[error("the disk has too many reads in progress, or its reclamation is behind")]
     Overloaded,
     #[error("disk_id={0} is full; record not written")]
     DiskFull(DiskId),

@@ -56,7 +56,8 @@ impl RecentFragments {
         let index =
             self.entries.binary_search_by_key(&fragment.location, |entry| entry.fragment.location);
         let entry = &self.entries[index.ok()?];
-        let is_valid = entry.fragment == *fragment && Instant::now() < entry.expires_at;
-        is_valid.then(|| (entry.payload_crc, entry.payload.clone()))
+        let is_valid = entry.fragment == ReadFragment { range: None, ..*fragment }
+            && Instant::now() < entry.expires_at;
+        is_valid.then(|| (entry.payload_crc, entry.payload.slice(fragment.get_payload_range())))
     }
 }

@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use groupstore_commit_log::Priority;
 use groupstore_rpc::{Method, Request, Responder, Router};
 use groupstore_runtime::observe_stage;
 use groupstore_types::DiskId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Volume;
 use crate::protocol::{
     AppendFragment, AppendReceipt, Background, MAX_VERIFY_COUNT, ReadFragment, StorageError,
     VerifyFragments,
 };
+use crate::{AppendPurpose, Volume};
 
 /// What a read is charged besides its payload, which also bounds the number of small reads.
 const READ_OVERHEAD_BYTES: u32 = 16 << 10;
@@ -38,10 +37,10 @@ pub fn add_storage_handlers(router: &mut Router, volumes: Vec<Arc<Volume>>) {
     });
     let service = Arc::new(Service { volumes: volumes.collect() });
     service.add_handler(router, |service, request: Request<AppendFragment>, responder| {
-        service.handle_append(&request.message, &request, Priority::Foreground, responder);
+        service.handle_append(&request.message, &request, AppendPurpose::Upload, responder);
     });
     service.add_handler(router, |service, request: Request<Background<_>>, responder| {
-        service.handle_append(&request.message.0, &request, Priority::Background, responder);
+        service.handle_append(&request.message.0, &request, AppendPurpose::Repair, responder);
     });
     service.add_handler(router, Service::handle_read);
     service.add_handler(router, Service::handle_background_read);
@@ -84,7 +83,7 @@ impl Service {
         &self,
         message: &AppendFragment,
         request: &Request<M>,
-        priority: Priority,
+        purpose: AppendPurpose,
         responder: Responder<M>,
     ) {
         match self.find_volume(message.disk_id) {
@@ -92,7 +91,7 @@ impl Service {
                 &message.header,
                 request.payload.clone(),
                 message.payload_crc,
-                priority,
+                purpose,
                 request.deadline,
                 |result| responder.respond(&result),
             ),
@@ -115,13 +114,14 @@ impl Service {
             return responder.respond_with_payload(&Ok(payload_crc), payload.into());
         }
         let start = Instant::now();
-        if responder.prefers_file(message.length as usize)
+        let length = message.get_payload_range().len();
+        if responder.prefers_file(length)
             && let Some((payload_crc, range)) = served.volume.find_cached_fragment(&message)
         {
             observe_stage!("group_read", start);
             return responder.respond_with_file(&Ok(payload_crc), range);
         }
-        let cost = message.length.saturating_add(READ_OVERHEAD_BYTES);
+        let cost = (length as u32).saturating_add(READ_OVERHEAD_BYTES);
         let Ok(permit) = served.read_budget.clone().try_acquire_many_owned(cost) else {
             return responder.respond(&Err(StorageError::Overloaded));
         };

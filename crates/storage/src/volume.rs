@@ -1,77 +1,58 @@
 //! The group files of one disk.
 
 use std::io;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_commit_log::{
-    AppendError, Disk, DiskFile, DiskSpace, LogWriter, Priority, ReadError, Record, ScanMode,
-    SparseScanner, StoredRecord, WriterOptions, find_cached_record, format_file_name, read_record,
-    write_state_file,
+    AppendError, Disk, DiskFile, DiskSpace, LogWriter, MonitoredDisk, Priority, ReadError, Record,
+    ScanMode, SparseScanner, WriterOptions, find_cached_record, format_file_name, is_media_error,
+    read_record, read_record_range, write_state_file,
 };
 use groupstore_runtime::FileRange;
 use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
+use crate::VolumeOptions;
+use crate::packed::open_any_format;
 use crate::protocol::{AppendReceipt, FragmentHeader, ReadFragment, StorageError};
+use crate::rate_limit::RateLimit;
 use crate::recent::RecentFragments;
-use crate::space::SpaceBudget;
+use crate::space::{AppendPurpose, SpaceBudget};
+use crate::unreadable::{FileUse, UnreadableRanges};
 
 pub const GROUP_FILE_EXTENSION: &str = "group";
 const PROBE_FILE_NAME: &str = "probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Covers the record prefix and a header with a key of 1,024 bytes.
 const MAX_HEAD_LENGTH: usize = 1088;
 
-#[derive(Debug, Clone, Copy)]
-pub struct VolumeOptions {
-    pub max_group_bytes: u64,
-    pub max_queued_bytes: usize,
-    pub max_batch_bytes: usize,
-    /// The limit of the reads in progress.
-    pub max_read_bytes: usize,
-    /// The limit of the cache of recently synced fragments.
-    pub max_cached_bytes: usize,
-}
-
-impl VolumeOptions {
-    /// The process needs up to about 100 MiB besides its queues.
-    pub const MIN_MEMORY_BYTES: usize = 256 << 20;
-
-    /// Divides one disk's `memory_bytes`, at least [`Self::MIN_MEMORY_BYTES`], among its queues.
-    /// Over half is left for the program, the allocator, maintenance and connection buffers.
-    pub fn with_memory_budget(memory_bytes: usize) -> Self {
-        Self {
-            max_group_bytes: 1 << 30,
-            max_queued_bytes: memory_bytes / 8,
-            max_batch_bytes: (memory_bytes / 16).min(32 << 20),
-            max_read_bytes: memory_bytes / 8,
-            max_cached_bytes: memory_bytes / 32,
-        }
-    }
-}
-
-impl Default for VolumeOptions {
-    fn default() -> Self {
-        Self::with_memory_budget(1 << 30)
-    }
-}
-
 pub struct Volume {
     disk_id: DiskId,
-    space: SpaceBudget,
+    space: Arc<SpaceBudget>,
+    upload_rate: RateLimit,
     max_queued_bytes: usize,
     pub(crate) recent: Arc<Mutex<RecentFragments>>,
     pub(crate) max_read_bytes: usize,
-    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<MonitoredDisk>,
+    pub(crate) unreadable: UnreadableRanges,
+    /// One permit for each read that holds a descriptor, which the cache may have evicted.
+    descriptor_permits: Semaphore,
     pub(crate) writer: LogWriter,
     pub(crate) open_files: Mutex<OpenFiles>,
+}
+
+/// The result of a read.
+#[derive(Debug, Clone)]
+pub struct Fragment {
+    /// The requested range of the payload.
+    pub payload: Bytes,
+    /// The CRC of the whole payload.
+    pub payload_crc: u32,
 }
 
 /// Descriptors for reads. A deleted group has none, so that its space is freed.
@@ -101,9 +82,10 @@ impl Volume {
         incarnation: u32,
         options: VolumeOptions,
     ) -> io::Result<Self> {
+        let disk = Arc::new(MonitoredDisk::new(disk, options.io_timeout));
         let space = SpaceBudget::start(disk.clone(), 2 * options.max_group_bytes).await?;
         let recent = Arc::new(Mutex::new(RecentFragments::new(options.max_cached_bytes)));
-        let VolumeOptions { max_queued_bytes, max_read_bytes, .. } = options;
+        let VolumeOptions { max_queued_bytes, max_read_bytes, max_open_files, .. } = options;
         let options = WriterOptions {
             extension: GROUP_FILE_EXTENSION,
             first_file_id: GroupId { incarnation, sequence: 0 }.into(),
@@ -114,14 +96,17 @@ impl Volume {
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
         tokio::spawn(probe_failed_disk(disk.clone(), writer.clone()));
-        let open_files = OpenFiles { files: LruCache::new(MAX_OPEN_FILES), deletion_count: 0 };
+        let open_files = OpenFiles { files: LruCache::new(max_open_files), deletion_count: 0 };
         Ok(Self {
             disk_id,
             space,
+            upload_rate: RateLimit::default(),
             max_queued_bytes,
             recent,
             max_read_bytes,
             disk,
+            unreadable: UnreadableRanges::default(),
+            descriptor_permits: Semaphore::new(max_open_files.get()),
             writer,
             open_files: Mutex::new(open_files),
         })
@@ -131,14 +116,24 @@ impl Volume {
         self.disk_id
     }
 
-    /// Whether the disk persistently fails writes or syncs.
+    /// The disk, for other files. Their I/O also counts toward [`Self::has_failed`].
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    /// Whether the disk persistently fails writes or syncs, or its I/O no longer returns.
     pub fn has_failed(&self) -> bool {
-        self.writer.has_failed()
+        self.writer.has_failed() || self.disk.is_hung()
     }
 
     /// Fails every append whose sync ends from now on.
     pub fn stop_acknowledgements(&self) {
         self.writer.stop_acknowledgements();
+    }
+
+    /// Refuses uploads above this rate as overload. `None` removes the limit.
+    pub fn limit_append_rate(&self, bytes_per_second: Option<u64>) {
+        self.upload_rate.set_rate(bytes_per_second);
     }
 
     pub async fn get_space(&self) -> io::Result<DiskSpace> {
@@ -151,7 +146,7 @@ impl Volume {
         header: &FragmentHeader,
         payload: Bytes,
         payload_crc: u32,
-        priority: Priority,
+        purpose: AppendPurpose,
         deadline: Instant,
         completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
     ) {
@@ -166,24 +161,46 @@ impl Volume {
         let (recent, fragment_index) = (self.recent.clone(), header.fragment_index);
         let (blob_id, chunk_index, length) =
             (header.owner.blob_id, header.owner.chunk_index, payload.len() as u32);
-        let disk_id = self.disk_id;
-        let writable_bytes = match self.space.consume_bytes(record.encoded_length() as u64) {
-            Some(byte_count) => byte_count,
-            None if priority == Priority::Background => 0,
-            None => return completion(Err(StorageError::DiskFull(disk_id))),
+        let (disk_id, space) = (self.disk_id, self.space.clone());
+        let byte_count = record.encoded_length() as u64;
+        if self.disk.is_hung() {
+            return completion(
+                Err(AppendError::Io("the disk's I/O does not return".into()).into()),
+            );
+        } else if purpose == AppendPurpose::Upload && !self.upload_rate.admit_bytes(byte_count) {
+            return completion(Err(StorageError::Overloaded));
+        } else if !space.admit_append(byte_count, purpose) {
+            return completion(Err(StorageError::DiskFull(disk_id)));
+        }
+        let priority = match purpose {
+            AppendPurpose::Upload => Priority::Foreground,
+            AppendPurpose::Repair | AppendPurpose::Compaction => Priority::Background,
         };
+        // Only uploads are read back. Other payloads may share a scan's large buffer.
+        let cached_payload = (purpose == AppendPurpose::Upload).then_some(payload);
         self.writer.append_with_priority(record, priority, Some(deadline), move |result| {
+            space.complete_append(byte_count);
             completion(result.map_err(StorageError::Append).map(|position| {
                 let group_id = position.file_id.into();
                 let location = Location { disk_id, group_id, offset: position.offset };
-                let fragment =
-                    ReadFragment { location, blob_id, chunk_index, fragment_index, length };
-                recent.lock().insert_fragment(fragment, payload, payload_crc);
-                AppendReceipt { location, writable_bytes }
+                if let Some(payload) = cached_payload {
+                    let range = None;
+                    let fragment = ReadFragment {
+                        location,
+                        blob_id,
+                        chunk_index,
+                        fragment_index,
+                        length,
+                        range,
+                    };
+                    recent.lock().insert_fragment(fragment, payload, payload_crc);
+                }
+                AppendReceipt { location, writable_bytes: space.get_writable_bytes() }
             }));
         });
     }
 
+    /// Copies one of this disk's records, for which it may use the space reserve.
     pub async fn append_background_fragment(
         &self,
         header: &FragmentHeader,
@@ -197,7 +214,7 @@ impl Volume {
             header,
             payload,
             payload_crc,
-            Priority::Background,
+            AppendPurpose::Compaction,
             deadline,
             completion,
         );
@@ -205,18 +222,23 @@ impl Volume {
         Ok(receipt?.location)
     }
 
-    /// Returns the record only if it is intact and is the fragment that `request` names.
-    pub async fn read_fragment(
-        &self,
-        request: &ReadFragment,
-    ) -> Result<StoredRecord, StorageError> {
-        let location = request.location;
-        let read = async {
-            let file = self.open_group(location.group_id).await?;
-            read_record(&*file, location.offset, request.length as usize + MAX_HEAD_LENGTH).await
-        };
-        let record = read.await.map_err(|error| convert_read_error(error, location))?;
-        check_identity(request, &record.header, record.payload.len()).map(|()| record)
+    /// Returns the payload only if it is that of the fragment that `request` names. A whole payload
+    /// is also verified.
+    pub async fn read_fragment(&self, request: &ReadFragment) -> Result<Fragment, StorageError> {
+        let Location { group_id, offset, .. } = request.location;
+        let convert_error = |error| convert_read_error(error, request.location);
+        let _permit = self.descriptor_permits.acquire().await;
+        let file = self.open_group(group_id).await.map_err(|error| convert_error(error.into()))?;
+        if request.range.is_some() {
+            let record = read_record_range(&*file, offset, request.get_payload_range());
+            let record = record.await.map_err(convert_error)?;
+            check_identity(request, &record.header, record.payload_length)?;
+            return Ok(Fragment { payload: record.bytes, payload_crc: record.payload_crc });
+        }
+        let record = read_record(&*file, offset, request.length as usize + MAX_HEAD_LENGTH);
+        let record = record.await.map_err(convert_error)?;
+        check_identity(request, &record.header, record.payload.len())?;
+        Ok(Fragment { payload: record.payload, payload_crc: record.payload_crc })
     }
 
     /// Returns the CRC and the unverified payload of the fragment, if it is in the page cache.
@@ -226,7 +248,9 @@ impl Volume {
         let head_buffer = &mut [0; MAX_HEAD_LENGTH];
         let record = find_cached_record(&*file, offset, request.length as usize, head_buffer)?;
         check_identity(request, record.header, record.payload.length).ok()?;
-        Some((record.payload_crc, record.payload))
+        let range = request.get_payload_range();
+        let offset = record.payload.offset + range.start as u64;
+        Some((record.payload_crc, FileRange { offset, length: range.len(), ..record.payload }))
     }
 
     /// Checks that the fragment that `request` names exists and is intact.
@@ -238,7 +262,7 @@ impl Volume {
         let location = request.location;
         let read = async {
             // A cached descriptor would still read a file that was unlinked.
-            let file = self.open_group_file(location.group_id).await?;
+            let file = self.open_masked_group(location.group_id, FileUse::Verify).await?;
             SparseScanner::open(file, mode).await?.read_at(location.offset).await
         };
         let record = read.await.map_err(|error| convert_read_error(error, location))?;
@@ -254,7 +278,8 @@ impl Volume {
             }
             open_files.deletion_count
         };
-        let file = self.open_group_file(group_id).await?;
+        let file = self.disk.open_file(&format_group_name(group_id)).await?;
+        let file = open_any_format(file).await?;
         let mut open_files = self.open_files.lock();
         if open_files.deletion_count == deletion_count {
             open_files.files.put(group_id, file.clone());
@@ -275,6 +300,7 @@ async fn probe_failed_disk(disk: Arc<dyn Disk>, writer: LogWriter) {
 
 fn convert_read_error(error: ReadError, location: Location) -> StorageError {
     match error {
+        ReadError::Io(error) if is_media_error(&error) => StorageError::Corrupt(location),
         ReadError::Io(error) if error.kind() != io::ErrorKind::NotFound => {
             StorageError::Io(error.to_string())
         }

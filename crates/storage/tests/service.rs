@@ -63,6 +63,7 @@ impl TestNode {
             chunk_index: 0,
             fragment_index: 0,
             length: FRAGMENT_LENGTH,
+            range: None,
         }
     }
 

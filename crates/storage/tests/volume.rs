@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use groupstore_commit_log::{Disk, DiskFile, DiskSpace, LocalDisk, format_file_name};
 use groupstore_storage::protocol::{FragmentHeader, ReadFragment, StorageError};
-use groupstore_storage::{GroupEntry, Priority, ScanMode, Volume, VolumeOptions};
+use groupstore_storage::{AppendPurpose, GroupEntry, ScanMode, Volume, VolumeOptions};
 use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, GroupId, ObjectKey, compute_crc};
 use tokio::time::Instant;
 
@@ -36,6 +36,7 @@ async fn append_fragment(volume: &Volume, number: u8) -> ReadFragment {
         chunk_index: 0,
         fragment_index: 0,
         length: 1000,
+        range: None,
     }
 }
 
@@ -186,7 +187,7 @@ async fn append_foreground_fragment(volume: &Volume) -> Result<(), StorageError>
         &header,
         "photo".into(),
         crc,
-        Priority::Foreground,
+        AppendPurpose::Upload,
         deadline,
         completion,
     );

@@ -1,14 +1,17 @@
 //! Changes the injected faults of a running node.
 
 use std::num::{NonZeroU32, NonZeroU64};
+use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_commit_log::SyncLatency;
 use groupstore_consensus::ReplicaThrottle;
 use groupstore_types::ShardId;
 use tokio::time::Instant;
 
+use crate::cluster::Manifest;
 use crate::node::faults::InjectFault;
 use crate::security::SecretOptions;
 
@@ -48,11 +51,42 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct NodeTarget {
-    #[command(flatten)]
-    secret: SecretOptions,
-    /// The node's RPC address
-    #[arg(long, value_name = "HOST:PORT")]
-    node: String,
+    /// A local cluster's directory or its cluster.json; replaces --secret-file
+    #[arg(long, value_name = "PATH", env = "GROUPSTORE_CLUSTER")]
+    cluster: Option<PathBuf>,
+    /// The cluster's secret
+    #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
+    #[arg(required_unless_present = "cluster")]
+    secret_file: Option<PathBuf>,
+    /// The node's RPC address, or with --cluster its name [default with --cluster: every node that
+    /// the fault applies to]
+    #[arg(long, value_name = "NODE", required_unless_present = "cluster")]
+    node: Option<String>,
+}
+
+impl NodeTarget {
+    async fn inject_fault(self, fault: InjectFault) -> anyhow::Result<()> {
+        let manifest = self.cluster.as_deref().map(Manifest::read).transpose()?;
+        let nodes = manifest.iter().flat_map(|manifest| &manifest.nodes);
+        let addresses: Vec<_> = match &self.node {
+            Some(name) => {
+                let named = nodes.into_iter().find(|node| node.name == *name);
+                vec![named.map_or(name, |node| &node.rpc_address)]
+            }
+            None => nodes
+                .filter(|node| fault.applies_to(node.role))
+                .map(|node| &node.rpc_address)
+                .collect(),
+        };
+        let secret_file = manifest.as_ref().map(|manifest| manifest.secret_file.clone());
+        let secret_file = secret_file.or(self.secret_file.clone()).context("set --secret-file")?;
+        let client = SecretOptions::from(secret_file).create_client()?;
+        for address in addresses {
+            let response = client.call(address, &fault, Instant::now() + REQUEST_TIMEOUT).await?;
+            response.map_err(|reason| anyhow::anyhow!("node {address}: {reason}"))?;
+        }
+        Ok(())
+    }
 }
 
 impl Command {
@@ -72,11 +106,6 @@ impl Command {
                 ),
             ),
         };
-        let response = target
-            .secret
-            .create_client()?
-            .call(&target.node, &fault, Instant::now() + REQUEST_TIMEOUT)
-            .await?;
-        response.map_err(anyhow::Error::msg)
+        target.inject_fault(fault).await
     }
 }

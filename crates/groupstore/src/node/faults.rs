@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use groupstore_commit_log::{DelayedDisk, Disk, SyncLatency};
 use groupstore_consensus::{ConsensusNode, ReplicaThrottle};
+use groupstore_controller::Role;
 use groupstore_index::get_shard_group_id;
 use groupstore_rpc::{Lane, Method, Request, Router};
 use groupstore_runtime::Environment;
@@ -50,6 +51,15 @@ pub enum InjectFault {
     Throttle(Option<ShardId>, ReplicaThrottle),
     /// Bytes per second. `None` removes the cap.
     DiskBandwidth(Option<NonZeroU64>),
+}
+
+impl InjectFault {
+    pub fn applies_to(&self, role: Role) -> bool {
+        match self {
+            Self::SyncLatency(_) | Self::DiskBandwidth(_) => role != Role::Gateway,
+            Self::Throttle(..) => role == Role::Index,
+        }
+    }
 }
 
 impl Method for InjectFault {

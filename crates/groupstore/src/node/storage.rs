@@ -8,6 +8,7 @@ use groupstore_controller::Role;
 use groupstore_maintenance::{MaintenanceOptions, start_storage_node};
 use groupstore_rpc::Router;
 use groupstore_storage::VolumeOptions;
+use rustix::process::{Resource, getrlimit};
 
 use super::NodeOptions;
 use super::faults::{FaultInjector, FaultOptions};
@@ -23,6 +24,9 @@ pub struct Options {
     /// The size at which a group file is sealed
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     group_size: u64,
+    /// A disk has failed while one of its reads, writes or syncs is older than this
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_timeout)]
+    disk_timeout: Duration,
     /// Deleted bytes are physically erased within this time
     #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_period)]
     erasure_period: Duration,
@@ -56,11 +60,15 @@ fn parse_period(text: &str) -> Result<Duration, String> {
     (period.as_secs() >= 10).then_some(period).ok_or("expected at least 10s".into())
 }
 
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    (timeout.as_secs() >= 1).then_some(timeout).ok_or("expected at least 1s".into())
+}
+
 impl Options {
     fn create_volume_options(&self) -> anyhow::Result<VolumeOptions> {
-        let mut options = VolumeOptions::default();
+        let (mut options, disk_count) = (VolumeOptions::default(), self.data_directories.len());
         if let Some(budget) = self.memory_budget {
-            let disk_count = self.data_directories.len();
             let minimum = ByteSize((VolumeOptions::MIN_MEMORY_BYTES * disk_count) as u64);
             anyhow::ensure!(
                 budget >= minimum,
@@ -69,7 +77,12 @@ impl Options {
             );
             options = VolumeOptions::with_memory_budget(budget.0 as usize / disk_count);
         }
-        Ok(VolumeOptions { max_group_bytes: self.group_size, ..options })
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
+        Ok(VolumeOptions {
+            max_group_bytes: self.group_size,
+            io_timeout: self.disk_timeout,
+            ..options.limit_descriptors(descriptor_count / disk_count)
+        })
     }
 
     pub async fn run(self) -> anyhow::Result<()> {

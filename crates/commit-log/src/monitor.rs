@@ -1,0 +1,209 @@
+//! Detects a disk whose I/O no longer returns.
+//!
+//! An operation that has started is never abandoned, because a late write or rename could undo
+//! what its caller did in the meantime. Ages are counted in ticks of a task, so the time for which
+//! the process was paused does not count.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use groupstore_runtime::FileRange;
+use parking_lot::Mutex;
+
+use crate::{Disk, DiskFile, DiskSpace};
+
+pub const DEFAULT_IO_TIMEOUT: Duration = Duration::from_secs(30);
+const TICKS_PER_TIMEOUT: u32 = 30;
+
+#[derive(Default)]
+struct Operations {
+    current_tick: u64,
+    /// The number of running operations that started in each tick.
+    counts: BTreeMap<u64, usize>,
+}
+
+impl Operations {
+    fn is_hung(&self) -> bool {
+        let oldest_tick = self.counts.keys().next().unwrap_or(&self.current_tick);
+        self.current_tick - oldest_tick > TICKS_PER_TIMEOUT.into()
+    }
+}
+
+struct Monitor {
+    timeout: Duration,
+    operations: Mutex<Operations>,
+}
+
+struct RunningOperation<'a> {
+    monitor: &'a Monitor,
+    start_tick: u64,
+}
+
+impl Drop for RunningOperation<'_> {
+    fn drop(&mut self) {
+        let counts = &mut self.monitor.operations.lock().counts;
+        let count = counts.get_mut(&self.start_tick).expect("the operation was counted");
+        *count -= 1;
+        if *count == 0 {
+            counts.remove(&self.start_tick);
+        }
+    }
+}
+
+impl Monitor {
+    fn create_error(&self) -> io::Error {
+        let message = format!("disk I/O has not returned within timeout={:?}", self.timeout);
+        io::Error::new(io::ErrorKind::TimedOut, message)
+    }
+
+    fn start_operation(&self) -> io::Result<RunningOperation<'_>> {
+        let mut operations = self.operations.lock();
+        if operations.is_hung() {
+            return Err(self.create_error());
+        }
+        let start_tick = operations.current_tick;
+        *operations.counts.entry(start_tick).or_default() += 1;
+        Ok(RunningOperation { monitor: self, start_tick })
+    }
+
+    async fn run<T>(&self, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let _running = self.start_operation()?;
+        operation.await
+    }
+}
+
+async fn count_ticks(monitor: Weak<Monitor>, interval: Duration) {
+    loop {
+        tokio::time::sleep(interval).await;
+        let Some(monitor) = monitor.upgrade() else { return };
+        monitor.operations.lock().current_tick += 1;
+    }
+}
+
+/// Wraps another [`Disk`]. While an operation is older than the timeout, every new one fails at
+/// once with [`io::ErrorKind::TimedOut`].
+pub struct MonitoredDisk {
+    inner: Arc<dyn Disk>,
+    monitor: Arc<Monitor>,
+}
+
+struct MonitoredFile {
+    inner: Arc<dyn DiskFile>,
+    monitor: Arc<Monitor>,
+}
+
+impl MonitoredDisk {
+    pub fn new(inner: Arc<dyn Disk>, timeout: Duration) -> Self {
+        let monitor = Arc::new(Monitor { timeout, operations: Mutex::default() });
+        tokio::spawn(count_ticks(Arc::downgrade(&monitor), timeout / TICKS_PER_TIMEOUT));
+        Self { inner, monitor }
+    }
+
+    /// Becomes `false` again if the overdue operations return.
+    pub fn is_hung(&self) -> bool {
+        self.monitor.operations.lock().is_hung()
+    }
+
+    pub async fn wait_until_hung(&self) -> io::Error {
+        while !self.is_hung() {
+            tokio::time::sleep(self.monitor.timeout / TICKS_PER_TIMEOUT).await;
+        }
+        self.monitor.create_error()
+    }
+
+    fn wrap_file(&self, inner: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        Arc::new(MonitoredFile { inner, monitor: self.monitor.clone() })
+    }
+}
+
+#[async_trait]
+impl Disk for MonitoredDisk {
+    fn get_name(&self) -> &str {
+        self.inner.get_name()
+    }
+
+    async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.monitor.run(self.inner.create_file(name)).await?))
+    }
+
+    async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.monitor.run(self.inner.create_direct_file(name)).await?))
+    }
+
+    async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(self.wrap_file(self.monitor.run(self.inner.open_file(name)).await?))
+    }
+
+    async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.monitor.run(self.inner.rename_file(old_name, new_name)).await
+    }
+
+    async fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.monitor.run(self.inner.remove_file(name)).await
+    }
+
+    async fn list_files(&self) -> io::Result<Vec<String>> {
+        self.monitor.run(self.inner.list_files()).await
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        self.monitor.run(self.inner.sync_directory()).await
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        self.monitor.run(self.inner.get_space()).await
+    }
+}
+
+#[async_trait]
+impl DiskFile for MonitoredFile {
+    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
+        self.monitor.run(self.inner.write_at(offset, segments)).await
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.monitor.run(self.inner.read_at(offset, length)).await
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> usize {
+        self.inner.read_cached(offset, buffer)
+    }
+
+    fn find_cached_range(&self, offset: u64, length: usize) -> Option<FileRange> {
+        self.inner.find_cached_range(offset, length)
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        self.monitor.run(self.inner.sync_data()).await
+    }
+
+    async fn get_length(&self) -> io::Result<u64> {
+        self.monitor.run(self.inner.get_length()).await
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.monitor.run(self.inner.set_length(length)).await
+    }
+
+    async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()> {
+        // The timeout must not apply to the sum of arbitrarily many punches.
+        const MAX_RANGES_PER_OPERATION: usize = 128;
+        for ranges in ranges.chunks(MAX_RANGES_PER_OPERATION) {
+            self.monitor.run(self.inner.punch_holes(ranges.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    async fn get_allocated_bytes(&self) -> io::Result<u64> {
+        self.monitor.run(self.inner.get_allocated_bytes()).await
+    }
+
+    fn get_write_alignment(&self) -> usize {
+        self.inner.get_write_alignment()
+    }
+}

@@ -1,0 +1,100 @@
+"""Storage nodes with few descriptors, little memory, or a disk that stops answering."""
+
+import fcntl
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from local_cluster import wait_until
+from operations.operated_cluster import OperatedCluster
+from s3_clients import create_client, read_object
+
+
+def list_group_files(node):
+    return sorted(Path(node["data_directory"]).rglob("*.group"))
+
+
+def list_failed_disks(cluster):
+    return [disk for disk in cluster.get_map()["disks"].values() if disk["has_failed"]]
+
+
+def test_more_groups_than_descriptors(tmp_path):
+    descriptor_count, body = 128, bytes(60 << 10)
+    arguments = ["--storage-nodes=3", "--storage-args=--group-size=64KiB"]
+    arguments += [f"--storage-wrapper=prlimit --nofile={descriptor_count}"]
+    with OperatedCluster(tmp_path, *arguments) as cluster, ThreadPoolExecutor(8) as pool:
+        client = create_client(cluster, retries={"max_attempts": 0})
+        client.create_bucket(Bucket="photos")
+        keys = list(map(str, range(600)))
+        for key in keys:
+            client.put_object(Bucket="photos", Key=key, Body=body)
+        for node in cluster.list_nodes("storage"):
+            assert len(list_group_files(node)) > 2 * descriptor_count
+        for _ in range(3):
+            assert set(pool.map(lambda key: read_object(client, "photos", key), keys)) == {body}
+        for key in keys[:50]:
+            client.put_object(Bucket="photos", Key=key, Body=body)
+        assert list_failed_disks(cluster) == []
+        cluster.check_output("admin", "fsck", "--read-data", "--strict")
+
+
+def test_reclamation_stays_within_the_memory_budget(tmp_path):
+    budget_mib = 256
+    arguments = [f"--storage-args=--memory-budget={budget_mib}MiB --group-size=256MiB"]
+    with OperatedCluster(tmp_path, "--storage-nodes=3", *arguments) as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        keys, body = list(map(str, range(1200))), bytes(range(256)) * 1024
+        # So few records stay live that they are copied, each from another part of the file.
+        dead_keys = [key for key in keys if int(key) % 20]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda key: client.put_object(Bucket="photos", Key=key, Body=body), keys))
+            list(pool.map(lambda key: client.delete_object(Bucket="photos", Key=key), dead_keys))
+        cluster.check_output("admin", "reclaim")
+        for node in cluster.list_nodes("storage"):
+            status = Path(f"/proc/{node['pid']}/status").read_text()
+            assert int(status.split("VmHWM:")[1].split()[0]) // 1024 <= budget_mib
+        assert all(read_object(client, "photos", key) == body for key in keys[::20])
+
+
+def test_disk_whose_io_does_not_return_is_failed_and_repaired(tmp_path):
+    arguments = ["--storage-args=--disk-timeout=2s --group-size=64KiB"]
+    with OperatedCluster(tmp_path, *arguments, "--index-args=--repair-delay=2s") as cluster:
+        client, keys = create_client(cluster), list(map(str, range(20)))
+        client.create_bucket(Bucket="photos")
+        for key in keys:
+            client.put_object(Bucket="photos", Key=key, Body=key.encode() * 30_000)
+        # Opening a file blocks in the kernel while another process holds a lease on it.
+        previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+        with list_group_files(cluster.list_nodes("storage")[0])[0].open() as file:
+            wait_until(lambda: try_lease(file))
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(cluster.run, "admin", "fsck")
+                wait_until(lambda: list_failed_disks(cluster), timeout_seconds=30)
+                assert "failed" in str(cluster.get_status()["problems"])
+                wait_until(lambda: cluster.run("admin", "fsck", "--strict").returncode == 0)
+                assert list_failed_disks(cluster)
+        signal.signal(signal.SIGIO, previous_handler)
+        for key in keys:
+            assert read_object(client, "photos", key) == key.encode() * 30_000
+
+
+def try_lease(file):
+    try:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def test_fault_commands_accept_a_cluster_directory(tmp_path):
+    with OperatedCluster(tmp_path, "--fault-injection", "--storage-nodes=3") as cluster:
+        cluster.check_output("admin", "set-sync-latency", "1")
+        cluster.check_output("admin", "set-disk-bandwidth", "--node=storage-1", "1GB")
+        cluster.check_output("admin", "throttle", "--added-latency-ms=1")
+        counts = {
+            node["name"]: Path(node["log_file"]).read_text().count("injecting a fault")
+            for node in cluster.list_nodes()
+        }
+    expected = {"storage-0": 1, "storage-1": 2, "storage-2": 1, "gateway-0": 0}
+    assert counts == expected | {f"index-{index}": 2 for index in range(3)}
