@@ -6,4 +6,6 @@
 pub mod s3;
 mod server;
 
-pub use server::{ServerOptions, serve_s3};
+pub use server::{
+    Capacity, MIN_DESCRIPTOR_LIMIT, Origin, ProxySettings, RequestRecord, ServerOptions, serve_s3,
+};

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use http::Method;
 use http::request::Parts;
@@ -12,13 +13,15 @@ use parking_lot::Mutex;
 use super::chunked::poll_required;
 use super::head::{MAX_HEAD_LENGTH, parse_head};
 use super::input::Input;
-use super::response::{encode_response, poll_write_all, write_response};
+use super::response::{ResponseFormat, encode_response, poll_write_all, write_response};
 use super::{ChunkDecoder, ChunkEvent, HeadError, Response, Slot, Transport, WaitKind};
 use groupstore_types::ReadBody;
 
 /// Closing the connection costs less than dropping more than this.
 const MAX_DISCARDED_BODY_LENGTH: u64 = 16 << 20;
 const CONTINUE_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+/// The time for a client that has closed its socket to answer a write with a reset.
+const RESET_DELAY: Duration = Duration::from_millis(250);
 
 /// What is left of the current request's body.
 enum UnreadBody {
@@ -32,8 +35,17 @@ struct State {
     unread_body: UnreadBody,
     /// The part of `100 Continue` that the client still waits for.
     unsent_continue: Option<&'static [u8]>,
-    is_head_request: bool,
+    method: Method,
+    is_http_11: bool,
     is_persistent: bool,
+    lengths: BodyLengths,
+}
+
+/// How much of the current exchange's bodies was transferred, without transfer encodings.
+#[derive(Debug, Default, Clone, Copy, PartialEq)]
+pub struct BodyLengths {
+    pub received: u64,
+    pub sent: u64,
 }
 
 /// The lock is never contended. It lets one task both read the body and detect a disconnection.
@@ -45,8 +57,10 @@ impl Connection {
             input: Input::new(transport, slot),
             unread_body: UnreadBody::Length(0),
             unsent_continue: None,
-            is_head_request: false,
+            method: Method::GET,
+            is_http_11: false,
             is_persistent: false,
+            lengths: BodyLengths::default(),
         }))
     }
 
@@ -59,18 +73,22 @@ impl Connection {
     /// Returns `None` if the connection ends or times out first.
     pub async fn read_head(&mut self) -> Result<Option<Parts>, HeadError> {
         let state = self.0.get_mut();
-        (state.is_head_request, state.is_persistent) = (false, false);
+        (state.method, state.is_persistent) = (Method::GET, false);
+        state.lengths = BodyLengths::default();
         loop {
             if let Some((head, framing)) = parse_head(state.input.get_buffered())? {
-                state.input.consume_bytes(framing.head_length as u64);
-                state.input.end_wait();
+                state.input.consume_head(framing.head_length);
                 state.unread_body = (framing.body_length)
                     .map_or_else(|| UnreadBody::Chunked(Box::default()), UnreadBody::Length);
-                let needs_continue = framing.expects_continue && framing.body_length != Some(0);
-                state.unsent_continue = needs_continue.then_some(CONTINUE_RESPONSE);
-                state.is_head_request = head.method == Method::HEAD;
-                state.is_persistent = framing.is_persistent;
-                return Ok(Some(head));
+                state.unsent_continue = framing.expects_continue.then_some(CONTINUE_RESPONSE);
+                state.method = head.method.clone();
+                (state.is_http_11, state.is_persistent) =
+                    (framing.is_http_11, framing.is_persistent);
+                // Nothing reads an empty body. Without the interim response, botocore before
+                // 1.43.77 misreads the next response on the connection.
+                let is_failed = framing.body_length == Some(0)
+                    && poll_fn(|context| state.poll_continue(context)).await.is_err();
+                return Ok((!is_failed).then_some(head));
             }
             if !extend_input(&mut state.input, WaitKind::Head).await {
                 return Ok(None);
@@ -82,22 +100,51 @@ impl Connection {
         RequestBody(self)
     }
 
+    pub fn get_body_lengths(&mut self) -> BodyLengths {
+        self.0.get_mut().lengths
+    }
+
     /// Runs `handler` unless the client disconnects after its request. That is checked first, so
-    /// nothing is committed for a client that is known to be gone.
-    pub fn cancel_on_disconnect<F: Future>(
+    /// nothing is committed for a client that is known to be gone. A client that has only shut down
+    /// its sending side still gets its answer.
+    pub async fn cancel_on_disconnect<F: Future>(
         &self,
         mut handler: Pin<&mut F>,
-    ) -> impl Future<Output = Option<F::Output>> {
-        poll_fn(move |context| {
-            let mut is_connected = self.0.lock().check_connected(context);
-            if is_connected != Some(false) {
+    ) -> Option<F::Output> {
+        let run_until_input_ends = poll_fn(|context| {
+            let mut is_open = self.0.lock().check_input_open(context);
+            if is_open != Some(false) {
                 if let Poll::Ready(output) = handler.as_mut().poll(context) {
                     return Poll::Ready(Some(output));
                 }
-                is_connected = is_connected.or_else(|| self.0.lock().check_connected(context));
+                is_open = is_open.or_else(|| self.0.lock().check_input_open(context));
             }
-            if is_connected == Some(false) { Poll::Ready(None) } else { Poll::Pending }
-        })
+            if is_open == Some(false) { Poll::Ready(None) } else { Poll::Pending }
+        });
+        if let Some(output) = run_until_input_ends.await {
+            return Some(output);
+        }
+        let is_read_only = self.0.lock().method.is_safe();
+        if !is_read_only {
+            Box::pin(self.check_client_reads()).await.ok()?;
+        }
+        Some(handler.await)
+    }
+
+    /// Tells a half-closed connection from a closed one, which only a write can. It sends an
+    /// interim response in two parts, and the second fails if the first was answered by a reset.
+    async fn check_client_reads(&self) -> io::Result<()> {
+        if !self.0.lock().is_http_11 {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let write_part = |part| {
+            self.0.lock().unsent_continue = Some(part);
+            poll_fn(|context| self.0.lock().poll_continue(context))
+        };
+        let (first_part, second_part) = CONTINUE_RESPONSE.split_at(1);
+        write_part(first_part).await?;
+        tokio::time::sleep(RESET_DELAY).await;
+        write_part(second_part).await
     }
 
     /// Runs `wait`, and meanwhile frees the kernel's buffers of a body that will not be read.
@@ -118,7 +165,8 @@ impl Connection {
         }
     }
 
-    /// Returns whether the connection can take another request. If not, it must be closed.
+    /// Returns whether the connection can take another request, after
+    /// [`Self::discard_unread_body`]. If not, it must be closed.
     pub fn send_response(
         &mut self,
         response: Response,
@@ -127,18 +175,26 @@ impl Connection {
         let state = self.0.get_mut();
         // A client that waits for `100 Continue` may or may not send the body after a refusal.
         let is_reusable = state.is_persistent && !should_close && state.unsent_continue.is_none();
-        let unread_length = match state.unread_body {
-            UnreadBody::Length(length @ ..=MAX_DISCARDED_BODY_LENGTH) if is_reusable => {
-                Some(length)
-            }
-            _ => None,
+        let is_reusable = is_reusable
+            && matches!(state.unread_body, UnreadBody::Length(..=MAX_DISCARDED_BODY_LENGTH));
+        let format = ResponseFormat {
+            is_head_request: state.method == Method::HEAD,
+            is_http_11: state.is_http_11,
+            is_last: !is_reusable,
         };
-        let (head, body) =
-            encode_response(response, state.is_head_request, unread_length.is_none());
+        let (head, body) = encode_response(response, format);
         async move {
-            write_response(&mut state.input, head, body).await?;
-            discard_bytes(&mut state.input, &mut unread_length.unwrap_or(0)).await?;
-            Ok(unread_length.is_some())
+            write_response(&mut state.input, head, body, format, &mut state.lengths.sent).await?;
+            Ok(is_reusable)
+        }
+    }
+
+    pub async fn discard_unread_body(&mut self) -> io::Result<()> {
+        match self.0.get_mut() {
+            State { input, unread_body: UnreadBody::Length(length), .. } => {
+                discard_bytes(input, length).await
+            }
+            _ => Err(io::ErrorKind::InvalidInput.into()),
         }
     }
 
@@ -151,7 +207,7 @@ impl Connection {
         }
         let shut_down = |context: &mut Context| {
             input.poll_transport(WaitKind::Discard, context, |transport, context| {
-                transport.get_stream().poll_shutdown(context)
+                transport.get_writer().poll_shutdown(context)
             })
         };
         poll_fn(shut_down).await?;
@@ -183,7 +239,7 @@ async fn discard_bytes(input: &mut Input, length: &mut u64) -> io::Result<()> {
 
 impl State {
     /// Returns `None` until the body has been read, because its reader sees a disconnection itself.
-    fn check_connected(&mut self, context: &mut Context) -> Option<bool> {
+    fn check_input_open(&mut self, context: &mut Context) -> Option<bool> {
         let UnreadBody::Length(0) = self.unread_body else { return None };
         while self.input.get_buffered().len() < MAX_HEAD_LENGTH {
             match self.input.poll_fill(context) {
@@ -195,21 +251,25 @@ impl State {
         Some(true)
     }
 
+    fn poll_continue(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let Some(unsent) = self.unsent_continue else { return Poll::Ready(Ok(())) };
+        let slices = &mut &mut [IoSlice::new(unsent)][..];
+        let poll = poll_write_all(&mut self.input, context, slices);
+        let unsent_length = slices.first().map_or(0, |slice| slice.len());
+        self.unsent_continue = Some(&unsent[unsent.len() - unsent_length..]);
+        ready!(poll)?;
+        self.unsent_continue = None;
+        Poll::Ready(Ok(()))
+    }
+
     fn poll_body(
         &mut self,
         context: &mut Context,
         buffer: &mut Vec<u8>,
         max_length: usize,
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_continue(context))?;
         let input = &mut self.input;
-        if let Some(unsent) = &mut self.unsent_continue {
-            let slices = &mut &mut [IoSlice::new(unsent)][..];
-            let poll = poll_write_all(input, WaitKind::Body, context, slices);
-            let unsent_length = slices.first().map_or(0, |slice| slice.len());
-            *unsent = &CONTINUE_RESPONSE[CONTINUE_RESPONSE.len() - unsent_length..];
-            ready!(poll)?;
-            self.unsent_continue = None;
-        }
         loop {
             match &mut self.unread_body {
                 UnreadBody::Failed => return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into())),
@@ -256,6 +316,10 @@ impl ReadBody for RequestBody<'_> {
     ) -> Poll<io::Result<usize>> {
         let mut state = self.0.0.lock();
         let result = ready!(state.poll_body(context, buffer, max_length));
-        Poll::Ready(result.inspect_err(|_| state.unread_body = UnreadBody::Failed))
+        match result {
+            Ok(length) => state.lengths.received += length as u64,
+            Err(_) => state.unread_body = UnreadBody::Failed,
+        }
+        Poll::Ready(result)
     }
 }

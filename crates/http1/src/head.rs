@@ -38,6 +38,7 @@ pub struct Framing {
     /// `None` if the body is chunked.
     pub body_length: Option<u64>,
     pub expects_continue: bool,
+    pub is_http_11: bool,
     pub is_persistent: bool,
 }
 
@@ -72,6 +73,7 @@ pub fn parse_head(input: &[u8]) -> Result<Option<(Parts, Framing)>, HeadError> {
         head_length,
         body_length,
         expects_continue: is_http_11 && has_token(headers, header::EXPECT, b"100-continue"),
+        is_http_11,
         is_persistent: is_http_11 && !has_token(headers, header::CONNECTION, b"close"),
     };
     Ok(Some((head, framing)))

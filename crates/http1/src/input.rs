@@ -3,11 +3,7 @@
 //! Invariant: an empty read-ahead buffer holds no memory.
 
 use std::io;
-use std::pin::pin;
 use std::task::{Context, Poll, ready};
-
-use bytes::{Buf, BufMut, BytesMut};
-use tokio::io::AsyncReadExt;
 
 use super::{Slot, Transport, WaitKind};
 use groupstore_types::ReadBody;
@@ -21,41 +17,71 @@ pub struct Input {
     transport: Transport,
     /// `None` for a connection that is only refused. Its caller then sets the timeout.
     slot: Option<Slot>,
-    buffer: BytesMut,
+    buffer: Vec<u8>,
+    /// Of the first byte in `buffer` that is not consumed.
+    offset: usize,
+    /// The socket's received length at the end of the head, until a byte of the body is read.
+    body_start_offset: Option<u64>,
     pub has_timed_out: bool,
 }
 
 impl Input {
     pub fn new(transport: Transport, slot: Option<Slot>) -> Self {
-        Self { transport, slot, buffer: BytesMut::new(), has_timed_out: false }
+        let buffer = Vec::new();
+        Self { transport, slot, buffer, offset: 0, body_start_offset: None, has_timed_out: false }
     }
 
     pub fn get_buffered(&self) -> &[u8] {
-        &self.buffer
+        &self.buffer[self.offset..]
     }
 
     /// Drops up to `max_length` buffered bytes, and returns their count.
     pub fn consume_bytes(&mut self, max_length: u64) -> usize {
-        let length = max_length.min(self.buffer.len() as u64) as usize;
-        self.buffer.advance(length);
-        if self.buffer.is_empty() {
-            self.buffer = BytesMut::new();
+        let length = max_length.min(self.get_buffered().len() as u64) as usize;
+        self.offset += length;
+        if self.offset == self.buffer.len() {
+            (self.buffer, self.offset) = (Vec::new(), 0);
         }
         length
+    }
+
+    pub fn consume_head(&mut self, head_length: usize) {
+        self.consume_bytes(head_length as u64);
+        self.end_wait();
+        self.body_start_offset = Some(self.get_received_length());
+    }
+
+    fn get_received_length(&mut self) -> u64 {
+        self.transport.get_socket().map_or(0, |socket| socket.received_length())
     }
 
     /// Runs `poll` as a wait of the given kind.
     pub fn poll_wait<T>(
         &mut self,
-        kind: WaitKind,
+        mut kind: WaitKind,
         context: &mut Context,
         poll: impl FnOnce(&mut Self, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
-        let poll = poll(self, context);
-        let (Some(slot), is_pending) = (&mut self.slot, poll.is_pending()) else { return poll };
-        let poll = slot.record_poll(kind, poll, context);
-        self.has_timed_out |= is_pending && poll.is_ready();
-        poll
+        if let Poll::Ready(result) = poll(self, context) {
+            if !matches!(kind, WaitKind::Head | WaitKind::Discard) {
+                self.end_wait();
+            }
+            return Poll::Ready(result);
+        }
+        // Readiness is no measure of progress. A TLS record can take long to arrive, and a socket
+        // becomes writable only after the client has read much of its queue.
+        let progress = match (kind, self.transport.get_socket()) {
+            (WaitKind::Body, Some(socket)) => socket.received_length(),
+            (WaitKind::Response, Some(socket)) => socket.count_acknowledged_bytes()?,
+            _ => 0,
+        };
+        if kind == WaitKind::Body && self.body_start_offset == Some(progress) {
+            kind = WaitKind::BodyStart;
+        }
+        let Some(slot) = &mut self.slot else { return Poll::Pending };
+        let error = ready!(slot.poll_expiry(kind, progress, context));
+        self.has_timed_out = true;
+        Poll::Ready(Err(error))
     }
 
     pub fn poll_transport<T>(
@@ -73,9 +99,11 @@ impl Input {
 
     /// Extends the read-ahead buffer, without a timeout. Returns 0 at the end of the stream.
     pub fn poll_fill(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
-        ready!(self.transport.poll_readable(context))?;
-        self.buffer.reserve(READ_AHEAD_LENGTH);
-        let poll = pin!(self.transport.get_stream().read_buf(&mut self.buffer)).poll(context);
+        self.buffer.drain(..std::mem::take(&mut self.offset));
+        if self.buffer.len() == self.buffer.capacity() && !self.buffer.is_empty() {
+            self.buffer.reserve_exact(READ_AHEAD_LENGTH);
+        }
+        let poll = self.transport.poll_append(context, &mut self.buffer, READ_AHEAD_LENGTH);
         self.consume_bytes(0);
         poll
     }
@@ -91,16 +119,19 @@ impl ReadBody for Input {
         buffer: &mut Vec<u8>,
         max_length: usize,
     ) -> Poll<io::Result<usize>> {
-        if self.buffer.is_empty() && max_length >= MIN_DIRECT_READ_LENGTH {
-            buffer.reserve(max_length);
-            return self.poll_transport(WaitKind::Body, context, |transport, context| {
-                pin!(transport.get_stream().read_buf(&mut buffer.limit(max_length))).poll(context)
-            });
-        }
-        if self.buffer.is_empty() {
-            ready!(self.poll_wait(WaitKind::Body, context, Self::poll_fill))?;
-        }
-        buffer.extend_from_slice(&self.buffer[..max_length.min(self.buffer.len())]);
-        Poll::Ready(Ok(self.consume_bytes(max_length as u64)))
+        let length = if self.buffer.is_empty() && max_length >= MIN_DIRECT_READ_LENGTH {
+            ready!(self.poll_transport(WaitKind::Body, context, |transport, context| {
+                transport.poll_append(context, buffer, max_length)
+            }))?
+        } else {
+            if self.buffer.is_empty() {
+                ready!(self.poll_wait(WaitKind::Body, context, Self::poll_fill))?;
+            }
+            let buffered = self.get_buffered();
+            buffer.extend_from_slice(&buffered[..max_length.min(buffered.len())]);
+            self.consume_bytes(max_length as u64)
+        };
+        self.body_start_offset = None;
+        Poll::Ready(Ok(length))
     }
 }

@@ -15,12 +15,14 @@ mod slots;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod tls;
 mod transport;
 
 pub use chunked::{ChunkDecoder, ChunkEvent};
-pub use connection::{Connection, RequestBody};
+pub use connection::{BodyLengths, Connection, RequestBody};
 pub use head::{HeadError, MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 pub use response::{Response, ResponseBody};
 pub use slots::{Slot, SlotTable, WaitKind};
 pub use socket::{ClientListener, ClientSocket};
+pub use tls::TlsStream;
 pub use transport::Transport;

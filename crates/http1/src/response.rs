@@ -1,38 +1,40 @@
-//! Encodes and writes a response. Its length is always known in advance.
+//! Encodes and writes a response.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use http::StatusCode;
 use httpdate::HttpDate;
 
-use super::WaitKind;
 use super::input::Input;
-
-/// Segments that are ready share a write until it has this many bytes.
-const MAX_GATHERED_LENGTH: usize = 1 << 20;
+use super::socket::MAX_UNSENT_LENGTH;
+use super::{Transport, WaitKind};
 
 pub type Response = http::Response<ResponseBody>;
 
 pub enum ResponseBody {
     Whole(Bytes),
     /// The connection fails unless `segments` yields exactly `length` bytes, or the method is HEAD.
+    /// Segments that are ready share a write of about 256 KiB, and are dropped after it.
     Streamed {
         length: u64,
         segments: BoxStream<'static, io::Result<Bytes>>,
     },
+    /// A body of unknown length. The head and each item are sent at once.
+    Chunked(BoxStream<'static, io::Result<Bytes>>),
 }
 
 impl ResponseBody {
-    pub fn get_length(&self) -> u64 {
+    pub fn get_length(&self) -> Option<u64> {
         match self {
-            Self::Whole(bytes) => bytes.len() as u64,
-            Self::Streamed { length, .. } => *length,
+            Self::Whole(bytes) => Some(bytes.len() as u64),
+            Self::Streamed { length, .. } => Some(*length),
+            Self::Chunked(_) => None,
         }
     }
 }
@@ -43,12 +45,17 @@ impl Default for ResponseBody {
     }
 }
 
+/// What the encoding of a response depends on.
+#[derive(Clone, Copy)]
+pub struct ResponseFormat {
+    pub is_head_request: bool,
+    /// An HTTP/1.0 client reads a body of unknown length until the connection closes.
+    pub is_http_11: bool,
+    pub is_last: bool,
+}
+
 /// Returns the head, and the body that follows it.
-pub fn encode_response(
-    response: Response,
-    is_head_request: bool,
-    is_last: bool,
-) -> (Vec<u8>, ResponseBody) {
+pub fn encode_response(response: Response, format: ResponseFormat) -> (Vec<u8>, ResponseBody) {
     let (mut head, status) = (Vec::with_capacity(512), response.status());
     let mut append_line = |parts: [&[u8]; 4]| {
         parts.into_iter().for_each(|part| head.extend_from_slice(part));
@@ -59,37 +66,72 @@ pub fn encode_response(
     for (name, value) in response.headers() {
         append_line([name.as_ref(), b":", b" ", value.as_bytes()]);
     }
-    if is_last {
+    if format.is_last {
         head.extend_from_slice(b"connection: close\r\n");
     }
-    let has_length = !matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
-    let (length, date) = (response.body().get_length(), HttpDate::from(SystemTime::now()));
-    match has_length {
-        true => write!(head, "content-length: {length}\r\ndate: {date}\r\n\r\n"),
-        false => write!(head, "date: {date}\r\n\r\n"),
+    let has_body = !matches!(status, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED);
+    match response.body().get_length() {
+        Some(length) if has_body => write!(head, "content-length: {length}\r\n"),
+        None if has_body && format.is_http_11 => write!(head, "transfer-encoding: chunked\r\n"),
+        _ => Ok(()),
     }
+    .and_then(|()| write!(head, "date: {}\r\n\r\n", HttpDate::from(SystemTime::now())))
     .expect("a Vec accepts every write");
-    (head, if has_length && !is_head_request { response.into_body() } else { Default::default() })
+    let sends_body = has_body && !format.is_head_request;
+    (head, if sends_body { response.into_body() } else { ResponseBody::default() })
 }
 
+/// Adds the body's bytes to `sent_length` as they are written.
 pub async fn write_response(
     input: &mut Input,
     head: Vec<u8>,
     body: ResponseBody,
+    format: ResponseFormat,
+    sent_length: &mut u64,
 ) -> io::Result<()> {
-    let kind = WaitKind::Response { body_length: body.get_length() };
-    let (mut remaining_length, mut stream) = match body {
-        ResponseBody::Streamed { length, segments } => (length, segments),
+    match body {
         ResponseBody::Whole(bytes) => {
             let slices = &mut [IoSlice::new(&head), IoSlice::new(&bytes)];
             let slice_count = if bytes.is_empty() { 1 } else { 2 };
-            return write_slices(input, kind, &mut slices[..slice_count]).await;
+            write_slices(input, &mut slices[..slice_count]).await?;
+            *sent_length += bytes.len() as u64;
+            Ok(())
         }
-    };
+        ResponseBody::Streamed { length, segments } => {
+            write_segments(input, head, length, segments, sent_length).await
+        }
+        ResponseBody::Chunked(mut chunks) => {
+            write_slices(input, &mut [IoSlice::new(&head)]).await?;
+            while let Some(chunk) = chunks.try_next().await? {
+                // An empty chunk would end the body.
+                if format.is_http_11 && !chunk.is_empty() {
+                    write_chunk(input, &chunk).await?;
+                } else {
+                    write_slices(input, &mut [IoSlice::new(&chunk)]).await?;
+                }
+                *sent_length += chunk.len() as u64;
+            }
+            if format.is_http_11 { write_chunk(input, &[]).await } else { Ok(()) }
+        }
+    }
+}
+
+async fn write_chunk(input: &mut Input, data: &[u8]) -> io::Result<()> {
+    let header = format!("{:x}\r\n", data.len());
+    write_slices(input, &mut [header.as_bytes(), data, b"\r\n"].map(IoSlice::new)).await
+}
+
+async fn write_segments(
+    input: &mut Input,
+    head: Vec<u8>,
+    mut remaining_length: u64,
+    mut stream: BoxStream<'static, io::Result<Bytes>>,
+    sent_length: &mut u64,
+) -> io::Result<()> {
     let mut segments = vec![Bytes::from(head)];
     while remaining_length > 0 || !segments.is_empty() {
         let mut gathered_length = 0;
-        while remaining_length > 0 && gathered_length < MAX_GATHERED_LENGTH {
+        while remaining_length > 0 && gathered_length < MAX_UNSENT_LENGTH {
             let segment = match futures::poll!(stream.next()) {
                 Poll::Ready(segment) => segment,
                 Poll::Pending if segments.is_empty() => stream.next().await,
@@ -102,38 +144,34 @@ pub async fn write_response(
             segments.push(segment);
         }
         let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
-        write_slices(input, kind, &mut slices).await?;
+        write_slices(input, &mut slices).await?;
+        *sent_length += gathered_length as u64;
         segments.clear();
     }
     Ok(())
 }
 
-async fn write_slices(
-    input: &mut Input,
-    kind: WaitKind,
-    mut slices: &mut [IoSlice<'_>],
-) -> io::Result<()> {
-    poll_fn(|context| poll_write_all(input, kind, context, &mut slices)).await
+async fn write_slices(input: &mut Input, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+    poll_fn(|context| poll_write_all(input, context, &mut slices)).await
 }
 
 /// Advances `slices` past the bytes that it writes, and flushes after the last.
 pub fn poll_write_all(
     input: &mut Input,
-    kind: WaitKind,
-    context: &mut std::task::Context,
+    context: &mut Context,
     slices: &mut &mut [IoSlice],
 ) -> Poll<io::Result<()>> {
     IoSlice::advance_slices(slices, 0);
     while !slices.is_empty() {
-        let poll = input.poll_transport(kind, context, |transport, context| {
-            transport.get_stream().poll_write_vectored(context, slices)
-        });
-        match std::task::ready!(poll)? {
+        let write = |transport: &mut Transport, context: &mut Context| {
+            transport.poll_write(context, slices)
+        };
+        match ready!(input.poll_transport(WaitKind::Response, context, write))? {
             0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
             length => IoSlice::advance_slices(slices, length),
         }
     }
-    input.poll_transport(kind, context, |transport, context| {
-        transport.get_stream().poll_flush(context)
+    input.poll_transport(WaitKind::Response, context, |transport, context| {
+        transport.get_writer().poll_flush(context)
     })
 }

@@ -3,7 +3,9 @@
 //! A connection records each wait in its slot, and a periodic sweep expires the waits that are too
 //! long. Invariant: only a wait for the client can expire, never a request that is being served.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -16,18 +18,22 @@ use tokio::time::Instant;
 pub enum WaitKind {
     /// For the first byte of a request.
     Idle,
-    /// For the rest of a head. Progress does not restart it.
+    /// For the rest of a head or a handshake. Progress does not restart it.
     Head,
+    /// For the first byte of a body.
+    BodyStart,
+    /// For more of a body. Each received byte restarts it.
     Body,
     /// For the end of bytes that are dropped. Progress does not restart it.
     Discard,
-    Response {
-        body_length: u64,
-    },
+    /// For room in the socket. Each acknowledged byte restarts it.
+    Response,
 }
 
 struct Wait {
     kind: WaitKind,
+    /// The number of bytes that the client had sent or acknowledged at `start`.
+    progress: u64,
     start: Instant,
     /// `None` once the wait has expired.
     waker: Option<Waker>,
@@ -77,14 +83,14 @@ impl SlotTable {
         Slot { table: self.clone(), index, is_waiting: false }
     }
 
-    /// Returns the duration of each wait that has not expired.
-    pub fn list_wait_durations(&self, now: Instant) -> Vec<Duration> {
-        let mut durations = Vec::new();
-        self.expire_waits(now, |_, duration| {
-            durations.push(duration);
-            false
-        });
-        durations
+    /// Makes each connection that waits to write check whether its client has acknowledged more
+    /// bytes, for which the kernel raises no event.
+    pub fn wake_writers(&self) {
+        for Entry(wait) in &self.entries {
+            if let Some(Wait { kind: WaitKind::Response, waker: Some(waker), .. }) = &*wait.lock() {
+                waker.wake_by_ref();
+            }
+        }
     }
 
     /// Fails the waits for which `should_expire(kind, duration)` is true with `TimedOut`.
@@ -110,27 +116,37 @@ pub struct Slot {
 }
 
 impl Slot {
-    /// Records the result of polling the socket, and replaces it if the wait has expired.
-    pub(super) fn record_poll<T>(
+    /// Runs `step`, which precedes the connection's first request, as a [`WaitKind::Head`].
+    pub async fn wait_for_handshake<T>(
+        &mut self,
+        step: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let mut step = pin!(step);
+        let result = poll_fn(|context| match step.as_mut().poll(context) {
+            Poll::Pending => self.poll_expiry(WaitKind::Head, 0, context).map(Err),
+            ready => ready,
+        })
+        .await;
+        self.end_wait();
+        result
+    }
+
+    /// Starts a wait, or continues it if `kind` and `progress` are unchanged.
+    pub(super) fn poll_expiry(
         &mut self,
         kind: WaitKind,
-        poll: Poll<io::Result<T>>,
+        progress: u64,
         context: &Context,
-    ) -> Poll<io::Result<T>> {
-        if poll.is_ready() {
-            if !matches!(kind, WaitKind::Head | WaitKind::Discard) {
-                self.end_wait();
-            }
-            return poll;
-        }
+    ) -> Poll<io::Error> {
         self.is_waiting = true;
         let mut entry = self.table.entries[self.index].0.lock();
-        match entry.as_mut().filter(|wait| wait.kind == kind).map(|wait| &mut wait.waker) {
-            Some(None) => return Poll::Ready(Err(io::ErrorKind::TimedOut.into())),
+        let wait = entry.as_mut().filter(|wait| wait.kind == kind && wait.progress == progress);
+        match wait.map(|wait| &mut wait.waker) {
+            Some(None) => return Poll::Ready(io::ErrorKind::TimedOut.into()),
             Some(Some(waker)) => waker.clone_from(context.waker()),
             None => {
                 let waker = Some(context.waker().clone());
-                *entry = Some(Wait { kind, start: Instant::now(), waker });
+                *entry = Some(Wait { kind, progress, start: Instant::now(), waker });
             }
         }
         Poll::Pending

@@ -2,14 +2,19 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::net::IpAddr;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use groupstore_runtime::get_worker_index;
-use rustix::net::{RecvFlags, recv};
+use rustix::net::{RecvFlags, SocketFlags, acceptfrom_with, recv, sockopt};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+
+/// Bounds the bytes that the kernel holds for a slow reader, beyond those that are in flight.
+pub(super) const MAX_UNSENT_LENGTH: usize = 256 << 10;
 
 /// Unlike Tokio's listener, it leaves registering a socket to the worker that serves it.
 pub struct ClientListener(AsyncFd<std::net::TcpListener>);
@@ -17,13 +22,28 @@ pub struct ClientListener(AsyncFd<std::net::TcpListener>);
 impl ClientListener {
     pub fn new(listener: TcpListener) -> io::Result<Self> {
         let listener = listener.into_std()?;
+        // Accepted sockets inherit these options.
+        let options = socket2::SockRef::from(&listener);
+        options.set_tcp_nodelay(true)?;
+        options.set_tcp_notsent_lowat(MAX_UNSENT_LENGTH as u32)?;
         // SAFETY: `listener` owns its descriptor, and is never replaced.
         Ok(Self(unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }?))
     }
 
-    pub async fn accept_socket(&self) -> io::Result<ClientSocket> {
-        let (stream, _) = self.0.async_io(Interest::READABLE, |listener| listener.accept()).await?;
-        Ok(ClientSocket { accepted: Some(stream), stream: None, worker_index: 0 })
+    /// Returns the socket and its peer's address.
+    pub async fn accept_socket(&self) -> io::Result<(ClientSocket, IpAddr)> {
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        let accept = |listener: &_| Ok(acceptfrom_with(listener, flags)?);
+        let (descriptor, address) = self.0.async_io(Interest::READABLE, accept).await?;
+        let address = std::net::SocketAddr::try_from(address.ok_or(io::ErrorKind::NotConnected)?)?;
+        let socket = ClientSocket {
+            accepted: Some(descriptor.into()),
+            stream: None,
+            worker_index: 0,
+            received_length: 0,
+            written_length: 0,
+        };
+        Ok((socket, address.ip().to_canonical()))
     }
 }
 
@@ -34,22 +54,47 @@ pub struct ClientSocket {
     stream: Option<TcpStream>,
     /// The worker whose reactor has `stream`.
     worker_index: usize,
+    received_length: u64,
+    written_length: u64,
 }
 
 impl ClientSocket {
     /// Returns the stream, registered with the calling worker.
-    pub(super) fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+    pub fn get_stream(&mut self) -> io::Result<&mut TcpStream> {
         if std::mem::replace(&mut self.worker_index, get_worker_index()) != self.worker_index
             && let Some(stream) = self.stream.take()
         {
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
         }
         if let Some(stream) = self.accepted.take() {
-            stream.set_nonblocking(true)?;
-            stream.set_nodelay(true)?;
             self.stream = Some(TcpStream::from_std(stream)?);
         }
-        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+        self.stream.as_mut().ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    pub(super) fn received_length(&self) -> u64 {
+        self.received_length
+    }
+
+    /// Returns how many bytes the peer's TCP has acknowledged.
+    pub(super) fn count_acknowledged_bytes(&mut self) -> io::Result<u64> {
+        Ok(self.written_length.saturating_sub(self.count_queued_bytes()? as u64))
+    }
+
+    /// Returns a lower estimate of the bytes that the next write will accept.
+    pub(super) fn estimate_writable_length(&mut self) -> io::Result<usize> {
+        let capacity = sockopt::socket_send_buffer_size(self.get_stream()?)?;
+        Ok(capacity.min(MAX_UNSENT_LENGTH).saturating_sub(self.count_queued_bytes()?))
+    }
+
+    /// Returns how many written bytes are unsent or unacknowledged.
+    fn count_queued_bytes(&mut self) -> io::Result<usize> {
+        let mut length: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and `TIOCOUTQ` writes one `int` through its argument.
+        match unsafe { libc::ioctl(self.get_stream()?.as_raw_fd(), libc::TIOCOUTQ, &mut length) } {
+            0 => Ok(length as usize),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     /// Drops up to `scratch.len()` received bytes without copying them.
@@ -76,17 +121,20 @@ impl AsyncRead for ClientSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.get_stream()?.poll_read(context, buffer)
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(self.get_stream()?).poll_read(context, buffer))?;
+        self.received_length += (buffer.filled().len() - previous_length) as u64;
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for ClientSocket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.get_stream()?.poll_write(context, bytes)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -94,11 +142,14 @@ impl AsyncWrite for ClientSocket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        match slices {
+        let stream = Pin::new(self.get_stream()?);
+        let length = ready!(match slices {
             // `send` skips the file system layer that `writev` passes through.
-            [bytes] => self.poll_write(context, bytes),
-            _ => self.get_stream()?.poll_write_vectored(context, slices),
-        }
+            [bytes] => stream.poll_write(context, bytes),
+            _ => stream.poll_write_vectored(context, slices),
+        })?;
+        self.written_length += length as u64;
+        Poll::Ready(Ok(length))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -110,6 +161,6 @@ impl AsyncWrite for ClientSocket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.get_stream()?.poll_shutdown(context)
+        Pin::new(self.get_stream()?).poll_shutdown(context)
     }
 }

@@ -27,6 +27,14 @@ async fn handle_request(path: &str, mut body: RequestBody<'_>) -> Response {
             let segments = stream::iter([Ok(Bytes::from(echo))]).boxed();
             Response::new(ResponseBody::Streamed { length: 100, segments })
         }
+        "/chunked" => {
+            let chunks = ["a", "", "0123456789"].map(|chunk| Ok(Bytes::from(chunk)));
+            Response::new(ResponseBody::Chunked(stream::iter(chunks).boxed()))
+        }
+        "/slow" => {
+            sleep(Duration::from_secs(5)).await;
+            create_response(StatusCode::OK, echo)
+        }
         _ => loop {
             match read_body(&mut body, &mut echo, 3000).await {
                 Ok(0) if path == "/pending" => std::future::pending().await,
@@ -55,6 +63,7 @@ async fn serve_connection(mut connection: Connection) -> Option<()> {
         if !connection.send_response(response, false).await.ok()? {
             break;
         }
+        connection.discard_unread_body().await.ok()?;
     }
     connection.close().await.ok()
 }
@@ -62,7 +71,7 @@ async fn serve_connection(mut connection: Connection) -> Option<()> {
 /// At most `window_length` bytes pass at a time.
 fn connect_client(window_length: usize, slot: Option<Slot>) -> DuplexStream {
     let (client, server) = duplex(window_length);
-    tokio::spawn(serve_connection(Connection::new(Transport::Wrapped(Box::new(server)), slot)));
+    tokio::spawn(serve_connection(Connection::new(Transport::InMemory(server), slot)));
     client
 }
 
@@ -182,7 +191,37 @@ async fn head_response_has_a_length_and_no_body() {
 
 #[tokio::test(start_paused = true)]
 async fn disconnection_cancels_the_handler() {
-    check_exchange("PUT /pending HTTP/1.1\r\nContent-Length: 1\r\n\r\nx", &[]).await;
+    let slots = SlotTable::new(1);
+    let mut client = connect_client(100, Some(slots.acquire_slot().await));
+    client.write_all(b"PUT /pending HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").await.unwrap();
+    drop(client);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(slots.count_free_slots(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_closed_client_gets_its_answer() {
+    check_exchange("GET /slow HTTP/1.1\r\n\r\n", &["200 /slow", "200 /next"]).await;
+    check_exchange("DELETE /slow HTTP/1.1\r\n\r\n", &["100 ", "200 /slow", "200 /next"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_body_gets_100_continue_even_if_it_is_refused() {
+    for (path, expected) in [("/", "200 /"), ("/refused", "503 ")] {
+        let request =
+            format!("PUT {path} HTTP/1.1\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n");
+        check_exchange(&request, &["100 ", expected, "200 /next"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn body_of_unknown_length_is_chunked_only_in_http_11() {
+    let output = exchange_bytes(b"PUT /chunked HTTP/1.1\r\n\r\n", 7).await;
+    assert!(output.contains("transfer-encoding: chunked\r\n") && !output.contains("close"));
+    assert!(output.ends_with("\r\n\r\n1\r\na\r\na\r\n0123456789\r\n0\r\n\r\n"), "{output}");
+    let output = exchange_bytes(b"PUT /chunked HTTP/1.0\r\n\r\n", 7).await;
+    assert!(output.contains("connection: close\r\n") && !output.contains("chunked"));
+    assert!(output.ends_with("\r\n\r\na0123456789"), "{output}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -191,9 +230,10 @@ async fn only_a_wait_for_the_client_expires() {
     for (input, expected_kind) in [
         ("", Some(WaitKind::Idle)),
         ("PUT", Some(WaitKind::Head)),
+        ("PUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\n", Some(WaitKind::BodyStart)),
         ("PUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Body)),
         ("PUT /refused HTTP/1.1\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Discard)),
-        (&NEXT_REQUEST.repeat(5), Some(WaitKind::Response { body_length: 5 })),
+        (&NEXT_REQUEST.repeat(5), Some(WaitKind::Response)),
         ("GET /pending HTTP/1.1\r\n\r\n", None),
     ] {
         let mut client = connect_client(300, Some(slots.acquire_slot().await));

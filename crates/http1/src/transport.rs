@@ -1,34 +1,78 @@
 //! A client's byte stream, plain or encrypted.
 
-use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
 
-use groupstore_runtime::Stream;
-use tokio::io::ReadBuf;
+use bytes::BufMut;
+use tokio::io::{AsyncReadExt, AsyncWrite, DuplexStream};
 
-use super::ClientSocket;
+use super::{ClientSocket, TlsStream};
 
 const MAX_DISCARD_LENGTH: u64 = 256 << 10;
+/// A full buffer grows by at least this much, unless its caller asks for less.
+const MIN_GROWTH_LENGTH: usize = 16 << 10;
 
 pub enum Transport {
     Plain(ClientSocket),
-    Wrapped(Box<dyn Stream>),
+    Tls(Box<TlsStream>),
+    /// For tests and fuzzing.
+    InMemory(DuplexStream),
 }
 
 impl Transport {
-    pub(super) fn get_stream(&mut self) -> Pin<&mut dyn Stream> {
-        Pin::new(match self {
-            Self::Plain(socket) => socket,
-            Self::Wrapped(stream) => &mut **stream,
-        })
+    pub(super) fn get_socket(&mut self) -> Option<&mut ClientSocket> {
+        match self {
+            Self::Plain(socket) => Some(socket),
+            Self::Tls(stream) => Some(stream.get_socket()),
+            Self::InMemory(_) => None,
+        }
     }
 
-    /// Pending only if a read would be too, which then needs no buffer.
-    pub(super) fn poll_readable(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    pub(super) fn get_writer(&mut self) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
         match self {
-            Self::Plain(socket) => socket.get_stream()?.poll_read_ready(context),
-            Self::Wrapped(_) => Poll::Ready(Ok(())),
+            Self::Plain(socket) => Pin::new(socket),
+            Self::Tls(stream) => stream.get_writer(),
+            Self::InMemory(stream) => Pin::new(stream),
+        }
+    }
+
+    pub(super) fn poll_write(
+        &mut self,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        match self {
+            Self::Tls(stream) => stream.poll_write(context, slices),
+            _ => self.get_writer().poll_write_vectored(context, slices),
+        }
+    }
+
+    /// Appends 1 to `max_length` bytes and returns their count, or returns 0 at the end.
+    /// `buffer` grows only if it is full and bytes have arrived.
+    pub(super) fn poll_append(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut Vec<u8>,
+        max_length: usize,
+    ) -> Poll<io::Result<usize>> {
+        let length = match buffer.capacity() - buffer.len() {
+            0 => max_length.min(MIN_GROWTH_LENGTH.max(buffer.len())),
+            spare_length => max_length.min(spare_length),
+        };
+        match self {
+            Self::Plain(socket) => {
+                ready!(socket.get_stream()?.poll_read_ready(context))?;
+                buffer.reserve(length);
+                pin!(socket.read_buf(&mut buffer.limit(length))).poll(context)
+            }
+            Self::Tls(stream) => {
+                stream.poll_consume(context, length, |bytes| buffer.extend_from_slice(bytes))
+            }
+            Self::InMemory(stream) => {
+                buffer.reserve(length);
+                pin!(stream.read_buf(&mut buffer.limit(length))).poll(context)
+            }
         }
     }
 
@@ -39,11 +83,10 @@ impl Transport {
         max_length: u64,
     ) -> Poll<io::Result<usize>> {
         let length = max_length.min(MAX_DISCARD_LENGTH) as usize;
-        let mut scratch = Box::new_uninit_slice(length);
-        if let Self::Plain(socket) = self {
-            return socket.poll_discard(context, &mut scratch);
+        match self {
+            Self::Plain(socket) => socket.poll_discard(context, &mut Box::new_uninit_slice(length)),
+            Self::Tls(stream) => stream.poll_consume(context, length, |_| {}),
+            Self::InMemory(_) => self.poll_append(context, &mut Vec::new(), length),
         }
-        let mut buffer = ReadBuf::uninit(&mut scratch);
-        self.get_stream().poll_read(context, &mut buffer).map_ok(|()| buffer.filled().len())
     }
 }

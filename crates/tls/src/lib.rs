@@ -1,24 +1,26 @@
-//! TLS as wrappers around the runtime's `Network` and `Listener`.
-//!
-//! A server handshake runs in the connection's first read or write, so a peer that stalls in it
-//! never delays `accept`.
+//! TLS for the S3 API, and mutual TLS between nodes.
 
 mod identity;
 mod internal;
 mod s3;
+mod tickets;
 
 use std::sync::Arc;
 
 pub use internal::{InternalNetwork, InternalTlsMode, is_loopback_address};
 use rustls::CipherSuite;
 use rustls::crypto::CryptoProvider;
-pub use s3::{CERTIFICATE_FILE_VARIABLE, CertificateError, S3TlsOptions};
+pub use s3::{CertificateError, S3TlsOptions};
 
-/// Prefers AES-128-GCM, the fastest suite on servers with AES instructions.
+/// AES-128-GCM is the fastest cipher on servers with AES instructions.
+const PREFERRED_SUITES: [CipherSuite; 3] = [
+    CipherSuite::TLS13_AES_128_GCM_SHA256,
+    CipherSuite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+    CipherSuite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+];
+
 fn create_provider() -> Arc<CryptoProvider> {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-    provider
-        .cipher_suites
-        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.cipher_suites.sort_by_key(|suite| !PREFERRED_SUITES.contains(&suite.suite()));
     Arc::new(provider)
 }

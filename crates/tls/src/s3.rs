@@ -8,29 +8,24 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use groupstore_runtime::{StreamWrapper, defer_handshake};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use tokio::io::BufReader;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tokio_rustls::TlsAcceptor;
 
 use crate::create_provider;
+use crate::tickets::TicketSealer;
 
-pub const CERTIFICATE_FILE_VARIABLE: &str = "GROUPSTORE_TLS_CERTIFICATE_FILE";
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// Smaller than for internal traffic, because a gateway has thousands of S3 connections.
-const READ_BUFFER_LENGTH: usize = 32 << 10;
 
 #[derive(Clone, clap::Args)]
 pub struct S3TlsOptions {
     /// Serve HTTPS with this PEM certificate chain, which is reloaded when it changes
     #[arg(long, value_name = "FILE", requires = "tls_key_file")]
-    #[arg(env = CERTIFICATE_FILE_VARIABLE)]
+    #[arg(env = "GROUPSTORE_TLS_CERTIFICATE_FILE")]
     tls_certificate_file: Option<PathBuf>,
     /// The certificate's unencrypted PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
@@ -49,8 +44,16 @@ pub enum CertificateError {
 }
 
 impl S3TlsOptions {
-    /// Returns `None` if no certificate is configured.
-    pub fn create_wrapper(&self) -> Result<Option<StreamWrapper>, CertificateError> {
+    pub fn is_enabled(&self) -> bool {
+        self.tls_certificate_file.is_some()
+    }
+
+    /// Returns `None` if no certificate is configured. A session can resume on any gateway that has
+    /// the same `ticket_seed`.
+    pub fn create_configuration(
+        &self,
+        ticket_seed: &[u8; 32],
+    ) -> Result<Option<Arc<ServerConfig>>, CertificateError> {
         let Some((chain, key)) = self.tls_certificate_file.clone().zip(self.tls_key_file.clone())
         else {
             return Ok(None);
@@ -64,11 +67,10 @@ impl S3TlsOptions {
             .with_no_client_auth()
             .with_cert_resolver(certificate);
         configuration.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
-        let acceptor = TlsAcceptor::from(Arc::new(configuration));
-        Ok(Some(Box::new(move |stream| {
-            let handshake = acceptor.accept(BufReader::with_capacity(READ_BUFFER_LENGTH, stream));
-            defer_handshake(async move { Ok(Box::new(handshake.await?) as _) })
-        })))
+        configuration.ignore_client_order = true;
+        configuration.ticketer = Arc::new(TicketSealer::new(ticket_seed));
+        configuration.session_storage = Arc::new(NoServerSessionStorage {});
+        Ok(Some(Arc::new(configuration)))
     }
 }
 

@@ -1,159 +1,201 @@
 //! Decides which connections are served, and when they are closed.
 //!
-//! At the limit, a new connection takes the slot of the one that has waited longest for its client.
-//! Invariant: it gets a slot or a refusal within [`SLOT_TIMEOUT`], and never waits in the backlog.
+//! At the limit, a new connection takes the slot of an idle or stalled one. Invariants: it gets a
+//! slot or a refusal within [`SLOT_TIMEOUT`], and a transfer that is progressing is never cut.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
+use groupstore_http1::{Slot, SlotTable, WaitKind};
+use groupstore_runtime::metrics::{get_event_counter, get_state_gauge};
 use groupstore_runtime::warn_rate_limited;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
-use groupstore_http1::{Slot, SlotTable, WaitKind};
-use groupstore_object_store::objects::ObjectStore;
+use super::Capacity;
 
-/// A head of the largest size and its copy, or the buffers of TLS, and the request's state.
-const MEMORY_BYTES_PER_CONNECTION: usize = 88 << 10;
-const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A client that transfers nothing for this long, within a request or response, is disconnected.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Replaces both timeouts while other clients need the connection's slot or its download's memory.
-const EVICTION_TIMEOUT: Duration = Duration::from_millis(350);
+/// Applies to a connection without a running transfer while another client needs its slot.
+const IDLE_EVICTION_TIMEOUT: Duration = Duration::from_millis(350);
+/// Applies to a running transfer then. A reader's TCP acknowledges bytes in steps of 64 KiB or
+/// more, so a slow reader can appear stalled for many seconds.
+const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a refused client has to read the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replaces it beyond twice the limit, where only the rate of accepts bounds the connections.
-const OVERFLOW_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// Replaces it in the second half of the overflow, so that the listener's backlog keeps moving.
+const SHORT_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At shutdown, busy clients get this long to see `Connection: close` before idle connections are
 /// closed, which could race with their next request.
 const CLOSE_NOTICE_DURATION: Duration = Duration::from_millis(500);
 
-pub enum Admission<'a> {
-    Admitted(Slot),
-    /// The refusal may take `timeout`.
-    Refused {
-        timeout: Duration,
-        _permit: Option<SemaphorePermit<'a>>,
-    },
+/// Allows one connection without a slot.
+pub struct OverflowPermit {
+    _permit: OwnedSemaphorePermit,
+    slot_timeout: Duration,
+    pub refusal_timeout: Duration,
 }
 
 pub struct ConnectionLimits {
     slots: Arc<SlotTable>,
-    /// Bounds the connections that wait for a slot or are being refused.
-    overflow_permits: Semaphore,
+    /// Bound the connections that wait for a slot and, failing that, for their refusal.
+    waiting_permits: Arc<Semaphore>,
+    /// Bound the further connections, which are refused at once.
+    refusal_permits: Arc<Semaphore>,
     waiting_count: AtomicUsize,
     is_draining: AtomicBool,
+    stall_timeout: Duration,
 }
 
 impl ConnectionLimits {
-    pub fn new(memory_bytes: usize) -> Self {
-        let max_connection_count = memory_bytes / MEMORY_BYTES_PER_CONNECTION;
+    pub fn new(capacity: Capacity, stall_timeout: Duration) -> Self {
+        let create_permits = || Arc::new(Semaphore::new(capacity.overflow_count / 2));
         Self {
-            slots: SlotTable::new(max_connection_count),
-            overflow_permits: Semaphore::new(max_connection_count),
+            slots: SlotTable::new(capacity.connection_count),
+            waiting_permits: create_permits(),
+            refusal_permits: create_permits(),
             waiting_count: 0.into(),
             is_draining: false.into(),
+            stall_timeout,
         }
     }
 
-    pub fn try_admit_connection(&self) -> Option<Slot> {
+    pub fn try_acquire_slot(&self) -> Option<Slot> {
         self.slots.try_acquire_slot()
     }
 
-    pub async fn admit_connection(&self) -> Admission<'_> {
-        let permit = self.overflow_permits.try_acquire().ok();
-        let (slot_timeout, refusal_timeout) = if permit.is_some() {
-            (SLOT_TIMEOUT, REFUSAL_TIMEOUT)
-        } else {
-            (Duration::ZERO, OVERFLOW_REFUSAL_TIMEOUT)
+    /// Waits for at most [`SHORT_REFUSAL_TIMEOUT`].
+    pub async fn acquire_overflow_permit(&self) -> OverflowPermit {
+        let (permit, slot_timeout, refusal_timeout) = tokio::select! {
+            biased;
+            permit = self.waiting_permits.clone().acquire_owned() => {
+                (permit, SLOT_TIMEOUT, REFUSAL_TIMEOUT)
+            }
+            permit = self.refusal_permits.clone().acquire_owned() => {
+                (permit, Duration::ZERO, SHORT_REFUSAL_TIMEOUT)
+            }
         };
+        let _permit = permit.expect("the semaphore is never closed");
+        OverflowPermit { _permit, slot_timeout, refusal_timeout }
+    }
+
+    pub async fn wait_for_slot(&self, permit: &OverflowPermit) -> Option<Slot> {
         self.waiting_count.fetch_add(1, Relaxed);
-        let slot = timeout(slot_timeout, self.slots.acquire_slot()).await;
+        let slot = timeout(permit.slot_timeout, self.slots.acquire_slot()).await;
         self.waiting_count.fetch_sub(1, Relaxed);
-        let refusal = Admission::Refused { timeout: refusal_timeout, _permit: permit };
-        slot.map_or(refusal, Admission::Admitted)
+        slot.ok()
     }
 
     /// Near the limit, connections are not kept alive, so that new clients get in.
     pub fn should_close_connections(&self) -> bool {
         let max_connection_count = self.slots.capacity();
-        let is_near_limit = self.slots.count_free_slots() < max_connection_count / 10;
+        let is_near_limit = self.slots.count_free_slots() < max_connection_count / 20;
         if is_near_limit {
             warn_rate_limited!(
                 max_connection_count,
-                "near the connection limit; raise --memory-budget"
+                "near the connection limit, which follows --memory-budget and `ulimit -n`"
             );
         }
         is_near_limit || self.is_draining.load(Relaxed)
     }
 
-    pub async fn sweep_periodically(&self, objects: &ObjectStore) {
+    /// Disconnects the clients that are idle or stalled.
+    pub async fn apply_timeouts(&self) {
+        get_state_gauge("max_connections").set(self.slots.capacity() as i64);
+        let (connections, stalls) =
+            (get_state_gauge("connections"), get_event_counter("client_stalled"));
         loop {
-            sleep(SWEEP_INTERVAL).await;
-            let now = Instant::now();
-            let slot_timeout = self.compute_slot_eviction_timeout(now);
-            self.slots.expire_waits(now, |kind, duration| {
-                let timeout = match kind {
-                    WaitKind::Idle => IDLE_TIMEOUT,
-                    WaitKind::Response { body_length }
-                        if objects.should_evict_download(body_length) =>
-                    {
-                        EVICTION_TIMEOUT
-                    }
-                    _ => STALL_TIMEOUT,
-                };
-                duration >= timeout.min(slot_timeout)
+            self.slots.wake_writers();
+            sleep(TIMEOUT_CHECK_INTERVAL).await;
+            connections.set(self.count_connections() as i64);
+            self.slots.expire_waits(Instant::now(), |kind, duration| {
+                if kind == WaitKind::Idle {
+                    return duration >= IDLE_TIMEOUT;
+                }
+                let is_stalled = duration >= self.stall_timeout + TIMEOUT_CHECK_INTERVAL;
+                stalls.inc_by(is_stalled.into());
+                is_stalled
             });
         }
     }
 
-    /// Returns the timeout that frees one slot for each waiting connection.
-    fn compute_slot_eviction_timeout(&self, now: Instant) -> Duration {
-        let waiting_count @ 1.. = self.waiting_count.load(Relaxed) else { return Duration::MAX };
-        let mut durations = self.slots.list_wait_durations(now);
-        durations.sort_unstable();
-        let shortest = durations.get(durations.len().saturating_sub(waiting_count));
-        shortest.map_or(Duration::MAX, |duration| EVICTION_TIMEOUT.max(*duration))
+    /// Frees a slot for each waiting connection, starting with the longest waits.
+    pub async fn evict_connections(&self, is_download_memory_short: impl Fn() -> bool) {
+        let evictions = get_event_counter("connection_evicted");
+        loop {
+            sleep(EVICTION_INTERVAL).await;
+            if is_download_memory_short() {
+                self.slots.expire_waits(Instant::now(), |kind, duration| {
+                    kind == WaitKind::Response && duration >= IDLE_EVICTION_TIMEOUT
+                });
+            }
+            let waiting_count @ 1.. = self.waiting_count.load(Relaxed) else { continue };
+            let (now, mut durations) = (Instant::now(), Vec::new());
+            self.slots.expire_waits(now, |kind, duration| {
+                durations.extend(is_evictable(kind, duration).then_some(duration));
+                false
+            });
+            durations.sort_unstable();
+            if let Some(&shortest) = durations.get(durations.len().saturating_sub(waiting_count)) {
+                self.slots.expire_waits(now, |kind, duration| {
+                    let is_evicted = duration >= shortest && is_evictable(kind, duration);
+                    evictions.inc_by(is_evicted.into());
+                    is_evicted
+                });
+            }
+        }
     }
 
     /// Returns when the listener should be closed.
     pub async fn announce_shutdown(&self, shutdown: impl Future<Output = ()>) {
         shutdown.await;
         self.is_draining.store(true, Relaxed);
-        if self.has_connections() {
+        if self.count_connections() > 0 {
             sleep(CLOSE_NOTICE_DURATION).await;
         }
     }
 
-    fn has_connections(&self) -> bool {
-        self.slots.count_free_slots() < self.slots.capacity()
+    pub fn count_connections(&self) -> usize {
+        self.slots.capacity() - self.slots.count_free_slots()
     }
 
     /// Closes connections as they become idle, and returns after the last.
     pub async fn drain_connections(&self) {
-        while self.has_connections() {
+        while self.count_connections() > 0 {
             self.slots.expire_waits(Instant::now(), |kind, duration| {
                 matches!(kind, WaitKind::Idle | WaitKind::Discard)
                     && duration >= CLOSE_NOTICE_DURATION
             });
-            sleep(SWEEP_INTERVAL).await;
+            sleep(EVICTION_INTERVAL).await;
         }
     }
+}
+
+fn is_evictable(kind: WaitKind, duration: Duration) -> bool {
+    duration
+        >= match kind {
+            WaitKind::Idle | WaitKind::Head | WaitKind::BodyStart | WaitKind::Discard => {
+                IDLE_EVICTION_TIMEOUT
+            }
+            WaitKind::Body | WaitKind::Response => TRANSFER_EVICTION_TIMEOUT,
+        }
 }
 
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn connection_beyond_the_limit_gets_a_freed_slot_or_a_prompt_refusal() {
-    let (limits, start) = (ConnectionLimits::new(MEMORY_BYTES_PER_CONNECTION), Instant::now());
+    let max_worker_count = std::num::NonZeroUsize::MIN;
+    let capacity = Capacity { connection_count: 1, overflow_count: 2, max_worker_count };
+    let (limits, start) = (ConnectionLimits::new(capacity, Duration::MAX), Instant::now());
     let time_admission = async || {
-        let is_admitted = matches!(limits.admit_connection().await, Admission::Admitted(_));
-        (is_admitted, start.elapsed())
+        let permit = limits.acquire_overflow_permit().await;
+        (limits.wait_for_slot(&permit).await.is_some(), start.elapsed())
     };
-    let first = limits.admit_connection().await;
+    let first = limits.try_acquire_slot();
     let outcomes = tokio::join!(time_admission(), time_admission());
     assert_eq!(outcomes, ((false, SLOT_TIMEOUT), (false, Duration::ZERO)));
     let (outcome, ()) = tokio::join!(time_admission(), async { drop(first) });

@@ -6,6 +6,7 @@
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -15,6 +16,8 @@ use groupstore_runtime::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{Instant, sleep};
+
+use super::handshakes::HandshakeQueue;
 
 const SCALING_INTERVAL: Duration = Duration::from_millis(40);
 /// Workers are added when the process uses more than this fraction of a core per active worker.
@@ -26,25 +29,35 @@ const SHRINK_DELAY: Duration = Duration::from_millis(400);
 pub struct Workers {
     /// The worker at index `i` has the worker index `i + 1`.
     runtimes: Vec<Handle>,
+    /// In the same order.
+    handshake_queues: Vec<Arc<HandshakeQueue>>,
     active_count: AtomicUsize,
 }
 
 impl Workers {
     /// The threads run until the process exits.
     pub fn start(count: NonZeroUsize) -> io::Result<Self> {
-        let start_worker = |worker_index| {
+        let start_worker = |(worker_index, queue): (usize, &Arc<HandshakeQueue>)| {
             // New connections arrive in the global queue, which by default gets 1 of 31 polls.
             let runtime =
                 Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
-            let handle = runtime.handle().clone();
+            let (handle, queue) = (runtime.handle().clone(), queue.clone());
+            runtime.spawn(async move { queue.grant_turns().await });
             std::thread::Builder::new().name(format!("s3-{worker_index}")).spawn(move || {
                 set_worker_index(worker_index);
                 runtime.block_on(std::future::pending::<()>());
             })?;
             io::Result::Ok(handle)
         };
-        let runtimes = (1..MAX_WORKER_COUNT).take(count.get()).map(start_worker);
-        Ok(Self { runtimes: runtimes.collect::<Result<_, _>>()?, active_count: 1.into() })
+        let handshake_queues =
+            Vec::from_iter((1..MAX_WORKER_COUNT).take(count.get()).map(|_| Arc::default()));
+        let runtimes = (1..).zip(&handshake_queues).map(start_worker).collect::<Result<_, _>>()?;
+        Ok(Self { runtimes, handshake_queues, active_count: 1.into() })
+    }
+
+    /// Must be called on a worker.
+    pub fn get_handshake_queue(&self) -> &HandshakeQueue {
+        &self.handshake_queues[get_worker_index() - 1]
     }
 
     /// Returns the runtime that should serve a connection, unless it is the calling one.

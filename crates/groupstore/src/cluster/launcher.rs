@@ -11,7 +11,6 @@ use groupstore_controller::{
 };
 use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Ping, Request, Responder, Router};
 use groupstore_runtime::{Environment, Network, TcpNetwork};
-use groupstore_tls::CERTIFICATE_FILE_VARIABLE;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -240,11 +239,8 @@ impl Launcher {
 
     fn publish_manifest(&mut self) -> anyhow::Result<()> {
         self.save_state()?;
-        let addresses = self.manifest.nodes.iter().flat_map(|node| &node.s3_address);
-        // The gateways inherit this process's environment.
-        let scheme = std::env::var_os(CERTIFICATE_FILE_VARIABLE).map_or("http", |_| "https");
-        self.manifest.endpoints =
-            addresses.map(|address| format!("{scheme}://{address}")).collect();
+        let endpoints = self.manifest.nodes.iter().map(|node| node.format_endpoint().transpose());
+        self.manifest.endpoints = endpoints.flatten().collect::<Result<_, _>>()?;
         write_secret_file(&self.directory.join(MANIFEST_FILE_NAME), &self.manifest)
     }
 }

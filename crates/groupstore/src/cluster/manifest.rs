@@ -2,9 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
+use clap::{CommandFactory, Parser};
 use groupstore_controller::Role;
 use serde::{Deserialize, Serialize};
 
+use crate::Command;
+use crate::config_file::expand_arguments;
 use crate::secret_file::read_secret_file;
 
 pub const MANIFEST_FILE_NAME: &str = "cluster.json";
@@ -33,6 +36,18 @@ pub struct NodePlan {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub s3_address: Option<String>,
     pub command: Vec<String>,
+}
+
+impl NodePlan {
+    /// Returns a gateway's URL. Its flags, its configuration file or the environment that it
+    /// inherits from this process can each enable HTTPS.
+    pub fn format_endpoint(&self) -> anyhow::Result<Option<String>> {
+        let Some(address) = &self.s3_address else { return Ok(None) };
+        let arguments = self.command.iter().map(Into::into).collect();
+        let command = Command::try_parse_from(expand_arguments(Command::command(), arguments)?)?;
+        let is_https = matches!(command, Command::Gateway(options) if options.tls.is_enabled());
+        Ok(Some(format!("{}://{address}", if is_https { "https" } else { "http" })))
+    }
 }
 
 impl Manifest {

@@ -7,16 +7,16 @@ mod plan;
 mod supervisor;
 
 use std::num::{NonZeroU32, NonZeroU64};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use groupstore_consensus::MAX_GROUP_COUNT;
 use groupstore_controller::catalog::Credential;
-use groupstore_controller::{ClusterSettings, initialize_cluster};
+use groupstore_controller::{BootstrapError, ClusterSettings, initialize_cluster};
 use groupstore_index::rows::ShardSettings;
 use groupstore_runtime::Environment;
 
 pub use self::manifest::Manifest;
-use crate::secret_file::read_or_create_secret_file;
+use crate::secret_file::{read_or_create_secret_file, read_secret_file, write_secret_file};
 use crate::security::{CreateSecretOptions, SecretOptions};
 
 #[derive(clap::Subcommand)]
@@ -86,9 +86,33 @@ impl SettingsOptions {
     }
 }
 
+/// Passes the credential in `path` to `initialize`, or else a new one, which appears in `path` only
+/// once the cluster accepts it. Until then it is in `PATH.pending`, where a repeated command finds
+/// it after an interruption.
+async fn install_root_credential(
+    path: &Path,
+    initialize: impl AsyncFnOnce(Credential) -> Result<(), BootstrapError>,
+) -> anyhow::Result<()> {
+    if path.try_exists()? {
+        return Ok(initialize(read_secret_file(path)?).await?);
+    }
+    let pending_path = path.with_added_extension("pending");
+    let was_interrupted = pending_path.try_exists()?;
+    let generate = || Credential::generate(&Environment::new_production());
+    let credential = read_or_create_secret_file(&pending_path, generate)?;
+    let result = initialize(credential.clone()).await;
+    if result.is_ok() {
+        write_secret_file(path, &credential)?;
+    }
+    // An interrupted command may have installed the credential, whatever has failed now.
+    if result.is_ok() || !was_interrupted {
+        std::fs::remove_file(&pending_path)?;
+    }
+    Ok(result?)
+}
+
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        let environment = Environment::new_production();
         match self {
             Self::Up(options) => options.run().await,
             Self::Add(options) => options.run().await,
@@ -99,11 +123,11 @@ impl Command {
             }
             Self::Init { secret, index_nodes, credential_file, settings } => {
                 let client = secret.create_client()?;
-                let credential = read_or_create_secret_file(&credential_file, || {
-                    Credential::generate(&environment)
-                })?;
-                initialize_cluster(&client, &index_nodes, settings.to_settings(), credential)
-                    .await?;
+                let initialize = async |credential| {
+                    initialize_cluster(&client, &index_nodes, settings.to_settings(), credential)
+                        .await
+                };
+                install_root_credential(&credential_file, initialize).await?;
                 println!(
                     "The cluster is initialized. Its root credential is in {}.",
                     credential_file.display()

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::Context;
+use groupstore_controller::Role;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
@@ -24,6 +25,13 @@ pub struct NodeExit {
 
 #[derive(Default)]
 pub struct Supervisor {
+    gateways: ProcessGroup,
+    others: ProcessGroup,
+}
+
+/// Processes that are stopped together.
+#[derive(Default)]
+struct ProcessGroup {
     stop: watch::Sender<bool>,
     /// Each task yields `None` if it stopped its node.
     tasks: JoinSet<Option<NodeExit>>,
@@ -41,8 +49,9 @@ impl Supervisor {
             .spawn()
             .with_context(|| format!("cannot start {}", node.name))?;
         node.pid = child.id();
-        let (mut stop, NodePlan { name, log_file, .. }) = (self.stop.subscribe(), node.clone());
-        self.tasks.spawn(async move {
+        let group = if node.role == Role::Gateway { &mut self.gateways } else { &mut self.others };
+        let (mut stop, NodePlan { name, log_file, .. }) = (group.stop.subscribe(), node.clone());
+        group.tasks.spawn(async move {
             let status = tokio::select! {
                 biased;
                 _ = stop.changed() => {
@@ -68,15 +77,20 @@ impl Supervisor {
 
     /// Waits for the next node that exits by itself.
     pub async fn wait_for_exit(&mut self) -> NodeExit {
-        match self.tasks.join_next().await {
-            Some(Ok(Some(exit))) => exit,
-            _ => std::future::pending().await,
+        tokio::select! {
+            biased;
+            Some(Ok(Some(exit))) = self.gateways.tasks.join_next() => exit,
+            Some(Ok(Some(exit))) = self.others.tasks.join_next() => exit,
+            else => std::future::pending().await,
         }
     }
 
+    /// Gateways stop first, because their last requests need the other nodes.
     pub async fn stop_nodes(self) {
-        self.stop.send_replace(true);
-        self.tasks.join_all().await;
+        for group in [self.gateways, self.others] {
+            group.stop.send_replace(true);
+            group.tasks.join_all().await;
+        }
     }
 }
 

@@ -1,21 +1,33 @@
 //! `groupstore gateway`.
 
+use std::net::IpAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_controller::Role;
-use groupstore_gateway::{ServerOptions, s3, serve_s3};
+use groupstore_gateway::{
+    Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, s3, serve_s3,
+};
 use groupstore_object_store::objects::{ObjectStore, StoreOptions};
 use groupstore_object_store::{Catalog, Housekeeper};
 use groupstore_rpc::Router;
 use groupstore_runtime::TcpNetwork;
 use groupstore_tls::S3TlsOptions;
+use ipnet::IpNet;
+use rustix::process::{Resource, getrlimit};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::NodeOptions;
 use super::identity::generate_node_id;
+use super::lifecycle::is_stopping;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
+const MAX_DEFAULT_MEMORY_BUDGET: ByteSize = ByteSize::gib(16);
+/// For code, stacks, metrics and connections to the cluster, if an eighth of the budget is less.
+const MIN_UNASSIGNED_MEMORY: ByteSize = ByteSize::mib(32);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -23,7 +35,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     s3_address: String,
     /// The domains under which BUCKET.DOMAIN names a bucket; other hosts use the path style
-    #[arg(long, value_name = "DOMAIN", value_delimiter = ',', default_value = "localhost")]
+    #[arg(long, value_name = "DOMAIN", value_delimiter = ',', default_value = "localhost", value_parser = parse_domain)]
     s3_domain: Vec<String>,
     /// How long a multipart upload may go without a new part before it is aborted
     #[arg(long, value_name = "DURATION", default_value = "7d", env = "GROUPSTORE_UPLOAD_TIMEOUT")]
@@ -34,32 +46,94 @@ pub struct Options {
     /// Accept ACLs such as public-read, and serve the anonymous requests that they permit
     #[arg(long, env = "GROUPSTORE_ALLOW_PUBLIC_ACLS")]
     allow_public_acls: bool,
-    /// The memory for bodies (one half) and connections (about 5,900 per GiB of the budget)
-    #[arg(long, value_name = "SIZE", default_value = "2GiB")]
-    memory_budget: ByteSize,
+    /// The memory for bodies and for connections, of which each GiB allows 4,096 [default: a quarter of the machine's or three quarters of the control group's, at most 16GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory_budget)]
+    memory_budget: Option<ByteSize>,
+    /// Disconnect a client that sends and acknowledges no byte of a transfer for this long
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_stall_timeout)]
+    stall_timeout: Duration,
+    /// How long running transfers may continue after SIGTERM
+    #[arg(long, value_name = "DURATION", default_value = "5m")]
+    shutdown_timeout: humantime::Duration,
+    // Off by default, because Fablewood's load writes terabytes per day. Turn it on to audit or to
+    // debug clients. See `journal/connections.md` for its cost.
+    /// Append one line of JSON per request to this file, or to standard output if it is "-"
+    #[arg(long, value_name = "FILE")]
+    access_log: Option<PathBuf>,
+    /// The addresses or networks of the load balancers whose X-Forwarded-For and X-Forwarded-Proto are believed
+    #[arg(long, value_name = "NETWORK", value_delimiter = ',', value_parser = parse_network)]
+    trusted_proxy: Vec<IpNet>,
+    /// Require a PROXY protocol header, of version 1 or 2, on each connection from a trusted proxy
+    #[arg(long, requires = "trusted_proxy")]
+    proxy_protocol: bool,
     /// With over 1,024 concurrent uploaders, refuse PUTs while most take longer; keep it above twice the idle latency
     #[arg(long, value_name = "DURATION", default_value_t = StoreOptions::default().target_latency.into())]
     target_latency: humantime::Duration,
     #[command(flatten)]
-    tls: S3TlsOptions,
+    pub tls: S3TlsOptions,
     #[command(flatten)]
     pub node: NodeOptions,
 }
 
+fn parse_domain(text: &str) -> Result<String, &'static str> {
+    let is_label = |label: &str| {
+        !label.is_empty()
+            && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+    };
+    let name = text.strip_suffix('.').unwrap_or(text);
+    let domain = name.split('.').all(is_label).then(|| name.to_ascii_lowercase());
+    domain.ok_or("expected a host name without a scheme or a port, such as s3.example.com")
+}
+
+fn parse_memory_budget(text: &str) -> Result<ByteSize, String> {
+    let budget = Some(text.parse()?).filter(|budget| *budget >= MIN_MEMORY_BUDGET);
+    budget.ok_or_else(|| format!("the minimum is {MIN_MEMORY_BUDGET}"))
+}
+
+fn parse_stall_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let is_valid = (1..=24 * 3600).contains(&timeout.as_secs());
+    is_valid.then_some(timeout).ok_or_else(|| "expected 1s to 24h".into())
+}
+
+fn parse_network(text: &str) -> Result<IpNet, &'static str> {
+    let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+    network.map_err(|_| "expected an address or a network, such as 10.0.0.0/24")
+}
+
+/// Other roles may share the machine, but a control group with a limit is usually the gateway's own.
+fn compute_default_memory_budget() -> anyhow::Result<ByteSize> {
+    let (mut system, pid) = (System::new()?, sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    let processes = ProcessesToUpdate::Some(&[pid]);
+    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
+    let process = system.process(pid).context("cannot read /proc; set --memory-budget")?;
+    let group_bytes = process.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    let budget = ByteSize(u64::min(system.total_memory() / 4, group_bytes / 4 * 3));
+    Ok(budget.clamp(MIN_MEMORY_BUDGET, MAX_DEFAULT_MEMORY_BUDGET))
+}
+
 impl Options {
     pub async fn run(self) -> anyhow::Result<()> {
+        let memory_budget = self.memory_budget.map_or_else(compute_default_memory_budget, Ok)?;
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
         anyhow::ensure!(
-            self.memory_budget >= MIN_MEMORY_BUDGET,
-            "--memory-budget is {}; the minimum is {MIN_MEMORY_BUDGET}",
-            self.memory_budget
+            descriptor_limit >= MIN_DESCRIPTOR_LIMIT,
+            "`ulimit -n` is {descriptor_limit}; a gateway needs at least {MIN_DESCRIPTOR_LIMIT}"
         );
-        let half_budget = self.memory_budget.as_u64() as usize / 2;
+        let budget_bytes = memory_budget.as_u64() as usize;
+        let connection_bytes = budget_bytes / 4;
+        let unassigned_bytes = (budget_bytes / 8).max(MIN_UNASSIGNED_MEMORY.as_u64() as usize);
+        let capacity = Capacity::new(connection_bytes, descriptor_limit);
+        tracing::info!(%memory_budget, descriptor_limit, capacity.connection_count, "limits");
         let options = StoreOptions {
-            body_memory_bytes: half_budget,
+            body_memory_bytes: budget_bytes - connection_bytes - unassigned_bytes,
             target_latency: *self.target_latency,
             ..Default::default()
         };
-        let worker_count = self.node.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let default_worker_count =
+            std::thread::available_parallelism()?.min(capacity.max_worker_count);
+        let worker_count = self.node.threads.unwrap_or(default_worker_count);
         let (node, rpc_listener) = self.node.bind_node(Role::Gateway).await?;
         let node_id = generate_node_id(node.client().environment());
         let map =
@@ -84,12 +158,24 @@ impl Options {
         let service = s3::Service::new(objects.clone(), catalog, settings);
         let options = ServerOptions {
             listener: TcpNetwork.bind_listener(&self.s3_address).await?,
-            wrap_stream: self.tls.create_wrapper()?,
+            tls: self.tls.create_configuration(&node.client().secret().derive_ticket_seed())?,
             worker_count,
-            connection_memory_bytes: half_budget,
+            capacity,
+            stall_timeout: self.stall_timeout,
+            shutdown_timeout: *self.shutdown_timeout,
+            proxies: ProxySettings {
+                trusted_networks: self.trusted_proxy,
+                uses_proxy_protocol: self.proxy_protocol,
+            },
+            access_log: self.access_log,
         };
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
+        let deregistration = tokio::spawn(node.deregister_at_shutdown(node_id));
         let server = serve_s3(options, objects, service, node.wait_for_shutdown());
-        Ok(tokio::spawn(server).await??)
+        tokio::spawn(server).await??;
+        if is_stopping() {
+            deregistration.await?;
+        }
+        Ok(())
     }
 }

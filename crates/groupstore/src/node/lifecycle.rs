@@ -4,16 +4,20 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use groupstore_controller::ControllerError;
 use groupstore_controller::protocol::Rejection;
+use groupstore_controller::{ControllerError, MapChange};
 use groupstore_maintenance::MaintenanceError;
+use groupstore_types::NodeId;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
 
 use super::Node;
 
 /// The exit code of a node that is no longer a member, and so should not be restarted.
 pub const REMOVED_EXIT_CODE: i32 = 78;
+const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 static IS_SERVING: AtomicBool = AtomicBool::new(false);
 static IS_STOPPING: AtomicBool = AtomicBool::new(false);
@@ -25,6 +29,11 @@ pub fn set_serving(is_serving: bool) {
 
 pub fn is_ready() -> bool {
     IS_SERVING.load(Relaxed) && !IS_STOPPING.load(Relaxed) && !IS_RESTARTING.load(Relaxed)
+}
+
+/// Whether a signal has asked the process to stop.
+pub fn is_stopping() -> bool {
+    IS_STOPPING.load(Relaxed)
 }
 
 /// Makes [`finish_process`] start the program again, unless a signal has asked it to stop.
@@ -48,12 +57,40 @@ pub fn listen_for_shutdown() -> impl Future<Output = ()> + Send {
 }
 
 impl Node {
+    /// Removes a gateway from the cluster map on SIGTERM or SIGINT. It holds no data, so a gateway
+    /// that was stopped on purpose is no failure.
+    pub(super) fn deregister_at_shutdown(
+        &self,
+        node_id: NodeId,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let (signal, controller) = (listen_for_shutdown(), self.controller.clone());
+        async move {
+            signal.await;
+            let deadline = Instant::now() + DEREGISTRATION_TIMEOUT;
+            let deregister = async || {
+                let map = controller.refresh_map(deadline).await?;
+                controller.update_map(&map, vec![MapChange::RemoveNode(node_id)], deadline).await
+            };
+            loop {
+                match deregister().await {
+                    Ok(_) => return,
+                    Err(ControllerError::Rejected(Rejection::StaleMap))
+                        if Instant::now() < deadline => {}
+                    Err(error) => {
+                        return tracing::warn!(%error, "cannot leave the cluster; this gateway will appear as down");
+                    }
+                }
+            }
+        }
+    }
+
     /// Resolves on SIGTERM or SIGINT, or when the node must register again. The role then finishes
     /// its requests and returns.
     pub(super) fn wait_for_shutdown(&self) -> impl Future<Output = ()> + Send + use<> {
         let (signal, controller) = (listen_for_shutdown(), self.controller.clone());
         async move {
             tokio::select! {
+                biased;
                 () = signal => tracing::info!("shutting down"),
                 () = controller.wait_for_restart_request() => {
                     tracing::warn!("restarting, because the cluster has ended this node's registration");

@@ -1,0 +1,150 @@
+//! One line of JSON per request.
+//!
+//! Invariant: a request never waits for the file. A thread writes the lines, and those that do not
+//! fit in its buffer are dropped and counted.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use groupstore_runtime::metrics::{IntCounter, get_event_counter};
+use groupstore_runtime::warn_rate_limited;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use super::record::{Outcome, RequestRecord};
+
+const WRITE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_BUFFERED_LENGTH: usize = 8 << 20;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+const STANDARD_OUTPUT_PATH: &str = "-";
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: std::fmt::Arguments<'a>,
+    request_id: std::fmt::Arguments<'a>,
+    client_address: IpAddr,
+    access_key: Option<&'a str>,
+    method: Option<&'a str>,
+    operation: Option<&'a str>,
+    bucket: Option<&'a str>,
+    key: Option<&'a str>,
+    status: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error_code: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal_reason: Option<&'a str>,
+    is_complete: bool,
+    received_bytes: u64,
+    sent_bytes: u64,
+    duration_us: u64,
+}
+
+#[derive(Default)]
+struct Buffer {
+    lines: Vec<u8>,
+    /// Whether the thread holds lines that it has not finished writing.
+    is_writing: bool,
+}
+
+pub struct AccessLog {
+    buffer: Mutex<Buffer>,
+    dropped_lines: IntCounter,
+}
+
+impl AccessLog {
+    /// Appends to the file at `path`, or to standard output if it is `-`. The file is opened for
+    /// each write, so it can be rotated by renaming it.
+    pub fn start(path: PathBuf) -> io::Result<Arc<Self>> {
+        open_destination(&path).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot open access_log={path:?}: {error}"))
+        })?;
+        let dropped_lines = get_event_counter("access_log_dropped");
+        let log = Arc::new(Self { buffer: Mutex::default(), dropped_lines });
+        let weak_log = Arc::downgrade(&log);
+        std::thread::Builder::new().name("access-log".into()).spawn(move || {
+            let mut lines = Vec::new();
+            while let Some(log) = weak_log.upgrade() {
+                log.write_lines(&path, &mut lines);
+                std::thread::sleep(WRITE_INTERVAL);
+            }
+        })?;
+        Ok(log)
+    }
+
+    /// Exchanges the buffer with `lines`, which is empty before and after.
+    fn write_lines(&self, path: &Path, lines: &mut Vec<u8>) {
+        {
+            let mut buffer = self.buffer.lock();
+            if buffer.lines.is_empty() {
+                return;
+            }
+            std::mem::swap(&mut buffer.lines, lines);
+            buffer.is_writing = true;
+        }
+        if let Err(error) = open_destination(path).and_then(|mut file| file.write_all(lines)) {
+            self.dropped_lines.inc_by(lines.iter().filter(|byte| **byte == b'\n').count() as u64);
+            warn_rate_limited!(%error, ?path, "cannot write the access log");
+        }
+        lines.clear();
+        self.buffer.lock().is_writing = false;
+    }
+
+    pub fn append_line(&self, record: &RequestRecord, outcome: &Outcome) {
+        let time = humantime::format_rfc3339_millis(SystemTime::now());
+        let line = Line {
+            time: format_args!("{time}"),
+            request_id: format_args!("{}", record.request_id),
+            client_address: record.client_address,
+            access_key: record.access_key.as_deref(),
+            method: outcome.method.as_ref().map(|method| method.as_str()),
+            operation: Some(record.operation).filter(|name| !name.is_empty()),
+            bucket: record.bucket.as_deref(),
+            key: record.key.as_deref(),
+            status: outcome.status.map(|status| status.as_u16()),
+            error_code: record.error_code,
+            refusal_reason: record.refusal_reason,
+            is_complete: outcome.is_complete,
+            received_bytes: outcome.lengths.received,
+            sent_bytes: outcome.lengths.sent,
+            duration_us: outcome.duration.as_micros() as u64,
+        };
+        let mut text = Vec::with_capacity(512);
+        serde_json::to_writer(&mut text, &line).expect("a Vec accepts every write");
+        text.push(b'\n');
+        let mut buffer = self.buffer.lock();
+        if buffer.lines.len() + text.len() <= MAX_BUFFERED_LENGTH {
+            buffer.lines.extend_from_slice(&text);
+        } else {
+            self.dropped_lines.inc();
+        }
+    }
+
+    /// Waits for the buffered lines to be written, unless the destination is stalled.
+    pub async fn flush_lines(&self) {
+        let has_lines = || {
+            let buffer = self.buffer.lock();
+            buffer.is_writing || !buffer.lines.is_empty()
+        };
+        let wait = async {
+            while has_lines() {
+                sleep(WRITE_INTERVAL).await;
+            }
+        };
+        if timeout(FLUSH_TIMEOUT, wait).await.is_err() {
+            tracing::warn!("the last lines of the access log were not written");
+        }
+    }
+}
+
+fn open_destination(path: &Path) -> io::Result<Box<dyn Write>> {
+    if path == Path::new(STANDARD_OUTPUT_PATH) {
+        return Ok(Box::new(io::stdout()));
+    }
+    Ok(Box::new(File::options().create(true).append(true).mode(0o640).open(path)?))
+}

@@ -1,0 +1,210 @@
+//! One client's connection, from its handshakes to its last request.
+
+use std::io;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use groupstore_http1::{ClientSocket, Connection, Response, Slot, TlsStream, Transport};
+use groupstore_runtime::metrics::{IntCounter, get_event_counter};
+use groupstore_runtime::panics::isolate_panic;
+use groupstore_runtime::warn_rate_limited;
+use http::{Method, StatusCode};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::limits::OverflowPermit;
+use super::proxy::read_proxy_header;
+use super::record::Outcome;
+use super::{Origin, RequestRecord, Server};
+
+/// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than
+/// this bounds the CPU time that each connection can take from admitted requests.
+const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
+
+static FULL_HANDSHAKES: LazyLock<IntCounter> =
+    LazyLock::new(|| get_event_counter("tls_handshake_full"));
+static RESUMED_HANDSHAKES: LazyLock<IntCounter> =
+    LazyLock::new(|| get_event_counter("tls_handshake_resumed"));
+
+/// A connection from which nothing has been read.
+pub struct Arrival {
+    pub socket: ClientSocket,
+    pub address: IpAddr,
+    /// The connection's position in the order of arrival.
+    pub number: usize,
+}
+
+struct Client {
+    connection: Connection,
+    peer: Origin,
+    number: usize,
+    /// How long the next request has already waited for the gateway.
+    queue_delay: Duration,
+}
+
+/// A connection whose next byte is HTTP.
+struct Opened {
+    transport: Transport,
+    peer: Origin,
+    queue_delay: Duration,
+}
+
+impl Server {
+    /// Reads the PROXY protocol header and runs the TLS handshake, where they are configured.
+    async fn open_transport(&self, arrival: Arrival) -> io::Result<Opened> {
+        let Arrival { mut socket, mut address, .. } = arrival;
+        if self.proxies.expects_proxy_header(address) {
+            let result = read_proxy_header(socket.get_stream()?).await;
+            if let Err(error) = &result
+                && error.kind() == io::ErrorKind::InvalidData
+            {
+                warn_rate_limited!(%error, %address, "closing a trusted proxy's connection");
+            }
+            address = result?.unwrap_or(address);
+        }
+        let peer = Origin { address, is_https: self.tls.is_some() };
+        let Some(configuration) = &self.tls else {
+            let transport = Transport::Plain(socket);
+            return Ok(Opened { transport, peer, queue_delay: Duration::ZERO });
+        };
+        socket.get_stream()?.readable().await?;
+        let queue_start = Instant::now();
+        if !self.workers.get_handshake_queue().wait_for_turn().await {
+            self.handler.metrics.record_refusal("tls_handshakes");
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
+        let queue_delay = queue_start.elapsed();
+        let stream = Box::pin(TlsStream::accept(socket, configuration.clone())).await?;
+        if stream.is_resumed() { &RESUMED_HANDSHAKES } else { &FULL_HANDSHAKES }.inc();
+        Ok(Opened { transport: Transport::Tls(stream), peer, queue_delay })
+    }
+
+    pub(super) async fn start_client(
+        self: Arc<Self>,
+        arrival: Arrival,
+        mut slot: Slot,
+        slot_delay: Duration,
+    ) {
+        let number = arrival.number;
+        match isolate_panic(slot.wait_for_handshake(self.open_transport(arrival))).await {
+            Ok(Ok(Opened { transport, peer, queue_delay })) => {
+                let connection = Connection::new(transport, Some(slot));
+                let queue_delay = slot_delay + queue_delay;
+                self.spawn_client(
+                    &Handle::current(),
+                    Client { connection, peer, number, queue_delay },
+                );
+            }
+            Ok(Err(error)) => tracing::debug!(%error, "handshake failed"),
+            Err(_) => {}
+        }
+    }
+
+    pub(super) async fn admit_or_refuse(self: Arc<Self>, arrival: Arrival, permit: OverflowPermit) {
+        let start = Instant::now();
+        if let Some(slot) = self.limits.wait_for_slot(&permit).await {
+            drop(permit);
+            return self.start_client(arrival, slot, start.elapsed()).await;
+        }
+        let refuse = async {
+            let Opened { transport, peer, .. } = self.open_transport(arrival).await?;
+            let mut connection = Connection::new(transport, None);
+            // A client treats a response that precedes its request as a protocol error.
+            if connection.wait_for_request().await {
+                let mut exchange =
+                    Exchange { record: self.handler.create_record(peer), method: None, start };
+                let response = self.handler.refuse_connection(&mut exchange.record);
+                self.finish_exchange(&mut connection, &exchange, Some(response), true).await?;
+            }
+            connection.close().await
+        };
+        drop(isolate_panic(timeout(permit.refusal_timeout, Box::pin(refuse))).await);
+    }
+
+    fn spawn_client(self: Arc<Self>, worker: &Handle, client: Client) {
+        worker.spawn(async move {
+            // A panic after the response has begun can only end the connection.
+            let connection = pin!(self.serve_client(client));
+            drop(isolate_panic(connection).await);
+        });
+    }
+
+    /// Moves the connection to another worker only between requests.
+    async fn serve_client(self: &Arc<Self>, mut client: Client) {
+        while client.connection.wait_for_request().await {
+            if let Some(worker) = self.workers.find_other_worker(client.number) {
+                return self.clone().spawn_client(worker, client);
+            }
+            match self.serve_request(&mut client).await {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(error) => return tracing::debug!(%error, "HTTP connection failed"),
+            }
+        }
+        drop(client.connection.close().await);
+    }
+
+    /// Returns whether the connection can take another request.
+    async fn serve_request(&self, client: &mut Client) -> io::Result<bool> {
+        let Client { connection, peer, queue_delay, .. } = client;
+        let Some(mut head) = connection.read_head().await.transpose() else { return Ok(false) };
+        let origin =
+            head.as_ref().map_or(*peer, |head| self.proxies.find_origin(*peer, &head.headers));
+        let mut exchange = Exchange {
+            record: self.handler.create_record(origin),
+            method: head.as_ref().ok().map(|head| head.method.clone()),
+            start: Instant::now() - std::mem::take(queue_delay),
+        };
+        let Exchange { record, start, .. } = &mut exchange;
+        let response = match &mut head {
+            Ok(head) => {
+                let body = connection.open_body();
+                let handler = pin!(self.handler.handle_request(head, body, record, *start));
+                connection.cancel_on_disconnect(handler).await
+            }
+            Err(error) => Some(self.handler.refuse_head(error, record)),
+        };
+        drop(head);
+        if response.as_ref().map(Response::status) == Some(StatusCode::SERVICE_UNAVAILABLE) {
+            connection.discard_body_during(sleep_until(*start + MIN_REFUSAL_LATENCY)).await;
+        }
+        let should_close = self.limits.should_close_connections();
+        self.finish_exchange(connection, &exchange, response, should_close).await
+    }
+
+    /// Sends `response`, unless the client is gone, and records the request.
+    async fn finish_exchange(
+        &self,
+        connection: &mut Connection,
+        exchange: &Exchange,
+        response: Option<Response>,
+        should_close: bool,
+    ) -> io::Result<bool> {
+        let status = response.as_ref().map(Response::status);
+        let result = match response {
+            Some(response) => connection.send_response(response, should_close).await,
+            None => Err(io::ErrorKind::ConnectionAborted.into()),
+        };
+        let outcome = Outcome {
+            method: exchange.method.clone(),
+            status,
+            is_complete: result.is_ok(),
+            lengths: connection.get_body_lengths(),
+            duration: exchange.start.elapsed(),
+        };
+        self.handler.record_request(&exchange.record, &outcome);
+        if *result.as_ref().unwrap_or(&false) {
+            connection.discard_unread_body().await?;
+        }
+        result
+    }
+}
+
+struct Exchange {
+    record: RequestRecord,
+    method: Option<Method>,
+    /// When the request's head had arrived, less the time that its connection was queued.
+    start: Instant,
+}

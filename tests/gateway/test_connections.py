@@ -1,0 +1,144 @@
+"""Progress, half-closed connections, the descriptor limit and shutdown."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from raw_http import format_head, open_connection, receive_response
+
+from local_cluster import BINARY, LocalCluster, is_running, wait_until
+from s3_clients import create_client, list_keys, read_object
+
+VIDEO = random.Random(1).randbytes(12_000_000)
+
+
+@contextlib.contextmanager
+def start_cluster(directory, gateway_arguments=""):
+    arguments = ("--storage-nodes=3", "--shards=4", f"--gateway-args={gateway_arguments}")
+    with LocalCluster(directory, *arguments) as cluster:
+        client = create_client(cluster, retries={"total_max_attempts": 1})
+        client.create_bucket(Bucket="photos")
+        client.put_object(Bucket="photos", Key="video", Body=VIDEO)
+        yield cluster, client
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("cluster"), "--memory-budget 256MiB") as (_, client):
+        yield client
+
+
+def download_slowly(client, read_size, slow_seconds):
+    """Reads `read_size` bytes ten times per second, and then the rest at once."""
+    with open_connection(client, receive_buffer_size=16 << 10) as connection:
+        connection.sendall(format_head(client, "GET", "video"))
+        response, parts = receive_response(connection), []
+        if response.status != 200:
+            return response.status
+        for _ in range(10 * slow_seconds):
+            parts.append(response.read(read_size))
+            time.sleep(0.1)
+        return b"".join([*parts, response.read()]) == VIDEO
+
+
+def test_only_a_transfer_without_progress_times_out(tmp_path):
+    def upload_slowly(delay_seconds):
+        with open_connection(client) as connection:
+            connection.sendall(format_head(client, "PUT", f"after-{delay_seconds}", 8))
+            for _ in range(8 // delay_seconds):
+                connection.sendall(b"x")
+                time.sleep(delay_seconds)
+            return receive_response(connection).status
+
+    with (
+        start_cluster(tmp_path, "--stall-timeout 3s") as (_, client),
+        ThreadPoolExecutor(4) as pool,
+    ):
+        # The socket of the slow reader does not become writable within the timeout.
+        slow_download = pool.submit(download_slowly, client, 2000, 8)
+        stalled_download = pool.submit(download_slowly, client, 0, 8)
+        assert list(pool.map(upload_slowly, [1, 8])) == [200, 400]
+        assert slow_download.result() is True
+        assert "IncompleteRead" in repr(stalled_download.exception())
+
+
+@pytest.mark.parametrize(("method", "body"), [("GET", b""), ("PUT", b"body"), ("DELETE", b"")])
+def test_half_closed_client_gets_its_answer(client, method, body):
+    client.put_object(Bucket="photos", Key="key", Body=b"old")
+    with open_connection(client) as connection:
+        connection.sendall(format_head(client, method, "key", len(body)) + body)
+        connection.shutdown(socket.SHUT_WR)
+        response = receive_response(connection)
+        expected = {"GET": (200, b"old"), "PUT": (200, b""), "DELETE": (204, b"")}[method]
+        assert (response.status, response.read()) == expected
+    if method == "PUT":
+        assert read_object(client, "photos", "key") == body
+    assert ("key" in list_keys(client, "photos")) == (method != "DELETE")
+
+
+def test_empty_body_gets_100_continue(client):
+    with open_connection(client) as connection:
+        connection.sendall(format_head(client, "PUT", "empty", 0, "Expect: 100-continue\r\n"))
+        assert connection.recv(25) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        assert receive_response(connection).status == 200
+
+
+def test_gateway_answers_beyond_its_descriptor_limit(tmp_path):
+    with start_cluster(tmp_path) as (cluster, client), contextlib.ExitStack() as stack:
+        gateway = cluster.list_nodes("gateway")[0]
+        cluster.kill_nodes([gateway])
+        gateway["command"] = ["prlimit", "--nofile=1024", *gateway["command"]]
+        cluster.restart_node(gateway)
+
+        def is_listening():
+            with contextlib.suppress(ConnectionError), open_connection(client):
+                return True
+
+        wait_until(is_listening)
+        for _ in range(1100):
+            stack.enter_context(open_connection(client))
+        statuses = []
+        while statuses[-1:] != [200]:
+            assert len(statuses) < 20
+            with open_connection(client) as connection:
+                connection.settimeout(2)
+                connection.sendall(format_head(client, "PUT", "key", 1) + b"x")
+                statuses.append(receive_response(connection).status)
+            time.sleep(0.1)
+        assert set(statuses) <= {200, 503}
+
+
+def test_sigterm_leaves_the_cluster_healthy_and_lets_a_long_upload_finish(tmp_path):
+    with start_cluster(tmp_path) as (cluster, client), open_connection(client) as connection:
+        gateway = cluster.list_nodes("gateway")[0]
+        connection.sendall(format_head(client, "PUT", "key", 23) + b"x")
+        os.kill(gateway["pid"], signal.SIGTERM)
+        for _ in range(22):
+            time.sleep(1)
+            connection.sendall(b"x")
+        assert receive_response(connection).status == 200
+        connection.close()
+        wait_until(lambda: not is_running(gateway["pid"]), timeout_seconds=10)
+        assert read_object(create_client(cluster, 1), "photos", "key") == b"x" * 23
+        command = [BINARY, "status", "--json", f"--cluster={cluster.directory}"]
+        status = json.loads(subprocess.check_output(command))
+        assert gateway["name"] not in [node["name"] for node in status["nodes"]]
+
+
+def test_shutdown_timeout_ends_a_running_upload(tmp_path):
+    with (
+        start_cluster(tmp_path, "--shutdown-timeout 1s") as (cluster, client),
+        open_connection(client) as connection,
+    ):
+        pid = cluster.list_nodes("gateway")[0]["pid"]
+        connection.sendall(format_head(client, "PUT", "key", 2) + b"x")
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_running(pid), timeout_seconds=10)
+        assert list_keys(create_client(cluster, 1), "photos") == ["video"]

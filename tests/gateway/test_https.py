@@ -1,0 +1,74 @@
+"""Handshakes, and transfers through TLS."""
+
+import random
+import ssl
+import time
+
+import pytest
+from raw_http import create_certificate, format_head, open_connection, receive_response
+
+from local_cluster import LocalCluster
+from s3_clients import create_client, read_object
+
+VERSIONS = [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3]
+PHOTO = random.Random(0).randbytes(700_000)
+
+
+@pytest.fixture(scope="module")
+def https_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    certificate_file, flags = create_certificate(directory)
+    with (
+        pytest.MonkeyPatch.context() as patch,
+        LocalCluster(directory / "data", "--shards=4", f"--gateway-args={flags}") as cluster,
+    ):
+        patch.setenv("AWS_CA_BUNDLE", str(certificate_file))
+        patch.setenv("SSL_CERT_FILE", str(certificate_file))
+        assert all(url.startswith("https://") for url in cluster.manifest["endpoints"])
+        create_client(cluster).create_bucket(Bucket="photos")
+        yield cluster
+
+
+def open_tls_connection(client, context, session=None):
+    connection = open_connection(client, receive_buffer_size=16 << 10)
+    return context.wrap_socket(connection, server_hostname="127.0.0.1", session=session)
+
+
+@pytest.mark.parametrize("version", VERSIONS, ids=lambda version: version.name)
+def test_session_resumes_on_another_gateway_with_the_fastest_cipher(https_cluster, version):
+    context, session = ssl.create_default_context(), None
+    context.maximum_version = version
+    for gateway_index in range(2):
+        client = create_client(https_cluster, gateway_index)
+        with open_tls_connection(client, context, session) as connection:
+            connection.sendall(format_head(client, "PUT", "key"))
+            assert receive_response(connection).status == 200
+            assert connection.session_reused == (gateway_index == 1)
+            assert "AES128GCM" in connection.cipher()[0].replace("_", "").replace("-", "")
+            session = connection.session
+
+
+def test_refused_pipelined_and_slowly_read_bodies_share_one_connection(https_cluster):
+    client = create_client(https_cluster)
+    put = format_head(client, "PUT", "photo", len(PHOTO)) + PHOTO
+    requests = put.replace(b"/photo?", b"/other?", 1) + put + format_head(client, "GET", "photo")
+    with open_tls_connection(client, ssl.create_default_context()) as connection:
+        offset, lengths = 0, random.Random(0)
+        while offset < len(requests):
+            offset += connection.send(requests[offset : offset + (1 << lengths.randrange(17))])
+        received = b""
+        while not received.endswith(PHOTO):
+            received += connection.recv(1 << 20) or pytest.fail("the connection ended")
+            time.sleep(0.002)
+    responses = received.removesuffix(PHOTO).split(b"HTTP/1.1 ")[1:]
+    assert [response[:3] for response in responses] == [b"403", b"200", b"200"]
+
+
+def test_bodies_with_trailing_checksums_are_counted(https_cluster):
+    def count_bytes():
+        return https_cluster.sum_metrics("gateway")['groupstore_events_total{event="put_bytes"}']
+
+    client, previous_count = create_client(https_cluster), count_bytes()
+    client.put_object(Bucket="photos", Key="counted", Body=PHOTO)
+    assert read_object(client, "photos", "counted") == PHOTO
+    assert count_bytes() - previous_count == pytest.approx(len(PHOTO), rel=0.001)
