@@ -84,3 +84,33 @@ def test_reference_lists_exactly_the_keys_of_the_roles():
     reference = (REPOSITORY / "docs/configuration.md").read_text()
     first_cells = "".join(re.findall(r"(?m)^\|[^|]+", reference))
     assert set(re.findall(r"`([a-z]\w+)`", first_cells)) == keys - {"config"}
+
+
+@pytest.mark.parametrize(
+    ("role", "line", "expected"),
+    [
+        ("storage", 'data_dir = "/a"\nmemory_budget = 2', "too small"),
+        ("index", 'data_dir = "/a"\nmemory_budget = 2', "the minimum is"),
+        ("index", 'data_dir = "/a"\ndown_timeout = "1ms"', "must be at least"),
+        ("gateway", 's3_address = "127.0.0.1:9000"\nmemory_budget = 2', "the minimum is"),
+        ("storage", 'data_dir = ["/a", "/b", "/a/"]', "--data-dir=/a/ is given twice"),
+        ("index", 'data_dir = "/a"\nmetrics_address = "0.0.0.0:7001"', "use the same port"),
+        ("gateway", 's3_address = "127.0.0.1:7001"', "use the same port"),
+        ("gateway", 's3_address = "127.0.0.1:9000"\ns3_domain = "a.test:9000"', "port"),
+        ("index", 'data_dir = "/a"\nadvertise_address = "0.0.0.0:1"', "cannot connect"),
+    ],
+)
+def test_check_refuses_what_start_up_refuses(tmp_path, role, line, expected):
+    path = tmp_path / "node.toml"
+    path.write_text(VALID_TEXT.split("\n", 1)[1] + line)
+    assert expected in run_command("check-config", role, path, expected_status=1)
+    assert expected in run_command(role, "--config", path, expected_status=1)
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16-le"])
+def test_secret_file_with_a_byte_order_mark_is_read(tmp_path, encoding):
+    path = tmp_path / "secret.json"
+    run_command("cluster", "create-secret", "--secret-file", path)
+    expected = run_command("cluster", "show-status-password", "--secret-file", path)
+    path.write_text("\ufeff" + path.read_text(), encoding=encoding, newline="\r\n")
+    assert run_command("cluster", "show-status-password", "--secret-file", path) == expected

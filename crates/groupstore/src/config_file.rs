@@ -45,12 +45,19 @@ pub struct CheckOptions {
 
 impl CheckOptions {
     /// Prints the value of every key that the file, the environment or a default sets.
-    pub fn run(self, command: Command) -> anyhow::Result<()> {
+    /// `check_arguments` makes the checks of start-up on the equivalent command line.
+    pub fn run(
+        self,
+        command: Command,
+        check_arguments: impl FnOnce(&[OsString]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let context = format!("invalid configuration file {}", self.file.display());
         let arguments =
             vec!["groupstore".into(), (&self.role).into(), "--config".into(), self.file.into()];
         let arguments = expand_arguments(command.clone(), arguments)?;
         let role = command.find_subcommand(&self.role).context("unknown role")?;
         let matches = role.clone().try_get_matches_from(&arguments[1..])?;
+        check_arguments(&arguments).context(context)?;
         for (key, argument) in list_keys(role) {
             if let Some(values) = matches.get_raw(argument.get_id().as_str()) {
                 let values = Vec::from_iter(values.map(|value| value.to_string_lossy()));

@@ -21,7 +21,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each disk bounds its own blocking work, so hung disks never reach this limit.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8192;
-const STORAGE_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 const INDEX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1).unwrap();
 
 #[derive(Parser)]
@@ -51,11 +50,24 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+impl Command {
+    /// Makes every check of a role's options that needs neither its files nor the network.
+    fn check_options(&self) -> anyhow::Result<()> {
+        match self {
+            Self::Gateway(options) => options.check_options(),
+            Self::Storage(options) => options.check_options(),
+            Self::Index(options) => options.check_options(),
+            _ => Ok(()),
+        }
+    }
+}
+
 fn main() -> anyhow::Result<()> {
     let command = Command::parse_from(config_file::expand_arguments(
         Command::command(),
         std::env::args_os().collect(),
     )?);
+    command.check_options()?;
     logging::initialize_logging(match &command {
         Command::Gateway(options) => options.node.log_format,
         Command::Storage(options) => options.node.log_format,
@@ -78,15 +90,15 @@ fn main() -> anyhow::Result<()> {
         Command::Cluster(command) => run_async(one_thread, command.run()),
         // Its `--threads` are runtimes of their own.
         Command::Gateway(options) => run_async(one_thread, options.run()),
-        Command::Storage(options) => {
-            run_async(options.node.threads.unwrap_or(STORAGE_THREAD_COUNT), options.run())
-        }
+        Command::Storage(options) => run_async(options.get_thread_count(), options.run()),
         Command::Index(options) => {
             run_async(options.node.threads.unwrap_or(INDEX_THREAD_COUNT), options.run())
         }
         Command::Check(options) => run_async(one_thread, groupstore_checker::run_check(options)),
         Command::Bench(options) => groupstore_bench::run_benchmark(options),
-        Command::CheckConfig(options) => options.run(Command::command()),
+        Command::CheckConfig(options) => options.run(Command::command(), |arguments| {
+            Command::try_parse_from(arguments)?.check_options()
+        }),
         Command::Completions { shell } => {
             clap_complete::generate(
                 shell,

@@ -11,8 +11,9 @@ use serde::de::DeserializeOwned;
 pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let contents =
         std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (text, _, _) = encoding_rs::UTF_8.decode(&contents);
     // The parser's own message can quote a value, so only its position is reported.
-    serde_json::from_slice(&contents).map_err(|error| {
+    serde_json::from_str(&text).map_err(|error| {
         anyhow!(
             "{} is damaged or is another kind of file: unexpected content at line {}, column {}",
             path.display(),

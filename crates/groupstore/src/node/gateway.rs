@@ -114,6 +114,10 @@ fn compute_default_memory_budget() -> anyhow::Result<ByteSize> {
 }
 
 impl Options {
+    pub fn check_options(&self) -> anyhow::Result<()> {
+        self.node.check_addresses(Some(&self.s3_address))
+    }
+
     pub async fn run(self) -> anyhow::Result<()> {
         let memory_budget = self.memory_budget.map_or_else(compute_default_memory_budget, Ok)?;
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;

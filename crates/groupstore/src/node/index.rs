@@ -21,6 +21,7 @@ use self::memory::MemoryBudget;
 use super::faults::{FaultInjector, FaultOptions};
 use super::quarantine::{begin_quarantine, expire_quarantined_files, finish_quarantine};
 use super::{NodeOptions, lifecycle};
+use crate::status::watch_disk;
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than an election or a leadership transfer.
@@ -54,7 +55,7 @@ pub struct Options {
 }
 
 impl Options {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub fn check_options(&self) -> anyhow::Result<()> {
         ensure!(
             self.memory_budget >= MIN_MEMORY_BUDGET,
             "--memory-budget is {}; the minimum is {MIN_MEMORY_BUDGET}",
@@ -65,6 +66,10 @@ impl Options {
             "--down-timeout={} must be at least {MIN_DOWN_TIMEOUT:?}",
             self.down_timeout
         );
+        self.node.check_addresses(None)
+    }
+
+    pub async fn run(self) -> anyhow::Result<()> {
         let directory = self.data_directory.clone();
         finish_quarantine(&directory)
             .with_context(|| format!("cannot open data directory {}", directory.display()))?;
@@ -87,10 +92,12 @@ impl Options {
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
         let store = Arc::new(RocksStore::open(&directory.join("store"), budget.store_bytes)?);
         tokio::spawn(budget.limit_store_memory(store.clone()));
+        let log_disk = injector.wrap_disk(node.client().environment(), disk);
+        watch_disk(identity.directory_id, log_disk.clone());
         let resources = NodeResources {
             client: node.client().clone(),
             local: Peer { node_id: identity.node_id, address: node.descriptor.address.clone() },
-            log_disk: injector.wrap_disk(node.client().environment(), disk),
+            log_disk,
             store,
             select_state_machine: groupstore_controller::select_state_machine,
         };

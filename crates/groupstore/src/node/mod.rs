@@ -1,5 +1,6 @@
 //! Runs one role on the real network and disks.
 
+mod checks;
 pub mod faults;
 pub mod gateway;
 mod identity;
@@ -57,7 +58,7 @@ pub struct NodeOptions {
     /// Accept an empty --data-dir on the root file system [default: only below /var/lib/groupstore, or on loopback]
     #[arg(long)]
     allow_root_filesystem: bool,
-    /// Network and protocol threads [default: gateway one per core, storage 2, index 1]
+    /// Network and protocol threads [default: gateway one per core, storage one per disk plus one, index 1]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// The format of the log on standard error; GROUPSTORE_LOG sets its level
@@ -77,16 +78,14 @@ struct Node {
     descriptor: NodeDescriptor,
     controller: ControllerClient,
     allows_root_filesystem: bool,
+    /// Where other machines reach this node's metrics.
+    metrics_address: Option<String>,
 }
 
 impl NodeOptions {
     /// Returns the node and its RPC listener, and starts serving metrics.
     async fn bind_node(self, role: Role) -> anyhow::Result<(Node, Box<dyn Listener>)> {
         let address = self.advertise_address.unwrap_or_else(|| self.rpc_address.clone());
-        anyhow::ensure!(
-            !address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
-            "other nodes cannot connect to {address}; set --advertise-address"
-        );
         let client = self.secret.create_client()?;
         let network = &client.environment().network;
         let listener = network.listen(&self.rpc_address).await?;
@@ -96,11 +95,16 @@ impl NodeOptions {
         if let Some(address) = &self.metrics_address {
             status::start_http_thread(
                 address,
+                role,
                 controller.with_rpc_client(self.secret.create_client()?),
             )?;
         }
         let allows_root_filesystem = self.allow_root_filesystem || is_loopback_address(&address);
         let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
+        let metrics_address = self.metrics_address.map(|bound| match bound.parse::<SocketAddr>() {
+            Ok(bound) if bound.ip().is_unspecified() => format!("{host}:{}", bound.port()),
+            _ => bound,
+        });
         let descriptor = NodeDescriptor {
             role,
             name: self.name.unwrap_or_else(|| address.clone()),
@@ -108,7 +112,7 @@ impl NodeOptions {
             rack: self.rack,
             address,
         };
-        Ok((Node { descriptor, controller, allows_root_filesystem }, listener))
+        Ok((Node { descriptor, controller, allows_root_filesystem, metrics_address }, listener))
     }
 }
 
@@ -123,7 +127,11 @@ impl Node {
         listener: Box<dyn Listener>,
     ) -> impl Future<Output = ()> + use<> {
         tracing::info!(name = self.descriptor.name, address = self.descriptor.address, "serving");
-        status::add_metrics_handler(&mut router);
+        status::add_health_handler(
+            &mut router,
+            self.client().environment().clone(),
+            self.metrics_address.clone(),
+        );
         // An index node is ready only once its replicas vote.
         lifecycle::set_serving(self.descriptor.role != Role::Index);
         router.serve(listener, self.client().environment().clone(), self.client().secret().clone())

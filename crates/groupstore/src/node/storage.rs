@@ -1,5 +1,6 @@
 //! `groupstore storage`.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use groupstore_storage::VolumeOptions;
 use rustix::process::{Resource, getrlimit};
 
 use super::NodeOptions;
+use super::checks::check_distinct_directories;
 use super::faults::{FaultInjector, FaultOptions};
+use crate::status::watch_disk;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -66,6 +69,19 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 }
 
 impl Options {
+    /// The number of network threads.
+    pub fn get_thread_count(&self) -> NonZeroUsize {
+        let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        let one_more_than_disks = NonZeroUsize::MIN.saturating_add(self.data_directories.len());
+        self.node.threads.unwrap_or(one_more_than_disks.min(core_count))
+    }
+
+    pub fn check_options(&self) -> anyhow::Result<()> {
+        self.node.check_addresses(None)?;
+        check_distinct_directories(&self.data_directories)?;
+        self.create_volume_options().map(drop)
+    }
+
     fn create_volume_options(&self) -> anyhow::Result<VolumeOptions> {
         let (mut options, disk_count) = (VolumeOptions::default(), self.data_directories.len());
         if let Some(budget) = self.memory_budget {
@@ -100,7 +116,9 @@ impl Options {
         let node_id = directories[0].1.node_id;
         let mut injector = FaultInjector::new(self.faults);
         let disks = directories.into_iter().map(|(disk, identity)| {
-            (identity.directory_id, injector.wrap_disk(node.client().environment(), disk))
+            let disk = injector.wrap_disk(node.client().environment(), disk);
+            watch_disk(identity.directory_id, disk.clone());
+            (identity.directory_id, disk)
         });
         let mut router = Router::default();
         let storage = start_storage_node(
