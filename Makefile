@@ -37,6 +37,7 @@ test-packages:
 	@$(call ensure_packages,python3 -c 'import ensurepip',python3-venv)
 	@$(call ensure_packages,command -v npm,nodejs npm)
 	@$(call ensure_packages,command -v chromium,chromium)
+	@$(call ensure_packages,command -v faketime,faketime)
 
 $(JAVASCRIPT_TESTS)/node_modules: $(JAVASCRIPT_TESTS)/package-lock.json | test-packages
 	npm ci --prefix $(JAVASCRIPT_TESTS) --ignore-scripts --no-audit --no-fund

@@ -2,19 +2,42 @@
 groups:
   - name: groupstore
     rules:
-      - alert: GroupstoreShardWithoutLeader
-        expr: sum(groupstore_state{name="controller_led_groups"}) < max(groupstore_state{name="cluster_groups"})
+      # Every index node derives these gauges from the report of `groupstore status`. Taking the
+      # minimum ignores a node that is starting or cut off, and needs only one node to be scraped.
+      - alert: GroupstoreUnavailable
+        expr: min(groupstore_state{name="cluster_health"}) == 2 or absent(groupstore_state{name="cluster_health"})
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: An index shard has no leader. `groupstore status` names what it waits for.
+          summary: Requests fail. `groupstore status` names the cause.
 
-      - alert: GroupstoreControllerUnavailable
-        expr: absent(groupstore_state{name="controller_is_leader"} == 1)
+      - alert: GroupstoreDegraded
+        expr: min(groupstore_state{name="cluster_health"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Data is at risk, or a node needs attention. `groupstore status` names the cause.
+
+      - alert: GroupstoreShardWithoutQuorum
+        expr: min(groupstore_state{name="cluster_groups_without_quorum"}) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The controller has no leader, so nodes cannot start and failures are not repaired.
+          summary: "{{ $value }} Raft groups have no quorum. `groupstore status` names what they wait for."
+
+      - alert: GroupstoreUnreadableData
+        expr: sum(groupstore_state{name="unreadable_chunks"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} chunks cannot be read. `groupstore admin fsck --read-data` lists their keys."
+
+      - alert: GroupstoreNodeProblem
+        expr: groupstore_problems > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.name }}. `groupstore status` has the details."
 
       - alert: GroupstoreServerErrors
         expr: sum(rate(groupstore_events_total{event="server_error"}[1m])) > 1
@@ -93,12 +116,8 @@ groups:
           summary: "The p99 of {{ $labels.stage }} is {{ $value | humanizeDuration }}."
 
       - alert: GroupstoreSlowDisk
-        expr: >-
-          histogram_quantile(0.5,
-            rate(groupstore_stage_seconds_bucket{stage="group_sync"}[5m])
-            or rate(groupstore_stage_seconds_bucket{stage="raft_sync"}[5m])
-          ) > 0.064
+        expr: histogram_quantile(0.5, rate(groupstore_disk_sync_seconds_bucket[5m])) > 0.064
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The median sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          summary: "The median sync of {{ $labels.disk }} on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."

@@ -1,5 +1,7 @@
 import os
+import tempfile
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -36,3 +38,10 @@ def bucket(writer):
     name = f"test-{uuid.uuid4()}"
     writer.create_bucket(Bucket=name)
     return name
+
+
+@pytest.fixture
+def memory_directory():
+    """For tests that compare disks, whose latency must not depend on the host's other I/O."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)

@@ -47,6 +47,11 @@ pub fn clear_problem(name: &'static str, subject: impl Display) {
     }
 }
 
+/// Makes the metric exist before the first problem, so that a query of it has a result.
+pub fn register_problem_metric() {
+    GAUGES.with_label_values(&[""]).set(0);
+}
+
 /// Returns the description of each current problem.
 pub fn list_problems() -> Vec<String> {
     lock_problems().values().flat_map(Subjects::values).cloned().collect()

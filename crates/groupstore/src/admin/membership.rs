@@ -16,6 +16,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep};
 
 use super::ClusterOptions;
+use crate::status::collect_report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -93,9 +94,10 @@ impl Command {
                 let (controller, _) = cluster.connect().await?;
                 let scope = DrainScope::Disk(DiskId(disk_id));
                 change_map(&controller, |map| scope.plan_drain(map)).await?;
+                let disk = collect_report(&controller).await?.describe_disk(DiskId(disk_id));
                 scope.wait_until_empty(&controller).await?;
                 println!(
-                    "Disk {disk_id} is empty. Stop its node, swap the disk, and start the node again."
+                    "Disk {disk} is empty. Stop its node, swap the disk, and start the node again."
                 );
             }
             Self::HoldReclamation { reason, cluster } => {

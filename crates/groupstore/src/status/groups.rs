@@ -27,7 +27,7 @@ pub fn describe_groups(
     statuses: &[NodeStatus],
     recorded_voters: &[Vec<NodeId>],
     names: &BTreeMap<NodeId, String>,
-) -> Vec<GroupReport> {
+) -> BTreeMap<RaftGroupId, GroupReport> {
     let get_name = |id: &NodeId| names.get(id).cloned().unwrap_or_else(|| format!("node {id}"));
     let list_names = |ids: &[NodeId]| {
         let mut names: Vec<_> = ids.iter().map(get_name).collect();
@@ -69,6 +69,7 @@ pub fn describe_groups(
                 WaitReason::PeerAnswers { node_ids } => {
                     format!("{}, to rule out an old disk", list_names(node_ids).join(" and "))
                 }
+                WaitReason::CatchUp { .. } => "the leader's log".into(),
                 reason => reason.to_string(),
             };
             Some(format!("{} waits for {reason}", get_name(member)))
@@ -85,5 +86,5 @@ pub fn describe_groups(
             waiting_for: voters.iter().chain(learners).filter_map(describe_wait).collect(),
         }
     };
-    groups.iter().map(describe_group).collect()
+    groups.iter().map(|group| (*group.0, describe_group(group))).collect()
 }

@@ -1,14 +1,20 @@
 //! `groupstore status`, the status page and the health endpoints.
 
-mod activity;
+mod collect;
+mod disks;
+mod findings;
 mod groups;
+mod node_health;
 mod report;
+mod sample;
 mod server;
 mod tables;
 
 use std::io::Write;
 
-pub use activity::add_metrics_handler;
+pub use collect::collect_report;
+pub use disks::watch_disk;
+pub use node_health::add_health_handler;
 pub use server::start_http_thread;
 
 use crate::admin::ClusterOptions;
@@ -27,12 +33,20 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self) -> anyhow::Result<()> {
-        let report = report::collect_report(&self.cluster.create_controller_client()?).await?;
+        let report = collect_report(&self.cluster.create_controller_client()?).await?;
         let text = if self.json {
             serde_json::to_string_pretty(&report)?
         } else {
             tables::format_report(&report, self.all)
         };
         Ok(writeln!(std::io::stdout(), "{text}")?)
+    }
+}
+
+fn format_seconds(seconds: f64) -> String {
+    match seconds {
+        ..0.01 => format!("{:.1} ms", seconds * 1000.0),
+        ..1.0 => format!("{:.0} ms", seconds * 1000.0),
+        _ => format!("{seconds:.1} s"),
     }
 }

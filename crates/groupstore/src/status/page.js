@@ -1,15 +1,15 @@
 // Polls status.json and draws it. Server text enters the page only as text nodes and attributes.
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 10_000;
+// A report takes up to 3 s while nodes do not answer.
+const REQUEST_TIMEOUT_MS = 4000;
 const HISTORY_SECONDS = 60;
-// A node is slow in a stage if its mean exceeds the median node's by both of these.
+// A node is highlighted in a stage if its mean exceeds the median node's by both of these.
 const SLOW_FACTOR = 3;
 const SLOW_MARGIN_SECONDS = 0.01;
 
 // In the order of a PUT, then of a GET. Other stages follow under their metric labels.
 const STAGE_TITLES = new Map([
-  ["gateway_request", "Whole request"],
   ["gateway_receive", "Receive body"],
   ["gateway_append", "Store fragments"],
   ["group_queue", "Disk queue"],
@@ -33,22 +33,29 @@ const THROUGHPUT_SERIES = [
   { key: "put_succeeded", title: "PUT", color: "blue" },
 ];
 const LATENCY_SERIES = [
-  { key: "gateway_receive", color: "green" },
-  { key: "gateway_append", color: "amber" },
-  { key: "gateway_index_commit", color: "purple" },
-  { key: "gateway_request", color: "blue" },
+  { key: "ListObjectsV2", title: "LIST", color: "purple" },
+  { key: "DeleteObject", title: "DELETE", color: "amber" },
+  { key: "GetObject", title: "GET", color: "green" },
+  { key: "PutObject", title: "PUT", color: "blue" },
 ];
 
 const history = [];
+const NO_SAMPLE = "–";
 let isPaused = false;
 
-const formatCount = (value = 0) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+const formatCount = (value) => value?.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) ?? NO_SAMPLE;
 const formatCompact = (value) => value.toLocaleString("en", { notation: "compact" });
-const formatSeconds = (value = 0) => (value >= 1 ? `${formatCount(value)} s` : `${formatCount(value * 1000)} ms`);
+
+function formatSeconds(value) {
+  if (value === undefined || value === null) return NO_SAMPLE;
+  return value >= 1 ? `${formatCount(value)} s` : `${formatCount(value * 1000)} ms`;
+}
+
 const formatLabel = (key) => key.replaceAll("_", " ").replace(/md5|^.|r(?=aft)/g, (text) => text.toUpperCase());
 const formatStage = (key) => STAGE_TITLES.get(key) ?? formatLabel(key);
 
-function formatBytes(value = 0) {
+function formatBytes(value) {
+  if (value === undefined) return NO_SAMPLE;
   const exponent = Math.floor(Math.log2(Math.max(value, 1)) / 10);
   return `${formatCount(value / 1024 ** exponent)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
 }
@@ -67,7 +74,14 @@ function createShape(tag, attributes, ...children) {
 }
 
 const createBadge = (state, text = state) => createElement("span", `badge ${state}`, text);
-const setContents = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+
+/** Leaves an element alone while the user has selected text in it. */
+function setContents(id, ...children) {
+  const element = document.getElementById(id);
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
+  if (!isSelected || id === "health") element.replaceChildren(...children);
+}
 
 function createBar(fraction, caption = "") {
   const fill = createElement("div", "");
@@ -75,22 +89,31 @@ function createBar(fraction, caption = "") {
   return createElement("span", "", createElement("div", "bar", fill), caption);
 }
 
+/** On a narrow screen a row becomes a card, in which each cell shows its title. */
+function createCell(tag, title, contents) {
+  const cell = createElement(tag, title.startsWith("#") ? "number" : "", contents);
+  cell.dataset.title = title.replace("#", "");
+  return cell;
+}
+
 /** A title that starts with "#" marks a numeric column. */
 function drawTable(id, titles, rows) {
   const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell, index) => createElement(tag, titles[index][0] === "#" ? "number" : "", cell)));
+    createElement("tr", "", ...cells.map((cell, index) => createCell(tag, titles[index], cell)));
   const body = rows.length ? rows : [[createElement("span", "muted", "No activity")]];
   setContents(id, createRow("th", titles.map((title) => title.replace("#", ""))), ...body.map((row) => createRow("td", row)));
 }
 
 function drawChart(id, series, getValue, formatValue, minimumRange) {
-  const [left, right, top, bottom] = [56, 636, 10, 150];
-  const peak = Math.max(minimumRange, ...history.flatMap(({ total }) => series.map(({ key }) => getValue(total, key))));
+  // One unit is one pixel, so labels keep their size on any screen.
+  const width = document.getElementById(id).clientWidth;
+  const { left, right, top, bottom } = { left: 56, right: width - 4, top: 10, bottom: 150 };
+  const peak = Math.max(minimumRange, ...history.flatMap(({ total }) => series.map(({ key }) => getValue(total, key) ?? 0)));
   const magnitude = 10 ** Math.floor(Math.log10(peak / 4));
   const step = Math.ceil(peak / 4 / magnitude) * magnitude;
   const getX = (ageSeconds) => right - ((right - left) * ageSeconds) / HISTORY_SECONDS;
   const getY = (value) => bottom - ((bottom - top) * value) / (4 * step);
-  const chart = createShape("svg", { viewBox: "0 0 640 172", role: "img" });
+  const chart = createShape("svg", { viewBox: `0 0 ${width} 172`, role: "img" });
   for (let index = 0; index <= 4; index++) {
     const [y, ageSeconds] = [getY(index * step), (index * HISTORY_SECONDS) / 4];
     chart.append(
@@ -101,9 +124,15 @@ function drawChart(id, series, getValue, formatValue, minimumRange) {
   }
   const legend = createElement("div", "legend");
   const latest = history.at(-1);
-  for (const { key, color, title = formatStage(key) } of latest ? series : []) {
-    const points = history.map(({ seconds, total }) => [getX(latest.seconds - seconds), getY(getValue(total, key))]);
-    chart.append(createShape("polyline", { class: color, points: points.join(" ") }));
+  for (const { key, color, title } of latest ? series : []) {
+    // An interval without a sample is a gap in the line.
+    const lines = [[]];
+    for (const { seconds, total } of history) {
+      const value = getValue(total, key);
+      if (value === undefined) lines.push([]);
+      else lines.at(-1).push([getX(latest.seconds - seconds), getY(value)]);
+    }
+    chart.append(...lines.filter((points) => points.length).map((points) => createShape("polyline", { class: color, points: points.join(" ") })));
     legend.prepend(createElement("span", color, `${title} ${formatValue(getValue(latest.total, key))}`));
   }
   setContents(id, chart, legend);
@@ -121,11 +150,12 @@ function rankNodes(nodes, total) {
   });
 }
 
-function drawTiles(cluster, { rates, stages }) {
+function drawTiles(cluster, { rates, operations }) {
   const tiles = [
     ["PUT per second", formatCount(rates.put_succeeded), `${formatBytes(rates.put_bytes)}/s`],
     ["GET per second", formatCount(rates.get_succeeded), `${formatBytes(rates.get_bytes)}/s`],
-    ["Request p99", formatSeconds(stages.gateway_request?.p99), `p50 ${formatSeconds(stages.gateway_request?.p50)}`],
+    ["PUT p99", formatSeconds(operations.PutObject?.p99), `p50 ${formatSeconds(operations.PutObject?.p50)}`],
+    ["GET p99", formatSeconds(operations.GetObject?.p99), `p50 ${formatSeconds(operations.GetObject?.p50)}`],
     ["SlowDown per second", formatCount(rates.slow_down), `${formatCount(rates.server_error)} errors per second`, rates.slow_down > 0],
     ["Failures survivable", `${cluster.tolerated_storage_failures} + ${cluster.tolerated_index_failures}`, "storage + index"],
     ["Free space", formatBytes(cluster.free_bytes), `of ${formatBytes(cluster.capacity_bytes)}`],
@@ -133,6 +163,11 @@ function drawTiles(cluster, { rates, stages }) {
   const createTile = ([title, value, detail, isWarning]) =>
     createElement("div", "tile", title, createElement("strong", isWarning ? "amber" : "", value), createElement("span", "muted", detail));
   setContents("tiles", ...tiles.map(createTile));
+}
+
+function drawOperations({ operations }) {
+  const rows = Object.entries(operations).map(([name, { rate, p50, p99 }]) => [name, formatCount(rate), formatSeconds(p50), formatSeconds(p99)]);
+  drawTable("operations", ["Operation", "#Per second", "#p50", "#p99"], rows);
 }
 
 function drawStages(rankings, { stages }) {
@@ -155,12 +190,12 @@ function drawBatchesAndEvents({ batches, rates }) {
 }
 
 function drawGroups(groups) {
-  const createCell = ({ name, leader, voters, lag_entries, waiting_for }) => {
+  const createGroupCell = ({ name, leader, voters, lag_entries, waiting_for }) => {
     const color = leader === null ? "red" : waiting_for.length ? "amber" : "green";
     const title = [`Shard ${name}, leader ${leader ?? "none"}`, `Voters: ${voters.join(", ")}`, ...waiting_for].join("\n");
     return Object.assign(createElement("div", color, leader === null ? "×" : formatCompact(lag_entries)), { title });
   };
-  setContents("groups", ...groups.map(createCell));
+  setContents("groups", ...groups.map(createGroupCell));
 }
 
 function describeHoldings(node) {
@@ -171,11 +206,10 @@ function describeHoldings(node) {
   return createBar(capacity && 1 - free / capacity, `${formatBytes(free)} free, writing ${formatBytes(node.rates?.group_written_bytes)}/s`);
 }
 
-function drawNodes(nodes, slowEntries) {
-  const getState = (node) => (node.state === "up" && slowEntries.some((entry) => entry.node === node) ? "slow" : node.state);
+function drawNodes(nodes) {
+  const getState = (node) => (node.state === "up" && node.is_slow ? "slow" : node.state);
   const sorted = nodes.toSorted((first, second) => (getState(first) === "up") - (getState(second) === "up"));
   const rows = sorted.map((node) => {
-    const sync = node.stages?.group_sync ?? node.stages?.raft_sync;
     return [
       node.name,
       createBadge(getState(node)),
@@ -184,11 +218,22 @@ function drawNodes(nodes, slowEntries) {
       node.rack ?? node.host,
       node.rates ? `${Math.round(100 * node.rates.process_cpu_seconds_total)}%` : "",
       node.gauges ? formatBytes(node.gauges.process_resident_memory_bytes) : "",
-      sync ? formatSeconds(sync.mean) : "",
       describeHoldings(node),
     ];
   });
-  drawTable("nodes", ["Name", "State", "Role", "Address", "Failure domain", "#CPU", "#Memory", "#Sync", "Load"], rows);
+  drawTable("nodes", ["Name", "State", "Role", "Address", "Failure domain", "#CPU", "#Memory", "Load"], rows);
+}
+
+function drawDisks(nodes) {
+  const rows = nodes.flatMap((node) => {
+    const indexDisks = node.index_disk ? [{ disk_id: "index", state: "active", ...node.index_disk, ...node.index_space }] : [];
+    return [...indexDisks, ...node.disks].map((disk) => {
+      const state = disk.has_failed ? "failed" : disk.directory === undefined ? "unknown" : disk.state;
+      const location = [disk.directory, disk.device].map((text) => text ?? NO_SAMPLE);
+      return [`${disk.disk_id}`, node.name, createBadge(state), ...location, formatSeconds(disk.sync_seconds), formatBytes(disk.free_bytes)];
+    });
+  });
+  drawTable("disks", ["Disk", "Node", "State", "Directory", "Device", "#Sync", "#Free"], rows);
 }
 
 function drawHealth(health, problems) {
@@ -197,33 +242,25 @@ function drawHealth(health, problems) {
   setContents("problems", ...problems.map((problem) => createElement("li", "", problem)));
 }
 
-function drawStatus({ cluster, activity }) {
-  const total = activity?.total ?? { rates: {}, stages: {}, batches: {} };
-  const nodes = cluster.nodes.map((node) => ({ ...node, ...activity?.nodes[node.node_id] }));
+function drawStatus({ cluster, activity, repair }) {
+  const total = activity.total;
+  const nodes = cluster.nodes.map((node) => ({ ...node, ...activity.nodes[node.node_id] }));
   const seconds = performance.now() / 1000;
   if (nodes.some((node) => node.rates)) history.push({ seconds, total });
   while (history[0]?.seconds < seconds - HISTORY_SECONDS) history.shift();
 
-  const rankings = rankNodes(nodes, total);
-  const slowEntries = rankings.flat().filter((entry) => entry.isSlow);
-  const describeStage = ({ key, mean, median }) => `${formatStage(key)} ${formatSeconds(mean)} (median node ${formatSeconds(median)})`;
-  const slowNodes = [...Map.groupBy(slowEntries, (entry) => entry.node.name)];
   const waitReasons = new Set(cluster.groups.flatMap((group) => (group.leader === null ? group.waiting_for : [])));
-  const { repair } = cluster.maintenance;
-  drawHealth(cluster.health, [
-    ...cluster.problems,
-    ...(repair ? [createBar(repair.done_count / (repair.done_count + repair.remaining_count || 1), `repair and drain: ${formatCount(repair.remaining_count)} chunks to go`)] : []),
-    ...waitReasons,
-    ...slowNodes.map(([name, entries]) => `${name} is slow: ${entries.map(describeStage).join(", ")}`),
-  ]);
+  drawHealth(cluster.health, [...cluster.problems, ...(repair ? [`repair and drain: ${repair}`] : []), ...waitReasons]);
   setContents("summary", `${nodes.length} nodes, updated at ${new Date().toLocaleTimeString()}`);
   drawTiles(cluster, total);
-  drawChart("throughput-chart", THROUGHPUT_SERIES, ({ rates }, key) => rates[key] ?? 0, formatCount, 4);
-  drawChart("latency-chart", LATENCY_SERIES, ({ stages }, key) => stages[key]?.p99 ?? 0, formatSeconds, 0.004);
-  drawStages(rankings, total);
+  drawChart("throughput-chart", THROUGHPUT_SERIES, ({ rates }, key) => rates[key], formatCount, 4);
+  drawChart("latency-chart", LATENCY_SERIES, ({ operations }, key) => operations[key]?.p99, formatSeconds, 0.004);
+  drawOperations(total);
+  drawStages(rankNodes(nodes, total), total);
   drawBatchesAndEvents(total);
   drawGroups(cluster.groups);
-  drawNodes(nodes, slowEntries);
+  drawNodes(nodes);
+  drawDisks(nodes);
 }
 
 async function refreshStatus() {

@@ -1,22 +1,22 @@
-//! Collects the state of a cluster. It works from cached maps when the controller has no quorum.
+//! The state of a cluster, and its health. The page, the command and the alerts all show this.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
-use groupstore_consensus::protocol::{GetStatus, NodeStatus};
+use groupstore_consensus::protocol::NodeStatus;
 use groupstore_controller::{
-    ClusterMap, ControllerClient, DiskSpace, DiskState, IndexSpaces, NodeDescriptor, NodeEntry,
-    Role, find_leaders,
+    ClusterMap, DiskSpace, DiskState, IndexSpaces, NodeDescriptor, NodeEntry, Role, find_leaders,
 };
-use groupstore_maintenance::{MaintenanceStatus, fetch_status};
+use groupstore_maintenance::MaintenanceStatus;
 use groupstore_types::{DiskId, NodeId};
 use serde::Serialize;
-use tokio::time::Instant;
 
-use super::groups::{GroupReport, describe_groups};
+use super::disks::DiskHealth;
+use super::groups::GroupReport;
+use super::node_health::NodeHealth;
+use super::sample::Activity;
 
-pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A problem names at most this many shards.
+const MAX_LISTED_SHARD_COUNT: usize = 8;
 /// Less than this fraction of free space is a problem.
 const LOW_SPACE_DIVISOR: u64 = 10;
 
@@ -45,6 +45,16 @@ pub struct ClusterReport {
     pub maintenance: MaintenanceStatus,
     pub nodes: Vec<NodeReport>,
     pub groups: Vec<GroupReport>,
+    #[serde(skip)]
+    pub activity: ClusterActivity,
+}
+
+/// Rates over the last few seconds.
+#[derive(Default, Serialize)]
+pub struct ClusterActivity {
+    pub total: Activity,
+    /// The nodes that answer.
+    pub nodes: BTreeMap<NodeId, Activity>,
 }
 
 #[derive(Serialize)]
@@ -53,6 +63,10 @@ pub struct NodeReport {
     #[serde(flatten)]
     pub descriptor: NodeDescriptor,
     pub state: &'static str,
+    pub is_slow: bool,
+    pub metrics_address: Option<String>,
+    /// `None` unless this is an index node that answers.
+    pub index_disk: Option<DiskHealth>,
     pub replica_count: usize,
     pub leader_count: usize,
     /// `None` unless this is an index node that answers.
@@ -65,61 +79,11 @@ pub struct DiskSummary {
     pub disk_id: DiskId,
     pub state: DiskState,
     pub has_failed: bool,
+    /// `None` if the node does not answer, or runs without the disk.
+    #[serde(flatten)]
+    pub health: Option<DiskHealth>,
     #[serde(flatten)]
     pub space: DiskSpace,
-}
-
-pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<ClusterReport> {
-    let map = match controller.refresh_map(Instant::now() + RESPONSE_TIMEOUT).await {
-        Ok(map) => Some(map),
-        Err(_) => controller.discover_map(Instant::now() + RESPONSE_TIMEOUT).await,
-    };
-    let addresses: BTreeSet<_> = match &map {
-        Some(map) => map.list_nodes(Role::Index).map(|(_, node)| node.address.clone()).collect(),
-        None => controller.list_seed_addresses().into_iter().collect(),
-    };
-    let deadline = Instant::now() + RESPONSE_TIMEOUT;
-    let calls = Vec::from_iter(
-        addresses.iter().map(|address| controller.rpc_client().call(address, &GetStatus, deadline)),
-    );
-    let (mut statuses, mut names, mut last_error) = (Vec::new(), BTreeMap::new(), None);
-    let maintenance =
-        OptionFuture::from(map.as_ref().map(|map| fetch_status(controller, map, deadline)));
-    let spaces =
-        OptionFuture::from(map.as_ref().map(|map| controller.fetch_index_spaces(map, deadline)));
-    let (results, maintenance, spaces) = tokio::join!(join_all(calls), maintenance, spaces);
-    for (result, address) in results.into_iter().zip(&addresses) {
-        match result {
-            Ok(status) => {
-                names.insert(status.node_id, address.to_string());
-                statuses.push(status);
-            }
-            Err(error) => last_error = Some(error),
-        }
-    }
-    if let Some(error) = last_error.filter(|_| statuses.is_empty()) {
-        anyhow::bail!("no index node answers: {error}");
-    }
-    names.extend(map.iter().flat_map(|map| &map.nodes).map(|(id, node)| (*id, node.name.clone())));
-
-    let mut report = ClusterReport::default();
-    report.add_groups(describe_groups(
-        &statuses,
-        map.as_ref().map_or(&[], |map| &map.groups),
-        &names,
-    ));
-    if let Some(map) = &map {
-        report.add_nodes(map, &statuses);
-        report.add_index_spaces(map, &spaces.unwrap_or_default());
-        report.add_storage(map);
-        report.add_maintenance(map, maintenance.unwrap_or_default());
-    } else {
-        report.add_problem(
-            Health::Unavailable,
-            "no index node has read the cluster map since its start".into(),
-        );
-    }
-    Ok(report)
 }
 
 fn is_space_low(space: DiskSpace) -> bool {
@@ -134,9 +98,25 @@ fn list_newer_nodes(map: &ClusterMap, node_id: NodeId) -> impl Iterator<Item = &
 }
 
 impl ClusterReport {
-    fn add_problem(&mut self, health: Health, description: String) {
+    pub(super) fn add_problem(&mut self, health: Health, description: String) {
         self.health = self.health.max(health);
         self.problems.push(description);
+    }
+
+    pub fn describe_disk(&self, disk_id: DiskId) -> String {
+        for node in &self.nodes {
+            if let Some(disk) = node.disks.iter().find(|disk| disk.disk_id == disk_id) {
+                let location = match &disk.health {
+                    Some(DiskHealth { directory, device: Some(device), .. }) => {
+                        format!(" ({directory}, on {device})")
+                    }
+                    Some(DiskHealth { directory, .. }) => format!(" ({directory})"),
+                    None => String::new(),
+                };
+                return format!("{disk_id} on {}{location}", node.descriptor.name);
+            }
+        }
+        disk_id.to_string()
     }
 
     /// Does nothing if `items` is empty.
@@ -146,7 +126,15 @@ impl ClusterReport {
         }
     }
 
-    fn add_groups(&mut self, groups: Vec<GroupReport>) {
+    fn add_shard_list(&mut self, health: Health, title: &str, mut names: Vec<String>) {
+        if names.len() > MAX_LISTED_SHARD_COUNT {
+            let omitted_count = names.split_off(MAX_LISTED_SHARD_COUNT - 1).len();
+            names.push(format!("and {omitted_count} more"));
+        }
+        self.add_problem_list(health, title, names);
+    }
+
+    pub(super) fn add_groups(&mut self, groups: Vec<GroupReport>) {
         if groups.is_empty() {
             self.add_problem(
                 Health::Unavailable,
@@ -154,7 +142,7 @@ impl ClusterReport {
             );
         }
         let blocked = groups.iter().filter(|group| group.leader.is_none());
-        self.add_problem_list(
+        self.add_shard_list(
             Health::Unavailable,
             "shards without a quorum",
             blocked.map(|group| group.name.clone()).collect(),
@@ -173,19 +161,30 @@ impl ClusterReport {
         self.groups = groups;
     }
 
-    fn add_nodes(&mut self, map: &ClusterMap, statuses: &[NodeStatus]) {
+    pub(super) fn add_nodes(
+        &mut self,
+        map: &ClusterMap,
+        statuses: &[NodeStatus],
+        answers: &BTreeMap<NodeId, NodeHealth>,
+    ) {
         let leaders = find_leaders(statuses);
         for (&node_id, node) in &map.nodes {
+            let answer = answers.get(&node_id);
+            let disk_health = answer.map_or(&[][..], |answer| &answer.disks);
             self.nodes.push(NodeReport {
                 node_id,
                 descriptor: node.descriptor.clone(),
                 state: match (node.is_up, node.is_draining) {
                     (false, _) if map.is_superseded(node_id) => "superseded",
                     (false, _) => "down",
+                    (true, _) if answer.is_none() => "unreachable",
                     (true, true) if map.is_node_empty(node_id) => "drained",
                     (true, true) => "draining",
                     (true, false) => "up",
                 },
+                is_slow: false,
+                metrics_address: answer.and_then(|answer| answer.metrics_address.clone()),
+                index_disk: disk_health.first().filter(|_| node.role == Role::Index).cloned(),
                 replica_count: map.count_replicas(node_id),
                 leader_count: leaders
                     .values()
@@ -197,6 +196,10 @@ impl ClusterReport {
                         disk_id,
                         state: disk.state,
                         has_failed: disk.has_failed,
+                        health: disk_health
+                            .iter()
+                            .find(|health| health.directory_id == disk.directory_id)
+                            .cloned(),
                         space: disk.space,
                     })
                     .collect(),
@@ -209,7 +212,7 @@ impl ClusterReport {
         let replica_count = usize::from(map.settings.index_replica_count);
         let short_groups = (self.groups.iter().zip(&map.groups))
             .filter(|(group, recorded)| group.voters.len().min(recorded.len()) < replica_count);
-        self.add_problem_list(
+        self.add_shard_list(
             Health::Degraded,
             &format!("shards with fewer than {replica_count} voters"),
             short_groups.map(|(group, _)| group.name.clone()).collect(),
@@ -225,15 +228,29 @@ impl ClusterReport {
             "nodes that await repair, because a new identity has their name or address",
             replaced_nodes.map(|(_, node)| node.name.clone()).collect(),
         );
-        let down_nodes = self.nodes.iter().filter(|node| node.state == "down");
-        self.add_problem_list(
-            Health::Degraded,
-            "nodes down",
-            down_nodes.map(|node| node.descriptor.name.clone()).collect(),
-        );
+        for (state, title) in [("down", "nodes down"), ("unreachable", "nodes that do not answer")]
+        {
+            let nodes = self.nodes.iter().filter(|node| node.state == state);
+            let names = nodes.map(|node| node.descriptor.name.clone()).collect();
+            self.add_problem_list(Health::Degraded, title, names);
+        }
     }
 
-    fn add_index_spaces(&mut self, map: &ClusterMap, spaces: &IndexSpaces) {
+    /// Describes the running repair or drain, if there is one.
+    pub fn describe_repair(&self) -> Option<String> {
+        let progress = self.maintenance.repair?;
+        let is_evacuating =
+            |disk: &DiskSummary| matches!(disk.state, DiskState::Lost | DiskState::Draining);
+        let nodes = self.nodes.iter().filter(|node| node.disks.iter().any(is_evacuating));
+        let names = Vec::from_iter(nodes.map(|node| node.descriptor.name.as_str())).join(", ");
+        let remainder = match progress.remaining_count {
+            0 => "scanning the index for more".into(),
+            count => format!("at least {count} to go"),
+        };
+        Some(format!("{} chunks moved off {names}; {remainder}", progress.done_count))
+    }
+
+    pub(super) fn add_index_spaces(&mut self, map: &ClusterMap, spaces: &IndexSpaces) {
         for node in &mut self.nodes {
             node.index_space = spaces.0.get(&node.node_id).copied();
         }
@@ -251,41 +268,25 @@ impl ClusterReport {
         }
     }
 
-    fn add_maintenance(&mut self, map: &ClusterMap, maintenance: MaintenanceStatus) {
-        if let Some(spare_count) = maintenance.min_spare_fragment_count {
-            let (health, detail) = match spare_count {
-                ..0 => (Health::Unavailable, "some are unreadable".into()),
-                _ => (Health::Degraded, format!("the worst can lose {spare_count} more fragments")),
-            };
-            let count = maintenance.degraded_chunk_count;
-            self.add_problem(
-                health,
-                format!("{count} object chunks are below full redundancy; {detail}"),
-            );
-            self.tolerated_storage_failures =
-                self.tolerated_storage_failures.min(spare_count.max(0) as usize);
+    pub(super) fn add_maintenance(&mut self, map: &ClusterMap, maintenance: MaintenanceStatus) {
+        for problem in maintenance.list_problems(map) {
+            let health =
+                if problem.fails_requests { Health::Unavailable } else { Health::Degraded };
+            self.add_problem(health, problem.description);
         }
-        let unverified_disks =
-            Vec::from_iter(maintenance.unverified_disks.iter().filter_map(|id| {
-                let disk = map.disks.get(id).filter(|disk| disk.provides_redundancy())?;
-                Some(format!("{id} on {}", map.nodes[&disk.node_id].name))
-            }));
-        self.add_problem_list(
-            Health::Degraded,
-            "disks under verification after a crash or damage",
-            unverified_disks,
-        );
+        self.tolerated_storage_failures =
+            self.tolerated_storage_failures.min(maintenance.count_tolerated_failures(map));
         self.maintenance = maintenance;
     }
 
-    fn add_storage(&mut self, map: &ClusterMap) {
+    pub(super) fn add_storage(&mut self, map: &ClusterMap, answers: &BTreeMap<NodeId, NodeHealth>) {
         let parity_count = usize::from(map.settings.parity_count);
         let (mut failed_domains, mut writable_domains) = (BTreeSet::new(), BTreeSet::new());
         let (mut failed_disks, mut lost_disks) = (Vec::new(), Vec::new());
         for (disk_id, disk) in
             map.disks.iter().filter(|(_, disk)| disk.state != DiskState::Evacuated)
         {
-            let describe_disk = || format!("{disk_id} on {}", map.nodes[&disk.node_id].name);
+            let describe_disk = || self.describe_disk(*disk_id);
             if disk.state == DiskState::Lost {
                 lost_disks.push(describe_disk());
             } else if disk.has_failed {
@@ -293,7 +294,8 @@ impl ClusterReport {
             }
             let is_replaced = list_newer_nodes(map, disk.node_id)
                 .any(|newer| newer.address == map.nodes[&disk.node_id].address);
-            if is_replaced || !disk.provides_redundancy() || !map.is_disk_available(disk) {
+            let is_available = map.is_disk_available(disk) && answers.contains_key(&disk.node_id);
+            if is_replaced || !disk.provides_redundancy() || !is_available {
                 failed_domains.insert(map.get_failure_domain(disk));
             } else if disk.state == DiskState::Active {
                 writable_domains.insert(map.get_failure_domain(disk));

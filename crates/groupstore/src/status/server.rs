@@ -4,7 +4,7 @@
 //! The status page describes the whole cluster, so off loopback it needs a password. The other
 //! endpoints show only this node's counters.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +15,10 @@ use axum::middleware::map_request_with_state;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use bytes::Bytes;
-use groupstore_controller::ControllerClient;
-use groupstore_runtime::metrics::render_metrics;
+use groupstore_controller::{ControllerClient, Role};
+use groupstore_runtime::metrics::{get_state_gauge, render_metrics};
 use groupstore_tls::is_loopback_address;
+use groupstore_types::NodeId;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -28,24 +29,40 @@ use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::activity::ActivityTracker;
-use super::report::collect_report;
+use super::collect::collect_report;
+use super::report::{ClusterReport, Health};
 use crate::node::lifecycle::is_ready;
 
 /// Any number of viewers cause at most one round of requests to the other nodes in this period.
 const CACHE_PERIOD: Duration = Duration::from_millis(800);
+/// How often an index node derives the health gauges that alerts use.
+const HEALTH_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_CONNECTIONS: usize = 256;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:";
 
 struct StatusSource {
+    role: Role,
     controller: ControllerClient,
-    tracker: ActivityTracker,
-    cached: Option<(Instant, Bytes)>,
+    cached: Option<CachedStatus>,
+    /// The last known metrics address of each member, so that a node that is down is still scraped.
+    metrics_addresses: BTreeMap<NodeId, String>,
 }
 
+struct CachedStatus {
+    time: Instant,
+    document: Bytes,
+    targets: Bytes,
+}
+
+type SharedSource = Arc<Mutex<StatusSource>>;
+
 /// `controller` must not share its connections with another runtime.
-pub fn start_http_thread(address: &str, controller: ControllerClient) -> anyhow::Result<()> {
+pub fn start_http_thread(
+    address: &str,
+    role: Role,
+    controller: ControllerClient,
+) -> anyhow::Result<()> {
     let listener = std::net::TcpListener::bind(address)
         .with_context(|| format!("cannot listen on --metrics-address={address}"))?;
     listener.set_nonblocking(true)?;
@@ -58,21 +75,25 @@ pub fn start_http_thread(address: &str, controller: ControllerClient) -> anyhow:
             contents,
         ))
     };
+    let serve_json = |select: fn(&CachedStatus) -> &Bytes| {
+        get(async move |State(source): State<SharedSource>| {
+            let body = select(source.lock().await.refresh_status().await).clone();
+            ([(header::CONTENT_TYPE, "application/json")], body)
+        })
+    };
     let credentials =
         format!("status:{}", controller.rpc_client().secret().derive_status_password());
     let authorization = (!is_loopback_address(address))
         .then(|| format!("Basic {}", base64_simd::STANDARD.encode_to_string(credentials)));
-    let source = StatusSource { controller, tracker: ActivityTracker::default(), cached: None };
+    let source =
+        StatusSource { role, controller, cached: None, metrics_addresses: BTreeMap::new() };
+    let source = Arc::new(Mutex::new(source));
     let router = axum::Router::new()
         .route("/", serve_asset("text/html; charset=utf-8", include_str!("page.html")))
         .route("/page.css", serve_asset("text/css", include_str!("page.css")))
         .route("/page.js", serve_asset("text/javascript; charset=utf-8", include_str!("page.js")))
-        .route(
-            "/status.json",
-            get(async |source| {
-                ([(header::CONTENT_TYPE, "application/json")], render_status(source).await)
-            }),
-        )
+        .route("/status.json", serve_json(|status| &status.document))
+        .route("/targets.json", serve_json(|status| &status.targets))
         .route_layer(map_request_with_state(authorization, check_authorization))
         .route(
             "/metrics",
@@ -89,10 +110,19 @@ pub fn start_http_thread(address: &str, controller: ControllerClient) -> anyhow:
                 }
             }),
         )
-        .with_state(Arc::new(Mutex::new(source)));
+        .with_state(source.clone());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.enter();
     let serve = serve_connections(TcpListener::from_std(listener)?, router);
+    if role == Role::Index {
+        publish_health(None);
+        runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(HEALTH_INTERVAL).await;
+                source.lock().await.refresh_status().await;
+            }
+        });
+    }
     drop(context);
     std::thread::Builder::new().name("status".into()).spawn(move || runtime.block_on(serve))?;
     Ok(())
@@ -132,19 +162,49 @@ async fn check_authorization(
     ))
 }
 
-async fn render_status(State(source): State<Arc<Mutex<StatusSource>>>) -> Bytes {
-    let StatusSource { controller, tracker, cached } = &mut *source.lock().await;
-    if let Some((_, body)) = cached.as_ref().filter(|(time, _)| time.elapsed() < CACHE_PERIOD) {
-        return body.clone();
+/// Without a `report` the cluster counts as unavailable.
+fn publish_health(report: Option<&ClusterReport>) {
+    let health = report.map_or(Health::Unavailable, |report| report.health);
+    get_state_gauge("cluster_health").set(health as i64);
+    let groups = report.iter().flat_map(|report| &report.groups);
+    let leaderless_count = groups.filter(|group| group.leader.is_none()).count();
+    get_state_gauge("cluster_groups_without_quorum").set(leaderless_count as i64);
+}
+
+impl StatusSource {
+    async fn refresh_status(&mut self) -> &CachedStatus {
+        if let Some(status) = self.cached.take_if(|status| status.time.elapsed() < CACHE_PERIOD) {
+            return self.cached.insert(status);
+        }
+        let result = collect_report(&self.controller).await;
+        if self.role == Role::Index {
+            publish_health(result.as_ref().ok());
+        }
+        let targets = match &result {
+            Ok(report) if !report.nodes.is_empty() => self.list_targets(report),
+            _ => self.cached.as_ref().map_or("[]".into(), |status| status.targets.clone()),
+        };
+        let document = match result {
+            Ok(report) => {
+                json!({ "cluster": report, "activity": report.activity, "repair": report.describe_repair() })
+            }
+            Err(error) => json!({ "error": error.to_string() }),
+        };
+        let document = document.to_string().into();
+        self.cached.insert(CachedStatus { time: Instant::now(), document, targets })
     }
-    let measure = async {
-        Some(
-            tracker.measure_activity(controller.rpc_client(), &*controller.get_cached_map()?).await,
-        )
-    };
-    let document = match tokio::join!(collect_report(controller), measure) {
-        (Ok(report), activity) => json!({ "cluster": report, "activity": activity }),
-        (Err(error), _) => json!({ "error": error.to_string() }),
-    };
-    cached.insert((Instant::now(), document.to_string().into())).1.clone()
+
+    /// Returns the members in the format of Prometheus's HTTP service discovery.
+    fn list_targets(&mut self, report: &ClusterReport) -> Bytes {
+        let mut earlier_addresses = std::mem::take(&mut self.metrics_addresses);
+        let mut targets = Vec::new();
+        for node in report.nodes.iter().filter(|node| node.state != "superseded") {
+            let earlier_address = earlier_addresses.remove(&node.node_id);
+            let Some(address) = node.metrics_address.clone().or(earlier_address) else { continue };
+            let labels = json!({ "node": node.descriptor.name, "role": node.descriptor.role });
+            targets.push(json!({ "targets": [address], "labels": labels }));
+            self.metrics_addresses.insert(node.node_id, address);
+        }
+        json!(targets).to_string().into()
+    }
 }

@@ -1,11 +1,16 @@
 //! Formats a cluster report for a terminal.
 
+use std::collections::BTreeMap;
+
 use bytesize::ByteSize;
 use comfy_table::{Cell, Color, Table, presets};
 use groupstore_controller::{DiskSpace, DiskState, Role};
 
+use super::disks::DiskHealth;
+use super::format_seconds;
 use super::groups::GroupReport;
 use super::report::{ClusterReport, NodeReport};
+use super::sample::{Activity, Distribution};
 
 /// Lists only the disks and groups that need attention, unless `lists_all` is set.
 pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
@@ -34,10 +39,9 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
         "Objects:   {bound}{} chunks below full redundancy",
         maintenance.degraded_chunk_count
     ));
-    lines.extend(maintenance.repair.map(|repair| {
-        format!("Repair:    {} chunks moved, {} to go", repair.done_count, repair.remaining_count)
-    }));
+    lines.extend(report.describe_repair().map(|repair| format!("Repair:    {repair}")));
     let tables = [
+        build_operation_table(&report.activity.total),
         build_node_table(nodes),
         build_disk_table(nodes, lists_all),
         build_group_table(groups, lists_all),
@@ -66,9 +70,22 @@ fn format_space(spaces: impl IntoIterator<Item = DiskSpace>) -> String {
 fn create_state_cell(state: &str) -> Cell {
     Cell::new(state).fg(match state {
         "up" | "active" => Color::Green,
-        "down" | "lost" | "failed" => Color::Red,
+        "down" | "unreachable" | "lost" | "failed" => Color::Red,
         _ => Color::Yellow,
     })
+}
+
+fn build_operation_table(total: &Activity) -> Table {
+    let mut table = create_table(&["OPERATION", "PER SECOND", "P50", "P99"]);
+    for (name, Distribution { rate, p50, p99, .. }) in &total.operations {
+        table.add_row([
+            name.clone(),
+            format!("{rate:.1}"),
+            format_seconds(*p50),
+            format_seconds(*p99),
+        ]);
+    }
+    table
 }
 
 fn build_node_table(nodes: &[NodeReport]) -> Table {
@@ -98,41 +115,62 @@ fn build_node_table(nodes: &[NodeReport]) -> Table {
     table
 }
 
+fn create_health_cells(health: Option<&DiskHealth>) -> [Cell; 3] {
+    let sync = health.and_then(|health| health.sync_seconds).map(format_seconds);
+    let directory = health.map(|health| health.directory.clone());
+    let device = health.and_then(|health| health.device.clone());
+    [sync, directory, device].map(|text| Cell::new(text.unwrap_or("unknown".into())))
+}
+
 fn build_disk_table(nodes: &[NodeReport], lists_all: bool) -> Table {
-    let mut table = create_table(&["DISK", "NODE", "STATE", "SPACE"]);
+    let mut table =
+        create_table(&["DISK", "NODE", "STATE", "SPACE", "SYNC", "DIRECTORY", "DEVICE"]);
     for node in nodes {
-        for disk in node
-            .disks
-            .iter()
-            .filter(|disk| lists_all || disk.has_failed || disk.state != DiskState::Active)
-        {
+        let lists_node = lists_all || node.is_slow;
+        let name = Cell::new(&node.descriptor.name);
+        if let Some(health) = node.index_disk.as_ref().filter(|_| lists_node) {
+            let space = Cell::new(format_space(node.index_space));
+            let cells = [Cell::new("index"), name.clone(), create_state_cell("active"), space];
+            table.add_row(cells.into_iter().chain(create_health_cells(Some(health))));
+        }
+        for disk in &node.disks {
             let state = match disk.state {
                 DiskState::Active if disk.has_failed => "failed".into(),
+                DiskState::Active if !lists_node => continue,
                 state => format!("{state:?}").to_lowercase(),
             };
-            table.add_row([
-                Cell::new(disk.disk_id),
-                Cell::new(&node.descriptor.name),
-                create_state_cell(&state),
-                Cell::new(format_space([disk.space])),
-            ]);
+            let space = Cell::new(format_space([disk.space]));
+            let cells = [Cell::new(disk.disk_id), name.clone(), create_state_cell(&state), space];
+            table.add_row(cells.into_iter().chain(create_health_cells(disk.health.as_ref())));
         }
     }
     table
 }
 
+/// Unless `lists_all` is set, the groups that differ only in name and lag share a row.
 fn build_group_table(groups: &[GroupReport], lists_all: bool) -> Table {
+    let mut rows = BTreeMap::<_, Vec<&GroupReport>>::new();
+    for (index, group) in groups.iter().enumerate() {
+        if lists_all || group.leader.is_none() || !group.learners.is_empty() {
+            let GroupReport { leader, voters, learners, waiting_for, .. } = group;
+            let mut reasons = Vec::from_iter(waiting_for);
+            reasons.sort();
+            let key = (lists_all.then_some(index), leader, voters, learners, reasons);
+            rows.entry(key).or_default().push(group);
+        }
+    }
     let mut table = create_table(&["SHARD", "LEADER", "VOTERS", "LEARNERS", "LAG", "WAITING"]);
-    for group in groups
-        .iter()
-        .filter(|group| lists_all || group.leader.is_none() || !group.learners.is_empty())
-    {
+    for similar_groups in rows.values() {
+        let group = similar_groups[0];
         table.add_row([
-            Cell::new(&group.name),
+            Cell::new(match similar_groups.len() - 1 {
+                0 => group.name.clone(),
+                other_count => format!("{} and {other_count} more", group.name),
+            }),
             group.leader.as_ref().map_or(Cell::new("none").fg(Color::Red), Cell::new),
             Cell::new(group.voters.join(" ")),
             Cell::new(group.learners.join(" ")),
-            Cell::new(group.lag_entries),
+            Cell::new(similar_groups.iter().map(|group| group.lag_entries).max().unwrap_or(0)),
             Cell::new(group.waiting_for.join("; ")),
         ]);
     }

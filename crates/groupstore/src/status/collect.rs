@@ -1,0 +1,116 @@
+//! Asks every node for its state. It works from cached maps when the controller has no quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{OptionFuture, join_all};
+use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::{GetStatus, NodeStatus};
+use groupstore_controller::{ClusterMap, ControllerClient, Role};
+use groupstore_maintenance::fetch_status;
+use tokio::time::{Instant, sleep};
+
+use super::groups::{GroupReport, describe_groups};
+use super::node_health::fetch_node_health;
+use super::report::{ClusterReport, Health};
+use super::sample::Sample;
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A group without a leader is asked again for this long, which covers an election or a transfer.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<ClusterReport> {
+    let map = match controller.refresh_map(Instant::now() + RESPONSE_TIMEOUT).await {
+        Ok(map) => Some(map),
+        Err(_) => controller.discover_map(Instant::now() + RESPONSE_TIMEOUT).await,
+    };
+    let map = map.as_deref();
+    let deadline = Instant::now() + RESPONSE_TIMEOUT;
+    let details = OptionFuture::from(map.map(async |map| {
+        tokio::join!(
+            fetch_status(controller, map, deadline),
+            controller.fetch_index_spaces(map, deadline),
+            fetch_node_health(controller.rpc_client(), map, deadline),
+        )
+    }));
+    let (index, details) = tokio::join!(fetch_groups(controller, map), details);
+    let IndexState { statuses, groups } = index?;
+
+    let mut report = ClusterReport::default();
+    report.add_groups(groups);
+    let (Some(map), Some((maintenance, index_spaces, nodes))) = (map, details) else {
+        let description = "no index node has read the cluster map since its start";
+        report.add_problem(Health::Unavailable, description.into());
+        return Ok(report);
+    };
+    report.add_nodes(map, &statuses, &nodes);
+    report.add_index_spaces(map, &index_spaces);
+    report.add_storage(map, &nodes);
+    report.add_maintenance(map, maintenance);
+    report.add_node_health(map, &nodes);
+    let mut total = Sample::default();
+    for (node_id, rates) in nodes.into_iter().filter_map(|(id, node)| Some((id, node.rates?))) {
+        total.add_scaled(&rates, 1.0);
+        report.activity.nodes.insert(node_id, rates.into());
+    }
+    let total = total.into();
+    report.add_failed_requests(&total);
+    report.activity.total = total;
+    Ok(report)
+}
+
+struct IndexState {
+    statuses: Vec<NodeStatus>,
+    groups: Vec<GroupReport>,
+}
+
+/// Reports a group as leaderless only if it has no leader throughout [`ELECTION_TIMEOUT`].
+async fn fetch_groups(
+    controller: &ControllerClient,
+    map: Option<&ClusterMap>,
+) -> anyhow::Result<IndexState> {
+    let addresses: BTreeSet<_> = match map {
+        Some(map) => map.list_nodes(Role::Index).map(|(_, node)| node.address.clone()).collect(),
+        None => controller.list_seed_addresses().into_iter().collect(),
+    };
+    let end = Instant::now() + ELECTION_TIMEOUT;
+    let mut groups = BTreeMap::<RaftGroupId, GroupReport>::new();
+    loop {
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        let calls = Vec::from_iter(
+            addresses
+                .iter()
+                .map(|address| controller.rpc_client().call(address, &GetStatus, deadline)),
+        );
+        let mut statuses = Vec::new();
+        let mut names = BTreeMap::new();
+        let mut last_error = None;
+        for (result, address) in join_all(calls).await.into_iter().zip(&addresses) {
+            match result {
+                Ok(status) => {
+                    names.insert(status.node_id, address.to_string());
+                    statuses.push(status);
+                }
+                Err(error) => last_error = Some(error),
+            }
+        }
+        if let Some(error) = last_error.filter(|_| statuses.is_empty()) {
+            anyhow::bail!("no index node answers: {error}");
+        }
+        let nodes = map.iter().flat_map(|map| &map.nodes);
+        names.extend(nodes.map(|(node_id, node)| (*node_id, node.name.clone())));
+        let recorded_voters = map.map_or(&[][..], |map| &map.groups);
+        for (group_id, group) in describe_groups(&statuses, recorded_voters, &names) {
+            if group.leader.is_some()
+                || groups.get(&group_id).is_none_or(|old| old.leader.is_none())
+            {
+                groups.insert(group_id, group);
+            }
+        }
+        if Instant::now() >= end || groups.values().all(|group| group.leader.is_some()) {
+            return Ok(IndexState { statuses, groups: groups.into_values().collect() });
+        }
+        sleep(ELECTION_POLL_INTERVAL).await;
+    }
+}
