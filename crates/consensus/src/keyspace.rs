@@ -19,6 +19,7 @@ use std::ops::{Bound, Range};
 use groupstore_types::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::protocol::Peer;
 use crate::store::{Mutation, RowVisitor, ScanStep, StoreReader};
@@ -28,6 +29,10 @@ use crate::{RaftGroupId, RowCache};
 
 /// Never stored. Deleting it gives a flush something to write.
 pub const MANIFEST_ROTATION_KEY: &[u8] = b"x";
+
+pub fn encode_pass_key(kind: u8) -> Vec<u8> {
+    vec![b'v', kind]
+}
 
 pub fn encode_peer(peer: &Peer) -> Mutation {
     Mutation::Put([&b"a"[..], &peer.node_id.0.to_be_bytes()].concat(), codec::encode(peer))
@@ -124,18 +129,24 @@ impl RowPrefix {
 pub struct Reader<'a> {
     store: &'a dyn StoreReader,
     prefix: RowPrefix,
+    scan_deadline: Option<Instant>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(store: &'a dyn StoreReader, group_id: RaftGroupId, generation: u8) -> Self {
-        Self { store, prefix: RowPrefix::new(group_id, generation) }
+        Self { store, prefix: RowPrefix::new(group_id, generation), scan_deadline: None }
+    }
+
+    /// Makes a scan that passes `deadline` fail with [`io::ErrorKind::TimedOut`].
+    pub(crate) fn with_scan_deadline(self, deadline: Option<Instant>) -> Self {
+        Self { scan_deadline: deadline, ..self }
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
         decode_row(self.get_bytes(key)?.as_deref())
     }
 
-    pub(crate) fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    pub fn get_bytes(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.store.get(&self.prefix.encode_key(key))
     }
 
@@ -143,6 +154,9 @@ impl<'a> Reader<'a> {
     pub fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
         let prefix = self.prefix;
         self.store.scan(&prefix.encode_key(start), &prefix.encode_key(end), &mut |key, value| {
+            if self.scan_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
             Ok(match visit(&key[prefix.0.len()..], value)? {
                 ScanStep::Seek(key) => ScanStep::Seek(prefix.encode_key(&key)),
                 step => step,
@@ -193,8 +207,8 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    /// Like [`Self::get`], for a row that is usually absent. While few keys share the first
-    /// `prefix_length` bytes of `key`, its absence is known without a lookup.
+    /// Like [`Self::get`], for a row that is usually absent. A filter of the keys that share
+    /// the first `prefix_length` bytes of `key` spares the lookup. Two prefixes have filters at a time.
     pub fn get_filtered<T: DeserializeOwned>(
         &self,
         key: &[u8],

@@ -1,8 +1,8 @@
 //! Runs the queries that a ReadIndex round has confirmed.
 //!
 //! Waking a thread costs more than a cached lookup, so the driver first tries each small query
-//! itself. Invariant: it waits for no disk. A query that scans or misses the cache starts again
-//! on a blocking thread.
+//! itself. Invariant: it waits for no disk. A query that misses the cache starts again on a
+//! blocking thread. A long scan does so on threads of its own, so that no lookup waits behind it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::codec;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::events::{Event, EventSender};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::protocol::{GroupError, Operation};
-use crate::store::{Store, StoreReader};
+use crate::store::{ReadLimit, Store, StoreReader};
 use crate::{RaftGroupId, Reader, StateMachineSelector};
 
 /// These two bound the time that one iteration of the driver spends on queries.
@@ -25,7 +26,8 @@ const MAX_INLINE_QUERY_COUNT: usize = 128;
 const MAX_INLINE_INPUT_BYTES: usize = 512;
 /// A larger batch is split, so that its disk reads overlap.
 const MAX_QUERIES_PER_THREAD: usize = 16;
-const MAX_THREAD_COUNT: usize = 32;
+const MAX_SHORT_THREAD_COUNT: usize = 32;
+const MAX_LONG_THREAD_COUNT: usize = 4;
 /// Longer than any caller waits, so a thread that runs for this long is waiting for the disk.
 const OVERDUE_DURATION: Duration = Duration::from_secs(3);
 
@@ -40,74 +42,127 @@ pub struct QueryRunner {
     store: Arc<dyn Store>,
     select_state_machine: StateMachineSelector,
     confirmed: Vec<RunnableQuery>,
-    blocking: VecDeque<RunnableQuery>,
+    short: Lane,
+    long: Lane,
+    /// Queries that a thread of `short` found to be long.
+    deferred: Arc<Mutex<Vec<RunnableQuery>>>,
+}
+
+/// Queries that wait for a thread, and those threads.
+struct Lane {
+    limit: ReadLimit,
+    max_thread_count: usize,
+    queue: VecDeque<RunnableQuery>,
     /// When each running thread was started, oldest first.
     thread_start_times: Vec<Instant>,
 }
 
+impl Lane {
+    fn new(limit: ReadLimit, max_thread_count: usize) -> Self {
+        Self { limit, max_thread_count, queue: VecDeque::new(), thread_start_times: Vec::new() }
+    }
+
+    /// Returns the start time and the queries of another thread, if one should start.
+    fn take_batch(&mut self) -> Option<(Instant, Vec<RunnableQuery>)> {
+        if self.queue.is_empty() || self.thread_start_times.len() >= self.max_thread_count {
+            return None;
+        }
+        let query_count = match self.limit {
+            ReadLimit::Long => self.queue.len().div_ceil(self.max_thread_count),
+            _ => self.queue.len(),
+        };
+        let start_time = Instant::now();
+        self.thread_start_times.push(start_time);
+        Some((start_time, self.queue.drain(..query_count.min(MAX_QUERIES_PER_THREAD)).collect()))
+    }
+}
+
 impl QueryRunner {
     pub fn new(store: &Arc<dyn Store>, select_state_machine: StateMachineSelector) -> Self {
-        let (confirmed, blocking, thread_start_times) = Default::default();
-        Self { store: store.clone(), select_state_machine, confirmed, blocking, thread_start_times }
+        Self {
+            store: store.clone(),
+            select_state_machine,
+            confirmed: Vec::new(),
+            short: Lane::new(ReadLimit::Short, MAX_SHORT_THREAD_COUNT),
+            long: Lane::new(ReadLimit::Long, MAX_LONG_THREAD_COUNT),
+            deferred: Arc::default(),
+        }
     }
 
     pub fn push(&mut self, query: RunnableQuery) {
         self.confirmed.push(query);
     }
 
+    /// Threads of both lanes with the same start time are interchangeable.
     pub fn finish_thread(&mut self, start_time: Instant) {
-        let index = self.thread_start_times.iter().position(|time| *time == start_time);
-        self.thread_start_times.remove(index.expect("the thread was started"));
+        self.long.queue.extend(self.deferred.lock().drain(..));
+        for times in [&mut self.short.thread_start_times, &mut self.long.thread_start_times] {
+            if let Some(index) = times.iter().position(|time| *time == start_time) {
+                times.remove(index);
+                return;
+            }
+        }
     }
 
     /// The start of the oldest thread, if it is overdue.
     pub fn find_overdue_start(&self) -> Option<Instant> {
-        self.thread_start_times.first().copied().filter(|time| time.elapsed() >= OVERDUE_DURATION)
+        let oldest = [&self.short, &self.long].map(|lane| lane.thread_start_times.first().copied());
+        oldest.into_iter().flatten().min().filter(|time| time.elapsed() >= OVERDUE_DURATION)
     }
 
     /// Answers the expired queries that wait for a thread, because every thread may be stuck.
     pub fn expire_queries(&mut self, now: Instant) {
-        while let Some(query) = self.blocking.pop_front_if(|query| query.call.deadline <= now) {
-            query.call.complete(Err(GroupError::Expired));
+        for queue in [&mut self.short.queue, &mut self.long.queue] {
+            while let Some(query) = queue.pop_front_if(|query| query.call.deadline <= now) {
+                query.call.complete(Err(GroupError::Expired));
+            }
         }
     }
 
     pub fn dispatch_queries(&mut self, environment: &Environment, events: &EventSender) {
         self.run_cached_queries(events);
-        while !self.blocking.is_empty() && self.thread_start_times.len() < MAX_THREAD_COUNT {
-            let start_time = Instant::now();
-            self.thread_start_times.push(start_time);
-            let query_count = self.blocking.len().min(MAX_QUERIES_PER_THREAD);
-            let queries: Vec<_> = self.blocking.drain(..query_count).collect();
-            let (store, select_state_machine) = (self.store.clone(), self.select_state_machine);
-            let thread_events = events.clone();
-            events.spawn_blocking(environment, move || {
-                let snapshot = store.create_snapshot();
-                for query in queries {
-                    let result = query.run(&*snapshot, select_state_machine);
-                    query.complete(result, &thread_events);
-                }
-                Ok(Some(Event::QueriesFinished(start_time)))
-            });
+        for lane in [&mut self.short, &mut self.long] {
+            while let Some((start_time, queries)) = lane.take_batch() {
+                let (store, select_state_machine) = (self.store.clone(), self.select_state_machine);
+                let (limit, deferred) = (lane.limit, self.deferred.clone());
+                let thread_events = events.clone();
+                events.spawn_blocking(environment, move || {
+                    let snapshot = store.create_query_snapshot(limit);
+                    for query in queries {
+                        match query.run(&*snapshot, limit, select_state_machine) {
+                            Err(error) if limit == ReadLimit::Short && is_long_scan(&error) => {
+                                deferred.lock().push(query)
+                            }
+                            result => query.complete(result, &thread_events),
+                        }
+                    }
+                    Ok(Some(Event::QueriesFinished(start_time)))
+                });
+            }
         }
     }
 
     fn run_cached_queries(&mut self, events: &EventSender) {
-        let mut snapshot = None;
+        let (mut snapshot, limit) = (None, ReadLimit::NonBlocking);
         for (index, query) in self.confirmed.drain(..).enumerate() {
             if index >= MAX_INLINE_QUERY_COUNT || query.call.input.len() > MAX_INLINE_INPUT_BYTES {
-                self.blocking.push_back(query);
+                self.short.queue.push_back(query);
                 continue;
             }
-            let snapshot = snapshot.get_or_insert_with(|| self.store.create_nonblocking_snapshot());
-            match query.run(&**snapshot, self.select_state_machine) {
+            let snapshot = snapshot.get_or_insert_with(|| self.store.create_query_snapshot(limit));
+            match query.run(&**snapshot, limit, self.select_state_machine) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    self.blocking.push_back(query)
+                    self.short.queue.push_back(query)
                 }
+                Err(error) if is_long_scan(&error) => self.long.queue.push_back(query),
                 result => query.complete(result, events),
             }
         }
     }
+}
+
+fn is_long_scan(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::QuotaExceeded
 }
 
 type QueryResult = io::Result<Result<Vec<u8>, GroupError>>;
@@ -116,6 +171,7 @@ impl RunnableQuery {
     fn run(
         &self,
         snapshot: &dyn StoreReader,
+        limit: ReadLimit,
         select_state_machine: StateMachineSelector,
     ) -> QueryResult {
         let Self { group_id, applied_index, call } = self;
@@ -129,8 +185,12 @@ impl RunnableQuery {
         if call.operation == Operation::ReadIndex {
             return Ok(Ok(codec::encode(&meta.applied.index)));
         }
-        let reader = Reader::new(snapshot, *group_id, meta.generation);
-        select_state_machine(*group_id).query(&reader, &call.input).map(Ok)
+        let reader = Reader::new(snapshot, *group_id, meta.generation)
+            .with_scan_deadline((limit == ReadLimit::Long).then_some(call.deadline));
+        match select_state_machine(*group_id).query(&reader, &call.input) {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Ok(Err(GroupError::Expired)),
+            result => result.map(Ok),
+        }
     }
 
     fn complete(self, result: QueryResult, events: &EventSender) {

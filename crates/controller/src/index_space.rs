@@ -1,7 +1,7 @@
-//! Stops uploads before the index nodes' disks are full.
+//! Keeps clients from filling the index nodes' disks.
 //!
-//! An index node exits when a write fails, and a shard's replicas fill at the same rate. Gateways
-//! therefore poll the free space, and leave a reserve for deletions and compaction.
+//! A shard's replicas fill at the same rate, and a replica with a full disk stalls. Gateways
+//! therefore poll the free space, and send only the commands that a group's [`SpaceLevel`] allows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,48 +9,64 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_commit_log::Disk;
-use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::store::SpaceLevel;
+use groupstore_consensus::{ExecuteError, RaftGroupId};
 use groupstore_rpc::{Lane, Method, Request, Router};
 use groupstore_runtime::metrics::get_state_gauge;
+use groupstore_runtime::problems::{clear_problem, raise_problem};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{ClusterMap, ControllerClient, DiskSpace, Role};
+use crate::catalog::{self, BucketChange};
+use crate::protocol::Command;
+use crate::{CONTROLLER_GROUP_ID, ClusterMap, ControllerClient, DiskSpace, Role};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_RESERVE_BYTES: u64 = 4 << 30;
-const MAX_RESERVE_PERCENT: u64 = 5;
+/// A gateway polls this often while a disk is within twice its reserve.
+const URGENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROBLEM_NAME: &str = "index_space_unknown";
 
+/// The response is `None` if the space cannot be measured.
 #[derive(Serialize, Deserialize)]
 struct GetIndexSpace;
 
 impl Method for GetIndexSpace {
     const ID: u16 = 0x0404;
     const LANE: Lane = Lane::Control;
-    type Response = DiskSpace;
+    type Response = Option<DiskSpace>;
+}
+
+async fn measure_space(disk: &dyn Disk) -> Option<DiskSpace> {
+    let result = timeout(POLL_INTERVAL, disk.get_space()).await;
+    match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        Ok(space) => {
+            clear_problem(PROBLEM_NAME, "");
+            Some(DiskSpace { capacity_bytes: space.total_bytes, free_bytes: space.available_bytes })
+        }
+        Err(error) => {
+            raise_problem(PROBLEM_NAME, "", format!("its free space cannot be measured: {error}"));
+            None
+        }
+    }
 }
 
 /// Measures an index node's `disk` periodically, and reports it to callers and as metrics.
 pub fn add_space_handler(router: &mut Router, disk: Arc<dyn Disk>) {
-    let (sender, receiver) = watch::channel(DiskSpace::default());
+    let (sender, receiver) = watch::channel(None);
     router.add_handler(move |_: Request<GetIndexSpace>, responder| {
         responder.respond(&receiver.borrow())
     });
     tokio::spawn(async move {
         while !sender.is_closed() {
-            match disk.get_space().await {
-                Ok(space) => {
-                    let (capacity_bytes, free_bytes) = (space.total_bytes, space.available_bytes);
-                    get_state_gauge("index_capacity_bytes").set(capacity_bytes as i64);
-                    get_state_gauge("index_free_bytes").set(free_bytes as i64);
-                    sender.send_replace(DiskSpace { capacity_bytes, free_bytes });
-                }
-                Err(error) => tracing::warn!(%error, "cannot measure free space"),
-            }
-            sleep(POLL_INTERVAL).await;
+            let space = measure_space(&*disk).await;
+            let DiskSpace { capacity_bytes, free_bytes } = space.unwrap_or_default();
+            get_state_gauge("index_capacity_bytes").set(capacity_bytes as i64);
+            get_state_gauge("index_free_bytes").set(free_bytes as i64);
+            sender.send_replace(space);
+            sleep(if space.is_some() { URGENT_POLL_INTERVAL } else { POLL_INTERVAL }).await;
         }
     });
 }
@@ -60,48 +76,82 @@ pub fn add_space_handler(router: &mut Router, disk: Arc<dyn Disk>) {
 pub struct IndexSpaces(pub BTreeMap<NodeId, DiskSpace>);
 
 impl IndexSpaces {
-    fn is_full(&self, node_id: &NodeId) -> bool {
-        self.0.get(node_id).is_some_and(|space| {
-            space.free_bytes
-                < MAX_RESERVE_BYTES.min(space.capacity_bytes / 100 * MAX_RESERVE_PERCENT)
-        })
+    /// The level of the fullest disk that a majority of `voters` needs. A full minority is an
+    /// ordinary failure. A node that is down, or whose space is unknown, is no part of the majority.
+    pub fn find_level(&self, map: &ClusterMap, voters: &[NodeId]) -> SpaceLevel {
+        let is_up = |node_id: &&NodeId| map.nodes.get(node_id).is_some_and(|node| node.is_up);
+        let mut levels: Vec<_> = (voters.iter().filter(is_up))
+            .filter_map(|node_id| self.0.get(node_id))
+            .map(|space| SpaceLevel::from_space(space.capacity_bytes, space.free_bytes))
+            .collect();
+        levels.sort();
+        levels.get(voters.len() / 2).or(levels.last()).copied().unwrap_or_default()
     }
 
-    /// Whether `voters` need a full disk for a majority. A full minority is an ordinary failure.
     pub fn is_out_of_space(&self, map: &ClusterMap, voters: &[NodeId]) -> bool {
-        let can_grow = |node_id: &&NodeId| {
-            map.nodes.get(node_id).is_some_and(|node| node.is_up) && !self.is_full(node_id)
-        };
-        voters.iter().any(|node_id| self.is_full(node_id))
-            && voters.iter().filter(can_grow).count() <= voters.len() / 2
+        self.find_level(map, voters) > SpaceLevel::Normal
+    }
+
+    fn is_any_disk_nearly_full(&self) -> bool {
+        self.0.values().any(|space| {
+            SpaceLevel::from_space(space.capacity_bytes, space.free_bytes / 2) > SpaceLevel::Normal
+        })
+    }
+}
+
+/// The fullest level at which the controller still takes `command`.
+fn get_max_space_level(command: &Command) -> SpaceLevel {
+    match command {
+        Command::Catalog(catalog::Command::CreateBucket { .. }) => SpaceLevel::Normal,
+        Command::Catalog(catalog::Command::ChangeBucket { change, .. }) => match change {
+            BucketChange::BeginDeletion
+            | BucketChange::DecideDeletion { .. }
+            | BucketChange::FinishDeletion => SpaceLevel::Critical,
+            BucketChange::SetLifecycleRules(_) => SpaceLevel::Low,
+            _ => SpaceLevel::Normal,
+        },
+        _ => SpaceLevel::Exhausted,
     }
 }
 
 impl ControllerClient {
-    /// Omits the nodes that do not answer.
+    /// Omits the nodes that do not answer, or cannot measure their space.
     pub async fn fetch_index_spaces(&self, map: &ClusterMap, deadline: Instant) -> IndexSpaces {
         let mut calls = Vec::new();
         for (node_id, node) in map.list_nodes(Role::Index) {
             let call = self.rpc_client().call(&node.address, &GetIndexSpace, deadline);
-            calls.push(async move { Some((node_id, call.await.ok()?)) });
+            calls.push(async move { Some((node_id, call.await.ok()??)) });
         }
         IndexSpaces(join_all(calls).await.into_iter().flatten().collect())
     }
 
-    /// Makes each group count as overloaded while it is out of space.
+    /// Refuses a client's `command` that the controller's disks have no space for.
+    pub fn check_space(&self, command: &Command) -> Result<(), ExecuteError> {
+        let level = self.group_client().get_space_level(CONTROLLER_GROUP_ID);
+        level.check_at_most(get_max_space_level(command), CONTROLLER_GROUP_ID)
+    }
+
+    /// Keeps each group's space level current.
     pub(crate) async fn track_index_space(self) {
         let mut spaces = IndexSpaces::default();
         while let Some(map) = self.get_cached_map() {
-            let deadline = Instant::now() + POLL_INTERVAL;
-            spaces.0.extend(self.fetch_index_spaces(&map, deadline).await.0);
-            for (group_id, voters) in (0..).map(RaftGroupId).zip(&map.groups).skip(1) {
-                let is_out_of_space = spaces.is_out_of_space(&map, voters);
-                self.group_client().set_out_of_space(group_id, is_out_of_space);
-                if is_out_of_space {
-                    warn_rate_limited!("refusing uploads, because index disks are full");
+            let start = Instant::now();
+            let fresh_spaces = self.fetch_index_spaces(&map, start + POLL_INTERVAL).await;
+            // A silent node that was full stays full, and one that had space becomes unknown.
+            spaces.0.retain(|node_id, space| {
+                let level = SpaceLevel::from_space(space.capacity_bytes, space.free_bytes);
+                level > SpaceLevel::Normal && map.nodes.contains_key(node_id)
+            });
+            spaces.0.extend(fresh_spaces.0);
+            for (group_id, voters) in (0..).map(RaftGroupId).zip(&map.groups) {
+                let level = spaces.find_level(&map, voters);
+                self.group_client().set_space_level(group_id, level);
+                if level > SpaceLevel::Normal {
+                    warn_rate_limited!(?level, "refusing uploads, because index disks are full");
                 }
             }
-            sleep_until(deadline).await;
+            let is_urgent = spaces.is_any_disk_nearly_full();
+            sleep_until(start + if is_urgent { URGENT_POLL_INTERVAL } else { POLL_INTERVAL }).await;
         }
     }
 }

@@ -45,8 +45,9 @@ impl IndexClient {
         command: &Command,
         deadline: Instant,
     ) -> Result<Outcome, ExecuteError> {
+        let command = self.prepare_command(shard_id, command, deadline).await?;
         self.groups
-            .execute(get_shard_group_id(shard_id), Operation::Command, command, deadline)
+            .execute(get_shard_group_id(shard_id), Operation::Command, &command, deadline)
             .await
     }
 

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::{Attempt, RequestIdentity, mix_into_id};
 use crate::protocol::{Outcome, Receipt, Rejection};
+use crate::requests::RequestTable;
 use crate::rows::{BodyDigest, ObjectRow, ObjectSummary};
 
 const LATEST_RETRY_ALIAS: u64 = u64::MAX;
@@ -29,6 +30,8 @@ pub struct RequestRow {
     pub fingerprint: [u8; 8],
     pub attempt: Attempt,
     pub outcome: Outcome,
+    /// The period of the request table that holds the record. It is in the key, not the row.
+    pub period: u64,
 }
 
 /// A record to write to the request table.
@@ -58,7 +61,7 @@ pub fn create_receipt(
 
 impl RequestRow {
     pub fn new(request: RequestIdentity, outcome: Outcome) -> Self {
-        Self { fingerprint: request.fingerprint, attempt: request.attempt, outcome }
+        Self { fingerprint: request.fingerprint, attempt: request.attempt, outcome, period: 0 }
     }
 
     /// The record of the request that wrote `row`.
@@ -106,14 +109,21 @@ fn get_retry_alias_id(request: RequestIdentity) -> RequestId {
     mix_into_id(request.id, LATEST_RETRY_ALIAS)
 }
 
-/// Looks `request` up in `current`, its object's row, and through `find_row` in the request table.
+/// Looks `request` up in `current`, its object's row, and through `find_row` in `table`.
 pub fn find_history(
+    table: &RequestTable,
     current: Option<&ObjectRow>,
     request: RequestIdentity,
     find_row: impl Fn(RequestId) -> io::Result<Option<RequestRow>>,
 ) -> io::Result<RequestHistory> {
     let find_record = |id| match current.filter(|row| row.request.id == id) {
-        Some(row) => Ok(Some(RequestRow::from_object(row))),
+        Some(row) if row.request.fingerprint == request.fingerprint => {
+            Ok(Some(table.get_object_record(row)))
+        }
+        Some(row) => {
+            let older = find_row(id)?.filter(|older| older.fingerprint == request.fingerprint);
+            Ok(older.or_else(|| Some(table.get_object_record(row))))
+        }
         None => find_row(id),
     };
     let Some(record) = find_record(request.id)? else {
@@ -129,7 +139,11 @@ pub fn find_history(
     match request.attempt {
         Attempt::Unmarked => Ok(record.answer_duplicate(request)),
         Attempt::Retry { .. } => {
-            let latest = find_row(get_fingerprint_alias_id(request))?;
+            // A first attempt does not see the records of earlier periods, so it leaves their aliases.
+            let is_current = |alias: &RequestRow| {
+                alias.period >= record.period || record.fingerprint != request.fingerprint
+            };
+            let latest = find_row(get_fingerprint_alias_id(request))?.filter(is_current);
             Ok(latest.unwrap_or(record).answer_duplicate(request))
         }
         Attempt::First { signed_unix_seconds, .. } => {
@@ -179,21 +193,17 @@ enum RowVersion {
 
 impl From<EncodedRequestRow> for RequestRow {
     fn from(EncodedRequestRow { fingerprint, version }: EncodedRequestRow) -> Self {
-        let attempt = Attempt::Unmarked;
-        match version {
-            RowVersion::Format2Success(receipt) => {
-                Self { fingerprint, attempt, outcome: Ok(receipt) }
-            }
-            RowVersion::Format2Rejection(rejection) => {
-                Self { fingerprint, attempt, outcome: Err(rejection) }
-            }
-            RowVersion::Format3 { attempt, outcome } => Self { fingerprint, attempt, outcome },
-        }
+        let (attempt, outcome) = match version {
+            RowVersion::Format2Success(receipt) => (Attempt::Unmarked, Ok(receipt)),
+            RowVersion::Format2Rejection(rejection) => (Attempt::Unmarked, Err(rejection)),
+            RowVersion::Format3 { attempt, outcome } => (attempt, outcome),
+        };
+        Self { fingerprint, attempt, outcome, period: 0 }
     }
 }
 
 impl From<RequestRow> for EncodedRequestRow {
-    fn from(RequestRow { fingerprint, attempt, outcome }: RequestRow) -> Self {
+    fn from(RequestRow { fingerprint, attempt, outcome, .. }: RequestRow) -> Self {
         Self { fingerprint, version: RowVersion::Format3 { attempt, outcome } }
     }
 }

@@ -3,6 +3,9 @@
 use groupstore_types::RequestId;
 use serde::{Deserialize, Serialize};
 
+/// A signature's digest only tells the first attempts with one ID apart, and each record holds it.
+const SIGNATURE_DIGEST_BITS: u32 = 28;
+
 /// Identifies a mutation and its content.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedIdentity", into = "EncodedIdentity")]
@@ -17,6 +20,9 @@ pub struct RequestIdentity {
     /// and part number, or 0 for none. Formats 1 and 2 recorded every ID without a scope.
     pub scope: u64,
     pub attempt: Attempt,
+    /// In an object's row, the log's elapsed minutes when the request was applied, rounded up.
+    /// `None` in the rows and commands of formats 1 and 2.
+    pub applied_minute: Option<u32>,
 }
 
 /// What an SDK's `amz-sdk-request` header says about a request.
@@ -39,11 +45,15 @@ pub enum Attempt {
 impl RequestIdentity {
     /// The identity of a request whose ID is never used for another.
     pub fn new(id: RequestId, fingerprint: [u8; 8], needs_summary: bool) -> Self {
-        Self { id, fingerprint, needs_summary, scope: 0, attempt: Attempt::Unmarked }
+        let (attempt, applied_minute) = (Attempt::Unmarked, Some(0));
+        Self { id, fingerprint, needs_summary, scope: 0, attempt, applied_minute }
     }
 
     /// Makes the ID of this request differ from its ID in any other `scope`.
-    pub fn with_scope(self, scope: u64, attempt: Attempt) -> Self {
+    pub fn with_scope(self, scope: u64, mut attempt: Attempt) -> Self {
+        if let Attempt::First { signature_digest, .. } = &mut attempt {
+            *signature_digest %= 1 << SIGNATURE_DIGEST_BITS;
+        }
         Self { id: mix_into_id(self.id, scope), scope, attempt, ..self }
     }
 
@@ -79,16 +89,21 @@ struct EncodedIdentity {
 enum IdentityVersion {
     Format2WithoutSummary,
     Format2WithSummary,
-    Format3 { needs_summary: bool, scope: u64, attempt: Attempt },
+    Format3 { needs_summary: bool, scope: u64, attempt: Attempt, applied_minute: u32 },
 }
 
 impl From<EncodedIdentity> for RequestIdentity {
     fn from(EncodedIdentity { id, fingerprint, version }: EncodedIdentity) -> Self {
+        let create_format_2 = |needs_summary| Self {
+            applied_minute: None,
+            ..Self::new(id, fingerprint, needs_summary)
+        };
         match version {
-            IdentityVersion::Format2WithoutSummary => Self::new(id, fingerprint, false),
-            IdentityVersion::Format2WithSummary => Self::new(id, fingerprint, true),
-            IdentityVersion::Format3 { needs_summary, scope, attempt } => {
-                Self { id, fingerprint, needs_summary, scope, attempt }
+            IdentityVersion::Format2WithoutSummary => create_format_2(false),
+            IdentityVersion::Format2WithSummary => create_format_2(true),
+            IdentityVersion::Format3 { needs_summary, scope, attempt, applied_minute } => {
+                let applied_minute = Some(applied_minute);
+                Self { id, fingerprint, needs_summary, scope, attempt, applied_minute }
             }
         }
     }
@@ -96,11 +111,14 @@ impl From<EncodedIdentity> for RequestIdentity {
 
 impl From<RequestIdentity> for EncodedIdentity {
     fn from(identity: RequestIdentity) -> Self {
-        let RequestIdentity { id, fingerprint, needs_summary, scope, attempt } = identity;
-        Self {
-            id,
-            fingerprint,
-            version: IdentityVersion::Format3 { needs_summary, scope, attempt },
-        }
+        let RequestIdentity { id, fingerprint, needs_summary, scope, attempt, .. } = identity;
+        let version = match identity.applied_minute {
+            Some(applied_minute) => {
+                IdentityVersion::Format3 { needs_summary, scope, attempt, applied_minute }
+            }
+            None if needs_summary => IdentityVersion::Format2WithSummary,
+            None => IdentityVersion::Format2WithoutSummary,
+        };
+        Self { id, fingerprint, version }
     }
 }

@@ -7,19 +7,25 @@
 //! | `d`, bucket ID | `BucketState` |
 //! | `f`, `h` and `m` | see [`crate::maintenance`] |
 //! | `g`, kind, elapsed time, ID | `CleanupTask` |
+//! | `k`, data key ID | `DataKey` |
+//! | `n` | the request table's state |
 //! | `o`, bucket ID, key | `ObjectRow` |
 //! | `p`, upload ID, part number | `PartRow` |
-//! | `q`, epoch, request ID | `RequestRow` |
+//! | `q`, epoch, request ID | `RequestRow` of formats 1 and 2 |
+//! | `r`, period, last 12 bytes of the request ID | `RequestRow` |
 //! | `s` | `ShardSettings` |
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
 
 use std::io;
 
-use groupstore_types::{BlobId, BucketId, ObjectKey, RequestId};
+use groupstore_types::{BlobId, BucketId, DataKeyId, ObjectKey, RequestId};
 
 use crate::rows::{CleanupKey, UploadId};
 
 pub const SETTINGS_KEY: &[u8] = b"s";
+pub const REQUEST_TABLE_KEY: &[u8] = b"n";
+pub const FORMAT_2_REQUEST_TAG: u8 = b'q';
+pub const REQUEST_TAG: u8 = b'r';
 pub const OBJECT_TAG: u8 = b'o';
 pub const UPLOAD_TAG: u8 = b'u';
 /// The length of an object or upload row's key before the object key.
@@ -62,8 +68,18 @@ pub fn encode_part_key(upload_id: UploadId, part_number: u16) -> Vec<u8> {
     [&b"p"[..], &upload_id.0, &part_number.to_be_bytes()].concat()
 }
 
-pub fn encode_request_key(epoch: u64, request_id: RequestId) -> Vec<u8> {
-    [&b"q"[..], &epoch.to_be_bytes(), &request_id.0].concat()
+/// The ID is a hash. With 96 bits of it, a year of 120,000 requests per second on 256 shards has a
+/// collision with a probability below one in a hundred million.
+pub fn encode_request_key(period: u64, request_id: RequestId) -> Vec<u8> {
+    [&[REQUEST_TAG][..], &period.to_be_bytes(), &request_id.0[4..]].concat()
+}
+
+pub fn encode_format_2_request_key(epoch: u64, request_id: RequestId) -> Vec<u8> {
+    [&[FORMAT_2_REQUEST_TAG][..], &epoch.to_be_bytes(), &request_id.0].concat()
+}
+
+pub fn locate_data_key(id: DataKeyId) -> Vec<u8> {
+    [&b"k"[..], &id.0].concat()
 }
 
 pub fn encode_upload_key(object: &ObjectKey, upload_id: UploadId) -> Vec<u8> {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 pub use groupstore_types::object::Condition;
-use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, ObjectKey};
+use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DataKey, DataKeyId, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{
@@ -43,6 +43,11 @@ pub enum Command {
     Maintenance(crate::maintenance::Command),
     /// Like [`Command::AppendChunk`], for a chunk that covers `unit_count` units of its blob.
     AppendUnits { owner: ChunkOwner, chunk: Chunk, unit_count: u32 },
+    /// Keeps a copy of a key that the shard's chunks use. Answers `Conflict` if another key has its ID.
+    StoreDataKey(DataKey),
+    /// Applies the encoded `command` as if the log's clock showed at least `unix_time_ms`. So a slow
+    /// clock on a shard's only replica cannot make a new object look old.
+    WithMinTime { unix_time_ms: u64, command: Vec<u8> },
 }
 
 /// A change that is applied at most once per request ID.
@@ -178,6 +183,8 @@ pub enum Query {
     /// Returns `Vec<IndexedChunk>`: the last chunk that starts at or before `unit_index`, and the
     /// following ones. If the blob is being removed, they may end before that unit.
     FindChunks { blob_id: BlobId, unit_index: u32, max_count: usize },
+    /// Returns `Option<DataKey>`.
+    GetDataKey(DataKeyId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,21 +6,20 @@ use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, BucketId, Chunk, codec};
+use groupstore_types::{BlobId, BucketId, Chunk, DataKey, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::duplicates::{RequestHistory, find_history};
 use crate::keys::{
     decode_chunk_index, encode_bucket_key, encode_chunk_key, encode_cleanup_key, encode_object_key,
-    encode_part_key, encode_upload_key,
+    encode_part_key, encode_upload_key, locate_data_key,
 };
 use crate::listing::{list_expired, list_shard};
 use crate::protocol::{IndexedChunk, Query, Rejection, UploadParts};
-use crate::requests::query_request;
+use crate::requests::RequestTable;
 use crate::rows::{
-    BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectRow, ObjectSummary,
-    UploadSummary,
+    BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectSummary, UploadSummary,
 };
 
 const MAX_CLEANUP_KEYS: usize = 256;
@@ -28,8 +27,9 @@ const MAX_CLEANUP_KEYS: usize = 256;
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::Maintenance(query) => crate::maintenance::run_query(reader, query)?,
-        Query::GetObject(object) => match reader.get::<ObjectRow>(&encode_object_key(&object))? {
-            Some(row) => codec::encode(&Ok::<_, Rejection>(row)),
+        Query::GetObject(object) => match reader.get_bytes(&encode_object_key(&object))? {
+            // `Ok(row)` encodes as `Ok(())` followed by the row.
+            Some(row) => [codec::encode(&Ok::<(), Rejection>(())), row].concat(),
             None => encode_response::<()>(reader, object.bucket_id, Err(Rejection::NoSuchKey))?,
         },
         Query::GetChunks { blob_id, chunk_indexes } => {
@@ -57,7 +57,9 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         }
         Query::FindOutcome { object, request } => {
             let current = reader.get(&encode_object_key(&object))?;
-            let history = find_history(current.as_ref(), request, |id| query_request(reader, id))?;
+            let table = RequestTable::open_snapshot(reader)?;
+            let find_row = |id| table.find_record(id, request, false, |key, _| reader.get(key));
+            let history = find_history(&table, current.as_ref(), request, find_row)?;
             codec::encode(&match history {
                 RequestHistory::Duplicate(outcome) => Some(outcome),
                 RequestHistory::New | RequestHistory::RepeatedId(_) => None,
@@ -67,6 +69,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             codec::encode(&find_chunks(reader, blob_id, unit_index, max_count)?)
         }
         Query::ListCleanupTasks(kind) => codec::encode(&list_cleanup_keys(reader, kind)?),
+        Query::GetDataKey(id) => codec::encode(&reader.get::<DataKey>(&locate_data_key(id))?),
         Query::ListBucketFences => codec::encode(&list_bucket_fences(reader)?),
         Query::ListExpired(query) => codec::encode(&list_expired(reader, &query)?),
     })

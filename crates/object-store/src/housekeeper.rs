@@ -1,6 +1,6 @@
 //! Background work: cleanup tasks, interrupted bucket deletions and lifecycle rules.
 //!
-//! Invariant: every step is idempotent and is decided at apply, so any number of housekeepers may
+//! Invariant: every step is idempotent and is decided at apply, so any number of workers may
 //! run, pause or stop at any point.
 
 use std::collections::BTreeMap;
@@ -8,11 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
+use groupstore_consensus::protocol::GetStatus;
+use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::catalog::{Bucket, DAY_MS, Expiration, LifecycleRule};
 use groupstore_controller::{ClusterMap, MapWatch, Role};
+use groupstore_index::get_shard_group_id;
 use groupstore_index::protocol::{
-    Command, ExpiredPage, ExpiredQuery, ListQuery, Query, Receipt, Rejection,
+    Command, ExpiredPage, ExpiredQuery, ListQuery, Receipt, Rejection,
 };
+use groupstore_index::queries::ListCleanupTasks;
 use groupstore_index::rows::{CleanupKind, UploadSummary};
 use groupstore_types::{BucketId, NodeId, ObjectKey, RequestId, ShardId};
 use tokio::time::sleep;
@@ -27,7 +31,9 @@ const OPEN_BLOB_TIMEOUT: Duration = Duration::from_hours(6);
 /// The day and the rules of each bucket's latest complete lifecycle pass.
 type LifecyclePasses = BTreeMap<BucketId, (u64, Vec<LifecycleRule>)>;
 
-pub struct Housekeeper {
+pub type Housekeeper = CleanupWorker;
+
+pub struct CleanupWorker {
     pub objects: Arc<ObjectStore>,
     pub catalog: Catalog,
     /// The pause between passes. A bucket deletion that two passes see is cancelled.
@@ -40,27 +46,28 @@ pub struct Housekeeper {
 
 fn log_failure(task: &str, result: Result<(), GatewayError>) {
     if let Err(error) = result {
-        tracing::warn!(task, %error, "housekeeping failed and will be retried");
+        tracing::warn!(task, %error, "a background task failed and will be retried");
     }
 }
 
-impl Housekeeper {
+impl CleanupWorker {
     /// Works while `node_id` is the live gateway with the lowest ID.
     pub async fn run_when_first(self, node_id: NodeId, mut maps: MapWatch) {
         let is_first = |map: &Arc<ClusterMap>| {
             let first = map.nodes.iter().find(|(_, node)| node.role == Role::Gateway && node.is_up);
             first.is_none_or(|(first_id, _)| *first_id == node_id)
         };
+        let current_maps = maps.clone();
         while maps.wait_for(is_first).await.is_ok() {
             tokio::select! {
                 biased;
                 result = maps.wait_for(|map| !is_first(map)) => if result.is_err() { return },
-                () = self.run_forever() => {}
+                () = self.run_forever(&current_maps) => {}
             }
         }
     }
 
-    pub async fn run_forever(&self) {
+    async fn run_forever(&self, maps: &MapWatch) {
         let resume_deletions = async {
             let mut stalled_attempts = Vec::new();
             loop {
@@ -79,7 +86,8 @@ impl Housekeeper {
             let mut passes = LifecyclePasses::new();
             loop {
                 sleep(self.interval).await;
-                log_failure("lifecycle", self.apply_lifecycle(&mut passes).await);
+                let map = maps.borrow().clone();
+                log_failure("lifecycle", self.apply_lifecycle(&map, &mut passes).await);
             }
         };
         join3(resume_deletions, clean_shards, apply_lifecycle).await.0
@@ -95,14 +103,19 @@ impl Housekeeper {
 
     async fn clean_shard(&self, shard_id: ShardId) -> Result<(), GatewayError> {
         let index = self.objects.index();
+        // A full shard may get no other command, and request records expire only at a command.
+        if index.groups().get_space_level(get_shard_group_id(shard_id)) > SpaceLevel::Normal {
+            let command = Command::Clean { keys: Vec::new(), min_age_ms: 0 };
+            index.run_command(shard_id, &command, get_deadline()).await??;
+        }
         for (kind, min_age) in [
             (CleanupKind::OpenBlob, self.upload_timeout.min(OPEN_BLOB_TIMEOUT)),
             (CleanupKind::OpenUpload, self.upload_timeout),
             (CleanupKind::Unreferenced, self.download_grace),
         ] {
-            let (query, min_age_ms) = (Query::ListCleanupTasks(kind), min_age.as_millis() as u64);
+            let min_age_ms = min_age.as_millis() as u64;
             loop {
-                let keys: Vec<_> = index.run_query(shard_id, &query, get_deadline()).await?;
+                let keys = index.query(shard_id, ListCleanupTasks(kind), get_deadline()).await?;
                 if keys.is_empty() {
                     break;
                 }
@@ -116,27 +129,57 @@ impl Housekeeper {
     }
 
     /// Scans a bucket once per UTC day, and whenever its rules change.
-    async fn apply_lifecycle(&self, passes: &mut LifecyclePasses) -> Result<(), GatewayError> {
+    async fn apply_lifecycle(
+        &self,
+        map: &ClusterMap,
+        passes: &mut LifecyclePasses,
+    ) -> Result<(), GatewayError> {
         let mut buckets = self.catalog.list_buckets().await?;
         buckets.retain(|bucket| bucket.has_lifecycle_rules);
         passes.retain(|id, _| buckets.iter().any(|bucket| bucket.id == *id));
+        if buckets.is_empty() {
+            return Ok(());
+        }
+        let Some(now_unix_ms) = self.fetch_confirmed_time(map).await else {
+            tracing::warn!("lifecycle rules wait, because too few index nodes answer");
+            return Ok(());
+        };
         for bucket in buckets {
-            log_failure("lifecycle", self.scan_bucket(&bucket.name, passes).await);
+            log_failure("lifecycle", self.scan_bucket(&bucket.name, now_unix_ms, passes).await);
         }
         Ok(())
+    }
+
+    /// A time that has passed even if one machine's clock is fast, and that machine runs both this
+    /// gateway and an index node.
+    async fn fetch_confirmed_time(&self, map: &ClusterMap) -> Option<u64> {
+        let (client, deadline) = (self.objects.index().groups().rpc_client(), get_deadline());
+        let nodes: Vec<_> = map.list_nodes(Role::Index).collect();
+        let calls: Vec<_> = (nodes.iter().filter(|(_, node)| node.is_up))
+            .map(|(_, node)| client.call(&node.address, &GetStatus, deadline))
+            .collect();
+        let answers = join_all(calls).await.into_iter().flatten();
+        let mut times: Vec<_> = answers.map(|status| status.unix_time_ms).collect();
+        times.sort();
+        let own_time = client.environment().system.get_unix_time_ms();
+        match times[..] {
+            [] => None,
+            [time] => (nodes.len() == 1).then_some(time.min(own_time)),
+            _ => Some(times[(times.len() - 1) / 2]),
+        }
     }
 
     async fn scan_bucket(
         &self,
         name: &str,
+        now_unix_ms: u64,
         passes: &mut LifecyclePasses,
     ) -> Result<(), GatewayError> {
-        let now_unix_ms = self.objects.environment().system.get_unix_time_ms();
         let Some(bucket) = self.catalog.fetch_bucket(name).await? else { return Ok(()) };
         let pass = (now_unix_ms / DAY_MS, bucket.lifecycle_rules.clone());
         if passes.get(&bucket.id) != Some(&pass) {
             for rule in bucket.lifecycle_rules.iter().filter(|rule| rule.is_enabled) {
-                let scan = RuleScan { housekeeper: self, bucket: &bucket, rule, now_unix_ms };
+                let scan = RuleScan { worker: self, bucket: &bucket, rule, now_unix_ms };
                 scan.abort_uploads().await?;
                 self.visit_shards(|shard_id| scan.expire_objects(shard_id)).await?;
             }
@@ -147,7 +190,7 @@ impl Housekeeper {
 }
 
 struct RuleScan<'a> {
-    housekeeper: &'a Housekeeper,
+    worker: &'a CleanupWorker,
     bucket: &'a Bucket,
     rule: &'a LifecycleRule,
     now_unix_ms: u64,
@@ -156,22 +199,21 @@ struct RuleScan<'a> {
 impl RuleScan<'_> {
     /// A scan can take hours, and must stop when its rule is removed.
     async fn is_rule_current(&self) -> Result<bool, GatewayError> {
-        let bucket = self.housekeeper.catalog.fetch_bucket(&self.bucket.name).await?;
+        let bucket = self.worker.catalog.fetch_bucket(&self.bucket.name).await?;
         Ok(bucket.is_some_and(|bucket| bucket.lifecycle_rules.contains(self.rule)))
     }
 
     async fn expire_objects(&self, shard_id: ShardId) -> Result<(), GatewayError> {
         let Some(expiration) = self.rule.expiration else { return Ok(()) };
-        let (index, bucket_id) = (self.housekeeper.objects.index(), self.bucket.id);
+        let (index, bucket_id) = (self.worker.objects.index(), self.bucket.id);
         let cutoff_unix_ms = expiration.compute_cutoff(self.now_unix_ms);
         let not_before_unix_ms = self.now_unix_ms / DAY_MS * DAY_MS;
         let mut next_key = (cutoff_unix_ms > 0).then(String::new);
         while let Some(start_key) = next_key {
             let prefix = self.rule.prefix.clone();
-            let query =
-                Query::ListExpired(ExpiredQuery { bucket_id, prefix, start_key, cutoff_unix_ms });
+            let query = ExpiredQuery { bucket_id, prefix, start_key, cutoff_unix_ms };
             let ExpiredPage { keys, next_start_key } =
-                index.run_query(shard_id, &query, get_deadline()).await?;
+                index.query(shard_id, query, get_deadline()).await?;
             if !keys.is_empty() {
                 let deadline = get_deadline();
                 if !self.is_rule_current().await? {
@@ -188,7 +230,7 @@ impl RuleScan<'_> {
 
     async fn abort_uploads(&self) -> Result<(), GatewayError> {
         let Some(days) = self.rule.abort_upload_days else { return Ok(()) };
-        let (objects, bucket_id) = (&self.housekeeper.objects, self.bucket.id);
+        let (objects, bucket_id) = (&self.worker.objects, self.bucket.id);
         let cutoff_unix_ms = Expiration::Days(days).compute_cutoff(self.now_unix_ms);
         let mut query = ListQuery::new(bucket_id, &self.rule.prefix, 256);
         while self.is_rule_current().await? {

@@ -38,10 +38,13 @@ pub trait StoreReader: Send + Sync {
 /// Bounds the work that a query's reads may do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ReadLimit {
-    /// A read that needs the disk or visits many rows fails with [`io::ErrorKind::WouldBlock`].
+    /// Like `Short`. A read that needs the disk, or follows many others, fails with
+    /// [`io::ErrorKind::WouldBlock`].
     NonBlocking,
-    /// A scan that skips too many deleted rows fails with [`io::ErrorKind::TimedOut`].
-    Blocking,
+    /// A scan that visits or skips many rows fails with [`io::ErrorKind::QuotaExceeded`].
+    Short,
+    /// A scan that skips a million deleted rows fails with [`io::ErrorKind::TimedOut`].
+    Long,
 }
 
 /// Background work on a whole store.

@@ -10,16 +10,22 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
+use groupstore_consensus::store::passes::{ErasureHook, StorePasses};
 use groupstore_consensus::{
     ConsensusNode, CorruptionError, NodeCondition, NodeOptions as ConsensusOptions, NodeResources,
+    RowCache,
 };
-use groupstore_controller::{ControllerService, Role, ServiceOptions, add_space_handler};
+use groupstore_controller::{
+    ControllerClient, ControllerService, Role, ServiceOptions, add_space_handler,
+};
 use groupstore_rpc::Router;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
 
 use self::memory::MemoryBudget;
 use super::faults::{FaultInjector, FaultOptions};
-use super::quarantine::{begin_quarantine, expire_quarantined_files, finish_quarantine};
+use super::quarantine::{
+    begin_quarantine, expire_quarantined_files, finish_quarantine, remove_quarantined_files,
+};
 use super::{NodeOptions, lifecycle};
 use crate::status::watch_disk;
 
@@ -92,13 +98,14 @@ impl Options {
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
         let store = Arc::new(RocksStore::open(&directory.join("store"), budget.store_bytes)?);
         tokio::spawn(budget.limit_store_memory(store.clone()));
+        RowCache::set_filter_memory_limit(budget.filter_bytes);
         let log_disk = injector.wrap_disk(node.client().environment(), disk);
         watch_disk(identity.directory_id, log_disk.clone());
         let resources = NodeResources {
             client: node.client().clone(),
             local: Peer { node_id: identity.node_id, address: node.descriptor.address.clone() },
             log_disk,
-            store,
+            store: store.clone(),
             select_state_machine: groupstore_controller::select_state_machine,
         };
         let options = ConsensusOptions { pool_bytes: budget.pool_bytes, ..Default::default() };
@@ -117,6 +124,16 @@ impl Options {
 
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
+        let hook = create_quarantine_hook(directory.to_owned(), node.controller.clone());
+        let groups = node.controller.group_client().clone();
+        StorePasses::start(
+            identity.node_id,
+            consensus.clone(),
+            store,
+            groups,
+            Some(hook),
+            &mut router,
+        )?;
         injector.consensus = Some(consensus.clone());
         injector.add_handler(&mut router);
         // A removed index node exits through `service` instead of registering again.
@@ -176,4 +193,14 @@ fn report_condition(condition: NodeCondition) {
             None => clear_problem(name, ""),
         }
     }
+}
+
+fn create_quarantine_hook(directory: PathBuf, controller: ControllerClient) -> ErasureHook {
+    Box::new(move || {
+        let (directory, controller) = (directory.clone(), controller.clone());
+        Box::pin(async move {
+            let result = remove_quarantined_files(&directory, &controller).await;
+            result.map_err(|error| std::io::Error::other(format!("{error:#}")))
+        })
+    })
 }

@@ -6,7 +6,7 @@
 use std::io;
 
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, Chunk, ObjectKey};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
 use serde::{Deserialize, Serialize};
 
 use super::Applier;
@@ -124,7 +124,9 @@ impl Applier<'_, '_> {
         blob.chunk_count = self.find_last_chunk_index(blob_id, blob.chunk_count)?;
         let chunk_key = encode_chunk_key(blob_id, blob.chunk_count);
         if let Some(chunk) = self.transaction.get(&chunk_key)? {
-            self.locations.release_chunk(&chunk);
+            let chunk_index = blob.chunk_count;
+            let get_owner = || ChunkOwner { object: blob.object.clone(), blob_id, chunk_index };
+            self.locations.release_chunk(self.transaction, &chunk, get_owner)?;
         }
         self.transaction.delete(chunk_key);
         match blob.chunk_count {

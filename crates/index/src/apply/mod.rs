@@ -8,9 +8,10 @@ mod uploads;
 use std::io;
 
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_types::BucketId;
+use groupstore_types::{BucketId, DataKey, codec};
 
-use crate::keys::{SETTINGS_KEY, encode_bucket_key};
+pub use self::objects::check_conditions;
+use crate::keys::{SETTINGS_KEY, encode_bucket_key, locate_data_key};
 use crate::maintenance::LocationTracker;
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
@@ -38,8 +39,7 @@ pub struct Applier<'a, 'store> {
 
 impl<'a, 'store> Applier<'a, 'store> {
     pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
-        let settings = transaction.get_cached(SETTINGS_KEY)?.unwrap_or_default();
-        let requests = RequestTable::open(transaction, settings, time);
+        let requests = RequestTable::open(transaction, time)?;
         let locations = LocationTracker::default();
         Ok(Self { transaction, time, requests, locations, writable_bucket_id: None })
     }
@@ -75,6 +75,24 @@ impl<'a, 'store> Applier<'a, 'store> {
                     return Err(Rejection::NotYetExpired.into());
                 }
                 self.expire_objects(bucket_id, keys, cutoff_unix_ms)?;
+            }
+            Command::WithMinTime { unix_time_ms, command } => {
+                let Ok(command @ Command::Mutate { .. }) = codec::decode(&command) else {
+                    return Err(Rejection::MalformedContent.into());
+                };
+                let log_time = self.time;
+                self.time.unix_time_ms = unix_time_ms.max(log_time.unix_time_ms);
+                let result = self.dispatch_command(command);
+                self.time = log_time;
+                return result;
+            }
+            Command::StoreDataKey(key) => {
+                let row_key = locate_data_key(key.id);
+                match self.transaction.get::<DataKey>(&row_key)? {
+                    None => self.transaction.put(row_key, &key),
+                    Some(stored) if stored == key => {}
+                    Some(_) => return Err(Rejection::Conflict.into()),
+                }
             }
             Command::Configure(settings) => {
                 if self.transaction.get::<ShardSettings>(SETTINGS_KEY)?.is_none() {

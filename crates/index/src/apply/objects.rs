@@ -5,37 +5,44 @@
 
 use std::io;
 
-use groupstore_types::{BucketId, ObjectKey};
+use groupstore_types::{BucketId, ChunkOwner, ObjectKey};
 
 use super::{Applier, ApplyError, ApplyResult};
 use crate::duplicates::{
-    RequestHistory, RequestRow, create_receipt, create_retry_alias, find_history,
+    Alias, RequestHistory, RequestRow, create_receipt, create_retry_alias, find_history,
 };
 use crate::keys::encode_object_key;
 use crate::protocol::{Condition, Mutation, Outcome, Receipt, Rejection};
+use crate::requests::{compute_applied_minute, is_recent_first_attempt};
 use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity};
 
 impl Applier<'_, '_> {
     pub(super) fn mutate_object(
         &mut self,
         object: &ObjectKey,
-        request: RequestIdentity,
+        mut request: RequestIdentity,
         conditions: &[Condition],
         mutation: Mutation,
     ) -> ApplyResult<Receipt> {
+        if let Some(applied_minute) = &mut request.applied_minute {
+            self.requests.switch_to_periods(self.transaction)?;
+            *applied_minute = compute_applied_minute(self.time);
+        }
         let row_key = encode_object_key(object);
         let current: Option<ObjectRow> = self.transaction.get(&row_key)?;
-        let find_row = |id| self.requests.find_request(self.transaction, id);
-        let earlier_request = match find_history(current.as_ref(), request, find_row)? {
-            RequestHistory::New => None,
-            RequestHistory::RepeatedId(record) => Some(record),
-            RequestHistory::Duplicate(outcome) => {
-                if let Some(alias) = create_retry_alias(request, &outcome, find_row)? {
-                    self.requests.record_alias(self.transaction, alias);
+        let is_recent = is_recent_first_attempt(request, self.time);
+        let find_row = |id| self.requests.find_record_in(self.transaction, id, request, is_recent);
+        let earlier_request =
+            match find_history(&self.requests, current.as_ref(), request, find_row)? {
+                RequestHistory::New => None,
+                RequestHistory::RepeatedId(record) => Some(record),
+                RequestHistory::Duplicate(outcome) => {
+                    if let Some(alias) = create_retry_alias(request, &outcome, find_row)? {
+                        self.record_duplicate_retry(current.as_ref(), request, alias)?;
+                    }
+                    return Ok(outcome?);
                 }
-                return Ok(outcome?);
-            }
-        };
+            };
         self.check_bucket(object.bucket_id)?;
         if let Some(content) = mutation.get_new_content() {
             self.check_new_content(content)?;
@@ -45,7 +52,7 @@ impl Applier<'_, '_> {
         let outcome = match result {
             Ok(receipt) => Ok(receipt),
             Err(ApplyError::Rejected(rejection)) if rejection != Rejection::PartOverwritten => {
-                self.requests.record_outcome(self.transaction, request, Err(rejection));
+                self.record_outcome(request, Err(rejection));
                 Err(rejection)
             }
             unrecorded => return unrecorded,
@@ -56,6 +63,26 @@ impl Applier<'_, '_> {
         Ok(outcome?)
     }
 
+    /// The delayed first attempt of `request` reads `alias` only if it finds a recent record.
+    fn record_duplicate_retry(
+        &mut self,
+        current: Option<&ObjectRow>,
+        request: RequestIdentity,
+        alias: Alias,
+    ) -> io::Result<()> {
+        let record = match current.filter(|row| row.request.id == request.id) {
+            Some(row) => Some(self.requests.get_object_record(row)),
+            None => self.requests.find_record_in(self.transaction, request.id, request, false)?,
+        };
+        if record.is_some_and(|record| record.period < self.requests.get_current_period())
+            && !self.requests.has_current_record(self.transaction, request.id)?
+        {
+            self.requests.store_record(self.transaction, request.id, &alias.row);
+        }
+        self.requests.store_record(self.transaction, alias.id, &alias.row);
+        Ok(())
+    }
+
     /// Keeps both requests that share an ID reachable, whichever of them holds its record.
     fn record_repeated_id(
         &mut self,
@@ -64,12 +91,12 @@ impl Applier<'_, '_> {
         outcome: &Outcome,
     ) -> io::Result<()> {
         for alias in earlier_request.list_aliases(request.id) {
-            if self.requests.find_request(self.transaction, alias.id)?.is_none() {
-                self.requests.record_alias(self.transaction, alias);
+            if self.requests.find_record_in(self.transaction, alias.id, request, false)?.is_none() {
+                self.requests.store_record(self.transaction, alias.id, &alias.row);
             }
         }
         for alias in RequestRow::new(request, outcome.clone()).list_aliases(request.id) {
-            self.requests.record_alias(self.transaction, alias);
+            self.requests.store_record(self.transaction, alias.id, &alias.row);
         }
         Ok(())
     }
@@ -100,7 +127,7 @@ impl Applier<'_, '_> {
             Mutation::Delete => {
                 if let Some(row) = &current {
                     self.transaction.delete(row_key.clone());
-                    self.retire_row(row);
+                    self.retire_row(object, row)?;
                 }
             }
             Mutation::SetTags(tags) => {
@@ -112,7 +139,7 @@ impl Applier<'_, '_> {
             Mutation::ReplaceAttributes { headers, tags, acl } => {
                 // Taking the row keeps its content from being released.
                 let row = current.take().ok_or(Rejection::NoSuchKey)?;
-                self.record_row_request(&row);
+                self.requests.store_object_record(self.transaction, &row);
                 let attributes = row.value.attributes.replace_fields(headers, tags, acl);
                 new_value = Some(ObjectValue { attributes, ..row.value });
             }
@@ -139,9 +166,9 @@ impl Applier<'_, '_> {
             Some(value) => {
                 receipt = create_receipt(request, modified_unix_ms, &value.digest);
                 self.transaction.put(row_key, &ObjectRow { modified_unix_ms, value, request });
-                current.iter().for_each(|replaced| self.retire_row(replaced));
+                current.iter().try_for_each(|replaced| self.retire_row(object, replaced))?;
             }
-            None => self.requests.record_outcome(self.transaction, request, Ok(receipt.clone())),
+            None => self.record_outcome(request, Ok(receipt.clone())),
         }
         Ok(receipt)
     }
@@ -165,33 +192,41 @@ impl Applier<'_, '_> {
         cutoff_unix_ms: u64,
     ) -> io::Result<()> {
         for key in keys {
-            let row_key = encode_object_key(&ObjectKey { bucket_id, key });
+            let object = ObjectKey { bucket_id, key };
+            let row_key = encode_object_key(&object);
             let row: Option<ObjectRow> = self.transaction.get(&row_key)?;
             if let Some(row) = row.filter(|row| row.modified_unix_ms < cutoff_unix_ms) {
                 self.transaction.delete(row_key);
-                self.retire_row(&row);
+                self.retire_row(&object, &row)?;
             }
         }
         Ok(())
     }
 
-    fn record_row_request(&mut self, row: &ObjectRow) {
-        let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
-        self.requests.record_outcome(self.transaction, row.request, Ok(receipt));
+    fn record_outcome(&mut self, request: RequestIdentity, outcome: Outcome) {
+        self.requests.store_record(
+            self.transaction,
+            request.id,
+            &RequestRow::new(request, outcome),
+        );
     }
 
     /// Releases what an overwritten or deleted row referenced, and keeps its request's outcome.
-    fn retire_row(&mut self, row: &ObjectRow) {
-        self.record_row_request(row);
+    fn retire_row(&mut self, object: &ObjectKey, row: &ObjectRow) -> io::Result<()> {
+        self.requests.store_object_record(self.transaction, row);
         match &row.value.content {
             Content::Empty => {}
-            Content::Inline { chunk, .. } => self.locations.release_chunk(chunk),
+            &Content::Inline { blob_id, ref chunk } => {
+                let get_owner = || ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
+                self.locations.release_chunk(self.transaction, chunk, get_owner)?;
+            }
             Content::Blobs(extents) => self.release_extents(extents),
         }
+        Ok(())
     }
 }
 
-fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -> ApplyResult {
+pub fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -> ApplyResult {
     let has_etag = |row: &ObjectRow, etag: &str| row.value.digest.etag.to_string() == etag;
     for condition in conditions {
         let is_met = match (condition, current) {

@@ -1,5 +1,5 @@
 use groupstore_index::protocol::{
-    Command, Completion, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
+    Command, Completion, IndexedChunk, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
 };
 use groupstore_index::rows::{BlobExtent, CleanupKind, Content, ObjectValue, UploadId};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
@@ -136,4 +136,29 @@ fn completion_keeps_exactly_the_current_blobs_of_its_parts() {
     let chunks: Vec<Chunk> =
         shard.run_query(Query::GetChunks { blob_id: BlobId([3; 16]), chunk_indexes: 0..2 });
     assert_eq!((chunks.len(), shard.count_rows(BLOB_ROW_TAGS)), (2, 3));
+}
+
+#[test]
+fn chunks_of_several_units_are_found_by_any_unit_and_all_removed() {
+    let (mut shard, blob_id) = (Shard::default(), BlobId([1; 16]));
+    let unit_ranges = [259..260, 0..256, 260..516, 256..259];
+    for units in unit_ranges.clone() {
+        assert_eq!(shard.put_blob(1, 516), Err(Rejection::BlobClosed));
+        let owner = ChunkOwner { object: create_object_key(), blob_id, chunk_index: units.start };
+        let (layout, unit_count) = (Layout { data_count: 1, parity_count: 0 }, units.len() as u32);
+        let chunk = Chunk { length: unit_count, layout, locations: Default::default(), seal: None };
+        shard.run_command(Command::AppendUnits { owner, chunk, unit_count }).unwrap();
+    }
+    shard.put_blob(1, 516).unwrap();
+    for units in unit_ranges {
+        for unit_index in units.clone() {
+            let chunks: Vec<IndexedChunk> =
+                shard.run_query(Query::FindChunks { blob_id, unit_index, max_count: 2 });
+            let expected = [units.start, units.end].into_iter().filter(|index| *index < 516);
+            assert!(chunks.iter().map(|chunk| chunk.chunk_index).eq(expected));
+        }
+    }
+    shard.mutate_object(2, Mutation::Delete).unwrap();
+    shard.run_cleanup(1, MIN_AGE_MS);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
 }

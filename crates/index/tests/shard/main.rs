@@ -3,6 +3,7 @@
 mod buckets;
 mod cleanup;
 mod deduplication;
+mod periods;
 mod repeated_ids;
 
 use groupstore_consensus::store::{MemoryStore, ScanStep, Store};

@@ -14,10 +14,12 @@ use super::{Database, convert_error};
 use crate::store::{ReadLimit, RowVisitor, ScanStep, StoreReader};
 
 /// Skipping a deleted row takes about 0.2 microseconds.
-const MAX_NONBLOCKING_SKIP_COUNT: u64 = 64;
+const MAX_SHORT_SKIP_COUNT: u64 = 64;
 const COMPACTION_SKIP_COUNT: u64 = 1024;
 const MAX_QUERY_SKIP_COUNT: u64 = 1 << 20;
-/// For all scans of one nonblocking snapshot. A seek counts as [`SEEK_COST`] steps.
+/// For one short scan. A seek counts as [`SEEK_COST`] steps.
+const MAX_SHORT_STEP_COUNT: usize = 128;
+/// For all scans of one nonblocking snapshot.
 const MAX_NONBLOCKING_STEP_COUNT: usize = 1024;
 const SEEK_COST: usize = 8;
 
@@ -53,13 +55,21 @@ impl<'a> RocksReader<'a> {
         options
     }
 
-    fn count_steps(&self, count: usize) -> io::Result<()> {
-        if self.limit == Some(ReadLimit::NonBlocking)
-            && self.step_count.fetch_add(count, Relaxed) >= MAX_NONBLOCKING_STEP_COUNT
-        {
-            return Err(io::ErrorKind::WouldBlock.into());
+    /// Adds `count` to `scan_step_count`, and fails beyond the reader's limit.
+    fn count_steps(&self, scan_step_count: &mut usize, count: usize) -> io::Result<()> {
+        *scan_step_count += count;
+        match self.limit {
+            None | Some(ReadLimit::Long) => Ok(()),
+            _ if *scan_step_count > MAX_SHORT_STEP_COUNT => {
+                Err(io::ErrorKind::QuotaExceeded.into())
+            }
+            Some(ReadLimit::NonBlocking)
+                if self.step_count.fetch_add(count, Relaxed) >= MAX_NONBLOCKING_STEP_COUNT =>
+            {
+                Err(io::ErrorKind::WouldBlock.into())
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Scans from `position`, and keeps it above the visited rows. Returns false if a row was not
@@ -71,10 +81,10 @@ impl<'a> RocksReader<'a> {
         max_skip_count: u64,
         visit: &mut RowVisitor,
     ) -> io::Result<bool> {
-        let mut options = self.create_options();
+        let (mut options, mut step_count) = (self.create_options(), 0);
         options.set_iterate_upper_bound(end);
         options.set_max_skippable_internal_keys(max_skip_count);
-        self.count_steps(SEEK_COST)?;
+        self.count_steps(&mut step_count, SEEK_COST)?;
         let mut cursor = self.database.rocks.raw_iterator_opt(options);
         cursor.seek(&position);
         while let Some((key, value)) = cursor.item() {
@@ -83,12 +93,12 @@ impl<'a> RocksReader<'a> {
                     position.clear();
                     position.extend_from_slice(key);
                     position.push(0);
-                    self.count_steps(1)?;
+                    self.count_steps(&mut step_count, 1)?;
                     cursor.next()
                 }
                 ScanStep::Seek(key) => {
                     *position = key;
-                    self.count_steps(SEEK_COST)?;
+                    self.count_steps(&mut step_count, SEEK_COST)?;
                     cursor.seek(&position)
                 }
                 ScanStep::Stop => break,
@@ -111,9 +121,10 @@ impl StoreReader for RocksReader<'_> {
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
         set_perf_stats(PerfStatsLevel::Disable);
         let mut position = start.to_vec();
-        if self.limit == Some(ReadLimit::NonBlocking) {
-            return match self.try_scan(&mut position, end, MAX_NONBLOCKING_SKIP_COUNT, visit)? {
+        if let Some(limit @ (ReadLimit::NonBlocking | ReadLimit::Short)) = self.limit {
+            return match self.try_scan(&mut position, end, MAX_SHORT_SKIP_COUNT, visit)? {
                 true => Ok(()),
+                false if limit == ReadLimit::Short => Err(io::ErrorKind::QuotaExceeded.into()),
                 false => Err(io::ErrorKind::WouldBlock.into()),
             };
         }

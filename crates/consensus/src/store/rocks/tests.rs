@@ -100,9 +100,10 @@ fn query_gives_up_on_a_million_deleted_rows_and_has_them_compacted() {
     put_rows(&store, ROW_COUNT, b"");
     store.write(generate_keys(ROW_COUNT - 1).map(Mutation::Delete).collect()).unwrap();
     let query = |limit| find_first_key(&*store.create_query_snapshot(limit));
-    assert_eq!(query(ReadLimit::Blocking).unwrap_err().kind(), io::ErrorKind::TimedOut);
+    assert_eq!(query(ReadLimit::Short).unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+    assert_eq!(query(ReadLimit::Long).unwrap_err().kind(), io::ErrorKind::TimedOut);
     run_task(&store, StoreTask::Compact).unwrap();
-    for limit in [ReadLimit::Blocking, ReadLimit::NonBlocking] {
+    for limit in [ReadLimit::Long, ReadLimit::NonBlocking] {
         assert_eq!(query(limit).unwrap(), generate_keys(ROW_COUNT).last());
     }
 }

@@ -17,6 +17,8 @@ pub struct MemoryBudget {
     total_bytes: usize,
     /// The size of each memory pool of the Raft driver.
     pub pool_bytes: usize,
+    /// For the filters of the request table.
+    pub filter_bytes: usize,
     pub store_bytes: usize,
 }
 
@@ -24,8 +26,10 @@ impl MemoryBudget {
     /// Leaves an eighth for the allocator's fragmentation (`journal/index-memory.md`).
     pub fn new(total_bytes: usize) -> Self {
         let pool_bytes = MAX_POOL_BYTES.min(total_bytes / 32);
-        let reserved_bytes = total_bytes / 8 + NodeOptions::POOL_COUNT * pool_bytes + FIXED_BYTES;
-        Self { total_bytes, pool_bytes, store_bytes: total_bytes - reserved_bytes }
+        let filter_bytes = total_bytes / 32;
+        let reserved_bytes =
+            total_bytes / 8 + filter_bytes + NodeOptions::POOL_COUNT * pool_bytes + FIXED_BYTES;
+        Self { total_bytes, pool_bytes, filter_bytes, store_bytes: total_bytes - reserved_bytes }
     }
 
     /// The store shrinks to a quarter of its memory as the process fills the budget's last quarter.
@@ -66,7 +70,7 @@ mod tests {
         let budget = MemoryBudget::new(2048 << 20);
         let limits_mib = [0, 1536, 1792, 2048, 4096]
             .map(|resident_mib| budget.compute_store_limit(resident_mib << 20) >> 20);
-        assert_eq!(limits_mib, [1216, 1216, 760, 304, 304]);
+        assert_eq!(limits_mib, [1152, 1152, 720, 288, 288]);
     }
 
     #[test]

@@ -1,9 +1,15 @@
 //! Verifies and erases a node's store and log on request.
+//!
+//! An index node has no periods of its own. Storage nodes ask for passes as their
+//! `--scrub-period` and `--erasure-period` require.
+
+mod runner;
 
 use std::time::Duration;
 
 use groupstore_rpc::{Lane, Method};
 use groupstore_types::NodeId;
+pub use runner::{ErasureHook, StorePasses};
 use serde::{Deserialize, Serialize};
 
 /// Starts a pass unless one satisfies `trigger`, and reports on it. May be repeated.

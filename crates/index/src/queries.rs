@@ -1,0 +1,126 @@
+//! Typed queries: each names its response, as an RPC method does.
+
+use groupstore_consensus::ExecuteError;
+use groupstore_types::{BlobId, BucketId, DataKey, DataKeyId, ObjectKey, ShardId};
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::IndexClient;
+use crate::protocol::{
+    ExpiredPage, ExpiredQuery, IndexedChunk, Outcome, Query, Rejection, UploadParts,
+};
+use crate::rows::{CleanupKey, CleanupKind, ObjectRow, RequestIdentity, UploadId};
+
+pub trait ShardQuery {
+    type Response: DeserializeOwned;
+
+    fn into_query(self) -> Query;
+}
+
+impl IndexClient {
+    pub async fn query<Q: ShardQuery>(
+        &self,
+        shard_id: ShardId,
+        query: Q,
+        deadline: Instant,
+    ) -> Result<Q::Response, ExecuteError> {
+        self.run_query(shard_id, &query.into_query(), deadline).await
+    }
+}
+
+pub struct GetObject(pub ObjectKey);
+
+impl ShardQuery for GetObject {
+    type Response = Result<ObjectRow, Rejection>;
+
+    fn into_query(self) -> Query {
+        Query::GetObject(self.0)
+    }
+}
+
+/// The last chunk that starts at or before `unit_index`, and the following ones. If the blob is
+/// being removed, they may end before that unit.
+pub struct FindChunks {
+    pub blob_id: BlobId,
+    pub unit_index: u32,
+    pub max_count: usize,
+}
+
+impl ShardQuery for FindChunks {
+    type Response = Vec<IndexedChunk>;
+
+    fn into_query(self) -> Query {
+        let Self { blob_id, unit_index, max_count } = self;
+        Query::FindChunks { blob_id, unit_index, max_count }
+    }
+}
+
+pub struct GetUpload {
+    pub object: ObjectKey,
+    pub upload_id: UploadId,
+    pub first_part_number: u16,
+    pub max_parts: usize,
+}
+
+impl ShardQuery for GetUpload {
+    type Response = Result<UploadParts, Rejection>;
+
+    fn into_query(self) -> Query {
+        let Self { object, upload_id, first_part_number, max_parts } = self;
+        Query::GetUpload { object, upload_id, first_part_number, max_parts }
+    }
+}
+
+/// What a duplicate of `request` gets.
+pub struct FindOutcome {
+    pub object: ObjectKey,
+    pub request: RequestIdentity,
+}
+
+impl ShardQuery for FindOutcome {
+    type Response = Option<Outcome>;
+
+    fn into_query(self) -> Query {
+        Query::FindOutcome { object: self.object, request: self.request }
+    }
+}
+
+/// The oldest tasks.
+pub struct ListCleanupTasks(pub CleanupKind);
+
+impl ShardQuery for ListCleanupTasks {
+    type Response = Vec<CleanupKey>;
+
+    fn into_query(self) -> Query {
+        Query::ListCleanupTasks(self.0)
+    }
+}
+
+/// Each bucket whose deletion blocks mutations, and the number of that attempt.
+pub struct ListBucketFences;
+
+impl ShardQuery for ListBucketFences {
+    type Response = Vec<(BucketId, u32)>;
+
+    fn into_query(self) -> Query {
+        Query::ListBucketFences
+    }
+}
+
+impl ShardQuery for ExpiredQuery {
+    type Response = ExpiredPage;
+
+    fn into_query(self) -> Query {
+        Query::ListExpired(self)
+    }
+}
+
+pub struct GetDataKey(pub DataKeyId);
+
+impl ShardQuery for GetDataKey {
+    type Response = Option<DataKey>;
+
+    fn into_query(self) -> Query {
+        Query::GetDataKey(self.0)
+    }
+}
