@@ -40,8 +40,14 @@ impl LocationTracker {
         Ok(())
     }
 
-    pub fn release_chunk(&mut self, chunk: &Chunk) {
+    pub fn release_chunk(
+        &mut self,
+        _transaction: &Transaction,
+        chunk: &Chunk,
+        _get_owner: impl FnOnce() -> ChunkOwner,
+    ) -> io::Result<()> {
         chunk.locations.iter().for_each(|location| self.release_fragment(chunk, *location));
+        Ok(())
     }
 
     fn release_fragment(&mut self, chunk: &Chunk, location: Location) {
