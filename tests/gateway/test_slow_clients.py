@@ -56,30 +56,25 @@ def read_peak_memory_mib(cluster):
 
 
 @pytest.mark.parametrize("body", [PHOTO, VIDEO], ids=["photo", "video"])
-def test_stalled_uploaders_lose_their_memory_to_others(small_cluster, client, body):
-    # Twice the pool of either size class.
-    stalled_count = 90 if body is PHOTO else 20
+def test_paused_uploaders_free_their_memory_and_can_continue(small_cluster, client, body):
+    # The first ones send more than the gateway's memory for uploads.
+    sent_lengths = ([800_000] * 200 if body is PHOTO else [3_000_000] * 50) + [100] * 300
     with contextlib.ExitStack() as stack:
-        connections = [stack.enter_context(open_connection(client)) for _ in range(500)]
-        for index, connection in enumerate(connections):
+        connections = [stack.enter_context(open_connection(client)) for _ in sent_lengths]
+        for connection, sent_length in zip(connections, sent_lengths, strict=True):
             send_head(connection, client, "PUT", "stalled", len(body))
-            connection.sendall(body[: 20_000 if index < stalled_count else 100])
+            connection.sendall(body[:sent_length])
         client.put_object(Bucket="photos", Key="fast", Body=body)
         assert read_object(client, "photos", "fast") == body
 
-        refusal = receive_response(connections[0])
-        assert (refusal.status, refusal.headers["Retry-After"]) == (503, "1")
-        assert int(refusal.headers["x-amz-retry-after"]) > 0
-        document = refusal.read().decode()
-        assert "<Code>SlowDown</Code>" in document
-        assert f"<RequestId>{refusal.headers['x-amz-request-id']}</RequestId>" in document
-
-        connections[-1].sendall(body[100:])
-        assert receive_response(connections[-1]).status == 200
+        for connection, sent_length in (connections[0], sent_lengths[0]), (connections[-1], 100):
+            connection.sendall(body[sent_length:])
+            assert receive_response(connection).status == 200
+            assert read_object(client, "photos", "stalled") == body
     assert read_peak_memory_mib(small_cluster) <= MEMORY_BUDGET_MIB
 
 
-def test_stalled_downloaders_lose_their_memory_to_others(small_cluster, client):
+def test_paused_downloaders_leave_memory_for_others(small_cluster, client):
     client.put_object(Bucket="photos", Key="video", Body=VIDEO)
     with contextlib.ExitStack() as stack:
         for _ in range(80):

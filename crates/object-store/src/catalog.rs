@@ -17,8 +17,7 @@ use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
-use crate::GatewayError;
-use crate::objects::get_deadline;
+use crate::{GatewayError, get_deadline};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REFRESHES: usize = 64;

@@ -2,16 +2,25 @@
 
 use groupstore_blob::BlobError;
 use groupstore_consensus::ExecuteError;
-use groupstore_controller::ControllerError;
+use groupstore_controller::{ControllerError, catalog, protocol};
 use groupstore_index::protocol::Rejection;
 use groupstore_runtime::{TraceId, warn_rate_limited};
 
+/// Messages may name internal addresses, so they are for the log. Clients get the [`ErrorClass`].
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
     #[error("the cluster is overloaded; retry with backoff")]
     Overloaded,
+    #[error(transparent)]
+    Refused(#[from] RefusalReason),
     #[error("the object was overwritten or deleted during the download")]
     ObjectReplaced,
+    #[error("the object's bytes are lost or corrupt: {0}")]
+    DataLost(String),
+    #[error(transparent)]
+    CustomerKey(#[from] CustomerKeyError),
+    #[error("a task of the request panicked")]
+    Panicked,
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(transparent)]
@@ -22,9 +31,131 @@ pub enum GatewayError {
     Controller(#[from] ControllerError),
 }
 
+/// What a client can do about a failure.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// The same request can succeed later.
+    Refused(RefusalReason),
+    /// The index's final answer to this request.
+    Rejected(Rejection),
+    TooManyBuckets,
+    CustomerKey(CustomerKeyError),
+    /// The index references bytes that too few fragments hold. A retry does not help.
+    DataLost,
+    /// A defect of groupstore.
+    Internal,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum RefusalReason {
+    #[error("The cluster is at its capacity. Retry with backoff.")]
+    ClusterBusy,
+    #[error(
+        "The cluster is at its capacity, and retries have used their share. Retry with backoff."
+    )]
+    RetryShare,
+    #[error("The index shard of this key is overloaded or out of space. Retry with backoff.")]
+    ShardBusy,
+    #[error("The gateway has no free memory for this transfer. Retry with backoff.")]
+    OutOfMemory,
+    #[error("The access key has exceeded its limit of requests per second.")]
+    KeyRequestLimit,
+    #[error("The access key has exceeded its limit of bytes per second.")]
+    KeyByteLimit,
+    #[error("The storage nodes did not answer in time. Retry with backoff.")]
+    StorageBusy,
+    #[error("Too few storage nodes are available or have free space. Retry with backoff.")]
+    StorageUnavailable,
+    #[error("The index did not answer in time. Retry with backoff.")]
+    IndexUnavailable,
+    #[error("A concurrent change interfered with the request. Retry.")]
+    Conflict,
+}
+
+impl RefusalReason {
+    /// The reason's name in metrics and logs.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::ClusterBusy => "cluster_busy",
+            Self::RetryShare => "retry_share",
+            Self::ShardBusy => "shard_busy",
+            Self::OutOfMemory => "out_of_memory",
+            Self::KeyRequestLimit => "key_request_limit",
+            Self::KeyByteLimit => "key_byte_limit",
+            Self::StorageBusy => "storage_busy",
+            Self::StorageUnavailable => "storage_unavailable",
+            Self::IndexUnavailable => "index_unavailable",
+            Self::Conflict => "conflict",
+        }
+    }
+}
+
+/// A request's encryption key does not fit the object or the upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum CustomerKeyError {
+    #[error("The object is encrypted with a customer key, and the request has none.")]
+    Missing,
+    #[error("The object is encrypted with a different customer key.")]
+    Wrong,
+    #[error("The request has a customer key, and the object is not encrypted with one.")]
+    Unexpected,
+}
+
 impl GatewayError {
+    pub fn classify(&self) -> ErrorClass {
+        match self {
+            Self::Overloaded => ErrorClass::Refused(RefusalReason::OutOfMemory),
+            Self::Refused(reason) => ErrorClass::Refused(*reason),
+            Self::ObjectReplaced => ErrorClass::Refused(RefusalReason::Conflict),
+            Self::DataLost(_) => ErrorClass::DataLost,
+            Self::CustomerKey(error) => ErrorClass::CustomerKey(*error),
+            Self::Panicked => ErrorClass::Internal,
+            Self::Rejected(rejection) => classify_rejection(*rejection),
+            Self::Blob(error) if error.is_overload() => {
+                ErrorClass::Refused(RefusalReason::StorageBusy)
+            }
+            Self::Blob(_) => ErrorClass::Refused(RefusalReason::StorageUnavailable),
+            Self::Index(error) | Self::Controller(ControllerError::Execute(error)) => {
+                classify_execute_error(error)
+            }
+            Self::Controller(ControllerError::Rejected(protocol::Rejection::Catalog(
+                catalog::Rejection::TooManyBuckets { .. },
+            ))) => ErrorClass::TooManyBuckets,
+            Self::Controller(ControllerError::Rejected(_)) => ErrorClass::Internal,
+        }
+    }
+
+    /// Logs the failures whose cause the client's answer does not show.
     pub fn log_failure(&self, trace_id: Option<TraceId>) {
         let request_id = trace_id.map(tracing::field::display);
-        warn_rate_limited!(request_id, error = %self, "request failed");
+        match (self, self.classify()) {
+            (_, ErrorClass::DataLost | ErrorClass::Internal) => {
+                warn_rate_limited!(request_id, error = %self, "request failed permanently");
+            }
+            (Self::Blob(_) | Self::Index(_) | Self::Controller(_), ErrorClass::Refused(_)) => {
+                warn_rate_limited!(request_id, error = %self, "request failed");
+            }
+            _ => {}
+        }
+    }
+}
+
+fn classify_execute_error(error: &ExecuteError) -> ErrorClass {
+    match error {
+        ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. } => {
+            ErrorClass::Refused(RefusalReason::IndexUnavailable)
+        }
+        ExecuteError::QueryFailed { .. } | ExecuteError::Decode(_) => ErrorClass::Internal,
+    }
+}
+
+fn classify_rejection(rejection: Rejection) -> ErrorClass {
+    match rejection {
+        Rejection::PartOverwritten
+        | Rejection::BucketFenced
+        | Rejection::LocationFenced
+        | Rejection::Conflict => ErrorClass::Refused(RefusalReason::Conflict),
+        Rejection::MalformedContent | Rejection::NotYetExpired => ErrorClass::Internal,
+        rejection => ErrorClass::Rejected(rejection),
     }
 }

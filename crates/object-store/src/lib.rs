@@ -1,12 +1,26 @@
 //! Object operations over the storage nodes and the index. It has no HTTP, so the simulation runs it.
+//!
+//! A request passes `admission`. Then one of the `operations` turns it into index commands and
+//! queries, and `transfer` moves its bytes within the memory budget.
 
+mod admission;
 mod catalog;
 mod error;
 mod housekeeper;
 pub mod objects;
 pub mod operations;
 pub mod s3_errors;
+mod store;
+mod thresholds;
+mod transfer;
 
+pub use admission::scope::{
+    exclude_from_timeout, get_deadline, share_timeout, share_timeout_since,
+};
+pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
 pub use catalog::Catalog;
-pub use error::GatewayError;
+pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
 pub use housekeeper::Housekeeper;
+pub use operations::*;
+pub use store::{ObjectStore, StoreOptions};
+pub use transfer::{ByteStream, DownloadRequest};

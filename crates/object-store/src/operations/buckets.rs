@@ -10,8 +10,7 @@ use groupstore_index::protocol::{Command, ListPage, ListQuery, Query, Rejection}
 use groupstore_index::rows::BucketState;
 use groupstore_types::BucketId;
 
-use crate::objects::{ObjectStore, get_deadline};
-use crate::{Catalog, GatewayError};
+use crate::{Catalog, GatewayError, ObjectStore, get_deadline};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum DeletionResult {

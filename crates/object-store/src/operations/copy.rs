@@ -9,13 +9,12 @@ use std::sync::Arc;
 use futures::{Stream, TryStreamExt, stream};
 use groupstore_index::protocol::{Mutation, Rejection};
 use groupstore_index::rows::{CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
-use groupstore_types::ObjectKey;
+use groupstore_types::{ObjectKey, StreamReader};
 use serde::Serialize;
 use tokio::time::timeout_at;
 
 use super::{BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, extract_summary};
-use crate::GatewayError;
-use crate::objects::{ObjectStore, StreamReader, get_deadline};
+use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, get_deadline};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
 
@@ -50,7 +49,7 @@ fn limit_each_read<T>(
 ) -> impl Stream<Item = Result<T, GatewayError>> + Unpin {
     Box::pin(stream::try_unfold(blocks, |mut blocks| async {
         let result = timeout_at(get_deadline(), blocks.try_next()).await;
-        Ok(result.map_err(|_| GatewayError::Overloaded)??.map(|block| (block, blocks)))
+        Ok(result.map_err(|_| RefusalReason::StorageBusy)??.map(|block| (block, blocks)))
     }))
 }
 
@@ -82,12 +81,12 @@ impl ObjectStore {
                 Err(error) => return self.record_failure(request, identity, error, deadline).await,
             };
         let size = range.end - range.start;
-        let blocks = self.read_content(source.object, value.content, range, deadline).await?;
-        let reader = StreamReader::new(limit_each_read(blocks));
-        let source = BodySource { reader, size, checksum_algorithm };
-        let (body, digest) = self.store_source(&request.object, source).await?;
         let attributes =
-            value.attributes.replace_fields(options.headers, options.tags, options.acl);
+            value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
+        let blocks = self.open_download(DownloadRequest::new(source.object, value, range)).await?;
+        let reader = StreamReader::new(limit_each_read(blocks));
+        let source = BodySource::new(reader, Some(size), checksum_algorithm);
+        let (body, digest) = self.store_source(&request.object, source).await?;
         let content = body.content;
         let mutation = match options.part {
             Some(part) => part.create_mutation(digest, content),

@@ -4,14 +4,12 @@
 //! ID, also when the gateway itself found the reason to refuse it.
 
 mod buckets;
-mod checksum;
 mod copy;
 mod multipart;
 mod read;
 mod write;
 
 pub use buckets::DeletionResult;
-pub use checksum::compute_body_digest;
 pub use copy::{CopyOptions, CopySource};
 use groupstore_index::protocol::{
     Command, Condition, Mutation, Outcome, Query, Receipt, Rejection,
@@ -26,8 +24,9 @@ use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 pub use write::BodySource;
 
-use crate::GatewayError;
-use crate::objects::{ObjectStore, get_deadline};
+use crate::admission::scope::record_work;
+pub use crate::transfer::checksum::compute_body_digest;
+use crate::{GatewayError, ObjectStore, RequestClass, get_deadline};
 
 /// The first `N` bytes of the SHA-256 of the encoding of `value`.
 pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
@@ -121,7 +120,9 @@ impl ObjectStore {
         let WriteRequest { object, conditions, .. } = request;
         let shard_id = self.index().find_shard(&object);
         let command = Command::Mutate { object, request: identity, conditions, mutation };
-        self.commit_command(shard_id, &command, deadline).await
+        let receipt = self.commit_command(shard_id, &command, deadline).await?;
+        record_work(&[RequestClass::Upload, RequestClass::Mutation]);
+        Ok(receipt)
     }
 
     /// Commits a mutation that is the same in every attempt, and so is its own fingerprint.
@@ -159,7 +160,9 @@ impl ObjectStore {
         deadline: Instant,
     ) -> Result<R, GatewayError> {
         let shard_id = self.index().find_shard(object);
-        Ok(self.index().run_query(shard_id, &query, deadline).await?)
+        let response = self.index().run_query(shard_id, &query, deadline).await?;
+        record_work(&[RequestClass::Read]);
+        Ok(response)
     }
 
     async fn find_outcome(

@@ -7,14 +7,13 @@ use groupstore_index::rows::{
     Attempt, Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
     ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId,
 };
-use groupstore_types::ObjectKey;
+use groupstore_types::{ObjectKey, ReadBody};
 use md5::{Digest, Md5};
 use serde::Serialize;
 
-use super::checksum::combine_checksums;
 use super::{BodySource, RequestScope, WriteRequest, extract_summary};
-use crate::GatewayError;
-use crate::objects::{ObjectStore, ReadBody, get_deadline};
+use crate::transfer::checksum::combine_checksums;
+use crate::{GatewayError, ObjectStore, get_deadline};
 
 pub const MAX_PART_NUMBER: u16 = 10_000;
 
@@ -103,7 +102,7 @@ impl ObjectStore {
         &self,
         request: WriteRequest,
         part: PartTarget,
-        mut source: BodySource<impl ReadBody<Error = E>>,
+        mut source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<ObjectSummary, E> {
         let object = &request.object;

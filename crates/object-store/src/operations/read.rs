@@ -8,8 +8,8 @@ use groupstore_types::ObjectKey;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::GatewayError;
-use crate::objects::{ObjectStore, get_deadline};
+use crate::admission::scope::record_work;
+use crate::{GatewayError, ObjectStore, RequestClass, get_deadline};
 
 /// An ETag is unquoted or `*`. Times are Unix seconds.
 #[derive(Default, Clone, PartialEq, Serialize)]
@@ -65,6 +65,8 @@ impl ObjectStore {
         &self,
         query: ListQuery,
     ) -> Result<ListPage<T>, GatewayError> {
-        Ok(self.index().list_items(query, get_deadline()).await??)
+        let page = self.index().list_items(query, get_deadline()).await??;
+        record_work(&[RequestClass::Read]);
+        Ok(page)
     }
 }

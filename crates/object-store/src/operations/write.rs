@@ -7,18 +7,29 @@ use groupstore_index::protocol::Mutation;
 use groupstore_index::rows::{
     Attributes, BodyDigest, CannedAcl, ChecksumAlgorithm, ETag, ObjectValue, Tags,
 };
-use groupstore_types::ObjectKey;
+use groupstore_types::{ObjectKey, ReadBody, StreamReader};
 
-use super::checksum::Hasher;
 use super::{RequestScope, WriteRequest};
-use crate::GatewayError;
-use crate::objects::{ObjectStore, ReadBody, StoredBody, StreamReader};
+use crate::transfer::StoredBody;
+use crate::transfer::checksum::Hasher;
+use crate::{GatewayError, ObjectStore};
 
-pub struct BodySource<R> {
+pub struct BodySource<R, S = u64> {
     /// Must fail unless it yields exactly `size` bytes.
     pub reader: R,
-    pub size: u64,
+    /// `None` if the body does not declare it.
+    pub size: S,
     pub checksum_algorithm: Option<ChecksumAlgorithm>,
+}
+
+impl<R> BodySource<R, Option<u64>> {
+    pub fn new(
+        reader: R,
+        size: Option<u64>,
+        checksum_algorithm: Option<ChecksumAlgorithm>,
+    ) -> Self {
+        Self { reader, size, checksum_algorithm }
+    }
 }
 
 impl BodySource<()> {
@@ -55,12 +66,12 @@ impl ObjectStore {
     pub(super) async fn store_source<E: From<GatewayError>>(
         &self,
         object: &ObjectKey,
-        source: BodySource<impl ReadBody<Error = E>>,
+        source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
     ) -> Result<(StoredBody, BodyDigest), E> {
         let BodySource { reader, size, checksum_algorithm } = source;
         let mut reader = HashingReader { reader, hasher: checksum_algorithm.map(Hasher::new) };
-        let body = self.store_body(object, size, &mut reader).await?;
-        let etag = ETag { md5: body.md5, part_count: 0 };
+        let body = self.store_body(object, size.into(), &mut reader).await?;
+        let (size, etag) = (body.size, ETag { md5: body.md5, part_count: 0 });
         Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
     }
 
@@ -69,7 +80,7 @@ impl ObjectStore {
         &self,
         request: WriteRequest,
         attributes: Attributes,
-        source: BodySource<impl ReadBody<Error = E>>,
+        source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<BodyDigest, E> {
         let (body, digest) = self.store_source(&request.object, source).await?;

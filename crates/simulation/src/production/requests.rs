@@ -8,12 +8,11 @@ use futures::TryStreamExt;
 use groupstore_checker::history::{Outcome, State, Version};
 use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
 use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
-use groupstore_object_store::objects::{ObjectStore, get_deadline, share_timeout};
-use groupstore_object_store::operations::{
-    self, BodySource, CompletedPart, CompletionRequest, CopyOptions, CopySource, PartTarget,
-    ReadConditions,
+use groupstore_object_store::{
+    self as object_store, AdmissionRequest, BodySource, Catalog, CompletedPart, CompletionRequest,
+    CopyOptions, CopySource, DownloadRequest, GatewayError, ObjectStore, PartTarget,
+    ReadConditions, RequestClass, get_deadline, share_timeout,
 };
-use groupstore_object_store::{Catalog, GatewayError};
 use groupstore_types::{BucketId, ObjectKey, RequestId};
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
@@ -114,10 +113,21 @@ impl Gateway {
         Ok(ObjectKey { bucket_id, key: key.into() })
     }
 
+    async fn admit_request(&self, class: RequestClass, key: &str) -> Result<(), GatewayError> {
+        let request =
+            AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
+        self.objects.admit_request(request).await
+    }
+
     pub async fn write_object(self, write: WriteRequest) -> anyhow::Result<Outcome> {
+        let class = match write.change {
+            Change::Put(_) | Change::Copy { .. } => RequestClass::Upload,
+            Change::Delete | Change::CompleteUpload { .. } => RequestClass::Mutation,
+        };
+        self.admit_request(class, &write.key).await?;
         let object = self.resolve_key(&write.key, write.request_id.is_multiple_of(4)).await?;
         let mut request =
-            operations::WriteRequest::new(object, RequestId(write.request_id.to_le_bytes()));
+            object_store::WriteRequest::new(object, RequestId(write.request_id.to_le_bytes()));
         request.conditions.extend(write.condition.map(|change| {
             change
                 .compute_etag()
@@ -172,7 +182,7 @@ impl Gateway {
     pub async fn upload_parts(self, key: String, parts: Vec<Bytes>) -> anyhow::Result<Change> {
         let object = self.resolve_key(&key, true).await?;
         let start_request = || {
-            operations::WriteRequest::new(
+            object_store::WriteRequest::new(
                 object.clone(),
                 RequestId(self.objects.environment().generate_bytes()),
             )
@@ -182,8 +192,11 @@ impl Gateway {
         for (part_number, body) in (1..).zip(parts.clone()) {
             let target = PartTarget { upload_id, part_number };
             let source = BodySource::from_bytes(body);
-            share_timeout(self.objects.upload_part(start_request(), target, source, |_| Ok(())))
-                .await?;
+            share_timeout(async {
+                self.admit_request(RequestClass::Upload, &key).await?;
+                self.objects.upload_part(start_request(), target, source, |_| Ok(())).await
+            })
+            .await?;
         }
         Ok(Change::CompleteUpload { upload_id, parts })
     }
@@ -193,6 +206,7 @@ impl Gateway {
         key: String,
         reads_body: bool,
     ) -> anyhow::Result<(State, Option<Vec<u8>>)> {
+        self.admit_request(RequestClass::Read, &key).await?;
         let deadline = get_deadline();
         let find_object = async |uses_cache| {
             let object = self.resolve_key(&key, uses_cache).await?;
@@ -212,7 +226,7 @@ impl Gateway {
         let mut body = None;
         if reads_body {
             let segments =
-                self.objects.read_content(object, value.content, 0..size, deadline).await?;
+                self.objects.open_download(DownloadRequest::new(object, value, 0..size)).await?;
             body = Some(segments.try_collect::<Vec<_>>().await?.concat());
         }
         Ok((State::Present(create_version(etag, size)), body))

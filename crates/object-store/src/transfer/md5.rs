@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use groupstore_runtime::Environment;
 use groupstore_runtime::metrics::{Histogram, get_batch_histogram};
+use md5::{Digest, Md5};
 use md5_many::{Md5Many, Md5State};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -40,7 +41,9 @@ pub struct Md5Batcher {
 }
 
 impl Md5Batcher {
+    /// Panics if this CPU's MD5 kernels are wrong.
     pub fn new(environment: Environment) -> Self {
+        check_kernels();
         Self {
             environment,
             size_classes: Default::default(),
@@ -85,6 +88,24 @@ impl Md5Batcher {
             self.environment.system.spawn_blocking(Box::new(hash_batch));
         } else {
             hash_batch();
+        }
+    }
+}
+
+/// Compares every lane and the streaming hasher with an independent implementation.
+fn check_kernels() {
+    let bytes: Vec<u8> = (0..2000_u32).map(|index| (index * index / 7) as u8).collect();
+    for body_count in [1, 3, 8, 16, MAX_BATCH_SIZE] {
+        let bodies: Vec<_> = (0..body_count).map(|index| &bytes[index..500 + 37 * index]).collect();
+        let mut digests = [Md5Digest::default(); MAX_BATCH_SIZE];
+        Md5Many::new().hash_many(&bodies, &mut digests);
+        for (body, digest) in bodies.into_iter().zip(digests) {
+            let mut state = Md5State::new();
+            state.update(body);
+            assert!(
+                [digest, state.finalize()] == [Md5::digest(body).0; 2],
+                "the MD5 self-test failed for body_count={body_count}; the CPU or the build is faulty"
+            );
         }
     }
 }
@@ -177,7 +198,6 @@ async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
 
 #[cfg(test)]
 mod tests {
-    use md5::{Digest, Md5};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 

@@ -1,0 +1,285 @@
+//! The slots and the queues of one class of requests.
+//!
+//! Invariant: a waiter exists only while the main lane is full, and every waiter gets a slot or a
+//! refusal by its deadline.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use groupstore_runtime::metrics::{IntGauge, get_state_gauge};
+use groupstore_runtime::{System, observe_stage};
+use groupstore_types::ShardId;
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::AdmissionRequest;
+use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
+use super::policy::{Claim, History, Lane, Load};
+use crate::RefusalReason;
+use crate::thresholds::LATENCY_PER_EXTRA_SLOT;
+
+pub struct Gate {
+    state: Mutex<State>,
+    system: Arc<dyn System>,
+    limit_gauge: IntGauge,
+    target_latency_gauge: IntGauge,
+}
+
+struct State {
+    limit: AdaptiveLimit,
+    load: Load,
+    window: WindowLoad,
+    history: History,
+    /// While shedding, a slow upload whose body has arrived lets another one start, although the
+    /// lanes are full. That one's body arrives seconds later, when the cluster would otherwise be idle.
+    upload_credit: f64,
+    /// Running uploads, and requests that may bypass the backlog. They are served first.
+    priority_waiters: VecDeque<Waiter>,
+    /// New requests. Empty while shedding.
+    new_waiters: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    claim: Claim,
+    sender: oneshot::Sender<Slot>,
+}
+
+/// A slot, or a position in a queue.
+pub enum Entry {
+    Admitted(Slot),
+    Queued(oneshot::Receiver<Slot>),
+}
+
+/// Counts toward the limit until it is dropped.
+pub struct Slot {
+    gate: Arc<Gate>,
+    pub claim: Claim,
+    lane: Lane,
+    start: Instant,
+    /// How long the slot is kept during waits for the client. Nonzero if others compete for it, so
+    /// that heads whose bodies follow a moment later cannot all pass through one slot.
+    pub client_grace: Duration,
+    /// The waits for the client while the slot was held.
+    pub excluded_duration: Duration,
+    pub waits: Waits,
+    /// Whether the slot's lifetime measures the cluster. An early error or a failed shard does not.
+    pub is_sample: bool,
+}
+
+impl Gate {
+    pub fn new(
+        name: &str,
+        min_queue_delay: Duration,
+        shard_count: usize,
+        system: Arc<dyn System>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            state: Mutex::new(State {
+                limit: AdaptiveLimit::new(min_queue_delay),
+                load: Load::new(shard_count),
+                window: WindowLoad::default(),
+                history: History::new(),
+                upload_credit: 0.0,
+                priority_waiters: VecDeque::new(),
+                new_waiters: VecDeque::new(),
+            }),
+            system,
+            limit_gauge: get_state_gauge(&format!("{name}_limit")),
+            target_latency_gauge: get_state_gauge(&format!("{name}_target_latency_ms")),
+        })
+    }
+
+    /// Decides on a request whose head has just arrived.
+    pub fn enter_request(
+        self: &Arc<Self>,
+        request: &AdmissionRequest,
+        shard_id: Option<ShardId>,
+    ) -> Result<Entry, RefusalReason> {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let (limit, history) = (state.limit.get_limit(), &mut state.history);
+        history.advance_time(now);
+        history.arrival_count += 1;
+        let is_shedding = history.is_shedding();
+        let claim = Claim {
+            shard_id,
+            slot_count: 1,
+            is_retry: request.is_retry || history.was_refused(request.object_key),
+            key_usage: history.shares.get_usage(request.access_key),
+        };
+        let may_bypass =
+            state.load.has_priority(&claim) || state.load.has_bypass_slot(&claim, limit);
+        let is_full = state.load.main >= limit;
+        let has_credit = is_shedding && state.upload_credit >= 1.0;
+        let may_start =
+            (!is_full || has_credit) && (!claim.is_retry || state.load.has_retry_slot(limit));
+        if is_shedding && !may_start && !may_bypass {
+            state.history.record_refusal(request.object_key);
+            return Err(state.load.get_refusal_reason(&claim, limit));
+        }
+        state.history.shares.record_admission(request.access_key);
+        if has_credit {
+            state.upload_credit -= 1.0;
+            if is_full {
+                let claim = Claim { slot_count: 0, ..claim };
+                return Ok(Entry::Admitted(self.create_slot(
+                    &mut state,
+                    claim,
+                    Lane::Main,
+                    false,
+                    now,
+                )));
+            }
+        }
+        Ok(self.enter_claim(&mut state, claim, true, now))
+    }
+
+    /// Records that an upload has its first chunk and a slot. The
+    /// longer the queue, the smaller the credit, so the queue drains within about one upload's duration.
+    pub fn record_upload(&self, waits: Waits) {
+        let mut state = self.state.lock();
+        if waits.client > waits.slot.max(state.limit.get_target_latency()) {
+            let credit = state.upload_credit + 1.0 - waits.slot.div_duration_f64(waits.client);
+            state.upload_credit = credit.min(state.limit.get_limit() as f64);
+        }
+    }
+
+    /// Decides on a chunk of an admitted upload, which is never refused at once.
+    pub fn enter_chunk(self: &Arc<Self>, claim: Claim) -> Entry {
+        self.enter_claim(&mut self.state.lock(), claim, false, Instant::now())
+    }
+
+    fn enter_claim(
+        self: &Arc<Self>,
+        state: &mut State,
+        claim: Claim,
+        is_new: bool,
+        now: Instant,
+    ) -> Entry {
+        let (limit, is_contended) = (state.limit.get_limit(), state.history.is_shedding());
+        if state.load.main < limit {
+            return Entry::Admitted(self.create_slot(state, claim, Lane::Main, is_contended, now));
+        }
+        if state.load.has_bypass_slot(&claim, limit) {
+            return Entry::Admitted(self.create_slot(state, claim, Lane::Bypass, false, now));
+        }
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter { claim, sender };
+        match (state.load.has_priority(&claim), is_new) {
+            (true, _) => state.priority_waiters.push_front(waiter),
+            (false, false) => state.priority_waiters.push_back(waiter),
+            (false, true) => state.new_waiters.push_back(waiter),
+        }
+        Entry::Queued(receiver)
+    }
+
+    fn create_slot(
+        self: &Arc<Self>,
+        state: &mut State,
+        claim: Claim,
+        lane: Lane,
+        is_contended: bool,
+        now: Instant,
+    ) -> Slot {
+        state.load.add_claim(&claim, lane);
+        // A chunk of several slots may exceed the limit.
+        let load = state.load.main.min(state.limit.get_limit());
+        state.window.peak_load = state.window.peak_load.max(load);
+        Slot {
+            gate: self.clone(),
+            claim,
+            lane,
+            start: now,
+            client_grace: if is_contended {
+                state.limit.get_target_latency()
+            } else {
+                Duration::ZERO
+            },
+            excluded_duration: Duration::ZERO,
+            waits: Waits::default(),
+            is_sample: false,
+        }
+    }
+
+    /// A wait that reaches `deadline` starts shedding.
+    pub async fn wait_for_slot(
+        &self,
+        entry: Entry,
+        deadline: Instant,
+    ) -> Result<Slot, RefusalReason> {
+        let (receiver, start) = match entry {
+            Entry::Admitted(slot) => return Ok(slot),
+            Entry::Queued(receiver) => (receiver, Instant::now()),
+        };
+        let result = timeout_at(deadline, receiver).await;
+        observe_stage!("gateway_admission_wait", start);
+        if let Ok(Ok(mut slot)) = result {
+            slot.waits.slot = start.elapsed();
+            return Ok(slot);
+        }
+        let mut state = self.state.lock();
+        let mut refused_waiters = VecDeque::new();
+        if !state.history.is_shedding() && result.is_err() {
+            state.history.start_shedding(Instant::now());
+            refused_waiters = std::mem::take(&mut state.new_waiters);
+        }
+        state.history.record_refusal(None);
+        drop(state);
+        drop(refused_waiters);
+        Err(RefusalReason::ClusterBusy)
+    }
+
+    fn record_sample(&self, state: &mut State, sample: Sample, now: Instant) {
+        if !state.limit.record_sample(sample, now) {
+            return;
+        }
+        state.history.advance_time(now);
+        let is_shedding = state.history.is_shedding();
+        let is_saturated = is_shedding || state.window.is_saturated;
+        let load = WindowLoad { is_shedding, is_saturated, ..state.window };
+        state.limit.finish_window(load, now, self.system.get_unix_time_ms());
+        state.window = WindowLoad { peak_load: state.load.main, is_saturated: true, is_shedding };
+        self.limit_gauge.set(state.limit.get_limit() as i64);
+        self.target_latency_gauge.set(state.limit.get_target_latency().as_millis() as i64);
+    }
+
+    fn admit_waiters(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
+        let mut grants = SmallVec::<[_; 2]>::new();
+        while state.load.main < state.limit.get_limit() {
+            let waiter = state.priority_waiters.pop_front();
+            let Some(Waiter { claim, sender }) = waiter.or_else(|| state.new_waiters.pop_front())
+            else {
+                state.window.is_saturated = false;
+                break;
+            };
+            if !sender.is_closed() {
+                grants.push((sender, self.create_slot(&mut state, claim, Lane::Main, true, now)));
+            }
+        }
+        // A slot that nobody receives takes the lock when it is dropped.
+        drop(state);
+        for (sender, slot) in grants {
+            drop(sender.send(slot));
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let (now, mut state) = (Instant::now(), self.gate.state.lock());
+        state.load.remove_claim(&self.claim, self.lane);
+        if self.is_sample {
+            let sample = Sample {
+                start: self.start,
+                latency: (now - self.start).saturating_sub(self.excluded_duration),
+                size_allowance: LATENCY_PER_EXTRA_SLOT
+                    * (self.claim.slot_count as u32).saturating_sub(1),
+                waits: self.waits,
+            };
+            self.gate.record_sample(&mut state, sample, now);
+        }
+        self.gate.admit_waiters(state, now);
+    }
+}

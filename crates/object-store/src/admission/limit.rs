@@ -1,0 +1,212 @@
+//! Finds the concurrency that keeps the cluster busy and its queues short. Performs no I/O.
+//!
+//! The target is twice the unloaded latency. After each window, the limit moves toward
+//! `load * target / latency + 2 * sqrt(load)`. The first term is Little's law. The second makes
+//! gateways with slightly different targets share the cluster, instead of starving one another.
+//!
+//! The unloaded latency falls with any faster window. It rises only on evidence that the latency is
+//! not caused by load: a window with almost no load, or a probe. All saturated gateways probe at the
+//! same Unix time, by cutting their limits, because one gateway alone cannot drain a shared queue.
+//! A wrong clock makes the estimate less accurate, and affects nothing else.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::thresholds::{
+    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_WINDOW_DURATION,
+    MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS,
+};
+
+/// The weights of one sample and of one window in the estimate of the unloaded latency.
+const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
+const MAX_WINDOW_WEIGHT: f64 = 0.25;
+/// A probe raises the estimate only if it exceeds this fraction of the target, and only to this
+/// fraction of its result.
+const PROBE_CONFIDENCE_FACTOR: f64 = 0.8;
+/// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
+/// gains share from the others.
+const SLOT_WAIT_DIVISOR: u32 = 12;
+const MAX_GROWTH_FACTOR: f64 = 2.0;
+/// An unreached limit stays this far above the load, so that a spike passes without a delay.
+const HEADROOM_FACTOR: usize = 4;
+
+/// One completed request or chunk.
+pub struct Sample {
+    pub start: Instant,
+    /// Excludes waits for admission and for the client.
+    pub latency: Duration,
+    /// The part of `latency` that the length of a large chunk may explain.
+    pub size_allowance: Duration,
+    pub waits: Waits,
+}
+
+/// The time before the cluster's work started.
+#[derive(Default, Clone, Copy)]
+pub struct Waits {
+    pub client: Duration,
+    pub slot: Duration,
+}
+
+/// What the gate observed during a window.
+#[derive(Default, Clone, Copy)]
+pub struct WindowLoad {
+    pub peak_load: usize,
+    /// Whether the gate was shedding, or had a queue throughout.
+    pub is_saturated: bool,
+    pub is_shedding: bool,
+}
+
+#[derive(Clone, Copy)]
+enum ProbeState {
+    Idle,
+    Scheduled { start: Instant },
+    Running,
+}
+
+pub struct AdaptiveLimit {
+    limit: usize,
+    min_queue_delay: Duration,
+    /// `None` until the first window ends.
+    unloaded_latency: Option<Duration>,
+    was_unloaded: bool,
+    probe: ProbeState,
+    /// Work that started earlier met a queue from before a probe's start or end.
+    min_sample_start: Instant,
+    window_start: Instant,
+    window_duration: Duration,
+    latencies: Vec<Duration>,
+    total_waits: Waits,
+}
+
+impl AdaptiveLimit {
+    pub fn new(min_queue_delay: Duration) -> Self {
+        let now = Instant::now();
+        Self {
+            limit: INITIAL_LIMIT,
+            min_queue_delay,
+            unloaded_latency: None,
+            was_unloaded: false,
+            probe: ProbeState::Idle,
+            min_sample_start: now,
+            window_start: now,
+            window_duration: MIN_WINDOW_DURATION,
+            latencies: Vec::new(),
+            total_waits: Waits::default(),
+        }
+    }
+
+    pub fn get_limit(&self) -> usize {
+        match self.probe {
+            ProbeState::Running => self.limit / PROBE_LIMIT_DIVISOR,
+            ProbeState::Idle | ProbeState::Scheduled { .. } => self.limit,
+        }
+    }
+
+    pub fn get_target_latency(&self) -> Duration {
+        let unloaded_latency = self.unloaded_latency.unwrap_or_default();
+        MAX_TARGET_LATENCY.min(unloaded_latency + unloaded_latency.max(self.min_queue_delay))
+    }
+
+    /// Returns whether the window is complete, so that [`Self::finish_window`] must be called.
+    pub fn record_sample(&mut self, sample: Sample, now: Instant) -> bool {
+        if let ProbeState::Scheduled { start } = self.probe
+            && now >= start
+        {
+            // After an idle period, the other gateways are no longer probing.
+            let is_on_time = now < start + MAX_WINDOW_DURATION;
+            self.probe = if is_on_time { ProbeState::Running } else { ProbeState::Idle };
+            self.min_sample_start = now;
+            self.start_window(now);
+        }
+        if sample.start < self.min_sample_start {
+            return false;
+        }
+        let min_latency = sample.latency.min(self.unloaded_latency.unwrap_or(Duration::MAX));
+        self.latencies.push(sample.latency.saturating_sub(sample.size_allowance).max(min_latency));
+        self.total_waits.client += sample.waits.client;
+        self.total_waits.slot += sample.waits.slot;
+        let has_elapsed = |duration| now >= self.window_start + duration;
+        self.latencies.len() >= MIN_WINDOW_SAMPLE_COUNT
+            && match self.probe {
+                ProbeState::Running => {
+                    self.latencies.len() >= self.get_limit().max(MIN_LIMIT)
+                        || has_elapsed(3 * self.window_duration)
+                }
+                ProbeState::Idle | ProbeState::Scheduled { .. } => {
+                    has_elapsed(self.window_duration)
+                }
+            }
+    }
+
+    pub fn finish_window(&mut self, load: WindowLoad, now: Instant, unix_time_ms: u64) {
+        let sample_count = self.latencies.len();
+        let latency = *self.latencies.select_nth_unstable(sample_count / 2).1;
+        if let ProbeState::Running = self.probe {
+            self.finish_probe(latency, now);
+        } else {
+            self.update_unloaded_latency(latency, load);
+            self.update_limit(latency, load);
+            self.window_duration = latency.clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
+            let delay = Duration::from_millis(PROBE_PERIOD_MS - unix_time_ms % PROBE_PERIOD_MS);
+            let is_limiting = load.is_saturated
+                || latency > self.get_target_latency() && 2 * load.peak_load >= self.limit;
+            self.probe = match is_limiting {
+                true => ProbeState::Scheduled { start: now + delay },
+                false => ProbeState::Idle,
+            };
+        }
+        self.start_window(now);
+    }
+
+    fn start_window(&mut self, now: Instant) {
+        self.latencies.clear();
+        self.total_waits = Waits::default();
+        self.window_start = now;
+    }
+
+    /// Only a clear difference counts: a probe has few samples, and refusals take CPU time during it.
+    fn finish_probe(&mut self, latency: Duration, now: Instant) {
+        let estimate = self.unloaded_latency.unwrap_or(latency);
+        if latency < estimate.mul_f64(PROBE_CONFIDENCE_FACTOR) {
+            self.unloaded_latency = Some(latency);
+        } else if latency > self.get_target_latency().mul_f64(PROBE_CONFIDENCE_FACTOR) {
+            self.unloaded_latency = Some(estimate.max(latency.mul_f64(PROBE_CONFIDENCE_FACTOR)));
+        }
+        (self.probe, self.min_sample_start) = (ProbeState::Idle, now + latency);
+    }
+
+    fn update_unloaded_latency(&mut self, latency: Duration, load: WindowLoad) {
+        // A window's requests started during the previous one, so both must be unloaded.
+        let is_unloaded = load.peak_load < MIN_LIMIT && !load.is_saturated;
+        let is_unloaded = std::mem::replace(&mut self.was_unloaded, is_unloaded) && is_unloaded;
+        let estimate = self.unloaded_latency.get_or_insert(latency);
+        if is_unloaded || latency < *estimate {
+            let weight = MAX_WINDOW_WEIGHT.min(self.latencies.len() as f64 * SAMPLE_WEIGHT);
+            *estimate = estimate.mul_f64(1.0 - weight) + latency.mul_f64(weight);
+        }
+    }
+
+    fn update_limit(&mut self, latency: Duration, load: WindowLoad) {
+        let (limit, peak_load) = (self.limit as f64, load.peak_load as f64);
+        let [mean_client_wait, mean_slot_wait] = [self.total_waits.client, self.total_waits.slot]
+            .map(|total| total / self.latencies.len() as u32);
+        let target_latency = self.get_target_latency() + mean_slot_wait / SLOT_WAIT_DIVISOR;
+        let ratio = target_latency.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
+        let desired_limit = peak_load * ratio + 2.0 * peak_load.sqrt();
+        let new_limit = if ratio < 1.0 {
+            // One slightly slow window may be noise.
+            desired_limit + (limit - desired_limit) * ratio.min(0.5)
+        } else if load.is_shedding {
+            // The effect of admitting more shows only after their bodies have arrived.
+            let gain =
+                self.window_duration.div_duration_f64(self.window_duration + mean_client_wait);
+            limit + (desired_limit - limit).max(0.0) * gain / 2.0
+        } else if load.peak_load < self.limit {
+            limit.max((HEADROOM_FACTOR * load.peak_load) as f64)
+        } else {
+            desired_limit
+        };
+        self.limit = MIN_LIMIT.max(new_limit.round() as usize);
+    }
+}

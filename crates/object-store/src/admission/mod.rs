@@ -1,0 +1,98 @@
+//! Admission control: which requests start, which wait, and which are refused.
+//!
+//! Each class of requests has a `gate` with a number of slots. `limit` adapts that number to the
+//! cluster's latency, and `policy` chooses among the requests beyond it. A request holds a slot from
+//! its head to its response, except while it waits for its client (`scope`).
+
+mod gate;
+mod keys;
+mod limit;
+mod policy;
+pub(crate) mod scope;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gate::Gate;
+pub(crate) use gate::Slot;
+use groupstore_runtime::System;
+use groupstore_types::ShardId;
+use keys::KeyLimiter;
+pub use keys::{KeyLimit, KeyLimitSyntaxError};
+use scope::{Ticket, get_partial_deadline, set_ticket};
+
+use crate::RefusalReason;
+use crate::thresholds::{
+    ADMISSION_TIMEOUT, MIN_MUTATION_QUEUE_DELAY, MIN_READ_QUEUE_DELAY, MIN_UPLOAD_QUEUE_DELAY,
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RequestClass {
+    /// GET, HEAD, LIST and every other query.
+    Read,
+    /// A write that stores bytes: PUT, a part, a form or a copy.
+    Upload,
+    /// DELETE and every other write.
+    Mutation,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct AdmissionRequest<'a> {
+    pub class: RequestClass,
+    /// Authenticated, or empty for an anonymous request.
+    pub access_key: &'a str,
+    pub object_key: Option<&'a str>,
+    /// Whether the client says that it has sent this request before.
+    pub is_retry: bool,
+}
+
+pub(crate) struct Admission {
+    reads: Arc<Gate>,
+    uploads: Arc<Gate>,
+    mutations: Arc<Gate>,
+    key_limiters: BTreeMap<String, Arc<KeyLimiter>>,
+}
+
+impl Admission {
+    pub fn new(shard_count: usize, key_limits: &[KeyLimit], system: &Arc<dyn System>) -> Self {
+        let create_gate = |name, delay| Gate::new(name, delay, shard_count, system.clone());
+        let create_limiter =
+            |limit: &KeyLimit| (limit.access_key.clone(), Arc::new(KeyLimiter::new(limit)));
+        Self {
+            reads: create_gate("read", MIN_READ_QUEUE_DELAY),
+            uploads: create_gate("upload", MIN_UPLOAD_QUEUE_DELAY),
+            mutations: create_gate("mutation", MIN_MUTATION_QUEUE_DELAY),
+            key_limiters: key_limits.iter().map(create_limiter).collect(),
+        }
+    }
+
+    /// Gives the current request's scope a slot.
+    pub async fn admit_request(
+        &self,
+        request: AdmissionRequest<'_>,
+        shard_id: Option<ShardId>,
+    ) -> Result<(), RefusalReason> {
+        let key_limiter = self.key_limiters.get(request.access_key);
+        key_limiter.map_or(Ok(()), |limiter| limiter.admit_request())?;
+        let gate = match request.class {
+            RequestClass::Read => &self.reads,
+            RequestClass::Upload => &self.uploads,
+            RequestClass::Mutation => &self.mutations,
+        };
+        let entry = gate.enter_request(&request, shard_id)?;
+        let slot = gate.wait_for_slot(entry, get_partial_deadline(ADMISSION_TIMEOUT)).await?;
+        set_ticket(Ticket {
+            class: request.class,
+            gate: gate.clone(),
+            claim: slot.claim,
+            slot: Some(slot),
+            key_limiter: key_limiter.cloned(),
+            client_wait: Duration::ZERO,
+            has_chunk: false,
+        });
+        Ok(())
+    }
+}

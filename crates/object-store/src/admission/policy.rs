@@ -1,0 +1,189 @@
+//! Decides whether a request starts, waits or is refused. Performs no I/O.
+//!
+//! Beyond the limit, requests wait, which absorbs a burst, a failover or a fixed number of clients.
+//! Once one has waited too long, the gate sheds: it refuses new requests at once, retries first,
+//! until a period passes with almost no refusals.
+//!
+//! A second lane of the same size is for requests that did not cause the backlog: those of an access
+//! key that uses less than another, and those that avoid a shard which holds most slots.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use groupstore_types::ShardId;
+use tokio::time::Instant;
+
+use super::keys::KeyShares;
+use crate::RefusalReason;
+use crate::thresholds::{
+    ACCOUNTING_PERIOD, MAX_QUIET_KEY_USAGE, MAX_RECOVERED_REFUSAL_FRACTION, RETRY_SHARE,
+};
+
+/// Holds the refusals of about one retry delay.
+const REFUSED_KEY_CAPACITY: usize = 1 << 18;
+
+/// What a request or a chunk asks for.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub shard_id: Option<ShardId>,
+    pub slot_count: usize,
+    pub is_retry: bool,
+    /// See [`KeyShares::get_usage`].
+    pub key_usage: f32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Main,
+    Bypass,
+}
+
+/// The slots in use.
+pub struct Load {
+    pub main: usize,
+    bypass: usize,
+    /// These are parts of `main`.
+    retries: usize,
+    shards: Box<[usize]>,
+    /// The last shard that held more than half of `main`.
+    busiest_shard_id: ShardId,
+}
+
+impl Load {
+    pub fn new(shard_count: usize) -> Self {
+        let shards = vec![0; shard_count].into();
+        Self { main: 0, bypass: 0, retries: 0, shards, busiest_shard_id: ShardId(0) }
+    }
+
+    pub fn add_claim(&mut self, claim: &Claim, lane: Lane) {
+        self.update_counts(claim, lane, |count| *count += claim.slot_count);
+        if let Some(shard_id) = claim.shard_id.filter(|shard_id| self.has_majority(*shard_id)) {
+            self.busiest_shard_id = shard_id;
+        }
+    }
+
+    pub fn remove_claim(&mut self, claim: &Claim, lane: Lane) {
+        self.update_counts(claim, lane, |count| *count -= claim.slot_count);
+    }
+
+    fn update_counts(&mut self, claim: &Claim, lane: Lane, update: impl Fn(&mut usize)) {
+        if lane == Lane::Bypass {
+            return update(&mut self.bypass);
+        }
+        update(&mut self.main);
+        if claim.is_retry {
+            update(&mut self.retries);
+        }
+        if let Some(ShardId(index)) = claim.shard_id {
+            update(&mut self.shards[usize::from(index)]);
+        }
+    }
+
+    fn has_majority(&self, shard_id: ShardId) -> bool {
+        2 * self.shards[usize::from(shard_id.0)] > self.main
+    }
+
+    fn avoids_busy_shard(&self, claim: &Claim) -> bool {
+        claim.shard_id.is_some_and(|shard_id| shard_id != self.busiest_shard_id)
+            && self.has_majority(self.busiest_shard_id)
+    }
+
+    /// Whether the backlog is due to other access keys or to another shard.
+    pub fn has_priority(&self, claim: &Claim) -> bool {
+        claim.key_usage < MAX_QUIET_KEY_USAGE || self.avoids_busy_shard(claim)
+    }
+
+    /// The less its access key has used, the further a claim may fill the bypass lane.
+    pub fn has_bypass_slot(&self, claim: &Claim, limit: usize) -> bool {
+        let fraction = if self.avoids_busy_shard(claim) { 1.0 } else { 1.0 - claim.key_usage };
+        self.bypass < (limit as f32 * fraction) as usize
+    }
+
+    /// While shedding, a retry gets a slot only from its own share or if first attempts leave many.
+    pub fn has_retry_slot(&self, limit: usize) -> bool {
+        (self.retries as f64) < limit as f64 * RETRY_SHARE || self.main < limit / 2
+    }
+
+    pub fn get_refusal_reason(&self, claim: &Claim, limit: usize) -> RefusalReason {
+        if claim.is_retry && self.main < limit {
+            RefusalReason::RetryShare
+        } else if self.shards.len() > 2 && claim.shard_id.is_some_and(|id| self.has_majority(id)) {
+            RefusalReason::ShardBusy
+        } else {
+            RefusalReason::ClusterBusy
+        }
+    }
+}
+
+/// The recent admissions and refusals.
+pub struct History {
+    pub shares: KeyShares,
+    /// The fingerprints of refused object keys, by hash. Exists only while shedding.
+    refused_keys: Option<Box<[u32]>>,
+    period_start: Instant,
+    pub arrival_count: u64,
+    refusal_count: u64,
+}
+
+struct KeyFingerprint {
+    index: usize,
+    value: u32,
+}
+
+impl KeyFingerprint {
+    fn new(object_key: &str) -> Self {
+        let mut hasher = DefaultHasher::new();
+        object_key.hash(&mut hasher);
+        let hash = hasher.finish();
+        Self { index: hash as usize % REFUSED_KEY_CAPACITY, value: (hash >> 32) as u32 }
+    }
+}
+
+impl History {
+    pub fn new() -> Self {
+        Self {
+            shares: KeyShares::default(),
+            refused_keys: None,
+            period_start: Instant::now(),
+            arrival_count: 0,
+            refusal_count: 0,
+        }
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.refused_keys.is_some()
+    }
+
+    pub fn start_shedding(&mut self, now: Instant) {
+        self.refused_keys = Some(vec![0; REFUSED_KEY_CAPACITY].into());
+        (self.period_start, self.arrival_count, self.refusal_count) = (now, 0, 0);
+    }
+
+    pub fn advance_time(&mut self, now: Instant) {
+        let period_count = (now - self.period_start).div_duration_f64(ACCOUNTING_PERIOD) as u32;
+        if period_count == 0 {
+            return;
+        }
+        let max_refusal_count = self.arrival_count as f64 * MAX_RECOVERED_REFUSAL_FRACTION;
+        if period_count > 1 || self.refusal_count as f64 <= max_refusal_count {
+            self.refused_keys = None;
+        }
+        self.shares.decay_counts(period_count);
+        (self.period_start, self.arrival_count, self.refusal_count) = (now, 0, 0);
+    }
+
+    pub fn record_refusal(&mut self, object_key: Option<&str>) {
+        self.refusal_count += 1;
+        if let (Some(refused_keys), Some(object_key)) = (&mut self.refused_keys, object_key) {
+            let fingerprint = KeyFingerprint::new(object_key);
+            refused_keys[fingerprint.index] = fingerprint.value;
+        }
+    }
+
+    /// Recognizes the retries of clients that do not mark them.
+    pub fn was_refused(&self, object_key: Option<&str>) -> bool {
+        self.refused_keys.as_ref().zip(object_key).is_some_and(|(refused_keys, object_key)| {
+            let fingerprint = KeyFingerprint::new(object_key);
+            refused_keys[fingerprint.index] == fingerprint.value
+        })
+    }
+}

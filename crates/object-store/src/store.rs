@@ -1,0 +1,112 @@
+//! The clients, pools and gates that all requests of a gateway share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use groupstore_blob::BlobClient;
+use groupstore_controller::{ControllerClient, MapWatch};
+use groupstore_index::protocol::{Command, Receipt};
+use groupstore_index::{IndexClient, get_shard_group_id};
+use groupstore_maintenance::create_damage_handler;
+use groupstore_runtime::{Environment, observe_stage};
+use groupstore_types::{BucketId, ObjectKey, ShardId};
+use tokio::time::Instant;
+
+use crate::admission::Admission;
+use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher};
+use crate::{AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass};
+
+#[derive(Debug, Clone)]
+pub struct StoreOptions {
+    /// The memory for the bodies of all uploads and downloads, and for their fragments.
+    pub body_memory_bytes: usize,
+    /// Unused.
+    pub target_latency: Duration,
+    /// The length of the longest chunk.
+    pub chunk_length: u32,
+    pub key_limits: Vec<KeyLimit>,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            body_memory_bytes: 1 << 30,
+            target_latency: Duration::from_millis(70),
+            chunk_length: 4 << 20,
+            key_limits: Vec::new(),
+        }
+    }
+}
+
+pub struct ObjectStore {
+    environment: Environment,
+    index: IndexClient,
+    admission: Admission,
+    pub(crate) blobs: BlobClient,
+    pub(crate) md5_batcher: Md5Batcher,
+    pub(crate) memory: BodyMemory,
+    pub(crate) losses: LossMonitor,
+    pub(crate) chunk_length: u32,
+    pub buffer_memory: crate::objects::MemoryPool,
+}
+
+impl ObjectStore {
+    pub fn start(
+        controller: &ControllerClient,
+        maps: MapWatch,
+        options: StoreOptions,
+    ) -> Arc<Self> {
+        let (client, memory) =
+            (controller.rpc_client(), BodyMemory::new(options.body_memory_bytes));
+        let environment = client.environment().clone();
+        let index = controller.create_index_client(&maps.borrow());
+        let shard_count = index.list_shards().count();
+        Arc::new(Self {
+            blobs: BlobClient::start(client.clone(), maps.clone())
+                .with_chunk_cache(memory.lend_free_memory())
+                .with_damage_handler(create_damage_handler(client.clone(), maps)),
+            md5_batcher: Md5Batcher::new(environment.clone()),
+            admission: Admission::new(shard_count, &options.key_limits, &environment.system),
+            environment,
+            index,
+            memory,
+            losses: LossMonitor::default(),
+            chunk_length: options.chunk_length,
+            buffer_memory: crate::objects::MemoryPool::new(options.body_memory_bytes / 8),
+        })
+    }
+
+    pub fn environment(&self) -> &Environment {
+        &self.environment
+    }
+
+    pub fn index(&self) -> &IndexClient {
+        &self.index
+    }
+
+    /// Admits or refuses the current request. Call it once, after authentication and before reading
+    /// the body, inside [`crate::share_timeout`]. The request's slot is released with that scope.
+    pub async fn admit_request(&self, request: AdmissionRequest<'_>) -> Result<(), GatewayError> {
+        // The shard does not depend on the bucket.
+        let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
+        let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
+        let is_overloaded = |id| self.index.groups().is_overloaded(get_shard_group_id(id));
+        if request.class == RequestClass::Upload && shard_id.is_some_and(is_overloaded) {
+            return Err(RefusalReason::ShardBusy.into());
+        }
+        Ok(self.admission.admit_request(request, shard_id).await?)
+    }
+
+    /// Returns once `command` is committed on a durable quorum and applied.
+    pub async fn commit_command(
+        &self,
+        shard_id: ShardId,
+        command: &Command,
+        deadline: Instant,
+    ) -> Result<Receipt, GatewayError> {
+        let start = Instant::now();
+        let outcome = self.index.run_command(shard_id, command, deadline).await;
+        observe_stage!("gateway_index_commit", start);
+        Ok(outcome??)
+    }
+}

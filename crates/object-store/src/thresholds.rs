@@ -1,0 +1,78 @@
+//! Every threshold by which a gateway admits, delays or refuses a request.
+//!
+//! `journal/overload.md` and `journal/slow-clients.md` have the measurements behind them.
+
+use std::time::Duration;
+
+// Deadlines
+
+/// The time that the cluster has for one request. The rest of the promised 2 s is for the queues of
+/// sockets and threads, which the gateway cannot measure.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The part of it that a new request may wait for admission or for memory. A burst or a failover is
+/// shorter, so a longer wait means overload.
+pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+/// Replaces it for an upload whose bytes have arrived, because a refusal would waste them.
+pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A download cannot be refused after its head is sent, so it retries each read for this long.
+pub const DOWNLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+// The concurrency limit, in slots
+
+/// A request takes one slot, and a chunk takes one for each this many bytes.
+pub const BYTES_PER_SLOT: usize = 256 << 10;
+/// Each slot after its first may add this much to the latency of a chunk.
+pub const LATENCY_PER_EXTRA_SLOT: Duration = Duration::from_millis(15);
+pub const INITIAL_LIMIT: usize = 1024;
+/// The latency at this load or less counts as unloaded.
+pub const MIN_LIMIT: usize = 32;
+/// Queues may add the unloaded latency once more, and at least this much, because group commit needs
+/// a queue. Reads and deletions tolerate more, so uploads are shed first.
+pub const MIN_UPLOAD_QUEUE_DELAY: Duration = Duration::from_millis(25);
+pub const MIN_READ_QUEUE_DELAY: Duration = Duration::from_millis(75);
+pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
+pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
+/// The limit changes once per window. A window lasts one median latency, within these bounds.
+pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(50);
+pub const MAX_WINDOW_DURATION: Duration = Duration::from_millis(500);
+pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
+/// At each multiple of this Unix time, a saturated gateway measures the latency at a lower limit.
+pub const PROBE_PERIOD_MS: u64 = 4000;
+pub const PROBE_LIMIT_DIVISOR: usize = 4;
+
+// Shedding
+
+/// The period over which refusals and the shares of access keys are counted.
+pub const ACCOUNTING_PERIOD: Duration = Duration::from_millis(500);
+/// Shedding ends after a period with at most this fraction of refusals.
+pub const MAX_RECOVERED_REFUSAL_FRACTION: f64 = 0.01;
+/// The fraction of the limit that retries can always use.
+pub const RETRY_SHARE: f64 = 0.08;
+/// An access key with less than this fraction of the busiest key's admissions is never shed.
+pub const MAX_QUIET_KEY_USAGE: f32 = 0.25;
+/// An idle access key may use this much of its configured rate at once.
+pub const KEY_BURST_DURATION: Duration = Duration::from_secs(1);
+
+// Memory, in sixteenths. Each pool is a part of the memory for bodies.
+
+pub const UPLOAD_POOL_SIXTEENTHS: usize = 11;
+pub const DOWNLOAD_POOL_SIXTEENTHS: usize = 3;
+pub const DOCUMENT_POOL_SIXTEENTHS: usize = 2;
+/// The chunk cache borrows at most this much from the pools' free memory.
+pub const MAX_CACHE_SIXTEENTHS: usize = 4;
+/// While less of a pool is in use, a transfer takes whole chunks and reads ahead.
+pub const ABUNDANT_SIXTEENTHS: usize = 4;
+/// A chunk that has been arriving for this long is slow. Under pressure it frees its memory.
+pub const SLOW_CHUNK_DURATION: Duration = Duration::from_millis(200);
+/// While partial chunks fill more of the upload pool, the longest ones are stored as they are.
+pub const MAX_PARTIAL_CHUNK_SIXTEENTHS: usize = 8;
+/// A new transfer, and a running one, may fill a pool up to these levels. The rest is for the
+/// fragments of chunks, so that the bytes in the pool can always leave it.
+pub const NEW_TRANSFER_SIXTEENTHS: usize = 11;
+pub const RUNNING_TRANSFER_SIXTEENTHS: usize = 13;
+/// When memory is not abundant, a download reads the pool's free bytes divided by this at a time.
+pub const DOWNLOAD_WINDOW_DIVISOR: usize = 512;
+pub const MIN_DOWNLOAD_WINDOW_LENGTH: usize = 16 << 10;
+pub const MAX_DOWNLOAD_WINDOW_LENGTH: usize = 1 << 20;

@@ -1,0 +1,41 @@
+//! Bodies that are parsed as a whole, such as XML.
+
+use bytes::Bytes;
+use groupstore_types::ReadBody;
+
+use super::buffer::ReceiveBuffer;
+use super::memory::Stage;
+use crate::admission::scope::get_partial_deadline;
+use crate::thresholds::{CONTINUATION_TIMEOUT, NEW_TRANSFER_SIXTEENTHS};
+use crate::{GatewayError, ObjectStore};
+
+/// Documents beyond this length leave part of the pool to the shorter ones.
+const MAX_SHORT_DOCUMENT_LENGTH: usize = 64 << 10;
+
+impl ObjectStore {
+    /// Returns `None` if `body` exceeds `max_size`, or the size that the memory budget allows.
+    /// The result counts toward the budget until it is dropped.
+    pub async fn read_document<B: ReadBody<Error: From<GatewayError>>>(
+        &self,
+        body: &mut B,
+        max_size: usize,
+    ) -> Result<Option<Bytes>, B::Error> {
+        let pool = &self.memory.documents;
+        // Joining the blocks takes the same memory again.
+        let max_size = max_size.min(pool.get_sixteenths(NEW_TRANSFER_SIXTEENTHS) / 2);
+        let mut buffer = ReceiveBuffer::new(pool);
+        while buffer.get_length() <= max_size {
+            if buffer.get_spare_length() == 0 {
+                let is_short = buffer.get_length() < MAX_SHORT_DOCUMENT_LENGTH;
+                let stage = if is_short { Stage::Running } else { Stage::New };
+                let deadline = get_partial_deadline(CONTINUATION_TIMEOUT);
+                let reservation = pool.reserve_bytes(buffer.choose_block_length(), stage, deadline);
+                buffer.add_block(reservation.await.map_err(GatewayError::from)?);
+            }
+            if buffer.read_more(body).await? == 0 {
+                return Ok(Some(buffer.take_prefix(buffer.get_length())));
+            }
+        }
+        Ok(None)
+    }
+}

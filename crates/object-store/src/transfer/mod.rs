@@ -1,0 +1,22 @@
+//! Moves bodies between clients and storage nodes, within the memory budget.
+//!
+//! Invariant: a transfer that makes progress is never cut to free memory. Under pressure an upload
+//! stores shorter chunks, and a download reads shorter windows.
+
+mod buffer;
+pub(crate) mod checksum;
+mod document;
+mod download;
+mod loss;
+mod md5;
+mod memory;
+mod receive;
+mod upload;
+mod window;
+
+pub use download::{ByteStream, DownloadRequest};
+pub(crate) use loss::LossMonitor;
+pub(crate) use memory::BodyMemory;
+pub(crate) use upload::StoredBody;
+
+pub(crate) use self::md5::Md5Batcher;

@@ -1,0 +1,227 @@
+//! Cuts a request body into chunks, within the memory budget.
+//!
+//! A chunk normally ends at its maximum length or with the body. While partial chunks fill much of
+//! the pool, a slow upload ends its chunk early, and so frees its memory without being cut.
+//! Invariant: every chunk but the last is a whole number of units long.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use groupstore_index::rows::MAX_UNITS_PER_CHUNK;
+use groupstore_runtime::observe_stage;
+use groupstore_types::ReadBody;
+use tokio::time::{Instant, timeout};
+
+use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
+use super::memory::{MemoryPool, Stage};
+use crate::GatewayError;
+use crate::admission::scope::{charge_bytes, get_partial_deadline, restart_timeout};
+use crate::thresholds::{
+    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
+    NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
+};
+
+pub struct ReceivedChunk {
+    /// Only the last chunk can be empty.
+    pub data: Bytes,
+    pub is_last: bool,
+}
+
+pub struct ChunkReader<'a, B> {
+    body: &'a mut B,
+    pool: &'a Arc<MemoryPool>,
+    buffer: ReceiveBuffer<'a>,
+    /// `None` if the body does not declare its size.
+    size: Option<u64>,
+    pub unit_length: usize,
+    max_chunk_length: usize,
+    /// The total length of the chunks that were returned.
+    pub returned_size: u64,
+}
+
+impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
+    pub fn new(
+        body: &'a mut B,
+        size: Option<u64>,
+        pool: &'a Arc<MemoryPool>,
+        chunk_length: u32,
+    ) -> Self {
+        let unit_length = chunk_length.div_ceil(MAX_UNITS_PER_CHUNK) as usize;
+        Self {
+            body,
+            pool,
+            buffer: ReceiveBuffer::new(pool),
+            size,
+            unit_length,
+            max_chunk_length: chunk_length as usize / unit_length * unit_length,
+            returned_size: 0,
+        }
+    }
+
+    /// The last chunk is returned only after the end of the body, where its signature and checksums
+    /// are verified.
+    pub async fn read_chunk(&mut self) -> Result<ReceivedChunk, B::Error> {
+        if self.returned_size > 0 {
+            restart_timeout();
+        }
+        let start = Instant::now();
+        let unreturned_size = self.size.map_or(u64::MAX, |size| size - self.returned_size);
+        let full_length = unreturned_size.min(self.max_chunk_length as u64) as usize;
+        let (length, is_last) = loop {
+            let length = self.buffer.get_length();
+            if length as u64 == unreturned_size {
+                let excess_length = wait_for_body(self.body, &mut Vec::new(), 1).await?;
+                assert_eq!(excess_length, 0, "a body longer than size={:?} must fail", self.size);
+                break (length, true);
+            }
+            if length == full_length {
+                break (length, false);
+            }
+            if !self.is_memory_abundant() && start.elapsed() >= SLOW_CHUNK_DURATION {
+                if length >= self.compute_max_partial_length() {
+                    break (length - length % self.unit_length, false);
+                }
+                if self.buffer.get_spare_length() > self.buffer.choose_block_length() {
+                    self.buffer.shrink_to_fit();
+                }
+            }
+            // The timeout makes a stalled upload check the pool again.
+            if let Ok(result) = timeout(SLOW_CHUNK_DURATION, self.extend_buffer(full_length)).await
+                && result? == 0
+            {
+                assert_eq!(self.size, None, "a body shorter than its size must fail");
+                break (length, true);
+            }
+        };
+        observe_stage!("gateway_receive", start);
+        charge_bytes(length as u64);
+        self.returned_size += length as u64;
+        Ok(ReceivedChunk { data: self.buffer.take_prefix(length), is_last })
+    }
+
+    fn is_memory_abundant(&self) -> bool {
+        self.pool.partial_bytes.load(Relaxed) < self.pool.get_sixteenths(ABUNDANT_SIXTEENTHS)
+    }
+
+    /// Falls from a whole chunk to one unit as partial chunks approach the level at which new
+    /// uploads would wait. So only the longest are stored early, and no more of them than needed.
+    fn compute_max_partial_length(&self) -> usize {
+        let [start, end] = [MAX_PARTIAL_CHUNK_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS - 1]
+            .map(|count| self.pool.get_sixteenths(count));
+        let excess = self.pool.partial_bytes.load(Relaxed).clamp(start, end) - start;
+        let halving_count = MAX_UNITS_PER_CHUNK.ilog2() as usize * excess / (end - start);
+        self.unit_length.max(self.max_chunk_length >> halving_count)
+    }
+
+    /// Returns 0 at the end of the body. Cancellation loses nothing.
+    async fn extend_buffer(&mut self, full_length: usize) -> Result<usize, B::Error> {
+        if self.buffer.get_spare_length() == 0 {
+            self.add_block(full_length - self.buffer.get_length()).await?;
+        }
+        self.buffer.read_more(self.body).await
+    }
+
+    async fn add_block(&mut self, missing_length: usize) -> Result<(), GatewayError> {
+        let is_chunk_empty = self.buffer.get_length() == 0;
+        let (stage, max_wait) = match is_chunk_empty && self.returned_size == 0 {
+            true => (Stage::New, ADMISSION_TIMEOUT),
+            false => (Stage::Running, CONTINUATION_TIMEOUT),
+        };
+        // One block for the whole chunk saves a copy.
+        let is_length_likely = self.size.is_some() || self.returned_size > 0;
+        let takes_whole_chunk = is_chunk_empty
+            && is_length_likely
+            && missing_length > MIN_BLOCK_LENGTH
+            && self.is_memory_abundant();
+        let whole_chunk =
+            takes_whole_chunk.then(|| self.pool.try_reserve_bytes(missing_length, stage));
+        let reservation = match whole_chunk.flatten() {
+            Some(reservation) => reservation,
+            None => {
+                let length = missing_length.min(self.buffer.choose_block_length());
+                self.pool.reserve_bytes(length, stage, get_partial_deadline(max_wait)).await?
+            }
+        };
+        self.buffer.add_block(reservation);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Poll, ready};
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use tokio::time::{Interval, interval};
+
+    use super::*;
+    use crate::share_timeout;
+
+    const CHUNK_LENGTH: u32 = 4 << 20;
+
+    /// Sends up to `piece_length` bytes at each tick.
+    struct PacedBody<'a> {
+        unsent: &'a [u8],
+        piece_length: usize,
+        ticks: Interval,
+    }
+
+    impl ReadBody for PacedBody<'_> {
+        type Error = GatewayError;
+
+        fn poll_read(
+            &mut self,
+            context: &mut Context,
+            buffer: &mut Vec<u8>,
+            max_length: usize,
+        ) -> Poll<Result<usize, GatewayError>> {
+            ready!(self.ticks.poll_tick(context));
+            let length = max_length.min(self.piece_length).min(self.unsent.len());
+            buffer.extend_from_slice(self.unsent.split_off(..length).unwrap());
+            Poll::Ready(Ok(length))
+        }
+    }
+
+    /// Returns the number of chunks of each upload.
+    async fn receive_uploads(pool_capacity: usize) -> Vec<usize> {
+        let (pool, random) = (&MemoryPool::new(pool_capacity), &mut StdRng::seed_from_u64(0));
+        let mut bytes = vec![0; 4_000_000];
+        random.fill(&mut bytes[..]);
+        let uploads = (0..40).map(|index| {
+            let expected =
+                &bytes[..if index < 2 { 0 } else { random.random_range(1..bytes.len()) }];
+            let size = (index % 2 == 0).then_some(expected.len() as u64);
+            let ticks = interval(Duration::from_millis(random.random_range(10..900)));
+            let piece_length = random.random_range(5000..90_000);
+            share_timeout(async move {
+                let mut body = PacedBody { unsent: expected, piece_length, ticks };
+                let mut reader = ChunkReader::new(&mut body, size, pool, CHUNK_LENGTH);
+                let mut unreceived = expected;
+                for chunk_count in 1.. {
+                    let ReceivedChunk { data, is_last } = reader.read_chunk().await.unwrap();
+                    assert!(data == unreceived.split_off(..data.len()).unwrap());
+                    assert!(pool.get_used_bytes() <= pool_capacity);
+                    if is_last {
+                        assert!(unreceived.is_empty());
+                        return chunk_count;
+                    }
+                    assert!(!data.is_empty() && data.len().is_multiple_of(reader.unit_length));
+                }
+                unreachable!("the loop ends with the last chunk")
+            })
+        });
+        let chunk_counts = join_all(uploads).await;
+        assert_eq!((pool.get_used_bytes(), pool.partial_bytes.load(Relaxed)), (0, 0));
+        chunk_counts
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_uploads_are_split_only_under_pressure_and_keep_every_byte() {
+        assert!(receive_uploads(1 << 30).await.iter().all(|count| *count == 1));
+        assert!(receive_uploads(8 << 20).await.iter().any(|count| *count > 4));
+    }
+}
