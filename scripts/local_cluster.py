@@ -11,7 +11,7 @@ import tempfile
 import time
 import urllib.request
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -59,10 +59,30 @@ def pin_command(cpus: str | None, command: Sequence[str]) -> list[str]:
     return ["taskset", "--cpu-list", cpus, *command] if cpus else list(command)
 
 
+def create_certificate(directory: Path) -> tuple[Path, Path]:
+    """Returns the files of a self-signed ECDSA certificate for 127.0.0.1, and of its key."""
+    certificate_file, key_file = directory / "certificate.pem", directory / "key.pem"
+    command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=groupstore", "-newkey", "ec"]
+    command += ["-pkeyopt", "ec_paramgen_curve:P-256", "-addext", "subjectAltName=IP:127.0.0.1"]
+    command += ["-addext", "basicConstraints=CA:FALSE"]
+    command += ["-out", str(certificate_file), "-keyout", str(key_file)]
+    subprocess.run(command, capture_output=True, check=True)
+    return certificate_file, key_file
+
+
 class LocalCluster:
     """A context manager. `arguments` are passed to `groupstore cluster up`."""
 
-    def __init__(self, directory: Path, *arguments: str, cpus: str | None = None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        *arguments: str,
+        cpus: str | None = None,
+        binary: str = BINARY,
+        variables: Mapping[str, str] | None = None,
+    ) -> None:
+        self.binary = binary
+        self.variables = dict(variables or {})
         self.directory = directory
         self.manifest_file = directory / "cluster.json"
         self.arguments = arguments
@@ -70,11 +90,15 @@ class LocalCluster:
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
-            command = [BINARY, "cluster", "up", f"--data-dir={self.directory}"]
+            command = [self.binary, "cluster", "up", f"--data-dir={self.directory}"]
             command += [f"--base-port={reserve_base_port(stack)}", *self.arguments]
             self.manifest_file.unlink(missing_ok=True)
             self.launcher = stack.enter_context(
-                subprocess.Popen(pin_command(self.cpus, command), stdout=subprocess.DEVNULL)
+                subprocess.Popen(
+                    pin_command(self.cpus, command),
+                    env=os.environ | self.variables,
+                    stdout=subprocess.DEVNULL,
+                )
             )
             stack.callback(self.launcher.terminate)
             wait_until(lambda: self.manifest_file.exists() or self.launcher.poll() is not None)
@@ -95,13 +119,20 @@ class LocalCluster:
 
     def restart_node(self, node: Node) -> None:
         with Path(node["log_file"]).open("a") as log:
-            process = subprocess.Popen(pin_command(self.cpus, node["command"]), stderr=log)
+            process = subprocess.Popen(
+                pin_command(self.cpus, node["command"]), env=os.environ | self.variables, stderr=log
+            )
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
         node["pid"] = process.pid
 
     def run_admin(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        command = [BINARY, "admin", *arguments, f"--secret-file={self.manifest['secret_file']}"]
+        command = [
+            self.binary,
+            "admin",
+            *arguments,
+            f"--secret-file={self.manifest['secret_file']}",
+        ]
         return subprocess.run(command, capture_output=True, text=True, check=False)
 
     def run_bench(self, *arguments: str, cpus: str | None = None) -> dict[str, Any]:

@@ -98,6 +98,7 @@ def measure_run(
     with tempfile.TemporaryFile() as output:
         with subprocess.Popen(
             pin_command(setup.client_cpus, command),
+            env=os.environ | system.client_variables,
             stdout=output,
             stderr=subprocess.PIPE,
             text=True,
@@ -131,7 +132,10 @@ def measure_run(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     for field in dataclasses.fields(Setup):
-        parser.add_argument(f"--{field.name.replace('_', '-')}", default=field.default)
+        action = "store_true" if field.default is False else "store"
+        parser.add_argument(
+            f"--{field.name.replace('_', '-')}", action=action, default=field.default
+        )
     parser.add_argument("--warm-gibibytes", type=int, default=16, help="at least the bytes written")
     parser.add_argument("--fault", choices=FAULTS, help="injected in the second measured second")
     namespace, bench_arguments = parser.parse_known_args()

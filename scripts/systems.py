@@ -7,10 +7,10 @@ import shlex
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
-from local_cluster import REPOSITORY, LocalCluster
+from local_cluster import BINARY, REPOSITORY, LocalCluster, create_certificate
 
 SCRIPTS = REPOSITORY / "scripts"
 PEERS = ("minio", "seaweedfs", "garage")
@@ -28,6 +28,9 @@ class Setup:
     client_cpus: str = "16-31"
     sync_latency_ms: str = "2..10"
     cluster_arguments: str = ""
+    server_binary: str = BINARY
+    # HTTPS, and internal TLS as between machines. The peers ignore it.
+    uses_tls: bool = False
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,15 @@ class RunningSystem:
     manifest_file: Path
     pids_by_role: dict[str, list[int]]
     cluster: LocalCluster | None
+    storage_directories: list[Path]
+    # The environment variables that a client needs.
+    client_variables: dict[str, str] = field(default_factory=dict)
+
+
+def list_cpus(cpu_list: str) -> list[int]:
+    """Expands a list such as `0-3,8`."""
+    ranges = [[int(bound) for bound in part.split("-")] for part in cpu_list.split(",")]
+    return [number for bounds in ranges for number in range(bounds[0], bounds[-1] + 1)]
 
 
 def build_syncdelay(directory: Path) -> Path:
@@ -51,14 +63,32 @@ def start_groupstore(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
     else:
         wrapper = f"{build_syncdelay(directory)} --min-ms 2 --max-ms 10 --serial --"
         arguments += [f"--storage-wrapper={wrapper}", f"--index-wrapper={wrapper}"]
-    with LocalCluster(directory / "data", *arguments, cpus=setup.server_cpus) as cluster:
+    variables, client_variables = {}, {}
+    if setup.uses_tls:
+        certificate_file, key_file = map(str, create_certificate(directory))
+        client_variables["SSL_CERT_FILE"] = certificate_file
+        variables = {
+            "GROUPSTORE_TLS_CERTIFICATE_FILE": certificate_file,
+            "GROUPSTORE_TLS_KEY_FILE": key_file,
+            "GROUPSTORE_INTERNAL_TLS": "always",
+        }
+    with LocalCluster(
+        directory / "data",
+        *arguments,
+        cpus=setup.server_cpus,
+        binary=setup.server_binary,
+        variables=variables,
+    ) as cluster:
         pids_by_role: dict[str, list[int]] = {}
         for node in cluster.list_nodes():
             children = Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text()
             pids_by_role.setdefault(node["role"], []).extend(
                 [node["pid"], *map(int, children.split())]
             )
-        yield RunningSystem(cluster.manifest_file, pids_by_role, cluster)
+        directories = [Path(node["data_directory"]) for node in cluster.list_nodes("storage")]
+        yield RunningSystem(
+            cluster.manifest_file, pids_by_role, cluster, directories, client_variables
+        )
 
 
 @contextlib.contextmanager
@@ -87,7 +117,9 @@ def start_peer(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
         manifest_file = directory / "cluster.json"
         manifest_file.write_text(json.dumps(manifest))
         pids = [int(pid) for pid in values["SERVER_PIDS"].split(",")]
-        yield RunningSystem(manifest_file, {"server": pids}, None)
+        yield RunningSystem(
+            manifest_file, {"server": pids}, None, list(data_directory.glob("node*"))
+        )
     finally:
         subprocess.run([script, "stop", data_directory], check=True)
 

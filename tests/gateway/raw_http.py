@@ -1,7 +1,6 @@
 """Requests over plain sockets, for tests of what an SDK hides."""
 
 import socket
-import subprocess
 from http.client import HTTPResponse
 from urllib.parse import urlsplit
 
@@ -28,13 +27,3 @@ def receive_response(connection):
     response = HTTPResponse(connection)
     response.begin()
     return response
-
-
-def create_certificate(directory):
-    """Returns the certificate's file, and the flags with which a gateway serves it."""
-    certificate_file, key_file = directory / "certificate.pem", directory / "key.pem"
-    command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=test", "-newkey", "ec"]
-    command += ["-pkeyopt", "ec_paramgen_curve:P-256", "-addext", "subjectAltName=IP:127.0.0.1"]
-    command += ["-addext", "basicConstraints=CA:FALSE"]
-    subprocess.run([*command, "-out", certificate_file, "-keyout", key_file], check=True)
-    return certificate_file, f"--tls-certificate-file {certificate_file} --tls-key-file {key_file}"

@@ -5,9 +5,9 @@ import ssl
 import time
 
 import pytest
-from raw_http import create_certificate, format_head, open_connection, receive_response
+from raw_http import format_head, open_connection, receive_response
 
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, create_certificate
 from s3_clients import create_client, read_object
 
 VERSIONS = [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3]
@@ -17,7 +17,8 @@ PHOTO = random.Random(0).randbytes(700_000)
 @pytest.fixture(scope="module")
 def https_cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
-    certificate_file, flags = create_certificate(directory)
+    certificate_file, key_file = create_certificate(directory)
+    flags = f"--tls-certificate-file {certificate_file} --tls-key-file {key_file}"
     with (
         pytest.MonkeyPatch.context() as patch,
         LocalCluster(directory / "data", "--shards=4", f"--gateway-args={flags}") as cluster,

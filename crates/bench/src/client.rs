@@ -1,6 +1,7 @@
 //! A minimal S3 client: one HTTP/1.1 connection, no retries.
 
 use std::convert::Infallible;
+use std::num::NonZeroU64;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -15,25 +16,38 @@ use hyper::body::Frame;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use serde::Deserialize;
-use tokio::net::TcpStream;
+use tokio::io::BufReader;
+use tokio::net::{TcpSocket, lookup_host};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use crate::signer::Signer;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// For the response's head, and then for each part of its body. It excludes a paced upload's time.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// `rustls` alone would read 4 KiB per system call.
+const TLS_READ_BUFFER_LENGTH: usize = 64 << 10;
+/// The unit of a paced transfer, and the size of a paced reader's buffers.
+const PACED_LENGTH: usize = 16 << 10;
 pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 
 /// Trusts the system's certificates, or those in `SSL_CERT_FILE`.
-static TLS_CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
+static TLS_CONFIGURATION: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions");
-    Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into()
+    Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
+});
+static FULL_HANDSHAKE_CONFIGURATION: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+    let mut configuration = ClientConfig::clone(&TLS_CONFIGURATION);
+    configuration.resumption = Resumption::disabled();
+    Arc::new(configuration)
 });
 
 type RequestBody = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
@@ -72,7 +86,37 @@ impl Response {
     }
 }
 
+#[derive(Default, Clone, Copy)]
+pub struct ConnectionSettings {
+    /// In bytes per second.
+    pub upload_rate: Option<NonZeroU64>,
+    pub download_rate: Option<NonZeroU64>,
+    /// Whether the socket is closed after each request.
+    pub is_single_use: bool,
+    pub needs_full_handshake: bool,
+}
+
+pub(crate) fn compute_transfer_duration(byte_count: usize, rate: Option<NonZeroU64>) -> Duration {
+    Duration::from_secs_f64(rate.map_or(0.0, |rate| byte_count as f64 / rate.get() as f64))
+}
+
+/// Yields each part of `segments` when a transfer at `rate` would have sent its last byte.
+fn pace_segments(segments: Vec<Bytes>, rate: NonZeroU64) -> impl futures::Stream<Item = Bytes> {
+    let part_length = PACED_LENGTH.min(rate.get() as usize);
+    let parts = segments.into_iter().flat_map(move |segment| {
+        let starts = (0..segment.len()).step_by(part_length);
+        starts.map(move |start| segment.slice(start..segment.len().min(start + part_length)))
+    });
+    let mut due_time = None;
+    futures::stream::iter(parts).then(move |part| {
+        let time = due_time.get_or_insert_with(Instant::now);
+        *time += compute_transfer_duration(part.len(), Some(rate));
+        sleep_until(*time).map(|()| part)
+    })
+}
+
 pub struct Connection {
+    settings: ConnectionSettings,
     target: Arc<Target>,
     authority: http::uri::Authority,
     is_https: bool,
@@ -97,7 +141,12 @@ impl Connection {
             _ => anyhow::bail!(describe_error()),
         };
         let authority = uri.into_parts().authority.with_context(describe_error)?;
-        Ok(Self { target, authority, is_https, signer: Signer::default(), sender: None })
+        let (settings, signer) = Default::default();
+        Ok(Self { settings, target, authority, is_https, signer, sender: None })
+    }
+
+    pub fn with_settings(self, settings: ConnectionSettings) -> Self {
+        Self { settings, ..self }
     }
 
     pub async fn connect(&mut self) -> anyhow::Result<&mut SendRequest<RequestBody>> {
@@ -106,25 +155,52 @@ impl Connection {
         {
             return Ok(self.sender.insert(sender));
         }
-        let address = format!(
-            "{}:{}",
-            self.authority.host(),
-            self.authority.port_u16().unwrap_or(if self.is_https { 443 } else { 80 })
-        );
-        let stream = TcpStream::connect(&address)
-            .await
-            .with_context(|| format!("cannot connect to {address}"))?;
-        stream.set_nodelay(true)?;
-        let stream: Box<dyn Stream> = if self.is_https {
-            Box::new(
-                TLS_CONNECTOR.connect(self.authority.host().to_owned().try_into()?, stream).await?,
-            )
-        } else {
-            Box::new(stream)
-        };
-        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        let port = self.authority.port_u16().unwrap_or(if self.is_https { 443 } else { 80 });
+        let address = format!("{}:{port}", self.authority.host());
+        let stream = Box::pin(self.open_stream(&address)).await;
+        let stream = stream.with_context(|| format!("cannot connect to {address}"))?;
+        let mut builder = http1::Builder::new();
+        if self.settings.download_rate.is_some() {
+            builder.max_buf_size(PACED_LENGTH);
+        }
+        let (sender, connection) = builder.handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);
         Ok(self.sender.insert(sender))
+    }
+
+    /// Takes `&mut self` so that the future is `Send` although `sender` is not `Sync`.
+    async fn open_stream(&mut self, address: &str) -> anyhow::Result<Box<dyn Stream>> {
+        let ConnectionSettings { upload_rate, download_rate, .. } = self.settings;
+        let mut result = Err(std::io::ErrorKind::AddrNotAvailable.into());
+        for address in lookup_host(address).await? {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            if download_rate.is_some() {
+                socket.set_recv_buffer_size(4 * PACED_LENGTH as u32)?;
+            }
+            result = socket.connect(address).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        let stream = result?;
+        stream.set_nodelay(true)?;
+        if !self.is_https {
+            return Ok(Box::new(stream));
+        }
+        let is_short_lived_or_paced =
+            self.settings.is_single_use || upload_rate.or(download_rate).is_some();
+        let buffer_length =
+            if is_short_lived_or_paced { PACED_LENGTH } else { TLS_READ_BUFFER_LENGTH };
+        let configuration = match self.settings.needs_full_handshake {
+            true => &FULL_HANDSHAKE_CONFIGURATION,
+            false => &TLS_CONFIGURATION,
+        };
+        let name = self.authority.host().to_owned().try_into()?;
+        let stream = BufReader::with_capacity(buffer_length, stream);
+        let mut stream =
+            TlsConnector::from(Arc::clone(configuration)).connect(name, stream).await?;
+        stream.get_mut().1.set_buffer_limit(Some(4 * TLS_READ_BUFFER_LENGTH));
+        Ok(Box::new(stream))
     }
 
     /// Signs and sends a request whose body is the concatenation of `segments`.
@@ -134,9 +210,12 @@ impl Connection {
         segments: &[Bytes],
         payload_hash: &str,
     ) -> anyhow::Result<Response> {
-        let frames: Vec<_> =
-            segments.iter().map(|segment| Ok(Frame::data(segment.clone()))).collect();
-        let frames = futures::stream::iter(frames);
+        let ConnectionSettings { upload_rate, download_rate, is_single_use, .. } = self.settings;
+        let parts = match upload_rate {
+            Some(rate) => pace_segments(segments.to_vec(), rate).left_stream(),
+            None => futures::stream::iter(Vec::from(segments)).right_stream(),
+        };
+        let frames = parts.map(|part| Ok(Frame::data(part)));
         let mut request = head.header(header::HOST, self.authority.as_str()).body(())?;
         let expects_continue = request.headers().contains_key(header::EXPECT);
         let frames = if expects_continue {
@@ -149,20 +228,28 @@ impl Connection {
         };
         let mut request = request.map(|()| StreamBody::new(frames));
         self.signer.sign_request(&self.target, &mut request, payload_hash)?;
-        request
-            .headers_mut()
-            .insert(header::CONTENT_LENGTH, segments.iter().map(Bytes::len).sum::<usize>().into());
+        let length = segments.iter().map(Bytes::len).sum::<usize>();
+        request.headers_mut().insert(header::CONTENT_LENGTH, length.into());
         let exchange = async {
-            let (head, body) = self.connect().await?.send_request(request).await?.into_parts();
-            let body = body.into_data_stream().try_collect().await?;
-            Ok(Response { status: head.status, headers: head.headers, body })
+            let send = async { anyhow::Ok(self.connect().await?.send_request(request).await?) };
+            let head_timeout = RESPONSE_TIMEOUT + compute_transfer_duration(length, upload_rate);
+            let (head, body) = timeout(head_timeout, send).await??.into_parts();
+            let (mut parts, mut body, mut due_time) =
+                (body.into_data_stream(), Vec::new(), Instant::now());
+            while let Some(part) = timeout(RESPONSE_TIMEOUT, parts.try_next()).await?? {
+                if download_rate.is_some() && head.status.is_success() {
+                    due_time += compute_transfer_duration(part.len(), download_rate);
+                    sleep_until(due_time).await;
+                }
+                body.push(part);
+            }
+            anyhow::Ok(Response { status: head.status, headers: head.headers, body })
         };
-        let result = tokio::time::timeout(REQUEST_TIMEOUT, exchange)
-            .await
-            .unwrap_or_else(|error| Err(anyhow::Error::from(error)));
+        let result = exchange.await;
         // A connection cannot be reused while a request's body is unsent.
-        if !result.as_ref().is_ok_and(|response| response.status.is_success() || !expects_continue)
-        {
+        let may_be_unsent = expects_continue || upload_rate.is_some();
+        let is_reusable = |response: &Response| response.status.is_success() || !may_be_unsent;
+        if is_single_use || !result.as_ref().is_ok_and(is_reusable) {
             self.sender = None;
         }
         result

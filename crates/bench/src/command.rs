@@ -48,8 +48,10 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
         .build()?
         .block_on(connection.ensure_bucket(&options.target.bucket))?;
 
-    if options.operation != Operation::Put {
-        workload.preload_objects()?;
+    if options.operation != Operation::Put || options.preload && options.delete.is_none() {
+        workload.preload_objects(options.key_count.get(), KeyGenerator::format_key)?;
+    } else if options.preload {
+        workload.preload_objects(options.live_objects as u64, |keys, _| keys.generate_key())?;
     }
     let reports = match options.rate.map(|rate| f64::from(rate.get())) {
         Some(rate) if options.find_goodput => {
@@ -63,7 +65,7 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
             vec![report]
         }
     };
-    for (operation, summary) in reports.iter().flat_map(|report| &report.operations) {
+    for (operation, summary) in reports.iter().flat_map(|report| &report.total.operations) {
         anyhow::ensure!(
             summary.wrong_answer_count == 0,
             "{} {operation:?} answers were wrong",

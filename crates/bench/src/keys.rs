@@ -72,26 +72,43 @@ pub enum DeleteOrder {
     Uniform,
 }
 
-/// The keys that were written and not yet deleted.
+pub struct LiveObject {
+    pub path: String,
+    pub size: usize,
+}
+
+/// The objects that were written and not yet deleted.
 pub struct LiveObjects {
     order: DeleteOrder,
     max_count: usize,
-    keys: Mutex<VecDeque<String>>,
+    objects: Mutex<VecDeque<LiveObject>>,
+    total_size: AtomicU64,
 }
 
 impl LiveObjects {
     pub fn new(order: DeleteOrder, max_count: usize) -> Self {
-        Self { order, max_count, keys: Mutex::default() }
+        Self { order, max_count, objects: Mutex::default(), total_size: 0.into() }
     }
 
-    /// Adds `new_key`, and returns the key to delete once there are more than `max_count`.
-    pub fn replace_key(&self, new_key: String) -> Option<String> {
-        let mut keys = self.keys.lock();
-        keys.push_back(new_key);
-        match self.order {
-            _ if keys.len() <= self.max_count => None,
-            DeleteOrder::Oldest => keys.pop_front(),
-            DeleteOrder::Uniform => keys.swap_remove_back(rand::random_range(0..=self.max_count)),
-        }
+    pub fn sum_sizes(&self) -> u64 {
+        self.total_size.load(Ordering::Relaxed)
+    }
+
+    pub fn add_object(&self, object: LiveObject) {
+        self.total_size.fetch_add(object.size as u64, Ordering::Relaxed);
+        self.objects.lock().push_back(object);
+    }
+
+    /// Adds `new_object`, and returns the one to delete once there are more than `max_count`.
+    pub fn replace_object(&self, new_object: LiveObject) -> Option<LiveObject> {
+        self.add_object(new_object);
+        let mut objects = self.objects.lock();
+        let object = match (self.order, objects.len()) {
+            (_, count) if count <= self.max_count => None,
+            (DeleteOrder::Oldest, _) => objects.pop_front(),
+            (DeleteOrder::Uniform, count) => objects.swap_remove_back(rand::random_range(0..count)),
+        }?;
+        self.total_size.fetch_sub(object.size as u64, Ordering::Relaxed);
+        Some(object)
     }
 }

@@ -3,13 +3,15 @@
 pub mod bodies;
 pub mod client;
 mod command;
+mod cycle;
 pub mod keys;
 mod load;
 mod options;
+mod pool;
 mod recorder;
 mod report;
+mod requests;
 mod signer;
-mod worker;
 
 pub use command::run_benchmark;
 pub use options::{BenchOptions, TargetOptions};

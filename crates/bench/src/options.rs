@@ -1,12 +1,14 @@
 //! Command-line options.
 
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
+use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
 
-use crate::client::Target;
+use crate::client::{ConnectionSettings, Target};
 use crate::keys::{DeleteOrder, KeyDistribution};
 use crate::recorder::Operation;
 
@@ -59,9 +61,15 @@ pub struct BenchOptions {
     /// Load before the measurement starts
     #[arg(long, default_value_t = 2)]
     pub warmup_seconds: u32,
-    /// The rate during the middle third of the run
+    /// Report each period of this length; --find-goodput needs all to meet the latency limit
+    #[arg(long, default_value = "30")]
+    pub window_seconds: NonZeroU32,
+    /// The rate during the middle of the run
     #[arg(long, requires = "rate", conflicts_with = "find_goodput")]
     pub spike_rate: Option<NonZeroU32>,
+    /// The length of the spike [default: a third of the run]
+    #[arg(long, requires = "spike_rate")]
+    pub spike_seconds: Option<NonZeroU32>,
     /// Search, starting at --rate, for the highest rate whose p99 is within --latency-limit-ms
     #[arg(long, requires = "rate")]
     pub find_goodput: bool,
@@ -90,7 +98,10 @@ pub struct BenchOptions {
     /// Read each object back through the next endpoint, and compare its bytes
     #[arg(long)]
     pub read_back: bool,
-    /// Read back through these endpoints instead
+    /// Wait for a uniformly random time of up to this long before each read-back
+    #[arg(long, default_value_t = 0, requires = "read_back")]
+    pub read_back_delay_ms: u64,
+    /// Read back and delete through these endpoints instead
     #[arg(long, value_name = "URL", value_delimiter = ',', requires = "read_back")]
     pub read_back_endpoints: Vec<String>,
     /// Delete one object after each PUT, once --live-objects exist
@@ -98,11 +109,30 @@ pub struct BenchOptions {
     pub delete: Option<DeleteOrder>,
     #[arg(long, default_value_t = 100_000)]
     pub live_objects: usize,
+    /// Before the run, write --live-objects with --delete, and otherwise --key-count objects
+    #[arg(long)]
+    pub preload: bool,
     /// How often a refused or failed request is retried, with exponential backoff, and not before
     /// the server's x-amz-retry-after
     #[arg(long, default_value_t = 0)]
     pub retries: u32,
-    /// A request that has waited this long for a free connection fails without being sent
+    /// Omit the header amz-sdk-request, by which SDKs number their attempts
+    #[arg(long)]
+    pub unmarked_retries: bool,
+    /// Send each body at this many bytes per second; latencies exclude the time that this takes
+    #[arg(long, value_name = "SIZE", value_parser = parse_byte_rate)]
+    pub upload_rate: Option<NonZeroU64>,
+    /// Read each body at this many bytes per second; latencies exclude the time that this takes
+    #[arg(long, value_name = "SIZE", value_parser = parse_byte_rate)]
+    pub download_rate: Option<NonZeroU64>,
+    /// Open a new connection for each request except read-backs and DELETEs
+    #[arg(long)]
+    pub connection_per_request: bool,
+    /// Run a full TLS handshake for each connection, instead of resuming a session
+    #[arg(long)]
+    pub full_handshakes: bool,
+    /// A request that has waited this long for a free connection fails without being sent, unless
+    /// it is a read-back or a DELETE
     /// [default: it waits]
     #[arg(long)]
     pub max_send_delay_ms: Option<u64>,
@@ -114,4 +144,37 @@ pub struct BenchOptions {
     pub json: bool,
     #[command(flatten)]
     pub target: TargetOptions,
+}
+
+fn parse_byte_rate(text: &str) -> Result<NonZeroU64, String> {
+    NonZeroU64::new(text.parse::<ByteSize>()?.0).ok_or_else(|| "the rate must not be 0".into())
+}
+
+impl BenchOptions {
+    pub(crate) fn get_spike_seconds(&self) -> Range<usize> {
+        let second_count = self.duration_seconds.get();
+        let length =
+            self.spike_seconds.map_or(second_count.div_ceil(3), u32::from).min(second_count);
+        let start = (second_count - length) / 2;
+        start as usize..(start + length) as usize
+    }
+
+    pub(crate) fn get_connection_settings(&self) -> ConnectionSettings {
+        ConnectionSettings {
+            upload_rate: self.upload_rate,
+            download_rate: self.download_rate,
+            is_single_use: self.connection_per_request,
+            needs_full_handshake: self.full_handshakes,
+        }
+    }
+
+    /// Returns how long a client takes to send or read a body of `byte_count` at its own pace.
+    pub(crate) fn compute_paced_duration(
+        &self,
+        operation: Operation,
+        byte_count: usize,
+    ) -> Duration {
+        let rate = if operation == Operation::Put { self.upload_rate } else { self.download_rate };
+        crate::client::compute_transfer_duration(byte_count, rate)
+    }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -35,6 +36,25 @@ impl Failure {
     }
 }
 
+/// The measured part of a run, which follows the warm-up.
+#[derive(Clone, Copy)]
+pub struct Timeline {
+    pub start: Instant,
+    pub second_count: usize,
+}
+
+impl Timeline {
+    pub fn get_end(&self) -> Instant {
+        self.start + Duration::from_secs(self.second_count as u64)
+    }
+
+    /// Returns `None` during the warm-up. A `time` after the end belongs to the last second.
+    pub fn find_second(&self, time: Instant) -> Option<usize> {
+        let second = time.checked_duration_since(self.start)?.as_secs() as usize;
+        Some(second.min(self.second_count - 1))
+    }
+}
+
 pub struct Tally {
     /// Of successful requests, retries included.
     pub latencies_us: Histogram<u64>,
@@ -44,6 +64,8 @@ pub struct Tally {
     /// From when an attempt was due until a connection took it.
     pub send_delays_us: Histogram<u64>,
     pub max_answer_time: Duration,
+    /// Of the successes that ended in this period, whenever they were scheduled.
+    pub completed_count: u64,
     pub byte_count: u64,
     pub refused_count: u64,
     pub error_count: u64,
@@ -60,6 +82,7 @@ impl Default for Tally {
             refusal_latencies_us: histogram.clone(),
             send_delays_us: histogram,
             max_answer_time: Duration::ZERO,
+            completed_count: 0,
             byte_count: 0,
             refused_count: 0,
             error_count: 0,
@@ -70,30 +93,20 @@ impl Default for Tally {
 }
 
 impl Tally {
-    pub fn sum_recorders(
-        recorders: &[Mutex<Recorder>],
-        operation: Operation,
-        seconds: &Range<usize>,
-    ) -> Self {
-        let mut total = Self::default();
-        for recorder in recorders {
-            for (_, tally) in
-                recorder.lock().0.range((operation, seconds.start)..(operation, seconds.end))
-            {
-                total.latencies_us += &tally.latencies_us;
-                total.accepted_latencies_us += &tally.accepted_latencies_us;
-                total.refusal_latencies_us += &tally.refusal_latencies_us;
-                total.send_delays_us += &tally.send_delays_us;
-                total.max_answer_time = total.max_answer_time.max(tally.max_answer_time);
-                total.byte_count += tally.byte_count;
-                total.refused_count += tally.refused_count;
-                total.error_count += tally.error_count;
-                total.wrong_answer_count += tally.wrong_answer_count;
-                total.sample_error =
-                    total.sample_error.take().or_else(|| tally.sample_error.clone());
-            }
+    fn add_tally(&mut self, other: &Self) {
+        self.latencies_us += &other.latencies_us;
+        self.accepted_latencies_us += &other.accepted_latencies_us;
+        self.refusal_latencies_us += &other.refusal_latencies_us;
+        self.send_delays_us += &other.send_delays_us;
+        self.max_answer_time = self.max_answer_time.max(other.max_answer_time);
+        self.completed_count += other.completed_count;
+        self.byte_count += other.byte_count;
+        self.refused_count += other.refused_count;
+        self.error_count += other.error_count;
+        self.wrong_answer_count += other.wrong_answer_count;
+        if self.sample_error.is_none() || other.wrong_answer_count > 0 {
+            self.sample_error.clone_from(&other.sample_error);
         }
-        total
     }
 }
 
@@ -102,6 +115,31 @@ impl Tally {
 pub struct Recorder(BTreeMap<(Operation, usize), Tally>);
 
 impl Recorder {
+    /// Moves the results of `recorders` into this one.
+    pub fn take_results(&mut self, recorders: &[Mutex<Self>]) {
+        for recorder in recorders {
+            let tallies = std::mem::take(&mut recorder.lock().0);
+            for (key, tally) in tallies {
+                self.0.entry(key).or_default().add_tally(&tally);
+            }
+        }
+    }
+
+    pub fn sum_seconds(&self, operation: Operation, seconds: &Range<usize>) -> Tally {
+        let mut total = Tally::default();
+        for (_, tally) in self.0.range((operation, seconds.start)..(operation, seconds.end)) {
+            total.add_tally(tally);
+        }
+        total
+    }
+
+    /// Records a success, in the second in which it ended.
+    pub fn record_completion(&mut self, operation: Operation, second: usize, byte_count: usize) {
+        let tally = self.0.entry((operation, second)).or_default();
+        tally.completed_count += 1;
+        tally.byte_count += byte_count as u64;
+    }
+
     /// Records one attempt, in the second in which it was sent.
     pub fn record_attempt(
         &mut self,
@@ -139,10 +177,7 @@ impl Recorder {
         };
         let tally = self.0.entry((operation, second)).or_default();
         match result {
-            Ok(byte_count) => {
-                tally.latencies_us += latency.as_micros() as u64;
-                tally.byte_count += byte_count as u64;
-            }
+            Ok(_) => tally.latencies_us += latency.as_micros() as u64,
             Err(Failure::Refused { .. }) => tally.refused_count += 1,
             Err(Failure::Error(message)) => {
                 tally.error_count += 1;

@@ -17,7 +17,7 @@ fn compute_hmac(key: &[u8], message: &str) -> Vec<u8> {
 
 #[derive(Default)]
 pub struct Signer {
-    unix_minute: i64,
+    unix_second: i64,
     timestamp: String,
     scope: String,
     signing_key: Vec<u8>,
@@ -68,10 +68,11 @@ impl Signer {
 
     fn refresh_key(&mut self, target: &Target) -> anyhow::Result<()> {
         let now = UtcDateTime::now();
-        if now.unix_timestamp() / 60 != self.unix_minute {
-            self.unix_minute = now.unix_timestamp() / 60;
+        if std::mem::replace(&mut self.unix_second, now.unix_timestamp()) != self.unix_second {
             self.timestamp =
                 now.format(format_description!("[year][month][day]T[hour][minute][second]Z"))?;
+        }
+        if !self.scope.starts_with(&self.timestamp[..8]) {
             self.scope = format!("{}/{}/s3/aws4_request", &self.timestamp[..8], target.region);
             let root_key = format!("AWS4{}", target.secret_key).into_bytes();
             self.signing_key =
