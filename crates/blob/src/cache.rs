@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
-use groupstore_types::{BlobId, ChunkOwner, Payload};
+use groupstore_types::{BlobId, ChunkOwner};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -103,13 +103,12 @@ impl ChunkCache {
     }
 
     /// Records a verified read of the whole chunk from the storage nodes.
-    pub fn record_read(&self, owner: &ChunkOwner, data: &Payload) {
+    pub fn record_read(&self, owner: &ChunkOwner, data: &[u8]) {
         let key = (owner.blob_id, owner.chunk_index);
         if self.state.lock().candidates.put(key, ()).is_none() {
             return;
         }
-        // The segments would keep whole receive buffers allocated.
-        let bytes = Bytes::from(data.segments().concat());
+        let bytes = Bytes::copy_from_slice(data);
         let mut state = self.state.lock();
         if state.entries.contains(&key) {
             return;

@@ -3,11 +3,16 @@
 //! Data fragment `i` is the `i`th contiguous part of the chunk, so encoding copies no data and a
 //! ranged read needs only the fragments that it covers (`journal/erasure-coding.md`).
 
+use std::sync::Once;
+
 use bytes::Bytes;
-use groupstore_types::{Layout, Payload};
+use groupstore_types::{Layout, Payload, compute_crc};
 use rusty_erasure::{Coder, Matrix};
 
 use crate::PerFragment;
+
+/// A layout pads a chunk by less than its `data_count`.
+const PADDING_LENGTH: usize = u8::MAX as usize;
 
 fn create_coder(layout: Layout) -> Coder {
     Matrix::cauchy(layout.data_count.into(), layout.parity_count.into())
@@ -15,59 +20,106 @@ fn create_coder(layout: Layout) -> Coder {
         .expect("an erasure-coded layout has parity and at most 255 fragments")
 }
 
+/// A chunk's stored bytes, followed by enough zeros to divide them for any layout.
+#[derive(Clone)]
+pub struct PaddedBytes(Bytes);
+
+impl PaddedBytes {
+    /// Returns an empty buffer that holds `length` bytes and the padding without growing.
+    pub fn allocate_buffer(length: usize) -> Vec<u8> {
+        Vec::with_capacity(length + PADDING_LENGTH)
+    }
+
+    pub fn new(mut bytes: Vec<u8>) -> Self {
+        bytes.resize(bytes.len() + PADDING_LENGTH, 0);
+        Self(bytes.into())
+    }
+
+    pub fn copy_payload(payload: &Payload) -> Self {
+        let mut bytes = Self::allocate_buffer(payload.len());
+        payload.segments().iter().for_each(|segment| bytes.extend_from_slice(segment));
+        Self::new(bytes)
+    }
+
+    /// Drops `guard` when the last slice of these bytes is dropped.
+    pub fn attach_guard(&mut self, guard: impl Send + 'static) {
+        struct Guarded<G> {
+            bytes: Bytes,
+            _guard: G,
+        }
+        impl<G> AsRef<[u8]> for Guarded<G> {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+        self.0 = Bytes::from_owner(Guarded { bytes: std::mem::take(&mut self.0), _guard: guard });
+    }
+
+    pub fn get_unpadded(&self) -> &[u8] {
+        &self.0[..self.0.len() - PADDING_LENGTH]
+    }
+}
+
 /// One fragment's bytes, ready to append.
 #[derive(Clone)]
 pub struct Fragment {
     pub index: u8,
-    pub payload: Payload,
+    pub bytes: Bytes,
     pub crc: u32,
 }
 
 impl Fragment {
-    pub fn new(index: u8, payload: Payload) -> Self {
-        Self { index, crc: payload.compute_crc(), payload }
+    pub fn new(index: u8, bytes: Bytes) -> Self {
+        Self { index, crc: compute_crc(&bytes), bytes }
     }
 }
 
-pub fn encode_chunk(mut data: Payload, layout: Layout) -> Vec<Fragment> {
+pub fn encode_chunk(data: &PaddedBytes, layout: Layout) -> PerFragment<Fragment> {
     let indexes = 0..layout.fragment_count() as u8;
+    let length = layout.compute_fragment_length(data.get_unpadded().len() as u32) as usize;
+    let split = |bytes: &Bytes, count: u8| -> PerFragment<Bytes> {
+        (0..usize::from(count))
+            .map(|index| bytes.slice(index * length..(index + 1) * length))
+            .collect()
+    };
+    let sources = split(&data.0, layout.data_count);
     if layout.data_count == 1 {
-        let copy = Fragment::new(0, data);
+        let copy = Fragment::new(0, sources[0].clone());
         return indexes.map(|index| Fragment { index, ..copy.clone() }).collect();
     }
-    let data_count = usize::from(layout.data_count);
-    let length = layout.compute_fragment_length(data.len() as u32) as usize;
-    data.push(vec![0; length * data_count - data.len()].into());
-    let sources: PerFragment<_> =
-        (0..data_count).map(|index| data.slice(index * length..(index + 1) * length)).collect();
-    let parity = compute_parity(&sources, layout);
-    let payloads = sources.into_iter().chain(parity.into_iter().map(Payload::from));
-    indexes.zip(payloads).map(|(index, payload)| Fragment::new(index, payload)).collect()
+    let mut parity = vec![0; length * usize::from(layout.parity_count)];
+    {
+        let inputs: PerFragment<&[u8]> = sources.iter().map(|source| &source[..]).collect();
+        let mut outputs: PerFragment<_> = parity.chunks_mut(length).collect();
+        create_coder(layout).encode(&inputs, &mut outputs).expect("the slices match the layout");
+    }
+    let fragments = sources.into_iter().chain(split(&parity.into(), layout.parity_count));
+    indexes.zip(fragments).map(|(index, bytes)| Fragment::new(index, bytes)).collect()
 }
 
-/// Encodes one column range at a time, each as long as every source stays contiguous.
-fn compute_parity(sources: &[Payload], layout: Layout) -> PerFragment<Vec<u8>> {
-    let (coder, length) = (create_coder(layout), sources[0].len());
-    let mut parity: PerFragment<_> = (0..layout.parity_count).map(|_| vec![0; length]).collect();
-    let mut cursors: PerFragment<(&[u8], _)> =
-        sources.iter().map(|source| (&[][..], source.segments().iter())).collect();
-    let mut offset = 0;
-    while offset < length {
-        let mut step = length;
-        for (unread, segments) in &mut cursors {
-            if unread.is_empty() {
-                *unread = segments.next().expect("all sources have the same length");
-            }
-            step = step.min(unread.len());
-        }
-        let inputs: PerFragment<_> =
-            cursors.iter_mut().filter_map(|(unread, _)| unread.split_off(..step)).collect();
-        let mut outputs: PerFragment<_> =
-            parity.iter_mut().map(|output| &mut output[offset..offset + step]).collect();
-        coder.encode(&inputs, &mut outputs).expect("the slices match the layout");
-        offset += step;
-    }
-    parity
+/// Checks the SIMD kernels that this CPU selects against known answers, once per process.
+pub fn verify_kernels() {
+    /// The CRCs of the fragments below, computed with bitwise arithmetic.
+    const EXPECTED_CRCS: [u32; 6] =
+        [0x8ec7_3e08, 0xbc8b_66ea, 0x664f_9769, 0x69c3_8a4a, 0xdb09_b568, 0x58e3_ece4];
+    static VERIFICATION: Once = Once::new();
+    VERIFICATION.call_once(|| {
+        // Fragments of 5,003 bytes run the vector loops and their scalar tails.
+        let data =
+            PaddedBytes::new((0..20_011u64).map(|index| (index * index % 251) as u8).collect());
+        let layout = Layout { data_count: 4, parity_count: 2 };
+        let encoded = encode_chunk(&data, layout);
+        let crcs: Vec<_> = encoded.iter().map(|fragment| fragment.crc).collect();
+        assert_eq!(crcs, EXPECTED_CRCS, "the erasure coding or CRC kernel fails its self-test");
+        let mut fragments: Vec<_> =
+            encoded.iter().map(|fragment| Some(fragment.bytes.clone())).collect();
+        fragments[..2].fill(None);
+        reconstruct_fragments(&mut fragments, &[0, 1], layout);
+        assert!(
+            fragments.iter().flatten().eq(encoded.iter().map(|fragment| &fragment.bytes)),
+            "the erasure decoding kernel fails its self-test"
+        );
+    });
 }
 
 /// Fills in the absent `required_indexes`, from at least `data_count` present `fragments`.
@@ -103,18 +155,12 @@ mod tests {
 
     #[test]
     fn any_data_count_fragments_rebuild_all_others() {
-        for (data_count, length, segment_length) in
-            [(1, 9, 4), (2, 1, 1), (4, 3, 2), (3, 1000, 77), (4, 70_001, 9_973), (4, 4096, 4096)]
-        {
+        for (data_count, length) in [(1, 9), (2, 1), (4, 3), (3, 1000), (4, 70_001), (4, 4096)] {
             let layout = Layout { data_count, parity_count: 2 };
             let bytes: Vec<u8> =
                 (0..length).map(|index: u64| (index * index % 251) as u8).collect();
-            let mut data = Payload::default();
-            bytes.chunks(segment_length).for_each(|segment| data.push(segment.to_vec().into()));
-            let expected: Vec<Bytes> = encode_chunk(data, layout)
-                .iter()
-                .map(|fragment| fragment.payload.segments().concat().into())
-                .collect();
+            let fragments = encode_chunk(&PaddedBytes::new(bytes.clone()), layout);
+            let expected: Vec<_> = fragments.into_iter().map(|fragment| fragment.bytes).collect();
             assert!(expected.concat().starts_with(&bytes));
 
             let indexes: Vec<u8> = (0..expected.len() as u8).collect();

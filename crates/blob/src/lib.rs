@@ -1,16 +1,22 @@
-//! Stores a chunk as fragments on distinct failure domains, and reads it back verified.
+//! Seals a chunk, stores it as fragments on distinct failure domains, and reads it back verified.
 //!
 //! Group files are not replicas of one another. The writer chooses the disks for each chunk, so
 //! any healthy disk can stand in for a failed one, and adding a node moves no data.
 
 mod cache;
+mod cipher;
+mod decode;
 mod erasure;
+mod error;
+mod fetch;
 mod health;
 mod hedging;
+mod keys;
 mod placement;
 mod read;
 mod relocate;
 mod requests;
+mod seal;
 mod topology;
 mod write;
 
@@ -19,13 +25,15 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use cache::ChunkCache;
+pub use error::{BlobError, BlobErrorKind, FragmentError};
 use groupstore_controller::MapWatch;
-use groupstore_rpc::{Client, RpcError};
-use groupstore_storage::AppendError;
-use groupstore_storage::protocol::StorageError;
+use groupstore_rpc::Client;
 use groupstore_types::{Chunk, ChunkOwner, Layout};
 use hedging::HedgePolicy;
+pub use keys::{ClusterKeys, KeySource};
 use placement::SeedSource;
+pub use read::{ChunkData, ReadOptions};
+pub use seal::SealedChunk;
 use topology::Topology;
 
 /// Above the 20 ms that two consecutive syncs of 10 ms take.
@@ -34,60 +42,8 @@ const MIN_READ_HEDGE_DELAY: Duration = Duration::from_millis(15);
 
 type PerFragment<T> = smallvec::SmallVec<[T; 6]>;
 
-#[derive(Debug, thiserror::Error)]
-pub enum BlobError {
-    #[error("fewer than fragment_count={fragment_count} failure domains accept writes")]
-    TooFewDomains { fragment_count: usize },
-    #[error("cannot store a fragment before the deadline: {0}")]
-    WriteFailed(FragmentError),
-    #[error("too few fragments are readable: {0}")]
-    ReadFailed(FragmentError),
-    #[error("fragments are missing or corrupt; repeat the index lookup, as they may have moved")]
-    FragmentsMissing,
-}
-
-impl BlobError {
-    pub fn is_overload(&self) -> bool {
-        matches!(self, Self::WriteFailed(error) | Self::ReadFailed(error) if error.is_overload())
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum FragmentError {
-    #[error(transparent)]
-    Rpc(#[from] RpcError),
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-    #[error("the fragment's disk is not in the cluster map")]
-    DiskNotInMap,
-}
-
-impl FragmentError {
-    /// Whether a queue was full or too slow, which says nothing about the disk's health.
-    fn is_overload(&self) -> bool {
-        matches!(
-            self,
-            Self::Rpc(RpcError::QueueFull { .. } | RpcError::Timeout { .. })
-                | Self::Storage(
-                    StorageError::Overloaded
-                        | StorageError::Append(
-                            AppendError::QueueFull { .. } | AppendError::Expired
-                        )
-                )
-        )
-    }
-
-    /// Whether the disk's next request is likely to fail too.
-    fn is_disk_failure(&self) -> bool {
-        !self.is_overload() && !self.is_damage()
-    }
-
-    fn is_damage(&self) -> bool {
-        matches!(self, Self::Storage(StorageError::Missing(_) | StorageError::Corrupt(_)))
-    }
-}
-
-/// A read found this fragment missing or corrupt. The chunk may merely have been moved or deleted.
+/// A read found this fragment missing, corrupt or wrong. The chunk may merely have been moved or
+/// deleted.
 #[derive(Debug, Clone)]
 pub struct DamageReport {
     pub owner: ChunkOwner,
@@ -102,13 +58,15 @@ pub struct BlobClient {
     seeds: Arc<SeedSource>,
     append_hedging: Arc<HedgePolicy>,
     read_hedging: Arc<HedgePolicy>,
+    keys: Option<Arc<dyn KeySource>>,
     cache: Option<Arc<ChunkCache>>,
     damage_handler: Option<Arc<dyn Fn(DamageReport) + Send + Sync>>,
 }
 
 impl BlobClient {
-    /// Follows `maps` in a background task.
+    /// Follows `maps` in a background task. Panics if this CPU computes wrong parity or CRCs.
     pub fn start(client: Client, mut maps: MapWatch) -> Self {
+        erasure::verify_kernels();
         let topology =
             Arc::new(ArcSwap::from_pointee(Topology::new(&maps.borrow_and_update(), None)));
         let shared = topology.clone();
@@ -126,6 +84,7 @@ impl BlobClient {
             topology,
             append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),
             read_hedging: Arc::new(HedgePolicy::new("read_hedge", MIN_READ_HEDGE_DELAY)),
+            keys: None,
             cache: None,
             damage_handler: None,
         }
@@ -134,6 +93,16 @@ impl BlobClient {
     /// The layout that a new chunk of `chunk_length` bytes would get.
     pub fn choose_layout(&self, chunk_length: usize) -> Layout {
         self.topology.load().choose_layout(chunk_length)
+    }
+
+    /// Needed to seal and open chunks, but not to verify, repair or move them.
+    pub fn with_key_source(self, keys: Arc<dyn KeySource>) -> Self {
+        Self { keys: Some(keys), ..self }
+    }
+
+    fn get_key_source(&self) -> Result<&dyn KeySource, BlobError> {
+        let create_error = || BlobError::KeyUnavailable("this process has no key source".into());
+        self.keys.as_deref().ok_or_else(create_error)
     }
 
     /// Makes reads of whole chunks use a cache, which holds at most `get_capacity()` bytes.

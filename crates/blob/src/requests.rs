@@ -9,10 +9,10 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_rpc::{CallResult, Client, Method};
+use groupstore_rpc::{CallResult, Client, Method, Transport};
 use groupstore_storage::Priority;
 use groupstore_storage::protocol::{Background, StorageError};
-use groupstore_types::Payload;
+use groupstore_types::{Chunk, Payload};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -23,6 +23,11 @@ use crate::{FragmentError, PerFragment};
 const MIN_STALL_DURATION: Duration = Duration::from_millis(100);
 
 type Outcome<T> = Result<(T, Bytes), FragmentError>;
+
+/// Sealed fragments are not encrypted a second time. Plaintext ones never leave TLS.
+pub fn select_transport(chunk: &Chunk) -> Transport {
+    if chunk.seal.is_some() { Transport::Authenticated } else { Transport::Encrypted }
+}
 
 struct PendingRequest<'a> {
     /// The index in [`Inbox::guards`].
@@ -77,6 +82,7 @@ fn deliver_response<T>(
 pub struct RequestSet<'a, T> {
     client: &'a Client,
     priority: Priority,
+    transport: Transport,
     deadline: Instant,
     select_health: HealthSelector,
     /// Oldest first.
@@ -103,6 +109,7 @@ impl<'a, T: Send + 'static> RequestSet<'a, T> {
     pub fn new(
         client: &'a Client,
         priority: Priority,
+        transport: Transport,
         deadline: Instant,
         select_health: HealthSelector,
     ) -> Self {
@@ -115,6 +122,7 @@ impl<'a, T: Send + 'static> RequestSet<'a, T> {
         Self {
             client,
             priority,
+            transport,
             deadline,
             select_health,
             requests: PerFragment::new(),
@@ -152,14 +160,19 @@ impl<'a, T: Send + 'static> RequestSet<'a, T> {
                 .and_then(|(response, payload)| Ok((response?, payload)));
             deliver_response(&inbox, request_index, started_at, result);
         };
-        let (client, address, deadline) = (self.client, &disk.address, self.deadline);
+        let (Self { client, transport, deadline, .. }, address) = (&*self, &disk.address);
         match self.priority {
             Priority::Foreground => {
-                client.start_call(address, message, payload, deadline, completion)
+                client.start_transfer(address, message, payload, *transport, *deadline, completion)
             }
-            Priority::Background => {
-                client.start_call(address, Background(message), payload, deadline, completion)
-            }
+            Priority::Background => client.start_transfer(
+                address,
+                Background(message),
+                payload,
+                *transport,
+                *deadline,
+                completion,
+            ),
         }
     }
 

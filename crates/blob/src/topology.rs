@@ -41,6 +41,10 @@ pub struct DiskTarget {
 }
 
 impl DiskTarget {
+    pub fn is_active(&self) -> bool {
+        self.ring_position.is_some()
+    }
+
     pub fn accepts_appends(&self, now: Instant) -> bool {
         self.is_up && self.observed.appends.is_usable(now)
     }

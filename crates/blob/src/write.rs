@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use groupstore_rpc::{RECONNECT_DELAY, RpcError};
 use groupstore_storage::Priority;
-use groupstore_storage::protocol::{AppendFragment, AppendReceipt, FragmentHeader};
-use groupstore_types::{Chunk, ChunkOwner, DiskId, Location, Payload};
+use groupstore_storage::protocol::{AppendFragment, AppendReceipt, FragmentHeader, StorageError};
+use groupstore_types::{Chunk, ChunkOwner, ChunkSeal, DiskId, Location, Payload};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::erasure::{Fragment, encode_chunk};
+use crate::erasure::{Fragment, PaddedBytes, encode_chunk};
 use crate::placement::DiskChooser;
-use crate::requests::{RequestSet, Response};
+use crate::requests::{RequestSet, Response, select_transport};
 use crate::topology::{DiskTarget, Topology};
-use crate::{BlobClient, BlobError, FragmentError, PerFragment};
+use crate::{BlobClient, BlobError, FragmentError, PerFragment, SealedChunk};
 
 /// While no fragment is synced, the cause is rarely one disk, so hedging waits this much longer.
 const UNIFORM_STALL_DELAY_MULTIPLE: u32 = 8;
@@ -26,6 +26,27 @@ const UNIFORM_STALL_DELAY_MULTIPLE: u32 = 8;
 pub struct ExcludedDisks {
     pub disk_ids: Vec<DiskId>,
     pub has_connection_failure: bool,
+    pub has_full_disk: bool,
+}
+
+impl ExcludedDisks {
+    /// Names a lack of space as the cause of a lack of failure domains, where it is one.
+    pub fn explain_error(&self, error: BlobError) -> BlobError {
+        match error {
+            BlobError::TooFewDomains { fragment_count } if self.has_full_disk => {
+                BlobError::DisksFull { fragment_count }
+            }
+            error => error,
+        }
+    }
+}
+
+/// A chunk before it is divided into fragments.
+pub struct StoredBytes {
+    pub bytes: PaddedBytes,
+    /// Of the plaintext.
+    pub chunk_length: u32,
+    pub seal: Option<ChunkSeal>,
 }
 
 /// The appends of some fragments of one chunk.
@@ -33,6 +54,8 @@ pub struct ChunkWrite<'a> {
     pub client: &'a BlobClient,
     pub topology: &'a Topology,
     pub owner: &'a ChunkOwner,
+    /// Its locations are ignored.
+    pub chunk: &'a Chunk,
     pub fragments: &'a [Fragment],
     pub priority: Priority,
     pub deadline: Instant,
@@ -47,37 +70,51 @@ pub struct ChunkWrite<'a> {
 
 impl BlobClient {
     /// Returns once every fragment is synced, each in its own failure domain.
+    pub async fn write_sealed_chunk(
+        &self,
+        owner: &ChunkOwner,
+        sealed: SealedChunk,
+        deadline: Instant,
+    ) -> Result<Chunk, BlobError> {
+        self.store_bytes(owner, sealed.0, Priority::Foreground, deadline).await
+    }
+
+    /// Stores plaintext, as formats 1 and 2 did.
     pub async fn write_chunk(
         &self,
         owner: &ChunkOwner,
         data: Payload,
         deadline: Instant,
     ) -> Result<Chunk, BlobError> {
-        self.write_with_priority(owner, data, Priority::Foreground, deadline).await
+        let bytes = PaddedBytes::copy_payload(&data);
+        let stored = StoredBytes { bytes, chunk_length: data.len() as u32, seal: None };
+        self.store_bytes(owner, stored, Priority::Foreground, deadline).await
     }
 
-    pub(crate) async fn write_with_priority(
+    pub(crate) async fn store_bytes(
         &self,
         owner: &ChunkOwner,
-        data: Payload,
+        StoredBytes { bytes, chunk_length: length, seal }: StoredBytes,
         priority: Priority,
         deadline: Instant,
     ) -> Result<Chunk, BlobError> {
         let topology = self.topology.load_full();
-        let mut layout = topology.choose_layout(data.len());
+        let mut layout = topology.choose_layout(length as usize);
         let (mut excluded_disks, mut has_reconnected) = (ExcludedDisks::default(), false);
         loop {
+            let chunk = Chunk { length, layout, locations: PerFragment::new(), seal };
             let write = ChunkWrite {
                 client: self,
                 topology: &topology,
                 owner,
-                fragments: &encode_chunk(data.clone(), layout),
+                chunk: &chunk,
+                fragments: &encode_chunk(&bytes, layout),
                 priority,
                 deadline,
                 placement_seed: self.seeds.find_shared_seed(
                     self.client.environment(),
                     layout,
-                    data.len(),
+                    length as usize,
                 ),
                 kept_disks: &[],
                 excluded_disks: &mut excluded_disks,
@@ -96,14 +133,8 @@ impl BlobClient {
                     sleep(RECONNECT_DELAY).await;
                     (excluded_disks, has_reconnected) = (ExcludedDisks::default(), true);
                 }
-                result => {
-                    return Ok(Chunk {
-                        length: data.len() as u32,
-                        layout,
-                        locations: result?,
-                        seal: None,
-                    });
-                }
+                Err(error) => return Err(excluded_disks.explain_error(error)),
+                Ok(locations) => return Ok(Chunk { locations, ..chunk }),
             }
         }
     }
@@ -123,7 +154,7 @@ impl ChunkWrite<'_> {
         let (client, fragment_count) = (self.client, self.fragments.len());
         let (policy, is_foreground) =
             (&client.append_hedging, self.priority == Priority::Foreground);
-        let hedge_delay = policy.compute_delay(self.fragments[0].payload.len());
+        let hedge_delay = policy.compute_delay(self.fragments[0].bytes.len());
         let start = Instant::now();
         let mut appends = Appends {
             chooser: DiskChooser::new(
@@ -133,9 +164,13 @@ impl ChunkWrite<'_> {
                 policy.get_median_us(),
                 self.kept_disks,
             ),
-            in_flight: RequestSet::new(&client.client, self.priority, self.deadline, |disk| {
-                &disk.appends
-            }),
+            in_flight: RequestSet::new(
+                &client.client,
+                self.priority,
+                select_transport(self.chunk),
+                self.deadline,
+                |disk| &disk.appends,
+            ),
             synced: smallvec::smallvec![None; fragment_count],
             write: self,
         };
@@ -191,10 +226,10 @@ impl<'a> Appends<'a> {
     }
 
     fn start_append(&mut self, slot: usize, disk: &'a DiskTarget, now: Instant) {
-        let Fragment { index, payload, crc } = self.write.fragments[slot].clone();
+        let Fragment { index, bytes, crc } = self.write.fragments[slot].clone();
         let header = FragmentHeader { owner: self.write.owner.clone(), fragment_index: index };
         let message = AppendFragment { disk_id: disk.disk_id, header, payload_crc: crc };
-        self.in_flight.start_request(slot, disk, message, payload.len(), payload, now);
+        self.in_flight.start_request(slot, disk, message, bytes.len(), bytes.into(), now);
     }
 
     fn complete_slot(&mut self, slot: usize, location: Location, disk: &'a DiskTarget) {
@@ -213,6 +248,8 @@ impl<'a> Appends<'a> {
             error,
             FragmentError::Rpc(RpcError::Unreachable { .. } | RpcError::Disconnected { .. })
         );
+        self.write.excluded_disks.has_full_disk |=
+            matches!(error, FragmentError::Storage(StorageError::DiskFull(_)));
         if self.in_flight.iter().any(|(other_slot, _)| other_slot == slot) {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{BlobId, DiskId, GroupId, ObjectKey};
+use crate::{BlobId, DataKeyId, DiskId, GroupId, ObjectKey};
 
 /// The position of one record in a group file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +36,7 @@ impl Layout {
 /// One independently placed byte range of a blob.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Chunk {
+    /// Of the plaintext.
     pub length: u32,
     pub layout: Layout,
     /// One location per fragment, ordered by fragment index.
@@ -44,15 +45,37 @@ pub struct Chunk {
     pub seal: Option<ChunkSeal>,
 }
 
-/// What is needed, besides a key, to verify and decrypt a chunk.
+/// What is needed, besides a key, to verify and decrypt a chunk. It holds no secret.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkSeal {
-    pub key_id: u32,
+    pub key_id: DataKeyId,
+    /// Random, and new whenever bytes are encrypted.
+    pub salt: [u8; 8],
+    /// The little-endian CRC-32C of the sealed bytes, from before erasure coding.
+    pub digest: [u8; 4],
+    /// Whether an SSE-C key is part of the chunk's key.
+    pub has_customer_key: bool,
+}
+
+impl ChunkSeal {
+    /// The plaintext is sealed in segments of this length, each followed by its tag.
+    pub const SEGMENT_LENGTH: u32 = 16 << 10;
+    pub const TAG_LENGTH: u32 = 16;
+
+    /// Saturates, because the index must not panic on any decoded length.
+    pub fn compute_sealed_length(chunk_length: u32) -> u32 {
+        chunk_length.saturating_add(chunk_length.div_ceil(Self::SEGMENT_LENGTH) * Self::TAG_LENGTH)
+    }
 }
 
 impl Chunk {
+    /// The length of the bytes that are divided into fragments.
+    pub fn get_stored_length(&self) -> u32 {
+        self.seal.map_or(self.length, |_| ChunkSeal::compute_sealed_length(self.length))
+    }
+
     pub fn get_fragment_length(&self) -> u32 {
-        self.layout.compute_fragment_length(self.length)
+        self.layout.compute_fragment_length(self.get_stored_length())
     }
 }
 

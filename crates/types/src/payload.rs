@@ -68,6 +68,14 @@ impl Payload {
     }
 }
 
+impl FromIterator<Bytes> for Payload {
+    fn from_iter<I: IntoIterator<Item = Bytes>>(segments: I) -> Self {
+        let mut payload = Self::default();
+        segments.into_iter().for_each(|segment| payload.push(segment));
+        payload
+    }
+}
+
 impl<T: Into<Bytes>> From<T> for Payload {
     fn from(bytes: T) -> Self {
         let mut payload = Self::default();

@@ -19,7 +19,11 @@ async fn read_and_erase_chunk(
 }
 
 async fn is_cached(cluster: &TestCluster, owner: &ChunkOwner, chunk: &Chunk) -> bool {
-    cluster.blobs.read_range(owner, chunk, 0..CODED_LENGTH, start_deadline()).await.is_ok()
+    cluster
+        .blobs
+        .read_chunk(owner, chunk, 0..CODED_LENGTH, ReadOptions::default(), start_deadline())
+        .await
+        .is_ok()
 }
 
 #[tokio::test(start_paused = true)]
@@ -32,8 +36,8 @@ async fn one_read_does_not_admit_a_chunk() {
 async fn an_entry_serves_only_its_own_blob_and_chunk_index() {
     let (cluster, chunk) = read_and_erase_chunk(2, || usize::MAX).await;
     assert_readable(&cluster.blobs, &chunk, 0..CODED_LENGTH).await;
-    assert!(!is_cached(&cluster, &ChunkOwner { blob_id: BlobId([2; 16]), ..OWNER }, &chunk).await);
-    assert!(!is_cached(&cluster, &ChunkOwner { chunk_index: 1, ..OWNER }, &chunk).await);
+    assert!(!is_cached(&cluster, &ChunkOwner { blob_id: BlobId([2; 16]), ..OWNER.clone() }, &chunk).await);
+    assert!(!is_cached(&cluster, &ChunkOwner { chunk_index: 1, ..OWNER.clone() }, &chunk).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use groupstore_blob::BlobClient;
+use groupstore_blob::{BlobClient, BlobError, KeySource};
 use groupstore_controller::{ClusterMap, ClusterSettings, DiskEntry, NodeDescriptor, Role};
 use groupstore_rpc::{Client, ClusterSecret, Method, Request, Responder, Router};
 use groupstore_runtime::{Environment, Listener, Network, Stream, System};
 use groupstore_storage::protocol::{
     AppendFragment, AppendReceipt, Background, ReadFragment, StorageError,
 };
-use groupstore_types::{DiskId, GroupId, Location, NodeId, compute_crc};
+use groupstore_types::{
+    DataKey, DataKeyId, DiskId, GroupId, Location, NodeId, ObjectKey, compute_crc,
+};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -73,14 +75,34 @@ impl Listener for TestListener {
     }
 }
 
+/// Has one key, whose secret is filled with this byte.
+pub struct TestKeys(pub u8);
+
+#[async_trait]
+impl KeySource for TestKeys {
+    async fn get_write_key(&self, _: &ObjectKey, _: Instant) -> Result<DataKey, BlobError> {
+        Ok(DataKey { id: DataKeyId([1; 4]), secret: [self.0; 32] })
+    }
+
+    async fn find_key(
+        &self,
+        object: &ObjectKey,
+        _: DataKeyId,
+        deadline: Instant,
+    ) -> Result<DataKey, BlobError> {
+        self.get_write_key(object, deadline).await
+    }
+}
+
 #[derive(Default)]
 pub struct TestNode {
     pub latency_ms: u64,
     pub writable_bytes: u64,
     /// The answer to every request.
     pub error: Option<StorageError>,
-    /// Indexed by a location's offset.
+    /// Indexed by a location's offset. A read answers with the CRC of whatever this holds.
     pub fragments: Vec<Bytes>,
+    pub sent_byte_count: usize,
 }
 
 type Outcome<T> = Result<(T, Bytes), StorageError>;
@@ -101,7 +123,8 @@ impl TestNode {
     fn read_fragment(&mut self, message: ReadFragment, _: Bytes) -> Outcome<u32> {
         let bytes = self.fragments.get(message.location.offset as usize);
         let bytes = bytes.ok_or(StorageError::Missing(message.location))?;
-        Ok((compute_crc(bytes), bytes.clone()))
+        self.sent_byte_count += message.get_payload_range().len();
+        Ok((compute_crc(bytes), bytes.slice(message.get_payload_range())))
     }
 }
 
@@ -133,6 +156,8 @@ fn add_node_handler<T: Send + 'static, M: Method<Response = Result<T, StorageErr
 /// Node `i` has the disk `DiskId(i)`.
 pub struct TestCluster {
     pub blobs: BlobClient,
+    /// Has no key source, like the client of a storage node.
+    pub repair_blobs: BlobClient,
     pub nodes: Vec<Arc<Mutex<TestNode>>>,
     maps: watch::Sender<Arc<ClusterMap>>,
     client: Client,
@@ -158,8 +183,9 @@ impl TestCluster {
             min_erasure_coded_bytes: 100,
             shard: Default::default(),
         })));
-        let blobs = BlobClient::start(client.clone(), receiver);
-        let mut cluster = Self { blobs, nodes: Vec::new(), maps, client, host };
+        let repair_blobs = BlobClient::start(client.clone(), receiver);
+        let blobs = repair_blobs.clone().with_key_source(Arc::new(TestKeys(1)));
+        let mut cluster = Self { blobs, repair_blobs, nodes: Vec::new(), maps, client, host };
         for _ in 0..node_count {
             cluster.add_node().await;
         }

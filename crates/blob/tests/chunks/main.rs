@@ -1,5 +1,7 @@
 mod cache;
 mod cluster;
+mod sealing;
+mod wrong_fragments;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -7,7 +9,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use cluster::TestCluster;
-use groupstore_blob::{BlobClient, BlobError};
+use groupstore_blob::{BlobClient, BlobError, BlobErrorKind, ReadOptions};
 use groupstore_controller::DiskState;
 use groupstore_storage::AppendError;
 use groupstore_storage::protocol::StorageError;
@@ -17,7 +19,7 @@ use tokio::time::{Instant, sleep};
 const REPLICATED_LENGTH: usize = 50;
 const CODED_LENGTH: usize = 1001;
 const PAUSED_LATENCY_MS: u64 = 1_000_000;
-const OWNER: ChunkOwner = ChunkOwner {
+static OWNER: ChunkOwner = ChunkOwner {
     object: ObjectKey { bucket_id: BucketId(1), key: String::new() },
     blob_id: BlobId([1; 16]),
     chunk_index: 0,
@@ -32,12 +34,28 @@ fn start_deadline() -> Instant {
 }
 
 async fn write_chunk(blobs: &BlobClient, length: usize) -> Result<Chunk, BlobError> {
-    blobs.write_chunk(&OWNER, generate_bytes(0..length).into(), start_deadline()).await
+    let data = generate_bytes(0..length).into();
+    let sealed = blobs.seal_chunk(&OWNER, &data, None, start_deadline()).await?;
+    blobs.write_sealed_chunk(&OWNER, sealed, start_deadline()).await
+}
+
+async fn write_unsealed_chunk(blobs: &BlobClient, length: usize) -> Chunk {
+    blobs.write_chunk(&OWNER, generate_bytes(0..length).into(), start_deadline()).await.unwrap()
+}
+
+async fn read_range(
+    blobs: &BlobClient,
+    chunk: &Chunk,
+    range: Range<usize>,
+) -> Result<Vec<u8>, BlobError> {
+    let data =
+        blobs.read_chunk(&OWNER, chunk, range, ReadOptions::default(), start_deadline()).await?;
+    Ok(data.bytes.into())
 }
 
 async fn assert_readable(blobs: &BlobClient, chunk: &Chunk, range: Range<usize>) {
-    let data = blobs.read_range(&OWNER, chunk, range.clone(), start_deadline()).await.unwrap();
-    assert_eq!(data.segments().concat(), generate_bytes(range));
+    let bytes = read_range(blobs, chunk, range.clone()).await.unwrap();
+    assert!(bytes == generate_bytes(range.clone()), "range={range:?}");
 }
 
 fn list_disks(chunk: &Chunk) -> BTreeSet<u32> {
@@ -50,7 +68,7 @@ async fn run_load(blobs: &BlobClient, chunk_count: usize) -> (Vec<Chunk>, Vec<u1
     for _ in 0..chunk_count {
         let (blobs, start) = (blobs.clone(), Instant::now());
         writes.spawn(async move {
-            (write_chunk(&blobs, CODED_LENGTH).await.unwrap(), start.elapsed().as_millis())
+            (write_unsealed_chunk(&blobs, CODED_LENGTH).await, start.elapsed().as_millis())
         });
         sleep(Duration::from_millis(1)).await;
     }
@@ -86,14 +104,27 @@ async fn a_write_fails_instead_of_lowering_fault_tolerance() {
 #[tokio::test(start_paused = true)]
 async fn ranges_are_readable_without_any_two_fragments() {
     for (first, second) in (0..6).flat_map(|first| (first..6).map(move |second| (first, second))) {
-        let cluster = TestCluster::start(8).await;
-        let chunk = write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap();
-        cluster.lock_node(chunk.locations[first]).fragments.clear();
-        cluster.lock_node(chunk.locations[second]).latency_ms = PAUSED_LATENCY_MS;
-        for range in [0..CODED_LENGTH, 0..1, 250..252, 251..502, 1000..1001, 7..7] {
-            let start = Instant::now();
-            assert_readable(&cluster.blobs, &chunk, range).await;
-            assert!(start.elapsed() < Duration::from_millis(100));
+        for (is_sealed, length) in [(false, CODED_LENGTH), (true, CODED_LENGTH), (true, 300_001)] {
+            let cluster = TestCluster::start(8).await;
+            let chunk = match is_sealed {
+                true => write_chunk(&cluster.blobs, length).await.unwrap(),
+                false => write_unsealed_chunk(&cluster.blobs, length).await,
+            };
+            cluster.lock_node(chunk.locations[first]).fragments.clear();
+            cluster.lock_node(chunk.locations[second]).latency_ms = PAUSED_LATENCY_MS;
+            let quarter = length.div_ceil(4);
+            for range in [
+                0..length,
+                0..1,
+                quarter - 1..quarter + 1,
+                quarter..2 * quarter,
+                length - 1..length,
+                7..7,
+            ] {
+                let start = Instant::now();
+                assert_readable(&cluster.blobs, &chunk, range).await;
+                assert!(start.elapsed() < Duration::from_millis(100), "{:?}", start.elapsed());
+            }
         }
     }
 }
@@ -108,10 +139,38 @@ async fn missing_fragments_fail_a_read_at_once_and_are_reported() {
     let chunk = write_chunk(&blobs, CODED_LENGTH).await.unwrap();
     chunk.locations[..3].iter().for_each(|location| cluster.lock_node(*location).fragments.clear());
     let start = Instant::now();
-    let result = blobs.read_range(&OWNER, &chunk, 0..CODED_LENGTH, start_deadline()).await;
+    let result = read_range(&blobs, &chunk, 0..CODED_LENGTH).await;
     assert!(matches!(result, Err(BlobError::FragmentsMissing)), "{result:?}");
     assert!(start.elapsed() < Duration::from_millis(30));
     assert_eq!(BTreeSet::from_iter(reports.try_iter()), BTreeSet::from([0, 1, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_more_damage_than_parity_is_data_loss() {
+    for (missing_count, expected_kind) in [
+        (0, BlobErrorKind::Unavailable),
+        (2, BlobErrorKind::Unavailable),
+        (3, BlobErrorKind::DataLoss),
+    ] {
+        let cluster = TestCluster::start(8).await;
+        let chunk = write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap();
+        for (index, location) in chunk.locations[..3].iter().enumerate() {
+            cluster.lock_node(*location).error = Some(match index < missing_count {
+                true => StorageError::Missing(*location),
+                false => StorageError::UnknownDisk(location.disk_id),
+            });
+        }
+        let error = read_range(&cluster.blobs, &chunk, 0..CODED_LENGTH).await.unwrap_err();
+        assert_eq!((error.get_kind(), error.may_have_moved()), (expected_kind, missing_count > 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_disks_are_named_as_the_cause_of_a_failed_write() {
+    let cluster = TestCluster::start(3).await;
+    cluster.nodes[0].lock().error = Some(StorageError::DiskFull(DiskId(0)));
+    let result = write_chunk(&cluster.blobs, REPLICATED_LENGTH).await;
+    assert!(matches!(result, Err(BlobError::DisksFull { .. })), "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -125,7 +184,7 @@ async fn a_rebuilt_chunk_survives_two_more_losses() {
         let lost_indexes = [0, chunk.locations.len() as u8 - 1];
         lost_indexes.iter().for_each(|index| lose_disk(chunk.locations[usize::from(*index)]));
         let blobs = &cluster.blobs;
-        let rebuilt = blobs
+        let rebuilt = (cluster.repair_blobs)
             .relocate_fragments(&OWNER, &chunk, &lost_indexes, &[], start_deadline())
             .await
             .unwrap();
@@ -268,7 +327,8 @@ async fn reencoding_keeps_the_bytes_and_uses_the_current_layout() {
     cluster.add_node().await;
     cluster.add_node().await;
     cluster.update_map(|_| ()).await;
-    let reencoded = cluster.blobs.reencode_chunk(&OWNER, &chunk, start_deadline()).await.unwrap();
+    let reencoded =
+        cluster.repair_blobs.reencode_chunk(&OWNER, &chunk, start_deadline()).await.unwrap();
     assert_eq!((chunk.layout.data_count, reencoded.layout.data_count), (2, 4));
     assert_eq!(reencoded.length, chunk.length);
     assert_readable(&cluster.blobs, &reencoded, 0..CODED_LENGTH).await;

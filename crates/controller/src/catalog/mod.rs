@@ -1,4 +1,4 @@
-//! Buckets and access keys.
+//! Buckets, access keys and data keys.
 //!
 //! Invariant: every command raises the catalog's version, so a value that was read at the current
 //! version is current.
@@ -7,17 +7,20 @@
 //! |---|---|
 //! | `b`, name | [`Bucket`] |
 //! | `c` | `Counters` |
+//! | `d` | every [`DataKeyEntry`] |
 //! | `k`, access key | [`AccessKey`] |
 
 mod buckets;
+mod data_keys;
 mod keys;
 
 use std::io;
 
 pub use buckets::*;
+pub use data_keys::{DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
-use groupstore_types::{BucketId, codec};
+use groupstore_types::{BucketId, DataKey, codec};
 pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_root_key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -36,6 +39,11 @@ pub enum Command {
     CreateKey(AccessKey),
     /// Moves a key's expiry earlier, and returns the [`AccessKey`]. 0 revokes it.
     ExpireKey { access_key: String, expires_unix_ms: u64 },
+    /// Like `ExpireKey`, `delay_ms` after the later of `sent_unix_ms` and the log's time, so that
+    /// one slow clock does not shorten the delay.
+    ExpireKeyAfter { access_key: String, sent_unix_ms: u64, delay_ms: u64 },
+    /// Returns `Vec<DataKeyEntry>`, like [`Query::ListDataKeys`].
+    AddDataKey { key: DataKey, purpose: DataKeyPurpose },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,6 +58,8 @@ pub enum Query {
     GetKey(String),
     /// Returns `Vec<AccessKey>`.
     ListKeys,
+    /// Returns `Vec<DataKeyEntry>`, with the current key last.
+    ListDataKeys,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -116,6 +126,9 @@ pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             BucketSummary { id, name, created_unix_ms, deletion, has_lifecycle_rules }
         })?),
         Query::ListKeys => encode_success(list_rows(reader, b'k', |key: AccessKey| key)?),
+        Query::ListDataKeys => {
+            encode_success(reader.get::<Vec<DataKeyEntry>>(data_keys::ROW_KEY)?.unwrap_or_default())
+        }
     })
 }
 
@@ -139,6 +152,13 @@ pub(crate) fn apply_command(
         Command::CreateKey(key) => encode_success(keys::create_key(transaction, key)?),
         Command::ExpireKey { access_key, expires_unix_ms } => {
             encode_result(keys::expire_key(transaction, access_key, expires_unix_ms)?)
+        }
+        Command::ExpireKeyAfter { access_key, sent_unix_ms, delay_ms } => {
+            let expires_unix_ms = sent_unix_ms.max(time.unix_time_ms).saturating_add(delay_ms);
+            encode_result(keys::expire_key(transaction, access_key, expires_unix_ms)?)
+        }
+        Command::AddDataKey { key, purpose } => {
+            encode_success(data_keys::add_data_key(transaction, time, key, purpose)?)
         }
     };
     counters.version += 1;

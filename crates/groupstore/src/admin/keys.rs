@@ -129,11 +129,11 @@ impl Command {
                 let key =
                     key.with_context(|| format!("access_key={access_key:?} does not exist"))?;
                 client.create_key(key.name, key.is_admin, key.grants).await?;
-                let now_unix_ms = client.0.rpc_client().environment().system.get_unix_time_ms();
-                let expires_unix_ms = now_unix_ms + overlap.as_millis() as u64;
-                client
-                    .run_command(catalog::Command::ExpireKey { access_key, expires_unix_ms })
-                    .await?;
+                let sent_unix_ms = client.0.rpc_client().environment().system.get_unix_time_ms();
+                let delay_ms = overlap.as_millis() as u64;
+                let command =
+                    catalog::Command::ExpireKeyAfter { access_key, sent_unix_ms, delay_ms };
+                client.run_command(command).await?;
             }
             Self::RevokeKey { access_key, .. } => {
                 let command = catalog::Command::ExpireKey { access_key, expires_unix_ms: 0 };
