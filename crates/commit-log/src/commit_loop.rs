@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use groupstore_runtime::metrics::{self, Histogram, IntCounter};
 use groupstore_runtime::warn_rate_limited;
 use rustix::io::Errno;
@@ -22,7 +22,9 @@ use tokio::time::Instant;
 use crate::format::{MARKER_LENGTH, Marker};
 use crate::queue::{Completion, QueuedAppend};
 use crate::writer::Shared;
-use crate::{AppendError, Disk, DiskFile, Position, Priority, format_file_name};
+use crate::{
+    AppendError, BLOCK_LENGTH, Disk, DiskFile, Position, Priority, WrittenRecord, format_file_name,
+};
 
 /// During a sync, queued bytes are written once there are this many. A lower value costs more
 /// thread wakeups, and a higher one leaves a longer write between two syncs.
@@ -76,7 +78,7 @@ pub struct CommitLoop {
     /// Created ahead of time, so that rotation does not wait for a directory sync.
     next_file: Option<JoinHandle<io::Result<OpenFile>>>,
     /// The written appends that the next sync will cover.
-    batch: Vec<(Completion, Position)>,
+    batch: Vec<(Completion, WrittenRecord)>,
     /// How many more bytes `batch` may take.
     batch_budget_bytes: usize,
     /// Answered when the open file has been closed.
@@ -89,10 +91,19 @@ fn is_resource_error(error: &io::Error) -> bool {
         || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
-fn complete_batch(batch: Vec<(Completion, Position)>, result: &io::Result<()>) {
+/// Adds zeros from `offset` to the next multiple of `alignment`, which it returns.
+fn add_padding(segments: &mut Vec<Bytes>, offset: u64, alignment: u64) -> u64 {
+    let end_offset = offset.next_multiple_of(alignment);
+    if end_offset > offset {
+        segments.push(vec![0; (end_offset - offset) as usize].into());
+    }
+    end_offset
+}
+
+fn complete_batch(batch: Vec<(Completion, WrittenRecord)>, result: &io::Result<()>) {
     let result = result.as_ref().map_err(AppendError::from);
-    for (completion, position) in batch {
-        completion(result.clone().map(|()| position));
+    for (completion, record) in batch {
+        completion(result.clone().map(|()| record));
     }
 }
 
@@ -229,7 +240,7 @@ impl CommitLoop {
         write_result
     }
 
-    fn take_batch(&mut self) -> Vec<(Completion, Position)> {
+    fn take_batch(&mut self) -> Vec<(Completion, WrittenRecord)> {
         self.batch_budget_bytes = self.shared.options.max_batch_bytes;
         let next_batch = Vec::with_capacity(self.batch.len());
         std::mem::replace(&mut self.batch, next_batch)
@@ -275,13 +286,11 @@ impl CommitLoop {
     async fn write_appends(
         &mut self,
         open: &mut OpenFile,
-        appends: Vec<QueuedAppend>,
+        mut appends: Vec<QueuedAppend>,
     ) -> io::Result<()> {
         let start = Instant::now();
         let previous_count = self.batch.len();
         let mut position = Position { file_id: open.file_id, offset: open.written_length };
-        let mut heads =
-            BytesMut::with_capacity(appends.iter().map(|append| append.record.head_length()).sum());
         let mut segments = Vec::with_capacity(2 + 2 * appends.len());
         if self.shared.options.stop_after_failure {
             segments.push(Marker { synced_offset: open.synced_length }.encode(position));
@@ -290,23 +299,25 @@ impl CommitLoop {
         if let Some(oldest) = appends.first() {
             self.metrics.queue_delay.observe((start - oldest.queued_at).as_secs_f64());
         }
+        // With the aligned records first, a write is padded only at its ends.
+        appends.sort_by_key(|append| !append.record.is_aligned());
         for QueuedAppend { record, deadline, completion, .. } in appends {
             if deadline.is_some_and(|deadline| deadline <= start) {
                 completion(Err(AppendError::Expired));
                 continue;
             }
-            self.batch.push((completion, position));
-            let offset = position.offset;
-            position.offset += record.encoded_length() as u64;
-            segments.extend(record.into_segments(offset, &mut heads));
+            if record.is_aligned() {
+                position.offset = add_padding(&mut segments, position.offset, BLOCK_LENGTH);
+            }
+            let length = record.encoded_length() as u64;
+            self.batch.push((completion, record.assign_position(position, &mut segments)));
+            position.offset += length;
         }
         if self.batch.len() == previous_count {
             return Ok(());
         }
-        let end_offset = position.offset.next_multiple_of(open.file.get_write_alignment() as u64);
-        if end_offset > position.offset {
-            segments.push(Bytes::from(vec![0; (end_offset - position.offset) as usize]));
-        }
+        let alignment = open.file.get_write_alignment() as u64;
+        let end_offset = add_padding(&mut segments, position.offset, alignment);
         if let Err(error) = open.file.write_at(open.written_length, segments).await {
             // A gapless log must not go on without these records.
             if self.shared.options.stop_after_failure

@@ -2,25 +2,15 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
-/// A page: appending in smaller units would make the filesystem rewrite a synced block.
-const MIN_ALIGNMENT: usize = 4096;
+use crate::{BLOCK_LENGTH, allocate_aligned};
 
+#[derive(Clone, Copy)]
 pub struct DirectWriter {
     pub alignment: usize,
-    /// Reused by every write, and as long as the longest one.
-    spare_buffer: Mutex<Vec<u8>>,
-}
-
-/// The bytes of one write, at an aligned address.
-pub struct AlignedBytes {
-    buffer: Vec<u8>,
-    start: usize,
 }
 
 impl DirectWriter {
@@ -32,23 +22,22 @@ impl DirectWriter {
             return Ok(None);
         }
         rustix::fs::fcntl_setfl(file, OFlags::DIRECT)?;
-        let alignment = MIN_ALIGNMENT.max(status.stx_dio_offset_align as usize);
-        Ok(Some(Self { alignment, spare_buffer: Mutex::default() }))
+        // Appending in units below a block would make the filesystem rewrite a synced block.
+        let alignment = (BLOCK_LENGTH as usize).max(status.stx_dio_offset_align as usize);
+        Ok(Some(Self { alignment }))
     }
 
-    pub fn copy_segments(&self, segments: &[Bytes]) -> AlignedBytes {
-        let mut buffer = std::mem::take(&mut *self.spare_buffer.lock());
-        buffer.clear();
-        buffer.reserve(self.alignment + segments.iter().map(Bytes::len).sum::<usize>());
-        let start = buffer.as_ptr().align_offset(self.alignment);
-        buffer.resize(start, 0);
-        segments.iter().for_each(|segment| buffer.extend_from_slice(segment));
-        AlignedBytes { buffer, start }
-    }
-
-    pub fn write_at(&self, file: &File, offset: u64, bytes: AlignedBytes) -> io::Result<()> {
-        file.write_all_at(&bytes.buffer[bytes.start..], offset)?;
-        *self.spare_buffer.lock() = bytes.buffer;
-        Ok(())
+    /// Keeps the leading segments that direct I/O accepts, and copies the rest into one that it does.
+    pub fn align_segments(self, segments: &mut Vec<Bytes>) {
+        let is_aligned = |segment: &&Bytes| {
+            segment.as_ptr().addr().is_multiple_of(BLOCK_LENGTH as usize)
+                && segment.len().is_multiple_of(self.alignment)
+        };
+        let aligned_count = segments.iter().take_while(is_aligned).count();
+        if aligned_count < segments.len() {
+            let mut copy = allocate_aligned(segments[aligned_count..].iter().map(Bytes::len).sum());
+            segments.drain(aligned_count..).for_each(|segment| copy.extend_from_slice(&segment));
+            segments.push(copy.freeze());
+        }
     }
 }

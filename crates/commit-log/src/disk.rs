@@ -89,6 +89,11 @@ pub trait DiskFile: Send + Sync {
     /// Makes each of the nonempty `ranges` read as zeros and frees its whole blocks. Keeps the length.
     async fn punch_holes(&self, ranges: Vec<Range<u64>>) -> io::Result<()>;
 
+    /// Returns ascending ranges that read as zeros. It may omit any.
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        Ok(Vec::new())
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64>;
 
     /// The offset and total length of each write must be multiples of this.

@@ -6,6 +6,7 @@ mod blocking;
 mod commit_loop;
 mod direct_io;
 mod disk;
+mod erasure;
 mod format;
 mod local_disk;
 mod monitor;
@@ -20,7 +21,11 @@ pub use disk::{
     BLOCK_LENGTH, Disk, DiskFile, DiskSpace, FORMAT_VERSION, is_media_error, read_state_file,
     read_with_retries, write_state_file,
 };
-pub use format::{Record, format_file_name};
+pub use erasure::free_records;
+pub use format::{
+    MIN_ALIGNED_LENGTH, Record, WrittenRecord, allocate_aligned, compute_buffer_size,
+    find_head_length, format_file_name,
+};
 pub use local_disk::LocalDisk;
 pub use monitor::{DEFAULT_IO_TIMEOUT, MonitoredDisk};
 pub use queue::Priority;
@@ -28,6 +33,6 @@ pub use reader::{
     CachedRecord, ReadError, RecordRange, ScanEnd, Scanner, StoredRecord, find_cached_record,
     list_file_ids, read_record, read_record_range,
 };
-pub use sparse::{ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records};
+pub use sparse::{ScanMode, ScannedRecord, SparseEntry, SparseScanner};
 pub use sync_latency::{DelayedDisk, SyncLatency};
 pub use writer::{AppendError, LogWriter, Position, WriterOptions};

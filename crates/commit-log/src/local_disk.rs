@@ -13,8 +13,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use groupstore_runtime::FileRange;
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use rustix::io::{ReadWriteFlags, pread, preadv2, pwritev};
+use rustix::fs::{Advice, FallocateFlags, SeekFrom, fadvise, fallocate, seek};
+use rustix::io::{Errno, ReadWriteFlags, pread, preadv2, pwritev};
 
 use crate::blocking::DiskThreads;
 use crate::direct_io::DirectWriter;
@@ -39,7 +39,7 @@ struct LocalFile {
     is_in_memory: bool,
     file: Option<Arc<File>>,
     threads: Arc<DiskThreads>,
-    direct_writer: Option<Arc<DirectWriter>>,
+    direct_writer: Option<DirectWriter>,
     /// An unreadable page stays in the page cache, where it looks like any other.
     has_failed_read: AtomicBool,
 }
@@ -84,6 +84,19 @@ fn read_remainder(file: &File, offset: u64, mut buffer: Vec<u8>) -> io::Result<B
         }
     }
     Ok(buffer.into())
+}
+
+fn list_holes(file: &File) -> io::Result<Vec<Range<u64>>> {
+    let (length, mut holes, mut offset) = (file.metadata()?.len(), Vec::new(), 0);
+    while offset < length {
+        let start = seek(file, SeekFrom::Hole(offset))?;
+        offset = match seek(file, SeekFrom::Data(start)) {
+            Err(Errno::NXIO) => length,
+            result => result?,
+        };
+        holes.extend((start < offset).then_some(start..offset));
+    }
+    Ok(holes)
 }
 
 impl LocalDisk {
@@ -144,7 +157,7 @@ impl Disk for LocalDisk {
 
     async fn create_direct_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut created = self.open_with(name, true).await?;
-        created.direct_writer = DirectWriter::enable(created.file())?.map(Arc::new);
+        created.direct_writer = DirectWriter::enable(created.file())?;
         Ok(Arc::new(created))
     }
 
@@ -191,31 +204,19 @@ impl Disk for LocalDisk {
 
 #[async_trait]
 impl DiskFile for LocalFile {
-    async fn write_at(&self, offset: u64, segments: Vec<Bytes>) -> io::Result<()> {
-        let (file, direct_writer) = (self.file().clone(), self.direct_writer.clone());
-        // The bytes of a short write are still in this core's cache, so this thread copies them,
-        // and another thread only waits for the device.
-        if segments.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_LENGTH {
-            if let Some(writer) = direct_writer {
-                let bytes = writer.copy_segments(&segments);
-                drop(segments);
-                return self
-                    .threads
-                    .writes
-                    .run(move || writer.write_at(&file, offset, bytes))
-                    .await;
-            } else if self.is_in_memory {
-                return write_vectored(&file, offset, &segments);
-            }
+    async fn write_at(&self, offset: u64, mut segments: Vec<Bytes>) -> io::Result<()> {
+        // Bytes are copied on this thread, whose core still caches them. Another one only waits
+        // for the device.
+        if let Some(writer) = self.direct_writer {
+            writer.align_segments(&mut segments);
+        } else if self.is_in_memory
+            && segments.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_WRITE_LENGTH
+        {
+            return write_vectored(self.file(), offset, &segments);
         }
-        let write = move || {
-            match direct_writer {
-                Some(writer) => writer.write_at(&file, offset, writer.copy_segments(&segments))?,
-                None => write_vectored(&file, offset, &segments)?,
-            }
-            // Freeing the segments is cheaper on the thread that allocated them.
-            Ok(segments)
-        };
+        let file = self.file().clone();
+        // Freeing the segments is cheaper on the thread that allocated them.
+        let write = move || write_vectored(&file, offset, &segments).map(|()| segments);
         self.threads.writes.run(write).await.map(drop)
     }
 
@@ -286,12 +287,17 @@ impl DiskFile for LocalFile {
         self.threads.frees.run(move || Ok(ranges.into_iter().try_for_each(punch)?)).await
     }
 
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        let file = self.file().clone();
+        self.threads.reads.run(move || list_holes(&file)).await
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         let file = self.file().clone();
         self.threads.reads.run(move || Ok(file.metadata()?.blocks() * 512)).await
     }
 
     fn get_write_alignment(&self) -> usize {
-        self.direct_writer.as_ref().map_or(1, |writer| writer.alignment)
+        self.direct_writer.map_or(1, |writer| writer.alignment)
     }
 }

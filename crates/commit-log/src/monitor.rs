@@ -199,6 +199,10 @@ impl DiskFile for MonitoredFile {
         Ok(())
     }
 
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        self.monitor.run(self.inner.list_holes()).await
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.monitor.run(self.inner.get_allocated_bytes()).await
     }

@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{AppendError, Position, Record};
+use crate::{AppendError, Record, WrittenRecord};
 
-pub type Completion = Box<dyn FnOnce(Result<Position, AppendError>) + Send>;
+pub type Completion = Box<dyn FnOnce(Result<WrittenRecord, AppendError>) + Send>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Priority {

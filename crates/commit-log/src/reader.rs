@@ -117,19 +117,23 @@ pub struct Window {
     pub offset: u64,
     pub bytes: Bytes,
     pub read_length: usize,
+    /// No read goes beyond this offset unless it has to.
+    pub read_limit: u64,
 }
 
 impl Window {
     pub fn new(offset: u64, read_length: usize) -> Self {
-        Self { offset, bytes: Bytes::new(), read_length }
+        Self { offset, bytes: Bytes::new(), read_length, read_limit: u64::MAX }
     }
 
     pub async fn fill(&mut self, file: &dyn DiskFile, length: usize) -> io::Result<()> {
         if self.bytes.len() < length {
-            self.bytes = match file.read_at(self.offset, length.max(self.read_length)).await {
+            let read_length =
+                self.read_limit.saturating_sub(self.offset).min(self.read_length as u64);
+            self.bytes = match file.read_at(self.offset, length.max(read_length as usize)).await {
                 // The error may be transient, or concern only the bytes that were read ahead.
                 Err(error) if is_media_error(&error) => {
-                    self.read_length /= 8;
+                    self.read_length = self.read_length.div_ceil(8);
                     read_with_retries(file, self.offset, length).await?
                 }
                 result => result?,

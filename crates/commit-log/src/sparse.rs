@@ -1,4 +1,4 @@
-//! Scans and erases the records of a sealed file that may have gaps.
+//! Scans the records of a sealed file that may have gaps.
 //!
 //! Invariant: a scan reports every record whose head is intact. Zeros between records are padding
 //! or erased records, and any other unparseable bytes are reported as damage. A head's CRC covers
@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use crate::format::{RECORD_PREFIX_LENGTH, RECORD_TAG, RecordPrefix};
 use crate::reader::{ReadError, SCAN_WINDOW_LENGTH, Window};
-use crate::{BLOCK_LENGTH, DiskFile, is_media_error};
+use crate::{BLOCK_LENGTH, DiskFile};
 
 /// After a record of this length, a scan of heads reads only the next head instead of a window.
 const MIN_SKIPPED_RECORD_LENGTH: usize = 32 << 10;
@@ -28,13 +28,31 @@ pub enum ScanMode {
 
 #[derive(Debug)]
 pub struct ScannedRecord {
+    /// Includes the padding of an aligned record.
     pub extent: Range<u64>,
+    pub head_length: usize,
     pub header: Bytes,
     pub payload_length: usize,
     pub payload_crc: u32,
     /// Present if it was read and is intact. Shares a large buffer.
     pub payload: Option<Bytes>,
     pub is_corrupt: bool,
+}
+
+impl ScannedRecord {
+    /// Describes the record at `offset` that starts with `head`, which is not verified.
+    pub fn from_head(head: &Bytes, offset: u64, file_length: u64) -> Option<Self> {
+        let prefix = RecordPrefix::parse(head).filter(|prefix| prefix.head_length <= head.len())?;
+        Some(Self {
+            extent: prefix.get_extent(offset),
+            head_length: prefix.head_length,
+            header: head.slice(RECORD_PREFIX_LENGTH..prefix.head_length),
+            payload_length: prefix.record_length - prefix.head_length,
+            payload_crc: prefix.payload_crc,
+            payload: None,
+            is_corrupt: offset + prefix.record_length as u64 > file_length,
+        })
+    }
 }
 
 #[derive(Debug)]
@@ -48,12 +66,42 @@ pub struct SparseScanner {
     file_length: u64,
     mode: ScanMode,
     window: Window,
+    /// Listed on first use, because reading one record does not need them.
+    holes: Option<Vec<Range<u64>>>,
 }
 
 impl SparseScanner {
     pub async fn open(file: Arc<dyn DiskFile>, mode: ScanMode) -> io::Result<Self> {
         let window = Window::new(0, BLOCK_LENGTH as usize);
-        Ok(Self { file_length: file.get_length().await?, file, mode, window })
+        Ok(Self { file_length: file.get_length().await?, file, mode, window, holes: None })
+    }
+
+    pub fn file_length(&self) -> u64 {
+        self.file_length
+    }
+
+    pub fn seek(&mut self, offset: u64) {
+        self.window.seek(offset);
+    }
+
+    /// Ascending.
+    pub async fn list_holes(&mut self) -> io::Result<&[Range<u64>]> {
+        if self.holes.is_none() {
+            self.holes = Some(self.file.list_holes().await?);
+        }
+        Ok(self.holes.as_deref().unwrap_or_default())
+    }
+
+    /// Moves past the hole at the window's offset, if any, and ends reading ahead at the next one.
+    async fn skip_hole(&mut self) -> io::Result<()> {
+        let offset = self.window.offset;
+        let holes = self.list_holes().await?;
+        let mut holes = holes[holes.partition_point(|hole| hole.end <= offset)..].iter().peekable();
+        let offset = holes.next_if(|hole| hole.start <= offset).map_or(offset, |hole| hole.end);
+        let read_limit = holes.next().map_or(u64::MAX, |hole| hole.start);
+        self.window.read_limit = read_limit;
+        self.window.seek(offset);
+        Ok(())
     }
 
     /// Reads the record at `offset`. The scan continues after it.
@@ -87,6 +135,7 @@ impl SparseScanner {
     /// Returns `false` at the end of the file.
     async fn skip_until(&mut self, is_match: impl Fn(u8) -> bool) -> io::Result<bool> {
         loop {
+            self.skip_hole().await?;
             self.window.fill(&*self.file, 1).await?;
             let bytes = &self.window.bytes;
             // The fold has no early exit, so the compiler vectorizes it.
@@ -103,71 +152,20 @@ impl SparseScanner {
     }
 
     async fn take_record(&mut self, prefix: RecordPrefix) -> io::Result<ScannedRecord> {
-        let extent = self.window.offset..self.window.offset + prefix.record_length as u64;
-        let header = self.window.bytes.slice(RECORD_PREFIX_LENGTH..prefix.head_length);
-        let (mut payload, mut is_corrupt) = (None, extent.end > self.file_length);
+        let mut record =
+            ScannedRecord::from_head(&self.window.bytes, self.window.offset, self.file_length)
+                .expect("the window starts with a verified head");
         self.window.read_length = match self.mode {
             ScanMode::Payloads => {
                 self.window.fill(&*self.file, prefix.record_length).await?;
-                payload = prefix.extract_payload(&self.window.bytes);
-                is_corrupt = payload.is_none();
+                record.payload = prefix.extract_payload(&self.window.bytes);
+                record.is_corrupt = record.payload.is_none();
                 SCAN_WINDOW_LENGTH
             }
             _ if prefix.record_length < MIN_SKIPPED_RECORD_LENGTH => HEAD_WINDOW_LENGTH,
             ScanMode::Headers => BLOCK_LENGTH as usize,
         };
-        self.window.seek(extent.end);
-        let (payload_length, payload_crc) =
-            (prefix.record_length - prefix.head_length, prefix.payload_crc);
-        Ok(ScannedRecord { extent, header, payload_length, payload_crc, payload, is_corrupt })
-    }
-}
-
-/// Durably replaces the records at `extents`, in ascending order, with holes.
-///
-/// Payloads are erased and synced before heads. After a crash, any remaining payload byte
-/// therefore belongs to a record that a scan still reports.
-pub async fn erase_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> io::Result<()> {
-    let mut scanner = SparseScanner::open(file.clone(), ScanMode::Headers).await?;
-    let mut holes = Vec::new();
-    for extent in extents {
-        match scanner.read_at(extent.start).await {
-            Ok(record) if record.extent != *extent => {
-                let message = format!("extent={extent:?} differs from {:?}", record.extent);
-                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-            }
-            Ok(record) if record.payload_length > 0 => {
-                holes.push(extent.end - record.payload_length as u64..extent.end);
-            }
-            Err(ReadError::Io(error)) if !is_media_error(&error) => return Err(error),
-            _ => {}
-        }
-    }
-    file.punch_holes(std::mem::take(&mut holes)).await?;
-    file.sync_data().await?;
-    let runs = extents.chunk_by(|left, right| left.end == right.start);
-    let runs: Vec<_> = runs.map(|run| run[0].start..run[run.len() - 1].end).collect();
-    file.punch_holes(runs.clone()).await?;
-    // A block that several holes share is freed only if one call covers all of it.
-    for run in runs {
-        let block_start = run.start - run.start % BLOCK_LENGTH;
-        let block_end =
-            run.end.next_multiple_of(BLOCK_LENGTH).min(scanner.file_length.max(run.end));
-        let start = extend_over_zeros(&*file, run.start, block_start).await?;
-        let hole = start..extend_over_zeros(&*file, run.end, block_end).await?;
-        if hole != run {
-            holes.push(hole);
-        }
-    }
-    file.punch_holes(holes).await?;
-    file.sync_data().await
-}
-
-/// Returns `limit` if there are only zeros between it and `offset`, and otherwise `offset`.
-async fn extend_over_zeros(file: &dyn DiskFile, offset: u64, limit: u64) -> io::Result<u64> {
-    match file.read_at(offset.min(limit), offset.abs_diff(limit) as usize).await {
-        Ok(bytes) if bytes.iter().all(|byte| *byte == 0) => Ok(limit),
-        Err(error) if !is_media_error(&error) => Err(error),
-        _ => Ok(offset),
+        self.window.seek(record.extent.end);
+        Ok(record)
     }
 }

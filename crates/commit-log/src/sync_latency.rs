@@ -202,6 +202,10 @@ impl DiskFile for DelayedFile {
         self.inner.punch_holes(ranges).await
     }
 
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        self.inner.list_holes().await
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.inner.get_allocated_bytes().await
     }

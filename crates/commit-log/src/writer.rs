@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::commit_loop::CommitLoop;
 use crate::queue::{AppendQueue, QueuedAppend};
-use crate::{Disk, Priority, Record};
+use crate::{Disk, Priority, Record, WrittenRecord};
 
 const MAX_CONSECUTIVE_FAILURES: u64 = 8;
 
@@ -95,16 +95,19 @@ impl LogWriter {
         deadline: Option<Instant>,
         completion: impl FnOnce(Result<Position, AppendError>) + Send + 'static,
     ) {
-        self.append_with_priority(record, Priority::Foreground, deadline, completion);
+        self.append_with_priority(record, Priority::Foreground, deadline, |result| {
+            completion(result.map(|written| written.position));
+        });
     }
 
-    /// Like [`Self::append`]. Order is kept among the appends of one `priority`.
+    /// Like [`Self::append`]. Order is kept among the appends of one `priority`, except that an
+    /// aligned record may overtake others. Successful completions run in the order of positions.
     pub fn append_with_priority(
         &self,
         record: Record,
         priority: Priority,
         deadline: Option<Instant>,
-        completion: impl FnOnce(Result<Position, AppendError>) + Send + 'static,
+        completion: impl FnOnce(Result<WrittenRecord, AppendError>) + Send + 'static,
     ) {
         let append = QueuedAppend {
             record,

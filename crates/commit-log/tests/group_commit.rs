@@ -117,8 +117,9 @@ impl TestLog {
     async fn queue_append(&self, length: usize, priority: Priority) -> PendingAppend {
         let (sender, receiver) = oneshot::channel();
         let record = Record::new(&(), vec![0; length].into(), 0);
-        self.writer
-            .append_with_priority(record, priority, None, |result| drop(sender.send(result)));
+        self.writer.append_with_priority(record, priority, None, |result| {
+            drop(sender.send(result.map(|written| written.position)));
+        });
         wait_until_idle().await;
         receiver
     }

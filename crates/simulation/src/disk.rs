@@ -389,6 +389,21 @@ impl DiskFile for SimulatedFile {
         Ok(())
     }
 
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        self.disk.perform_io(1).await?;
+        let (inode, mut holes) = (self.inode.lock(), Vec::<Range<u64>>::new());
+        for (index, sector) in inode.current.chunks(SECTOR_LENGTH).enumerate() {
+            let range = index * SECTOR_LENGTH..index * SECTOR_LENGTH + sector.len();
+            if sector == &[0; SECTOR_LENGTH][..sector.len()] && self.check_readable(&range).is_ok()
+            {
+                let previous = holes.pop_if(|hole| hole.end == range.start as u64);
+                holes
+                    .push(previous.map_or(range.start as u64, |hole| hole.start)..range.end as u64);
+            }
+        }
+        Ok(holes)
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         Ok(count_file_bytes(&self.inode))
     }

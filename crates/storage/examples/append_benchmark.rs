@@ -53,6 +53,7 @@ async fn run_writer(
         let header = FragmentHeader {
             owner: ChunkOwner { object, blob_id, chunk_index: 0 },
             fragment_index: 0,
+            chunk: None,
         };
         let (message, start) =
             (AppendFragment { disk_id: DISK_ID, header, payload_crc }, Instant::now());

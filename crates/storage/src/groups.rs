@@ -1,84 +1,31 @@
 //! What maintenance does to the group files of a volume: list, seal, scan, erase, pack and delete.
 //!
-//! Invariant: only a sealed group is scanned, erased, packed or deleted.
+//! Invariant: only a sealed group is scanned, erased, packed or deleted. The caller runs at most
+//! one change of a group at a time.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use groupstore_commit_log::{
-    Disk, DiskFile, ReadError, ScanMode, ScannedRecord, SparseEntry, SparseScanner, erase_records,
-    list_file_ids,
+    Disk, DiskFile, ReadError, ScanMode, SparseScanner, free_records, list_file_ids,
 };
-use groupstore_types::{DiskId, GroupId, Location, codec};
+use groupstore_types::GroupId;
 
-use crate::packed::{open_any_format, write_packed_file};
-use crate::protocol::FragmentHeader;
+use crate::list_store::remove_if_present;
+use crate::packed::open_any_format;
+use crate::packing::write_packed_file;
+use crate::record_list::RecordList;
+use crate::scanner::is_covered;
 use crate::unreadable::{FileUse, MaskedFile};
 use crate::volume::format_group_name;
-use crate::{GROUP_FILE_EXTENSION, Volume};
+use crate::{GROUP_FILE_EXTENSION, GroupScanner, Volume};
 
 #[derive(Debug, Clone, Copy)]
 pub struct GroupStatus {
     pub group_id: GroupId,
     pub length: u64,
     pub allocated_bytes: u64,
-}
-
-#[derive(Debug, Clone)]
-pub struct ScannedFragment {
-    pub location: Location,
-    /// The bytes of the file that the record occupies.
-    pub extent: Range<u64>,
-    pub header: FragmentHeader,
-    pub payload_crc: u32,
-    /// Present with [`ScanMode::Payloads`] unless it is corrupt. Shares a large buffer.
-    pub payload: Option<Bytes>,
-    pub is_corrupt: bool,
-}
-
-#[derive(Debug, Clone)]
-pub enum GroupEntry {
-    Fragment(ScannedFragment),
-    /// Corruption or a torn write. No readable record starts in this range.
-    Damage(Range<u64>),
-}
-
-pub struct GroupScanner {
-    /// Packing shortens the file, but does not change this.
-    pub group_length: u64,
-    disk_id: DiskId,
-    group_id: GroupId,
-    records: SparseScanner,
-}
-
-impl GroupScanner {
-    pub async fn read_next(&mut self) -> io::Result<Option<GroupEntry>> {
-        Ok(self.records.read_next().await?.map(|entry| match entry {
-            SparseEntry::Record(record) => self.decode_record(record),
-            SparseEntry::Damage(range) => GroupEntry::Damage(range),
-        }))
-    }
-
-    /// Returns the record at `offset`, unless it is erased or its head is damaged.
-    pub async fn read_at(&mut self, offset: u64) -> io::Result<Option<GroupEntry>> {
-        match self.records.read_at(offset).await {
-            Ok(record) => Ok(Some(self.decode_record(record))),
-            Err(ReadError::Io(error)) => Err(error),
-            Err(_) => Ok(None),
-        }
-    }
-
-    fn decode_record(&self, record: ScannedRecord) -> GroupEntry {
-        let ScannedRecord { extent, header, payload_crc, payload, is_corrupt, .. } = record;
-        let Ok(header) = codec::decode(&header) else { return GroupEntry::Damage(extent) };
-        let location =
-            Location { disk_id: self.disk_id, group_id: self.group_id, offset: extent.start };
-        let fragment =
-            ScannedFragment { location, extent, header, payload_crc, payload, is_corrupt };
-        GroupEntry::Fragment(fragment)
-    }
 }
 
 fn format_copy_name(group_id: GroupId) -> String {
@@ -136,30 +83,83 @@ impl Volume {
         Ok(groups)
     }
 
+    /// Reads the group's file, apart from its holes.
     pub async fn scan_group(&self, group_id: GroupId, mode: ScanMode) -> io::Result<GroupScanner> {
         let file = self.open_sealed_group(group_id, FileUse::Scan).await?;
-        let (group_length, records) =
-            (file.get_length().await?, SparseScanner::open(file, mode).await?);
-        Ok(GroupScanner { group_length, disk_id: self.disk_id(), group_id, records })
+        let records = SparseScanner::open(file, mode).await?;
+        Ok(GroupScanner::new(self.disk_id(), group_id, RecordList::default(), records))
     }
 
-    /// Durably erases the records at `extents`, which come from a scan, in ascending order.
+    /// Like a scan of heads, but takes them from the group's record list. So it finds no damage
+    /// among the listed records, and may yield one that was erased since the last
+    /// [`Self::erase_records`] or [`Self::pack_group`].
+    pub async fn list_records(&self, group_id: GroupId) -> io::Result<GroupScanner> {
+        let file = self.open_sealed_group(group_id, FileUse::Scan).await?;
+        let records = SparseScanner::open(file, ScanMode::Headers).await?;
+        // The repair of unreadable bytes starts with a scan that reports them.
+        let list = match self.unreadable.find_overlap(group_id, &(0..u64::MAX)) {
+            Some(_) => None,
+            None => self.lists.read_list(group_id).await?,
+        };
+        Ok(GroupScanner::new(self.disk_id(), group_id, list.unwrap_or_default(), records))
+    }
+
+    /// Returns the extents of the records that start at the ascending `offsets`. Like
+    /// [`Self::list_records`], it may include one that was already freed.
+    pub async fn find_extents(
+        &self,
+        group_id: GroupId,
+        offsets: &[u64],
+    ) -> io::Result<Vec<Range<u64>>> {
+        self.prepare_sealed_group(group_id).await?;
+        let table = self.lists.read_table(group_id).await?.unwrap_or_default();
+        let (listed, unlisted) =
+            offsets.split_at(offsets.partition_point(|offset| *offset < table.end_offset));
+        let mut extents: Vec<_> =
+            listed.iter().filter_map(|offset| table.find_extent(*offset)).collect();
+        if !unlisted.is_empty() {
+            let file = self.open_masked_group(group_id, FileUse::Scan).await?;
+            let mut scanner = SparseScanner::open(file, ScanMode::Headers).await?;
+            for offset in unlisted {
+                match scanner.read_at(*offset).await {
+                    Ok(record) => extents.push(record.extent),
+                    Err(ReadError::Io(error)) => return Err(error),
+                    Err(ReadError::Missing { .. } | ReadError::Corrupt { .. }) => {}
+                }
+            }
+        }
+        Ok(extents)
+    }
+
+    /// Frees the space of the records at the ascending `extents`, which come from this volume. An
+    /// aligned record costs no read and no sync, so a power loss may bring it back.
+    pub async fn free_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
+        free_records(self.open_sealed_group(group_id, FileUse::Change).await?, extents).await
+    }
+
+    /// Like [`Self::free_records`], and then no trace remains of these records, or of any that
+    /// [`Self::list_records`] omits, even after a power loss.
     pub async fn erase_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
-        erase_records(self.open_sealed_group(group_id, FileUse::Change).await?, extents).await
+        let file = self.open_sealed_group(group_id, FileUse::Change).await?;
+        free_records(file.clone(), extents).await?;
+        let holes = file.list_holes().await?;
+        file.sync_data().await?;
+        let is_erased = |extent: &_| is_covered(extents, extent) || is_covered(&holes, extent);
+        self.lists.erase_entries(group_id, is_erased).await
     }
 
-    /// Durably replaces the group's file with a packed one that lacks the ascending `extents`.
-    /// Returns the old file: closing it frees its blocks, which blocks the thread.
+    /// Like [`Self::erase_records`], by replacing the group's file with a packed one.
+    /// Returns the old file, whose blocks are freed when it is dropped.
     pub async fn pack_group(
         &self,
         group_id: GroupId,
         extents: &[Range<u64>],
     ) -> io::Result<Arc<dyn DiskFile>> {
-        let (source, copy_name) =
-            (self.open_sealed_group(group_id, FileUse::Change).await?, format_copy_name(group_id));
+        let source = self.open_sealed_group(group_id, FileUse::Change).await?;
+        let (holes, copy_name) = (source.list_holes().await?, format_copy_name(group_id));
         let replace = async {
             let target = self.disk.create_direct_file(&copy_name).await?;
-            write_packed_file(&*source, extents, &*target).await?;
+            write_packed_file(&*source, [extents, &holes].concat(), &*target).await?;
             self.disk.rename_file(&copy_name, &format_group_name(group_id)).await
         };
         if let Err(error) = replace.await {
@@ -167,21 +167,23 @@ impl Volume {
         }
         self.open_files.lock().evict_group(group_id);
         self.unreadable.remove_group(group_id);
-        self.disk.sync_directory().await.map(|()| source)
+        self.disk.sync_directory().await?;
+        let is_erased = |extent: &_| is_covered(extents, extent) || is_covered(&holes, extent);
+        self.lists.erase_entries(group_id, is_erased).await.map(|()| source)
     }
 
     /// Durably removes what an interrupted [`Self::pack_group`] left, if anything.
     pub async fn remove_partial_copy(&self, group_id: GroupId) -> io::Result<()> {
-        match self.disk.remove_file(&format_copy_name(group_id)).await {
-            Ok(()) => self.disk.sync_directory().await,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            Err(error) => Err(error),
+        if remove_if_present(&*self.disk, &format_copy_name(group_id)).await? {
+            self.disk.sync_directory().await?;
         }
+        Ok(())
     }
 
-    /// Durably removes the group's file.
+    /// Durably removes the group's files.
     pub async fn delete_group(&self, group_id: GroupId) -> io::Result<()> {
-        self.check_sealed(group_id)?;
+        self.prepare_sealed_group(group_id).await?;
+        self.lists.remove_list(group_id).await?;
         let result = self.disk.remove_file(&format_group_name(group_id)).await;
         // Also if the file had disappeared: its records would still read through a descriptor.
         self.open_files.lock().evict_group(group_id);
@@ -195,7 +197,7 @@ impl Volume {
         group_id: GroupId,
         file_use: FileUse,
     ) -> io::Result<Arc<dyn DiskFile>> {
-        self.check_sealed(group_id)?;
+        self.prepare_sealed_group(group_id).await?;
         self.open_masked_group(group_id, file_use).await
     }
 
@@ -218,8 +220,10 @@ impl Volume {
         Ok(group)
     }
 
-    fn check_sealed(&self, group_id: GroupId) -> io::Result<()> {
+    /// Fails unless the group is sealed, and otherwise waits until its record list is written.
+    async fn prepare_sealed_group(&self, group_id: GroupId) -> io::Result<()> {
         if group_id < self.get_min_open_group_id() {
+            self.lists.write_sealed_lists(self.get_min_open_group_id()).await;
             return Ok(());
         }
         Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{group_id:?} is not sealed")))

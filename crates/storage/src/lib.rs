@@ -4,20 +4,25 @@
 //! so start-up scans nothing and memory does not grow with the object count.
 
 mod groups;
+mod list_store;
 mod options;
 mod packed;
+mod packing;
 pub mod protocol;
 mod rate_limit;
 mod recent;
+mod record_list;
+mod scanner;
 mod service;
 mod space;
 mod unreadable;
 mod volume;
 
-pub use groups::{GroupEntry, GroupScanner, GroupStatus, ScannedFragment};
-pub use groupstore_commit_log::{AppendError, Priority, ScanMode};
+pub use groups::GroupStatus;
+pub use groupstore_commit_log::{AppendError, MIN_ALIGNED_LENGTH, Priority, ScanMode};
 pub use options::VolumeOptions;
 pub use packed::GRANULE_LENGTH;
+pub use scanner::{GroupEntry, GroupScanner, ScannedFragment};
 pub use service::add_storage_handlers;
 pub use space::AppendPurpose;
 pub use volume::{Fragment, GROUP_FILE_EXTENSION, Volume};

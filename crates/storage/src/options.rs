@@ -17,6 +17,8 @@ pub struct VolumeOptions {
     pub max_read_bytes: usize,
     /// The limit of the cache of recently synced fragments.
     pub max_cached_bytes: usize,
+    /// The limit of the record lists in memory. A group with more records is partly scanned.
+    pub max_list_bytes: usize,
     /// The limit of the cached descriptors, and also of the reads that hold a descriptor.
     pub max_open_files: NonZeroUsize,
     /// The disk counts as failed while one of its operations is older than this.
@@ -36,6 +38,7 @@ impl VolumeOptions {
             max_batch_bytes: (memory_bytes / 16).min(32 << 20),
             max_read_bytes: memory_bytes / 8,
             max_cached_bytes: memory_bytes.saturating_sub(208 << 20) / 3,
+            max_list_bytes: (memory_bytes / 64).min(32 << 20),
             max_open_files: MAX_OPEN_FILES,
             io_timeout: DEFAULT_IO_TIMEOUT,
         }

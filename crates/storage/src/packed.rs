@@ -13,25 +13,24 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
-use groupstore_commit_log::{DiskFile, read_with_retries};
-use groupstore_types::{Payload, compute_crc};
+use groupstore_commit_log::{BLOCK_LENGTH, DiskFile, read_with_retries};
+use groupstore_types::compute_crc;
 
 use crate::unreadable::DAMAGE_BYTE;
 
 pub const GRANULE_LENGTH: u64 = 64;
 /// A plain group file starts with a record's tag or with zeros.
-const TAG: &[u8; 4] = b"GSP\x01";
+pub const TAG: &[u8; 4] = b"GSP\x01";
 /// The tag, the group's length (8) and a CRC (4).
-const HEADER_LENGTH: usize = 16;
-const BITMAP_LENGTH: usize = 512;
+pub const HEADER_LENGTH: usize = 16;
+pub const BITMAP_LENGTH: usize = 512;
 /// The file offset of its first stored granule (8), a bit for each granule, and a CRC (4).
 const PAGE_LENGTH: usize = 8 + BITMAP_LENGTH + 4;
 /// The bytes of the group that one page describes.
-const PAGE_SPAN: u64 = BITMAP_LENGTH as u64 * 8 * GRANULE_LENGTH;
-const MIN_WRITE_LENGTH: usize = 1 << 20;
+pub const PAGE_SPAN: u64 = BITMAP_LENGTH as u64 * 8 * GRANULE_LENGTH;
 
 /// `seed` ties the CRC to one position in the file.
-fn append_crc(mut bytes: Vec<u8>, seed: u64) -> Bytes {
+pub fn append_crc(mut bytes: Vec<u8>, seed: u64) -> Bytes {
     bytes.put_u32_le(compute_crc(&bytes) ^ seed as u32);
     bytes.into()
 }
@@ -39,94 +38,6 @@ fn append_crc(mut bytes: Vec<u8>, seed: u64) -> Bytes {
 fn strip_crc(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     let (body, crc) = bytes.split_last_chunk()?;
     (compute_crc(body) ^ seed as u32 == u32::from_le_bytes(*crc)).then_some(body)
-}
-
-/// Moves the nonzero granules of one page's span to its start, and returns their bitmap.
-fn remove_zeros(span: &mut Vec<u8>) -> [u8; BITMAP_LENGTH] {
-    const LENGTH: usize = GRANULE_LENGTH as usize;
-    span.resize(span.len().next_multiple_of(LENGTH), 0);
-    let (granules, _) = span.as_chunks_mut::<LENGTH>();
-    let (mut bitmap, mut stored_count) = ([0; BITMAP_LENGTH], 0);
-    for index in 0..granules.len() {
-        if granules[index].iter().fold(0, |any, byte| any | byte) != 0 {
-            bitmap[index / 8] |= 1 << (index % 8);
-            granules[stored_count] = granules[index];
-            stored_count += 1;
-        }
-    }
-    span.truncate(stored_count * LENGTH);
-    bitmap
-}
-
-/// Returns `range` of `source`, with zeros for the ascending `dropped_extents`.
-async fn read_kept_bytes(
-    source: &dyn DiskFile,
-    range: Range<u64>,
-    dropped_extents: &[Range<u64>],
-) -> io::Result<Vec<u8>> {
-    let (mut kept_ranges, mut offset) = (Vec::new(), range.start);
-    let first_index = dropped_extents.partition_point(|extent| extent.end <= range.start);
-    for extent in
-        dropped_extents[first_index..].iter().take_while(|extent| extent.start < range.end)
-    {
-        kept_ranges.extend((offset < extent.start).then_some(offset..extent.start));
-        offset = offset.max(extent.end);
-    }
-    kept_ranges.extend((offset < range.end).then_some(offset..range.end));
-    let read_exact = async |range: Range<u64>| {
-        let bytes = source.read_at(range.start, range.clone().count()).await?;
-        let is_complete = bytes.len() == range.count();
-        is_complete.then_some(bytes).ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))
-    };
-    let mut bytes = Vec::with_capacity(range.clone().count());
-    if let (Some(first), Some(last)) = (kept_ranges.first(), kept_ranges.last()) {
-        let covering_start = first.start;
-        let covering = read_exact(covering_start..last.end).await;
-        for kept in kept_ranges {
-            bytes.resize((kept.start - range.start) as usize, 0);
-            match &covering {
-                Ok(covering) => bytes.extend_from_slice(
-                    &covering[(kept.start - covering_start) as usize..][..kept.count()],
-                ),
-                // The error may concern only dropped bytes.
-                Err(_) => bytes.extend_from_slice(&read_exact(kept).await?),
-            }
-        }
-    }
-    Ok(bytes)
-}
-
-/// Writes and syncs a packed copy of `source` without the ascending `dropped_extents`.
-pub async fn write_packed_file(
-    source: &dyn DiskFile,
-    dropped_extents: &[Range<u64>],
-    target: &dyn DiskFile,
-) -> io::Result<()> {
-    let (length, alignment) = (source.get_length().await?, target.get_write_alignment());
-    let mut pending = Payload::from(append_crc([&TAG[..], &length.to_le_bytes()].concat(), 0));
-    let (mut map, mut written_length) = (Vec::new(), 0);
-    for page_index in 0..length.div_ceil(PAGE_SPAN) {
-        let start = page_index * PAGE_SPAN;
-        let end = length.min(start + PAGE_SPAN);
-        let mut span = read_kept_bytes(source, start..end, dropped_extents).await?;
-        let file_offset = written_length + pending.len() as u64;
-        let page = [&file_offset.to_le_bytes()[..], &remove_zeros(&mut span)].concat();
-        map.put(append_crc(page, page_index));
-        span.shrink_to_fit();
-        pending.push(span.into());
-        if pending.len() >= MIN_WRITE_LENGTH {
-            let aligned_length = pending.len() - pending.len() % alignment;
-            let segments = pending.slice(0..aligned_length).into_segments().collect();
-            target.write_at(written_length, segments).await?;
-            written_length += aligned_length as u64;
-            pending = pending.slice(aligned_length..pending.len());
-        }
-    }
-    let tail_length = pending.len() + map.len();
-    pending.push(vec![0; tail_length.next_multiple_of(alignment) - tail_length].into());
-    pending.push(map.into());
-    target.write_at(written_length, pending.into_segments().collect()).await?;
-    target.sync_data().await
 }
 
 /// Returns the group that `file` stores, whether or not it is packed. A packed file with a corrupt
@@ -187,7 +98,12 @@ impl PackedFile {
                     run_end = run_start + u64::from(word.trailing_ones()) * GRANULE_LENGTH;
                     word = word.unbounded_shr(word.trailing_ones());
                     let range = run_start.max(span.start)..run_end.min(span.end);
-                    if !range.is_empty() {
+                    if let Some(previous) = runs.last_mut()
+                        && previous.range.end == range.start
+                        && previous.get_file_range().is_some_and(|stored| stored.end == file_offset)
+                    {
+                        previous.range.end = range.end.max(range.start);
+                    } else if !range.is_empty() {
                         let file_offset = Some(file_offset + (range.start - run_start));
                         runs.push(Run { range, file_offset });
                     }
@@ -242,6 +158,16 @@ impl DiskFile for PackedFile {
         Ok(self.length)
     }
 
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        let (mut holes, mut offset) = (Vec::new(), 0);
+        let runs = self.find_runs(0..self.length).await?.into_iter().map(|run| run.range);
+        for run in runs.chain(std::iter::once(self.length..self.length)) {
+            holes.extend((run.start - offset >= BLOCK_LENGTH).then_some(offset..run.start));
+            offset = run.end;
+        }
+        Ok(holes)
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.file.get_allocated_bytes().await
     }
@@ -260,6 +186,7 @@ mod tests {
     use groupstore_commit_log::{Disk, LocalDisk};
 
     use super::*;
+    use crate::packing::write_packed_file;
 
     #[tokio::test]
     async fn packed_and_punched_file_reads_like_its_source_with_zeros() {
@@ -282,7 +209,7 @@ mod tests {
             let (dropped, punched) = (draw_ranges(extent_count), draw_ranges(300));
             let name = extent_count.to_string();
             let target = disk.create_direct_file(&name).await.unwrap();
-            write_packed_file(&*file, &dropped, &*target).await.unwrap();
+            write_packed_file(&*file, dropped.clone(), &*target).await.unwrap();
             let nonzero_count = expected.iter().filter(|byte| **byte != 0).count();
             assert!(target.get_length().await.unwrap() < nonzero_count as u64 * 5 / 4);
             file = open_any_format(disk.open_file(&name).await.unwrap()).await.unwrap();

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use groupstore_commit_log::{AppendError, ScanMode};
 use groupstore_rpc::{Lane, Method};
-use groupstore_types::{BlobId, Chunk, ChunkOwner, DiskId, Location};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, DiskId, Layout, Location, codec};
 use serde::{Deserialize, Serialize};
 
 /// The header of a group file record.
@@ -13,6 +13,41 @@ use serde::{Deserialize, Serialize};
 pub struct FragmentHeader {
     pub owner: ChunkOwner,
     pub fragment_index: u8,
+    /// `None` in a record of format 1 or 2, and in its copies.
+    pub chunk: Option<ChunkDescription>,
+}
+
+/// What it takes to decode a chunk from its records, without the index.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkDescription {
+    /// As [`Chunk::length`].
+    pub length: u32,
+    pub layout: Layout,
+    pub seal: Option<ChunkSeal>,
+    /// On the clock of the gateway that wrote the fragment, or of the node that rebuilt it.
+    pub written_unix_ms: u64,
+}
+
+impl ChunkDescription {
+    /// Ignores the locations of `chunk`.
+    pub fn new(chunk: &Chunk, written_unix_ms: u64) -> Self {
+        Self { length: chunk.length, layout: chunk.layout, seal: chunk.seal, written_unix_ms }
+    }
+}
+
+impl FragmentHeader {
+    /// Decodes a record's header of any format. Earlier ones end before `chunk`.
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode(bytes).ok().or_else(|| {
+            let (owner, fragment_index) = codec::decode(bytes).ok()?;
+            Some(Self { owner, fragment_index, chunk: None })
+        })
+    }
+
+    /// Whether a read asks for this fragment while its disk is healthy.
+    pub(crate) fn is_read_first(&self) -> bool {
+        self.chunk.is_none_or(|chunk| self.fragment_index < chunk.layout.data_count)
+    }
 }
 
 /// Appends the request payload. A successful response means that it is synced.

@@ -1,25 +1,33 @@
-//! The most recently synced fragments of one disk.
+//! The most recently synced data fragments of one disk.
 //!
 //! A direct write leaves nothing in the page cache, and an upload is often read back at once
-//! (`journal/direct-io.md`). Entries share the buffers that they were received in.
+//! (`journal/direct-io.md`). An entry is the buffer that its record was received in and written from.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use groupstore_commit_log::compute_buffer_size;
 use tokio::time::Instant;
 
+use crate::Fragment;
 use crate::protocol::ReadFragment;
 
-const ENTRY_LIFETIME: Duration = Duration::from_secs(1);
-/// Covers an entry and its share of the frame headers.
-const ENTRY_OVERHEAD_BYTES: usize = 1024;
+/// Covers a read that starts one second after the upload was acknowledged.
+const ENTRY_LIFETIME: Duration = Duration::from_millis(1200);
 
 struct Entry {
     fragment: ReadFragment,
     payload: Bytes,
     payload_crc: u32,
     expires_at: Instant,
+}
+
+impl Entry {
+    fn count_bytes(&self) -> usize {
+        // The allocator rounds a size up by an eighth on average, and a head has up to about 1 KiB.
+        compute_buffer_size(self.payload.len()) / 8 * 9 + 1024
+    }
 }
 
 pub struct RecentFragments {
@@ -36,28 +44,28 @@ impl RecentFragments {
 
     pub fn insert_fragment(&mut self, fragment: ReadFragment, payload: Bytes, payload_crc: u32) {
         let now = Instant::now();
-        self.byte_count += payload.len() + ENTRY_OVERHEAD_BYTES;
-        self.entries.push_back(Entry {
-            fragment,
-            payload,
-            payload_crc,
-            expires_at: now + ENTRY_LIFETIME,
-        });
+        let entry = Entry { fragment, payload, payload_crc, expires_at: now + ENTRY_LIFETIME };
+        self.byte_count += entry.count_bytes();
+        self.entries.push_back(entry);
+        self.evict_entries(now);
+    }
+
+    pub fn evict_entries(&mut self, now: Instant) {
         while let Some(evicted) = self
             .entries
             .pop_front_if(|oldest| self.byte_count > self.max_bytes || oldest.expires_at <= now)
         {
-            self.byte_count -= evicted.payload.len() + ENTRY_OVERHEAD_BYTES;
+            self.byte_count -= evicted.count_bytes();
         }
     }
 
-    /// Returns the payload's CRC and the payload.
-    pub fn find_fragment(&self, fragment: &ReadFragment) -> Option<(u32, Bytes)> {
+    pub fn find_fragment(&self, fragment: &ReadFragment) -> Option<Fragment> {
         let index =
             self.entries.binary_search_by_key(&fragment.location, |entry| entry.fragment.location);
         let entry = &self.entries[index.ok()?];
-        let is_valid = entry.fragment == ReadFragment { range: None, ..*fragment }
-            && Instant::now() < entry.expires_at;
-        is_valid.then(|| (entry.payload_crc, entry.payload.slice(fragment.get_payload_range())))
+        (entry.fragment == ReadFragment { range: None, ..*fragment }).then(|| Fragment {
+            payload: entry.payload.slice(fragment.get_payload_range()),
+            payload_crc: entry.payload_crc,
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use groupstore_commit_log::Record;
 use groupstore_rpc::{Method, Request, Responder, Router};
 use groupstore_runtime::observe_stage;
 use groupstore_types::DiskId;
@@ -12,7 +13,7 @@ use crate::protocol::{
     AppendFragment, AppendReceipt, Background, MAX_VERIFY_COUNT, ReadFragment, StorageError,
     VerifyFragments,
 };
-use crate::{AppendPurpose, Volume};
+use crate::{AppendPurpose, Fragment, Volume};
 
 /// What a read is charged besides its payload, which also bounds the number of small reads.
 const READ_OVERHEAD_BYTES: u32 = 16 << 10;
@@ -36,12 +37,8 @@ pub fn add_storage_handlers(router: &mut Router, volumes: Vec<Arc<Volume>>) {
         volume,
     });
     let service = Arc::new(Service { volumes: volumes.collect() });
-    service.add_handler(router, |service, request: Request<AppendFragment>, responder| {
-        service.handle_append(&request.message, &request, AppendPurpose::Upload, responder);
-    });
-    service.add_handler(router, |service, request: Request<Background<_>>, responder| {
-        service.handle_append(&request.message.0, &request, AppendPurpose::Repair, responder);
-    });
+    service.add_append_handler(router, AppendPurpose::Upload, |message: &AppendFragment| message);
+    service.add_append_handler(router, AppendPurpose::Repair, |message: &Background<_>| &message.0);
     service.add_handler(router, Service::handle_read);
     service.add_handler(router, Service::handle_background_read);
     router.add_async_handler(&service, Service::handle_verify);
@@ -79,24 +76,32 @@ impl Service {
             .ok_or(StorageError::UnknownDisk(disk_id))
     }
 
-    fn handle_append<M: Method<Response = Result<AppendReceipt, StorageError>>>(
-        &self,
-        message: &AppendFragment,
-        request: &Request<M>,
+    /// A long payload is received straight into the buffer that is written and cached.
+    fn add_append_handler<M: Method<Response = Result<AppendReceipt, StorageError>>>(
+        self: &Arc<Self>,
+        router: &mut Router,
         purpose: AppendPurpose,
-        responder: Responder<M>,
+        get_append: fn(&M) -> &AppendFragment,
     ) {
-        match self.find_volume(message.disk_id) {
-            Ok(served) => served.volume.append_fragment(
-                &message.header,
-                request.payload.clone(),
-                message.payload_crc,
-                purpose,
-                request.deadline,
-                |result| responder.respond(&result),
-            ),
-            Err(error) => responder.respond(&Err(error)),
-        }
+        let service = self.clone();
+        let allocate = move |message: &M, payload_length| {
+            Some(Record::allocate_buffer(&get_append(message).header, payload_length))
+        };
+        router.add_handler_with_buffer(allocate, move |request: Request<M>, buffer, responder| {
+            let Request { message, payload, deadline, .. } = request;
+            let AppendFragment { disk_id, ref header, payload_crc: crc } = *get_append(&message);
+            let volume = match service.find_volume(disk_id) {
+                Ok(served) => &served.volume,
+                Err(error) => return responder.respond(&Err(error)),
+            };
+            let respond = |result| responder.respond(&result);
+            match buffer {
+                Some(buffer) => {
+                    volume.append_buffer(header, buffer, crc, purpose, deadline, respond)
+                }
+                None => volume.append_fragment(header, payload, crc, purpose, deadline, respond),
+            }
+        });
     }
 
     fn handle_read(
@@ -110,7 +115,7 @@ impl Service {
             Err(error) => return responder.respond(&Err(error)),
         };
         let cached = served.volume.recent.lock().find_fragment(&message);
-        if let Some((payload_crc, payload)) = cached {
+        if let Some(Fragment { payload, payload_crc }) = cached {
             return responder.respond_with_payload(&Ok(payload_crc), payload.into());
         }
         let start = Instant::now();

@@ -155,6 +155,13 @@ impl DiskFile for MaskedFile {
         self.file.get_length().await
     }
 
+    async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
+        match self.file.list_holes().await {
+            Err(error) if is_media_error(&error) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
     async fn get_allocated_bytes(&self) -> io::Result<u64> {
         self.file.get_allocated_bytes().await
     }

@@ -4,20 +4,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use groupstore_commit_log::{
     AppendError, Disk, DiskFile, DiskSpace, LogWriter, MonitoredDisk, Priority, ReadError, Record,
     ScanMode, SparseScanner, WriterOptions, find_cached_record, format_file_name, is_media_error,
     read_record, read_record_range, write_state_file,
 };
 use groupstore_runtime::FileRange;
-use groupstore_types::{DiskId, GroupId, Location, codec, compute_crc};
+use groupstore_types::{ChunkOwner, DiskId, GroupId, Location};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::VolumeOptions;
+use crate::list_store::ListStore;
 use crate::packed::open_any_format;
 use crate::protocol::{AppendReceipt, FragmentHeader, ReadFragment, StorageError};
 use crate::rate_limit::RateLimit;
@@ -28,14 +29,15 @@ use crate::unreadable::{FileUse, UnreadableRanges};
 pub const GROUP_FILE_EXTENSION: &str = "group";
 const PROBE_FILE_NAME: &str = "probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers the record prefix and a header with a key of 1,024 bytes.
-const MAX_HEAD_LENGTH: usize = 1088;
+const MAX_HEAD_LENGTH: usize = 1152;
 
 pub struct Volume {
     disk_id: DiskId,
     space: Arc<SpaceBudget>,
     upload_rate: RateLimit,
-    max_queued_bytes: usize,
+    pub(crate) lists: Arc<ListStore>,
     pub(crate) recent: Arc<Mutex<RecentFragments>>,
     pub(crate) max_read_bytes: usize,
     pub(crate) disk: Arc<MonitoredDisk>,
@@ -85,6 +87,7 @@ impl Volume {
         let disk = Arc::new(MonitoredDisk::new(disk, options.io_timeout));
         let space = SpaceBudget::start(disk.clone(), 2 * options.max_group_bytes).await?;
         let recent = Arc::new(Mutex::new(RecentFragments::new(options.max_cached_bytes)));
+        let lists = Arc::new(ListStore::open(disk.clone(), options.max_list_bytes).await?);
         let VolumeOptions { max_queued_bytes, max_read_bytes, max_open_files, .. } = options;
         let options = WriterOptions {
             extension: GROUP_FILE_EXTENSION,
@@ -96,12 +99,13 @@ impl Volume {
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
         tokio::spawn(probe_failed_disk(disk.clone(), writer.clone()));
+        tokio::spawn(release_memory(recent.clone(), lists.clone(), writer.clone()));
         let open_files = OpenFiles { files: LruCache::new(max_open_files), deletion_count: 0 };
         Ok(Self {
             disk_id,
             space,
             upload_rate: RateLimit::default(),
-            max_queued_bytes,
+            lists,
             recent,
             max_read_bytes,
             disk,
@@ -150,41 +154,52 @@ impl Volume {
         deadline: Instant,
         completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
     ) {
-        if compute_crc(&payload) != payload_crc {
+        let mut buffer = Record::allocate_buffer(header, payload.len());
+        buffer.extend_from_slice(&payload);
+        self.append_buffer(header, buffer, payload_crc, purpose, deadline, completion);
+    }
+
+    /// Like [`Self::append_fragment`], for a payload in a buffer from [`Record::allocate_buffer`].
+    pub(crate) fn append_buffer(
+        &self,
+        header: &FragmentHeader,
+        buffer: BytesMut,
+        payload_crc: u32,
+        purpose: AppendPurpose,
+        deadline: Instant,
+        completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
+    ) {
+        let Some(record) = Record::from_buffer(buffer, payload_crc) else {
             return completion(Err(StorageError::PayloadCrcMismatch));
-        }
-        // A backlog must not keep whole receive buffers allocated, which also hold refused
-        // appends and those of other disks.
-        let has_backlog = self.writer.get_queued_bytes() > self.max_queued_bytes / 8;
-        let payload = if has_backlog { Bytes::copy_from_slice(&payload) } else { payload };
-        let record = Record::new(header, payload.clone().into(), payload_crc);
-        let (recent, fragment_index) = (self.recent.clone(), header.fragment_index);
-        let (blob_id, chunk_index, length) =
-            (header.owner.blob_id, header.owner.chunk_index, payload.len() as u32);
-        let (disk_id, space) = (self.disk_id, self.space.clone());
-        let byte_count = record.encoded_length() as u64;
+        };
+        let (disk_id, byte_count) = (self.disk_id, record.encoded_length() as u64);
         if self.disk.is_hung() {
             return completion(
                 Err(AppendError::Io("the disk's I/O does not return".into()).into()),
             );
         } else if purpose == AppendPurpose::Upload && !self.upload_rate.admit_bytes(byte_count) {
             return completion(Err(StorageError::Overloaded));
-        } else if !space.admit_append(byte_count, purpose) {
+        } else if !self.space.admit_append(byte_count, purpose) {
             return completion(Err(StorageError::DiskFull(disk_id)));
         }
         let priority = match purpose {
             AppendPurpose::Upload => Priority::Foreground,
             AppendPurpose::Repair | AppendPurpose::Compaction => Priority::Background,
         };
-        // Only uploads are read back. Other payloads may share a scan's large buffer.
-        let cached_payload = (purpose == AppendPurpose::Upload).then_some(payload);
+        let is_read_back = purpose == AppendPurpose::Upload && header.is_read_first();
+        let recent = is_read_back.then(|| self.recent.clone());
+        let (space, lists) = (self.space.clone(), self.lists.clone());
+        let ChunkOwner { blob_id, chunk_index, .. } = header.owner;
+        let fragment_index = header.fragment_index;
         self.writer.append_with_priority(record, priority, Some(deadline), move |result| {
             space.complete_append(byte_count);
-            completion(result.map_err(StorageError::Append).map(|position| {
-                let group_id = position.file_id.into();
-                let location = Location { disk_id, group_id, offset: position.offset };
-                if let Some(payload) = cached_payload {
-                    let range = None;
+            completion(result.map_err(StorageError::Append).map(|record| {
+                let group_id = record.position.file_id.into();
+                let location = Location { disk_id, group_id, offset: record.position.offset };
+                lists.add_record(group_id, record.get_extent(), record.get_head());
+                if let Some(recent) = recent {
+                    let payload = record.get_payload();
+                    let (length, range) = (payload.len() as u32, None);
                     let fragment = ReadFragment {
                         location,
                         blob_id,
@@ -288,6 +303,19 @@ impl Volume {
     }
 }
 
+/// Drops the expired fragments, and moves the record lists of sealed groups to the disk.
+async fn release_memory(
+    recent: Arc<Mutex<RecentFragments>>,
+    lists: Arc<ListStore>,
+    writer: LogWriter,
+) {
+    loop {
+        tokio::time::sleep(RELEASE_INTERVAL).await;
+        recent.lock().evict_entries(Instant::now());
+        lists.write_sealed_lists(writer.get_min_open_file_id().into()).await;
+    }
+}
+
 /// A failed disk gets no appends, so only a probe can show that it works again.
 async fn probe_failed_disk(disk: Arc<dyn Disk>, writer: LogWriter) {
     loop {
@@ -314,8 +342,7 @@ fn check_identity(
     header: &[u8],
     payload_length: usize,
 ) -> Result<(), StorageError> {
-    let header: FragmentHeader =
-        codec::decode(header).map_err(|_| StorageError::Corrupt(request.location))?;
+    let header = FragmentHeader::decode(header).ok_or(StorageError::Corrupt(request.location))?;
     let is_expected = header.owner.blob_id == request.blob_id
         && header.owner.chunk_index == request.chunk_index
         && header.fragment_index == request.fragment_index

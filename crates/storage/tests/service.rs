@@ -51,7 +51,7 @@ impl TestNode {
         let (blob_id, payload) = (BlobId([number; 16]), generate_payload(number));
         let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
         let owner = ChunkOwner { object, blob_id, chunk_index: 0 };
-        let header = FragmentHeader { owner, fragment_index: 0 };
+        let header = FragmentHeader { owner, fragment_index: 0, chunk: None };
         let message =
             AppendFragment { disk_id: DiskId(1), header, payload_crc: compute_crc(&payload) };
         let call =

@@ -21,7 +21,11 @@ async fn open_volume(path: &Path, max_group_bytes: u64) -> Volume {
 
 fn create_header(blob_id: BlobId) -> FragmentHeader {
     let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
-    FragmentHeader { owner: ChunkOwner { object, blob_id, chunk_index: 0 }, fragment_index: 0 }
+    FragmentHeader {
+        owner: ChunkOwner { object, blob_id, chunk_index: 0 },
+        fragment_index: 0,
+        chunk: None,
+    }
 }
 
 /// Appends 1,000 bytes of `number`, and returns the request that reads them.

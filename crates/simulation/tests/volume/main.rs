@@ -1,6 +1,7 @@
 //! One volume on a simulated disk.
 
 mod faults;
+mod record_lists;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,7 +61,7 @@ impl TestVolume {
         let (blob_id, payload) = (BlobId([number; 16]), vec![number; length as usize]);
         let object = ObjectKey { bucket_id: BucketId(1), key: format_key(number) };
         let owner = ChunkOwner { object, blob_id, chunk_index: 0 };
-        let header = FragmentHeader { owner, fragment_index: 0 };
+        let header = FragmentHeader { owner, fragment_index: 0, chunk: None };
         let (crc, deadline) = (compute_crc(&payload), Instant::now() + Duration::from_secs(600));
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let completion = |result| drop(sender.send(result));
