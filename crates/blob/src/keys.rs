@@ -13,7 +13,8 @@ use async_trait::async_trait;
 use groupstore_controller::catalog::{self, DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_controller::{ControllerClient, ControllerError, protocol};
 use groupstore_index::IndexClient;
-use groupstore_index::protocol::{Command, Query};
+use groupstore_index::protocol::Command;
+use groupstore_index::queries::GetDataKey;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DataKey, DataKeyId, ObjectKey};
 use parking_lot::RwLock;
@@ -162,13 +163,9 @@ impl KeySource for ClusterKeys {
             return Ok(key.clone());
         }
         let fetch_key = Box::pin(async {
-            let (shard_id, query) = (self.index.find_shard(object), Query::GetDataKey(key_id));
-            let stored_key: Option<DataKey> = self
-                .index
-                .run_query(shard_id, &query, deadline)
-                .await
-                .map_err(create_unavailable_error)?;
-            if let Some(key) = stored_key {
+            let query =
+                self.index.query(self.index.find_shard(object), GetDataKey(key_id), deadline);
+            if let Some(key) = query.await.map_err(create_unavailable_error)? {
                 return Ok(key);
             }
             let entries = self.fetch_keys(deadline).await.map_err(create_unavailable_error)?;

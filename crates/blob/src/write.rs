@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use groupstore_rpc::{RECONNECT_DELAY, RpcError};
 use groupstore_storage::Priority;
-use groupstore_storage::protocol::{AppendFragment, AppendReceipt, FragmentHeader, StorageError};
+use groupstore_storage::protocol::{
+    AppendFragment, AppendReceipt, ChunkDescription, FragmentHeader, StorageError,
+};
 use groupstore_types::{Chunk, ChunkOwner, ChunkSeal, DiskId, Location, Payload};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -143,6 +145,7 @@ impl BlobClient {
 /// The progress of a [`ChunkWrite`]. A slot is an index into its `fragments`.
 struct Appends<'a> {
     write: ChunkWrite<'a>,
+    description: ChunkDescription,
     chooser: DiskChooser<'a>,
     in_flight: RequestSet<'a, AppendReceipt>,
     synced: PerFragment<Option<(Location, &'a DiskTarget)>>,
@@ -156,7 +159,9 @@ impl ChunkWrite<'_> {
             (&client.append_hedging, self.priority == Priority::Foreground);
         let hedge_delay = policy.compute_delay(self.fragments[0].bytes.len());
         let start = Instant::now();
+        let unix_time_ms = client.client.environment().system.get_unix_time_ms();
         let mut appends = Appends {
+            description: ChunkDescription::new(self.chunk, unix_time_ms),
             chooser: DiskChooser::new(
                 self.topology,
                 client.client.environment(),
@@ -227,7 +232,8 @@ impl<'a> Appends<'a> {
 
     fn start_append(&mut self, slot: usize, disk: &'a DiskTarget, now: Instant) {
         let Fragment { index, bytes, crc } = self.write.fragments[slot].clone();
-        let header = FragmentHeader { owner: self.write.owner.clone(), fragment_index: index };
+        let owner = self.write.owner.clone();
+        let header = FragmentHeader { owner, fragment_index: index, chunk: Some(self.description) };
         let message = AppendFragment { disk_id: disk.disk_id, header, payload_crc: crc };
         self.in_flight.start_request(slot, disk, message, bytes.len(), bytes.into(), now);
     }

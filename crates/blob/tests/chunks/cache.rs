@@ -36,7 +36,10 @@ async fn one_read_does_not_admit_a_chunk() {
 async fn an_entry_serves_only_its_own_blob_and_chunk_index() {
     let (cluster, chunk) = read_and_erase_chunk(2, || usize::MAX).await;
     assert_readable(&cluster.blobs, &chunk, 0..CODED_LENGTH).await;
-    assert!(!is_cached(&cluster, &ChunkOwner { blob_id: BlobId([2; 16]), ..OWNER.clone() }, &chunk).await);
+    assert!(
+        !is_cached(&cluster, &ChunkOwner { blob_id: BlobId([2; 16]), ..OWNER.clone() }, &chunk)
+            .await
+    );
     assert!(!is_cached(&cluster, &ChunkOwner { chunk_index: 1, ..OWNER.clone() }, &chunk).await);
 }
 
