@@ -124,6 +124,7 @@ impl ControllerClient {
         command: &Command,
         deadline: Instant,
     ) -> Result<R, ControllerError> {
+        self.check_space(command)?;
         self.execute(Operation::Command, command, deadline).await
     }
 
