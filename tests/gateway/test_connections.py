@@ -48,6 +48,13 @@ def download_slowly(client, read_size, slow_seconds):
         return b"".join([*parts, response.read()]) == VIDEO
 
 
+def test_slow_readers_are_not_cut_when_memory_is_short(client):
+    with ThreadPoolExecutor(40) as pool:
+        read_sizes = [800, 25_000] * 20
+        results = pool.map(lambda read_size: download_slowly(client, read_size, 3), read_sizes)
+        assert list(results) == [True] * 40
+
+
 def test_only_a_transfer_without_progress_times_out(tmp_path):
     def upload_slowly(delay_seconds):
         with open_connection(client) as connection:

@@ -124,15 +124,10 @@ impl ConnectionLimits {
     }
 
     /// Frees a slot for each waiting connection, starting with the longest waits.
-    pub async fn evict_connections(&self, is_download_memory_short: impl Fn() -> bool) {
+    pub async fn evict_connections(&self) {
         let evictions = get_event_counter("connection_evicted");
         loop {
             sleep(EVICTION_INTERVAL).await;
-            if is_download_memory_short() {
-                self.slots.expire_waits(Instant::now(), |kind, duration| {
-                    kind == WaitKind::Response && duration >= IDLE_EVICTION_TIMEOUT
-                });
-            }
             let waiting_count @ 1.. = self.waiting_count.load(Relaxed) else { continue };
             let (now, mut durations) = (Instant::now(), Vec::new());
             self.slots.expire_waits(now, |kind, duration| {

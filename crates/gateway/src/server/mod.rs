@@ -68,7 +68,7 @@ pub async fn serve_s3(
     let listener = ClientListener::new(options.listener)?;
     let access_log = options.access_log.map(AccessLog::start).transpose()?;
     let server = Arc::new(Server {
-        handler: Handler::new(objects.clone(), service, access_log.clone()),
+        handler: Handler::new(objects, service, access_log.clone()),
         limits: ConnectionLimits::new(options.capacity, options.stall_timeout),
         workers: Workers::start(options.worker_count)?,
         tls: options.tls,
@@ -91,7 +91,7 @@ pub async fn serve_s3(
     tokio::select! {
         biased;
         () = server.limits.apply_timeouts() => {}
-        () = server.limits.evict_connections(|| objects.should_evict_download(u64::MAX)) => {}
+        () = server.limits.evict_connections() => {}
         () = server.workers.scale_periodically() => {}
         () = server.handler.metrics.remove_idle_labels_periodically() => {}
         () = serve => {}
