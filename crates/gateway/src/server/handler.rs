@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use groupstore_http1::{HeadError, RequestBody, Response, ResponseBody};
-use groupstore_object_store::objects::{ObjectStore, share_timeout_since};
+use groupstore_object_store::{ObjectStore, share_timeout_since};
 use groupstore_runtime::TraceId;
 use groupstore_runtime::panics::isolate_panic;
 use http::request::Parts;

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
 
+use groupstore_object_store::RefusalReason;
 use groupstore_runtime::metrics::{
     Histogram, IntCounter, get_event_counter, get_request_histogram,
 };
@@ -20,8 +21,9 @@ const MAX_LABEL_COUNT: usize = 256;
 const OVERFLOW_LABEL: &str = "(other)";
 /// A full table drops the labels that had no request for this long.
 const IDLE_LABEL_TIMEOUT: Duration = Duration::from_secs(600);
-/// The reason of a refusal by a limit that the operator has set, which is no sign of overload.
-const KEY_LIMIT_REASON: &str = "key_limit";
+/// Refusals by a limit that the operator has set are no sign of overload.
+const KEY_LIMIT_REASONS: [RefusalReason; 2] =
+    [RefusalReason::KeyRequestLimit, RefusalReason::KeyByteLimit];
 const RESULT_LABELS: [&str; 5] =
     ["succeeded", "client_error", "refused", "server_error", "disconnected"];
 const DIRECTION_LABELS: [&str; 2] = ["received", "sent"];
@@ -181,7 +183,9 @@ impl RequestMetrics {
     }
 
     pub fn record_refusal(&self, reason: &str) {
-        self.slow_downs.inc_by((reason != KEY_LIMIT_REASON).into());
+        if !KEY_LIMIT_REASONS.map(RefusalReason::get_label).contains(&reason) {
+            self.slow_downs.inc();
+        }
         self.refusals.with_label_values(&[reason]).inc();
     }
 

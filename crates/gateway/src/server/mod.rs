@@ -21,7 +21,7 @@ use access_log::AccessLog;
 pub use capacity::{Capacity, MIN_DESCRIPTOR_LIMIT};
 use client::Arrival;
 use groupstore_http1::ClientListener;
-use groupstore_object_store::objects::ObjectStore;
+use groupstore_object_store::ObjectStore;
 use groupstore_runtime::warn_rate_limited;
 use handler::Handler;
 use limits::ConnectionLimits;

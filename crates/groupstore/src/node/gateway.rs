@@ -10,8 +10,7 @@ use groupstore_controller::Role;
 use groupstore_gateway::{
     Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, s3, serve_s3,
 };
-use groupstore_object_store::objects::{ObjectStore, StoreOptions};
-use groupstore_object_store::{Catalog, Housekeeper};
+use groupstore_object_store::{Catalog, Housekeeper, KeyLimit, ObjectStore, StoreOptions};
 use groupstore_rpc::Router;
 use groupstore_runtime::TcpNetwork;
 use groupstore_tls::S3TlsOptions;
@@ -66,9 +65,9 @@ pub struct Options {
     /// Require a PROXY protocol header, of version 1 or 2, on each connection from a trusted proxy
     #[arg(long, requires = "trusted_proxy")]
     proxy_protocol: bool,
-    /// With over 1,024 concurrent uploaders, refuse PUTs while most take longer; keep it above twice the idle latency
-    #[arg(long, value_name = "DURATION", default_value_t = StoreOptions::default().target_latency.into())]
-    target_latency: humantime::Duration,
+    /// The most requests and bytes per second that this gateway serves to an access key, as in KEY:requests=100,bytes=10MB
+    #[arg(long, value_name = "LIMIT")]
+    key_limit: Vec<KeyLimit>,
     #[command(flatten)]
     pub tls: S3TlsOptions,
     #[command(flatten)]
@@ -132,7 +131,7 @@ impl Options {
         tracing::info!(%memory_budget, descriptor_limit, capacity.connection_count, "limits");
         let options = StoreOptions {
             body_memory_bytes: budget_bytes - connection_bytes - unassigned_bytes,
-            target_latency: *self.target_latency,
+            key_limits: self.key_limit,
             ..Default::default()
         };
         let default_worker_count =
