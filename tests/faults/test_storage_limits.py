@@ -40,21 +40,24 @@ def test_more_groups_than_descriptors(tmp_path):
 
 def test_reclamation_stays_within_the_memory_budget(tmp_path):
     budget_mib = 256
-    arguments = [f"--storage-args=--memory-budget={budget_mib}MiB --group-size=256MiB"]
-    with OperatedCluster(tmp_path, "--storage-nodes=3", *arguments) as cluster:
+    arguments = ["--storage-nodes=3", f"--storage-args=--memory-budget={budget_mib}MiB"]
+    with OperatedCluster(tmp_path, *arguments, "--gateway-args=--download-grace=0s") as cluster:
+        load = ["--size=48KiB", "--keys=sequential", "--rate=1500", "--duration-seconds=6"]
+        cluster.run_bench(*load, "--connections=50", "--threads=1", "--warmup-seconds=0")
         client = create_client(cluster)
-        client.create_bucket(Bucket="photos")
-        keys, body = list(map(str, range(1200))), bytes(range(256)) * 1024
+        pages = client.get_paginator("list_objects_v2").paginate(Bucket="bench")
+        keys = list(pages.search("Contents[].Key"))
+        assert len(keys) * 48 >> 10 > budget_mib
         # So few records stay live that they are copied, each from another part of the file.
-        dead_keys = [key for key in keys if int(key) % 20]
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda key: client.put_object(Bucket="photos", Key=key, Body=body), keys))
-            list(pool.map(lambda key: client.delete_object(Bucket="photos", Key=key), dead_keys))
+        bodies = {key: read_object(client, "bench", key) for key in keys[::60]}
+        dead_objects = [{"Key": key} for key in keys if key not in bodies]
+        for start in range(0, len(dead_objects), 1000):
+            client.delete_objects(Bucket="bench", Delete={"Objects": dead_objects[start:][:1000]})
         cluster.check_output("admin", "reclaim")
         for node in cluster.list_nodes("storage"):
             status = Path(f"/proc/{node['pid']}/status").read_text()
             assert int(status.split("VmHWM:")[1].split()[0]) // 1024 <= budget_mib
-        assert all(read_object(client, "photos", key) == body for key in keys[::20])
+        assert all(read_object(client, "bench", key) == body for key, body in bodies.items())
 
 
 def test_disk_whose_io_does_not_return_is_failed_and_repaired(tmp_path):
