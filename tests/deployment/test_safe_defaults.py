@@ -1,8 +1,9 @@
 """What a node refuses once it is not on loopback."""
 
 import base64
+import ssl
 import tempfile
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 
 import pytest
@@ -18,10 +19,12 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def fetch_status_code(address, path, password=None):
+def fetch_status_code(address, path, password=None, context=None):
     credentials = base64.b64encode(f"status:{password}".encode()).decode()
     headers = {} if password is None else {"Authorization": f"Basic {credentials}"}
     connection = HTTPConnection(address, timeout=60)
+    if context:
+        connection = HTTPSConnection(address, timeout=60, context=context)
     connection.request("GET", path, headers=headers)
     return connection.getresponse().status
 
@@ -32,9 +35,15 @@ def test_status_page_needs_the_password_but_health_checks_do_not(cluster):
     output = run_command("cluster", "show-status-password", "--secret-file", cluster.secret_file)
     password = output.strip()
     assert password not in cluster.secret_file.read_text()
-    for path in "/", "/status.json":
+    host, port = address.split(":")
+    context = ssl.create_default_context(cadata=ssl.get_server_certificate((host, int(port))))
+    context.check_hostname = False
+    for path in "/", "/status.json", "/targets.json":
+        assert fetch_status_code(address, path) == fetch_status_code(address, path, password) == 307
         passwords = None, "", password[:-1], password
-        assert [fetch_status_code(address, path, text) for text in passwords] == [401] * 3 + [200]
+        assert [fetch_status_code(address, path, text, context) for text in passwords] == [
+            401
+        ] * 3 + [200]
     for path in "/metrics", "/livez", "/readyz":
         assert fetch_status_code(address, path) == 200
 

@@ -3,6 +3,7 @@
 mod identity;
 mod internal;
 mod s3;
+mod status;
 mod tickets;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ pub use internal::{InternalNetwork, InternalTlsMode, is_loopback_address};
 use rustls::CipherSuite;
 use rustls::crypto::CryptoProvider;
 pub use s3::{CertificateError, S3TlsOptions};
+pub use status::StatusTlsOptions;
 
 /// AES-128-GCM is the fastest cipher on servers with AES instructions.
 const PREFERRED_SUITES: [CipherSuite; 3] = [

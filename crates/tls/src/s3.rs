@@ -58,9 +58,7 @@ impl S3TlsOptions {
         else {
             return Ok(None);
         };
-        let paths = CertificatePaths { chain, key };
-        let certificate = Arc::new(CurrentCertificate(ArcSwap::from_pointee(paths.load_pair()?)));
-        tokio::spawn(paths.reload_periodically(Arc::downgrade(&certificate)));
+        let certificate = watch_certificate(chain, key)?;
         let mut configuration = ServerConfig::builder_with_provider(create_provider())
             .with_safe_default_protocol_versions()
             .expect("the provider supports TLS 1.2 and 1.3")
@@ -72,6 +70,17 @@ impl S3TlsOptions {
         configuration.session_storage = Arc::new(NoServerSessionStorage {});
         Ok(Some(Arc::new(configuration)))
     }
+}
+
+/// Loads a certificate and its key, and reloads them while the result is in use.
+pub(crate) fn watch_certificate(
+    chain: PathBuf,
+    key: PathBuf,
+) -> Result<Arc<dyn ResolvesServerCert>, CertificateError> {
+    let paths = CertificatePaths { chain, key };
+    let certificate = Arc::new(CurrentCertificate(ArcSwap::from_pointee(paths.load_pair()?)));
+    tokio::spawn(paths.reload_periodically(Arc::downgrade(&certificate)));
+    Ok(certificate)
 }
 
 #[derive(Clone)]

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
 use groupstore_rpc::{Client, Router};
 use groupstore_runtime::Listener;
-use groupstore_tls::is_loopback_address;
+use groupstore_tls::{StatusTlsOptions, is_loopback_address};
 
 use crate::logging::LogFormat;
 use crate::security::SecretOptions;
@@ -43,9 +43,11 @@ pub struct NodeOptions {
     /// The RPC address that other nodes use [default: --rpc-address]
     #[arg(long, value_name = "HOST:PORT")]
     advertise_address: Option<String>,
-    /// Where to serve /metrics, /livez, /readyz and the status page, which needs a password off loopback
+    /// Where to serve /metrics, /livez, /readyz and the status page, which needs HTTPS and a password off loopback
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
+    #[command(flatten)]
+    status_tls: StatusTlsOptions,
     /// The node's name in reports [default: the advertised address]
     #[arg(long, value_parser = parse_label)]
     name: Option<String>,
@@ -92,15 +94,17 @@ impl NodeOptions {
         let mut seeds = self.join;
         seeds.extend((role == Role::Index).then(|| address.clone()));
         let controller = ControllerClient::new(client, &seeds);
+        let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         if let Some(address) = &self.metrics_address {
+            let tls = self.status_tls.create_acceptor(host.trim_matches(['[', ']']));
             status::start_http_thread(
                 address,
                 role,
+                tls.map_err(anyhow::Error::from_boxed)?,
                 controller.with_rpc_client(self.secret.create_client()?),
             )?;
         }
         let allows_root_filesystem = self.allow_root_filesystem || is_loopback_address(&address);
-        let host = address.rsplit_once(':').map_or(&*address, |(host, _)| host);
         let metrics_address = self.metrics_address.map(|bound| match bound.parse::<SocketAddr>() {
             Ok(bound) if bound.ip().is_unspecified() => format!("{host}:{}", bound.port()),
             _ => bound,

@@ -1,7 +1,7 @@
 //! A node's read-only HTTP endpoints.
 //!
 //! They have their own thread, runtime and connections, so no queue of data requests delays them.
-//! The status page describes the whole cluster, so off loopback it needs a password. The other
+//! The status page describes the whole cluster, so off loopback it needs HTTPS and a password. The other
 //! endpoints show only this node's counters.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,7 +12,7 @@ use anyhow::Context;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::map_request_with_state;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use groupstore_controller::{ControllerClient, Role};
@@ -24,10 +24,12 @@ use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use serde_json::json;
 use subtle::ConstantTimeEq;
-use tokio::net::TcpListener;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
+use tokio_rustls::TlsAcceptor;
 
 use super::collect::collect_report;
 use super::report::{ClusterReport, Health};
@@ -37,6 +39,8 @@ use crate::node::lifecycle::is_ready;
 const CACHE_PERIOD: Duration = Duration::from_millis(800);
 /// How often an index node derives the health gauges that alerts use.
 const HEALTH_INTERVAL: Duration = Duration::from_secs(15);
+/// The first byte of a TLS handshake, which starts no HTTP request.
+const TLS_HANDSHAKE_BYTE: u8 = 22;
 const MAX_CONNECTIONS: usize = 256;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:";
@@ -61,6 +65,7 @@ type SharedSource = Arc<Mutex<StatusSource>>;
 pub fn start_http_thread(
     address: &str,
     role: Role,
+    tls: TlsAcceptor,
     controller: ControllerClient,
 ) -> anyhow::Result<()> {
     let listener = std::net::TcpListener::bind(address)
@@ -113,7 +118,7 @@ pub fn start_http_thread(
         .with_state(source.clone());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let context = runtime.enter();
-    let serve = serve_connections(TcpListener::from_std(listener)?, router);
+    let serve = serve_connections(TcpListener::from_std(listener)?, tls, router);
     if role == Role::Index {
         publish_health(None);
         runtime.spawn(async move {
@@ -130,7 +135,7 @@ pub fn start_http_thread(
 
 /// Closes the oldest connection at the limit, so idle clients can neither use up the node's file
 /// descriptors nor keep a health check waiting.
-async fn serve_connections(mut listener: TcpListener, router: axum::Router) {
+async fn serve_connections(mut listener: TcpListener, tls: TlsAcceptor, router: axum::Router) {
     let mut connections = VecDeque::<JoinHandle<_>>::new();
     loop {
         let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
@@ -138,28 +143,58 @@ async fn serve_connections(mut listener: TcpListener, router: axum::Router) {
         if connections.len() == MAX_CONNECTIONS {
             connections.pop_front().inspect(JoinHandle::abort);
         }
-        let service = TowerToHyperService::new(router.clone());
-        let connection = http1::Builder::new()
-            .max_buf_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        connections.push_back(tokio::spawn(connection));
+        connections.push_back(tokio::spawn(serve_connection(stream, tls.clone(), router.clone())));
     }
+}
+
+/// Marks a request that arrived over TLS.
+#[derive(Clone)]
+struct Encrypted;
+
+/// One port serves HTTP and HTTPS, so health checks and scrapes need no certificate.
+async fn serve_connection(
+    stream: TcpStream,
+    tls: TlsAcceptor,
+    router: axum::Router,
+) -> anyhow::Result<()> {
+    let mut first_byte = [0];
+    stream.peek(&mut first_byte).await?;
+    if first_byte == [TLS_HANDSHAKE_BYTE] {
+        serve_http(tls.accept(stream).await?, router.layer(axum::Extension(Encrypted))).await
+    } else {
+        serve_http(stream, router).await
+    }
+}
+
+async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: axum::Router,
+) -> anyhow::Result<()> {
+    let connection = http1::Builder::new()
+        .max_buf_size(MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    Ok(connection.await?)
 }
 
 async fn check_authorization(
     State(expected): State<Option<String>>,
     request: Request,
-) -> Result<Request, impl IntoResponse> {
-    let actual =
-        request.headers().get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-    if expected.is_none_or(|expected| expected.as_bytes().ct_eq(actual).into()) {
+) -> Result<Request, Response> {
+    let Some(expected) = expected else { return Ok(request) };
+    let get_header = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
+    // A browser must not be asked for the password before its connection is encrypted.
+    if request.extensions().get::<Encrypted>().is_none() {
+        let host = get_header(header::HOST).ok_or(StatusCode::BAD_REQUEST.into_response())?;
+        let location = format!("https://{host}{}", request.uri().path());
+        return Err(Redirect::temporary(&location).into_response());
+    }
+    let actual = get_header(header::AUTHORIZATION).unwrap_or_default();
+    if expected.as_bytes().ct_eq(actual.as_bytes()).into() {
         return Ok(request);
     }
-    Err((
-        StatusCode::UNAUTHORIZED,
-        [(header::WWW_AUTHENTICATE, "Basic realm=\"groupstore\"")],
-        "log in as the user status; `groupstore cluster show-status-password` prints the password\n",
-    ))
+    let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"groupstore\"")];
+    let advice = "log in as the user status; `groupstore cluster show-status-password` prints the password\n";
+    Err((StatusCode::UNAUTHORIZED, challenge, advice).into_response())
 }
 
 /// Without a `report` the cluster counts as unavailable.
