@@ -224,10 +224,13 @@ impl ClusterMap {
     }
 
     /// Whether the node is down, and a node with an empty directory has taken its name and address.
+    /// A gateway holds nothing, so its name is enough.
     pub fn is_superseded(&self, node_id: NodeId) -> bool {
         let old = &self.nodes[&node_id];
         let is_successor = |new: &NodeEntry| {
-            new.is_up && (new.role, &new.name, &new.address) == (old.role, &old.name, &old.address)
+            new.is_up
+                && (new.role, &new.name) == (old.role, &old.name)
+                && (new.address == old.address || old.role == Role::Gateway)
         };
         !old.is_up && self.nodes.values().any(is_successor)
     }
