@@ -135,7 +135,8 @@ def test_node_that_outlives_a_restore_with_its_key_frees_no_bytes(cluster, tmp_p
         cluster.run_on_index("admin", "restore", tmp_path / "backup", "--accept-data-loss")
 
     def count_copies():
-        return sum(b"newer" * 100 in path.read_bytes() for path in list_group_files(cluster))
+        """The head of a fragment's record holds its key."""
+        return sum(b"newer" in path.read_bytes() for path in list_group_files(cluster))
 
     cluster.run_on_index("admin", "backup", tmp_path / "backup", flag="--join")
     cluster.kill_nodes(*cluster.processes)

@@ -1,5 +1,6 @@
 //! `groupstore admin`.
 
+mod data_keys;
 mod faults;
 mod keys;
 mod maintenance;
@@ -14,6 +15,8 @@ pub enum Command {
     #[command(flatten)]
     Keys(keys::Command),
     #[command(flatten)]
+    DataKeys(data_keys::Command),
+    #[command(flatten)]
     Membership(membership::Command),
     #[command(flatten)]
     Maintenance(maintenance::Command),
@@ -27,6 +30,7 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Keys(command) => command.run().await,
+            Self::DataKeys(command) => command.run().await,
             Self::Membership(command) => command.run().await,
             Self::Maintenance(command) => command.run().await,
             Self::Recovery(command) => command.run().await,
