@@ -40,8 +40,11 @@ pub fn create_options(
         .get_options_from_string("max_manifest_file_size=1;max_manifest_space_amp_pct=0")?;
     options.set_manifest_preallocation_size(0);
     // A LOG file would keep the keys that bound each compaction.
-    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Error, |_, message| {
-        tracing::warn!(message, "RocksDB reported an error");
+    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Error, |level, message| {
+        // The list of options at each start has a level above every other.
+        if matches!(level, LogLevel::Error | LogLevel::Fatal) {
+            tracing::warn!(message, "RocksDB reported an error");
+        }
     }));
     options.set_stats_dump_period_sec(0);
     enable_file_checksums(&mut options);
