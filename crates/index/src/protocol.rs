@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rows::{
     Attributes, BodyDigest, BucketState, CannedAcl, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
-    CleanupKind, Content, ObjectSummary, ObjectValue, PartRow, RequestIdentity, ShardSettings,
-    Tags, UploadId, UploadRow,
+    CleanupKind, Content, CustomerKeyCheck, ObjectSummary, ObjectValue, PartRow, RequestIdentity,
+    ShardSettings, Tags, UploadId, UploadRow,
 };
 
 /// Applying a command twice is harmless.
@@ -72,6 +72,12 @@ pub enum Mutation {
     AbortUpload(UploadId),
     /// Records a failure that the gateway decided, so that a stalled attempt cannot succeed later.
     Reject(Rejection),
+    /// Like [`Mutation::CreateUpload`], whose encoding is part of recorded fingerprints.
+    CreateEncryptedUpload {
+        attributes: Attributes,
+        checksum_scheme: Option<ChecksumScheme>,
+        customer_key_check: CustomerKeyCheck,
+    },
 }
 
 impl Mutation {
@@ -156,6 +162,8 @@ pub enum Rejection {
     LocationFenced,
     #[error("the row changed after it was read; read it again")]
     Conflict,
+    #[error("the object is encrypted with a customer's key, which the request must provide")]
+    CustomerKeyRequired,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

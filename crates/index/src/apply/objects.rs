@@ -51,7 +51,12 @@ impl Applier<'_, '_> {
             .and_then(|()| self.apply_mutation(object, row_key, current, request, mutation));
         let outcome = match result {
             Ok(receipt) => Ok(receipt),
-            Err(ApplyError::Rejected(rejection)) if rejection != Rejection::PartOverwritten => {
+            Err(ApplyError::Rejected(rejection))
+                if !matches!(
+                    rejection,
+                    Rejection::PartOverwritten | Rejection::CustomerKeyRequired
+                ) =>
+            {
                 self.record_outcome(request, Err(rejection));
                 Err(rejection)
             }
@@ -139,18 +144,20 @@ impl Applier<'_, '_> {
             Mutation::ReplaceAttributes { headers, tags, acl } => {
                 // Taking the row keeps its content from being released.
                 let row = current.take().ok_or(Rejection::NoSuchKey)?;
+                if row.value.customer_key_check.is_some() {
+                    return Err(Rejection::CustomerKeyRequired.into());
+                }
                 self.requests.store_object_record(self.transaction, &row);
                 let attributes = row.value.attributes.replace_fields(headers, tags, acl);
                 new_value = Some(ObjectValue { attributes, ..row.value });
             }
             Mutation::CreateUpload { attributes, checksum_scheme } => {
-                let upload_id = self.create_upload(
-                    object,
-                    request.get_unique_id(),
-                    attributes,
-                    checksum_scheme,
-                );
-                receipt = Receipt::UploadCreated(upload_id);
+                let id = request.get_unique_id();
+                receipt = self.create_upload(object, id, attributes, checksum_scheme, None);
+            }
+            Mutation::CreateEncryptedUpload { attributes, checksum_scheme, customer_key_check } => {
+                let (id, check) = (request.get_unique_id(), Some(customer_key_check));
+                receipt = self.create_upload(object, id, attributes, checksum_scheme, check);
             }
             Mutation::PutPart(part) => {
                 receipt = create_receipt(request, modified_unix_ms, &part.digest);

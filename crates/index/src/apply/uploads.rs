@@ -8,10 +8,10 @@ use groupstore_types::{ObjectKey, RequestId};
 use super::cleanup::CleanupTask;
 use super::{Applier, ApplyResult};
 use crate::keys::{encode_part_key, encode_upload_key};
-use crate::protocol::{Completion, NewPart, Rejection};
+use crate::protocol::{Completion, NewPart, Receipt, Rejection};
 use crate::rows::{
-    Attributes, ChecksumScheme, CleanupKind, Content, ObjectSummary, ObjectValue, PartRow,
-    UploadId, UploadRow, UploadSummary,
+    Attributes, ChecksumScheme, CleanupKind, Content, CustomerKeyCheck, ObjectSummary, ObjectValue,
+    PartRow, UploadId, UploadRow, UploadSummary,
 };
 
 impl Applier<'_, '_> {
@@ -21,19 +21,25 @@ impl Applier<'_, '_> {
         request_id: RequestId,
         attributes: Attributes,
         checksum_scheme: Option<ChecksumScheme>,
-    ) -> UploadId {
+        customer_key_check: Option<CustomerKeyCheck>,
+    ) -> Receipt {
         let created_unix_ms = self.time.unix_time_ms;
         let mut upload_id = UploadId(request_id.0);
         upload_id.0[..6].copy_from_slice(&created_unix_ms.to_be_bytes()[2..]);
         let upload = UploadRow {
-            summary: UploadSummary { upload_id, created_unix_ms, checksum_scheme },
+            summary: UploadSummary {
+                upload_id,
+                created_unix_ms,
+                checksum_scheme,
+                customer_key_check,
+            },
             attributes,
             updated_elapsed_ms: 0,
             max_part_number: 0,
             overwrite_count: 0,
         };
         self.store_upload(object, upload);
-        upload_id
+        Receipt::UploadCreated(upload_id)
     }
 
     pub(super) fn get_upload(&self, object: &ObjectKey, id: UploadId) -> ApplyResult<UploadRow> {

@@ -2,6 +2,7 @@
 
 mod buckets;
 mod cleanup;
+mod customer_keys;
 mod deduplication;
 mod periods;
 mod repeated_ids;

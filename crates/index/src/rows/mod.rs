@@ -3,6 +3,8 @@
 //! Invariant: a chunk is referenced from its object's row or from one chunk row, and the
 //! reference never moves. Completing an upload changes only what refers to the blob.
 
+mod encoding;
+
 use std::fmt;
 use std::num::NonZeroU64;
 
@@ -12,6 +14,7 @@ pub use groupstore_types::object::{
 use groupstore_types::{BlobId, Chunk, ObjectKey};
 use serde::{Deserialize, Serialize};
 
+use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub use crate::identity::{Attempt, RequestIdentity};
 
 /// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.
@@ -45,12 +48,21 @@ pub struct ObjectSummary {
     pub digest: BodyDigest,
 }
 
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedObjectValue")]
 pub struct ObjectValue {
     pub digest: BodyDigest,
     pub attributes: Attributes,
     pub multipart: Option<Box<MultipartOrigin>>,
     pub content: Content,
+    pub customer_key_check: Option<CustomerKeyCheck>,
+}
+
+/// Recognizes the client's own key (SSE-C) with which a body is encrypted. The key is not stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CustomerKeyCheck {
+    pub salt: [u8; 16],
+    pub verifier: [u8; 16],
 }
 
 /// What a client stores beside the body.
@@ -139,10 +151,12 @@ impl fmt::Display for UploadId {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedUploadSummary", into = "EncodedUploadSummary")]
 pub struct UploadSummary {
     pub upload_id: UploadId,
     pub created_unix_ms: u64,
     pub checksum_scheme: Option<ChecksumScheme>,
+    pub customer_key_check: Option<CustomerKeyCheck>,
 }
 
 /// An open multipart upload. A listing decodes only `summary`.
