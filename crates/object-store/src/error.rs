@@ -1,6 +1,6 @@
 //! Why an operation failed, independent of the S3 protocol.
 
-use groupstore_blob::BlobError;
+use groupstore_blob::{BlobError, BlobErrorKind};
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::{ControllerError, catalog, protocol};
 use groupstore_index::protocol::Rejection;
@@ -15,8 +15,8 @@ pub enum GatewayError {
     Refused(#[from] RefusalReason),
     #[error("the object was overwritten or deleted during the download")]
     ObjectReplaced,
-    #[error("the object's bytes are lost or corrupt: {0}")]
-    DataLost(String),
+    #[error("the bytes that were decoded from parity do not match the object's ETag")]
+    EtagMismatch,
     #[error(transparent)]
     CustomerKey(#[from] CustomerKeyError),
     #[error("a task of the request panicked")]
@@ -64,8 +64,10 @@ pub enum RefusalReason {
     KeyByteLimit,
     #[error("The storage nodes did not answer in time. Retry with backoff.")]
     StorageBusy,
-    #[error("Too few storage nodes are available or have free space. Retry with backoff.")]
+    #[error("Too few storage nodes are available. Retry with backoff.")]
     StorageUnavailable,
+    #[error("Too few storage nodes have free space. Delete objects or add disks.")]
+    StorageFull,
     #[error("The index did not answer in time. Retry with backoff.")]
     IndexUnavailable,
     #[error("A concurrent change interfered with the request. Retry.")]
@@ -84,6 +86,7 @@ impl RefusalReason {
             Self::KeyByteLimit => "key_byte_limit",
             Self::StorageBusy => "storage_busy",
             Self::StorageUnavailable => "storage_unavailable",
+            Self::StorageFull => "storage_full",
             Self::IndexUnavailable => "index_unavailable",
             Self::Conflict => "conflict",
         }
@@ -107,14 +110,21 @@ impl GatewayError {
             Self::Overloaded => ErrorClass::Refused(RefusalReason::OutOfMemory),
             Self::Refused(reason) => ErrorClass::Refused(*reason),
             Self::ObjectReplaced => ErrorClass::Refused(RefusalReason::Conflict),
-            Self::DataLost(_) => ErrorClass::DataLost,
+            Self::EtagMismatch => ErrorClass::DataLost,
             Self::CustomerKey(error) => ErrorClass::CustomerKey(*error),
             Self::Panicked => ErrorClass::Internal,
             Self::Rejected(rejection) => classify_rejection(*rejection),
-            Self::Blob(error) if error.is_overload() => {
-                ErrorClass::Refused(RefusalReason::StorageBusy)
+            Self::Blob(BlobError::DisksFull { .. }) => {
+                ErrorClass::Refused(RefusalReason::StorageFull)
             }
-            Self::Blob(_) => ErrorClass::Refused(RefusalReason::StorageUnavailable),
+            Self::Blob(error) => match error.get_kind() {
+                BlobErrorKind::Overloaded => ErrorClass::Refused(RefusalReason::StorageBusy),
+                BlobErrorKind::Unavailable => {
+                    ErrorClass::Refused(RefusalReason::StorageUnavailable)
+                }
+                BlobErrorKind::DataLoss => ErrorClass::DataLost,
+                BlobErrorKind::WrongCustomerKey => ErrorClass::CustomerKey(CustomerKeyError::Wrong),
+            },
             Self::Index(error) | Self::Controller(ControllerError::Execute(error)) => {
                 classify_execute_error(error)
             }
@@ -156,6 +166,7 @@ fn classify_rejection(rejection: Rejection) -> ErrorClass {
         | Rejection::LocationFenced
         | Rejection::Conflict => ErrorClass::Refused(RefusalReason::Conflict),
         Rejection::MalformedContent | Rejection::NotYetExpired => ErrorClass::Internal,
+        Rejection::CustomerKeyRequired => ErrorClass::CustomerKey(CustomerKeyError::Missing),
         rejection => ErrorClass::Rejected(rejection),
     }
 }

@@ -15,12 +15,12 @@ mod thresholds;
 mod transfer;
 
 pub use admission::scope::{
-    exclude_from_timeout, get_deadline, share_timeout, share_timeout_since,
+    exclude_from_timeout, get_deadline, share_timeout, share_timeout_since, take_scope,
 };
 pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
 pub use catalog::Catalog;
 pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
-pub use housekeeper::Housekeeper;
+pub use housekeeper::{CleanupWorker, Housekeeper};
 pub use operations::*;
 pub use store::{ObjectStore, StoreOptions};
 pub use transfer::{ByteStream, DownloadRequest};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_blob::BlobClient;
+use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::{IndexClient, get_shard_group_id};
@@ -63,6 +63,7 @@ impl ObjectStore {
         let shard_count = index.list_shards().count();
         Arc::new(Self {
             blobs: BlobClient::start(client.clone(), maps.clone())
+                .with_key_source(ClusterKeys::start(controller.clone(), index.clone()))
                 .with_chunk_cache(memory.lend_free_memory())
                 .with_damage_handler(create_damage_handler(client.clone(), maps)),
             md5_batcher: Md5Batcher::new(environment.clone()),

@@ -54,6 +54,12 @@ pub fn share_timeout_since<F: Future>(
     SCOPE.scope(scope, request)
 }
 
+/// Moves the current request's deadline and slot to `rest`, which may then outlive the request's scope.
+pub fn take_scope<F: Future>(rest: F) -> impl Future<Output = F::Output> {
+    let ticket = SCOPE.try_with(|scope| scope.ticket.take()).ok().flatten();
+    SCOPE.scope(Scope { deadline: Cell::new(get_deadline()), ticket: RefCell::new(ticket) }, rest)
+}
+
 /// Returns the current request's deadline. Outside a request, each call starts a new timeout.
 pub fn get_deadline() -> Instant {
     SCOPE

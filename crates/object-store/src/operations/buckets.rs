@@ -6,7 +6,8 @@
 
 use futures::future::{join_all, try_join_all};
 use groupstore_controller::catalog::{Bucket, BucketChange, Deletion};
-use groupstore_index::protocol::{Command, ListPage, ListQuery, Query, Rejection};
+use groupstore_index::protocol::{Command, ListPage, ListQuery, Rejection};
+use groupstore_index::queries::ListBucketFences;
 use groupstore_index::rows::BucketState;
 use groupstore_types::BucketId;
 
@@ -101,9 +102,9 @@ impl ObjectStore {
         catalog: &Catalog,
         stalled_attempts: &[u32],
     ) -> Result<Vec<u32>, GatewayError> {
-        let (index, query) = (self.index(), Query::ListBucketFences);
+        let index = self.index();
         let queries =
-            index.list_shards().map(|id| index.run_query::<Vec<_>>(id, &query, get_deadline()));
+            index.list_shards().map(|id| index.query(id, ListBucketFences, get_deadline()));
         // Read first: an attempt that has a fence began before the catalog is read.
         let mut fences: Vec<(BucketId, u32)> = try_join_all(queries).await?.concat();
         let mut tentative_attempts = Vec::new();

@@ -63,6 +63,9 @@ impl ObjectStore {
         let scope = options.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart);
         let identity = request.create_summary_identity(scope, ("copy", &source, &options));
         if source.object == request.object
+            && !request.rewrites_data
+            && request.customer_key.is_none()
+            && request.source_customer_key.is_none()
             && source.conditions == ReadConditions::default()
             && let CopyOptions { part: None, checksum_algorithm: None, headers, tags, acl } =
                 options
@@ -76,17 +79,20 @@ impl ObjectStore {
         }
         let deadline = get_deadline();
         let CopyPlan { value, range, checksum_algorithm } =
-            match self.plan_copy(&request.object, &source, &options).await {
+            match self.plan_copy(&request, &source, &options).await {
                 Ok(plan) => plan,
                 Err(error) => return self.record_failure(request, identity, error, deadline).await,
             };
         let size = range.end - range.start;
         let attributes =
             value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
-        let blocks = self.open_download(DownloadRequest::new(source.object, value, range)).await?;
+        let customer_key = request.source_customer_key.clone();
+        let blocks = self
+            .open_download(DownloadRequest { object: source.object, value, range, customer_key })
+            .await?;
         let reader = StreamReader::new(limit_each_read(blocks));
         let source = BodySource::new(reader, Some(size), checksum_algorithm);
-        let (body, digest) = self.store_source(&request.object, source).await?;
+        let (body, digest) = self.store_source(&request, source).await?;
         let content = body.content;
         let mutation = match options.part {
             Some(part) => part.create_mutation(digest, content),
@@ -94,6 +100,7 @@ impl ObjectStore {
                 digest,
                 attributes,
                 multipart: None,
+                customer_key_check: self.create_key_check(request.customer_key.as_ref()),
                 content,
             })),
         };
@@ -102,7 +109,7 @@ impl ObjectStore {
 
     async fn plan_copy(
         &self,
-        destination: &ObjectKey,
+        request: &WriteRequest,
         source: &CopySource,
         options: &CopyOptions,
     ) -> Result<CopyPlan, GatewayError> {
@@ -117,7 +124,7 @@ impl ObjectStore {
             return Err(Rejection::SourceTooLarge { max_size: MAX_COPY_SIZE }.into());
         }
         let scheme = match options.part {
-            Some(part) => self.get_checksum_scheme(destination, part.upload_id).await?,
+            Some(part) => self.check_upload(request, part.upload_id).await?,
             None => row.value.digest.checksum.as_ref().map(|checksum| checksum.scheme),
         };
         let checksum_algorithm =

@@ -5,21 +5,21 @@
 
 mod buckets;
 mod copy;
+mod encryption;
 mod multipart;
 mod read;
 mod write;
 
 pub use buckets::DeletionResult;
 pub use copy::{CopyOptions, CopySource};
-use groupstore_index::protocol::{
-    Command, Condition, Mutation, Outcome, Query, Receipt, Rejection,
-};
+pub use encryption::{Encryption, check_customer_key};
+use groupstore_index::protocol::{Command, Condition, Mutation, Outcome, Receipt, Rejection};
+use groupstore_index::queries::{FindOutcome, ShardQuery};
 use groupstore_index::rows::{Attempt, ObjectSummary, RequestIdentity, UploadId};
-use groupstore_types::{ObjectKey, RequestId, codec};
+use groupstore_types::{CustomerKey, ObjectKey, RequestId, codec};
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 pub use write::BodySource;
@@ -70,11 +70,24 @@ pub struct WriteRequest {
     pub object: ObjectKey,
     pub token: RequestToken,
     pub conditions: Vec<Condition>,
+    /// Encrypts the bytes that the request stores.
+    pub customer_key: Option<CustomerKey>,
+    /// Decrypts the source of a copy.
+    pub source_customer_key: Option<CustomerKey>,
+    /// Makes a copy onto itself store the bytes again, which encrypts them with the current key.
+    pub rewrites_data: bool,
 }
 
 impl WriteRequest {
     pub fn new(object: ObjectKey, token: impl Into<RequestToken>) -> Self {
-        Self { object, token: token.into(), conditions: Vec::new() }
+        Self {
+            object,
+            token: token.into(),
+            conditions: Vec::new(),
+            customer_key: None,
+            source_customer_key: None,
+            rewrites_data: false,
+        }
     }
 
     /// The encoding of `parameters` must not change between releases, because records hold its hash.
@@ -153,14 +166,14 @@ impl ObjectStore {
         }
     }
 
-    async fn query_shard<R: DeserializeOwned>(
+    async fn query_shard<Q: ShardQuery>(
         &self,
         object: &ObjectKey,
-        query: Query,
+        query: Q,
         deadline: Instant,
-    ) -> Result<R, GatewayError> {
+    ) -> Result<Q::Response, GatewayError> {
         let shard_id = self.index().find_shard(object);
-        let response = self.index().run_query(shard_id, &query, deadline).await?;
+        let response = self.index().query(shard_id, query, deadline).await?;
         record_work(&[RequestClass::Read]);
         Ok(response)
     }
@@ -170,7 +183,7 @@ impl ObjectStore {
         object: &ObjectKey,
         request: RequestIdentity,
     ) -> Result<Option<Outcome>, GatewayError> {
-        let query = Query::FindOutcome { object: object.clone(), request };
+        let query = FindOutcome { object: object.clone(), request };
         self.query_shard(object, query, get_deadline()).await
     }
 }

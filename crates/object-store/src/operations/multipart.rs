@@ -1,8 +1,7 @@
 //! Multipart uploads.
 
-use groupstore_index::protocol::{
-    Completion, Mutation, NewPart, Query, Receipt, Rejection, UploadParts,
-};
+use groupstore_index::protocol::{Completion, Mutation, NewPart, Receipt, Rejection, UploadParts};
+use groupstore_index::queries::GetUpload;
 use groupstore_index::rows::{
     Attempt, Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
     ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId,
@@ -11,7 +10,7 @@ use groupstore_types::{ObjectKey, ReadBody};
 use md5::{Digest, Md5};
 use serde::Serialize;
 
-use super::{BodySource, RequestScope, WriteRequest, extract_summary};
+use super::{BodySource, RequestScope, WriteRequest, check_customer_key, extract_summary};
 use crate::transfer::checksum::combine_checksums;
 use crate::{GatewayError, ObjectStore, get_deadline};
 
@@ -56,8 +55,15 @@ impl ObjectStore {
         attributes: Attributes,
         checksum_scheme: Option<ChecksumScheme>,
     ) -> Result<UploadId, GatewayError> {
-        let mutation = Mutation::CreateUpload { attributes, checksum_scheme };
-        match self.commit_bodiless(request, RequestScope::CreateUpload, mutation).await? {
+        let mut mutation =
+            Mutation::CreateUpload { attributes: attributes.clone(), checksum_scheme };
+        // The key's check has a random salt, so it is not part of the fingerprint.
+        let identity = request.create_identity(RequestScope::CreateUpload, ("bodiless", &mutation));
+        if let Some(customer_key_check) = self.create_key_check(request.customer_key.as_ref()) {
+            mutation =
+                Mutation::CreateEncryptedUpload { attributes, checksum_scheme, customer_key_check };
+        }
+        match self.commit_mutation(request, identity, mutation, get_deadline()).await? {
             Receipt::UploadCreated(upload_id) => Ok(upload_id),
             _ => Err(Rejection::RequestIdReused.into()),
         }
@@ -84,17 +90,19 @@ impl ObjectStore {
         first_part_number: u16,
         max_parts: usize,
     ) -> Result<UploadParts, GatewayError> {
-        let query =
-            Query::GetUpload { object: object.clone(), upload_id, first_part_number, max_parts };
-        Ok(self.query_shard::<Result<_, Rejection>>(object, query, get_deadline()).await??)
+        let query = GetUpload { object: object.clone(), upload_id, first_part_number, max_parts };
+        Ok(self.query_shard(object, query, get_deadline()).await??)
     }
 
-    pub(super) async fn get_checksum_scheme(
+    /// Checks that `request` may add a part to the upload, and returns the upload's checksum scheme.
+    pub(super) async fn check_upload(
         &self,
-        object: &ObjectKey,
+        request: &WriteRequest,
         upload_id: UploadId,
     ) -> Result<Option<ChecksumScheme>, GatewayError> {
-        Ok(self.list_parts(object, upload_id, 0, 0).await?.upload.summary.checksum_scheme)
+        let summary = self.list_parts(&request.object, upload_id, 0, 0).await?.upload.summary;
+        check_customer_key(summary.customer_key_check.as_ref(), request.customer_key.as_ref())?;
+        Ok(summary.checksum_scheme)
     }
 
     /// `verify_digest` can reject the body before it becomes a part.
@@ -108,7 +116,7 @@ impl ObjectStore {
         let object = &request.object;
         let identity = request.create_identity(RequestScope::UploadPart(part), ());
         let any_attempt = RequestIdentity { attempt: Attempt::Unmarked, ..identity };
-        match self.get_checksum_scheme(object, part.upload_id).await {
+        match self.check_upload(&request, part.upload_id).await {
             Ok(Some(ChecksumScheme { algorithm, .. })) => {
                 if *source.checksum_algorithm.get_or_insert(algorithm) != algorithm {
                     let rejection = Rejection::WrongChecksumAlgorithm { expected: algorithm };
@@ -121,7 +129,7 @@ impl ObjectStore {
                 if self.find_outcome(object, any_attempt).await?.is_some() => {}
             Err(error) => return Err(error.into()),
         }
-        let (body, digest) = self.store_source(object, source).await?;
+        let (body, digest) = self.store_source(&request, source).await?;
         verify_digest(&digest)?;
         let identity = request.create_summary_identity(
             RequestScope::UploadPart(part),
@@ -240,6 +248,7 @@ impl CompletionRequest {
         let value = ObjectValue {
             digest,
             attributes: upload.attributes,
+            customer_key_check: upload.summary.customer_key_check,
             multipart: Some(Box::new(MultipartOrigin { upload_id, part_checksums })),
             content: Content::Blobs(parts.iter().map(|part| part.extent).collect()),
         };

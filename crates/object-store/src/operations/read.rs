@@ -1,7 +1,8 @@
 //! Lookups, listings and the conditions of reads.
 
 use groupstore_index::Listable;
-use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
+use groupstore_index::protocol::{ListPage, ListQuery};
+use groupstore_index::queries::GetObject;
 use groupstore_index::rows::ObjectRow;
 use groupstore_runtime::observe_stage;
 use groupstore_types::ObjectKey;
@@ -47,15 +48,15 @@ impl ReadConditions {
 }
 
 impl ObjectStore {
-    /// Fails with [`Rejection::NoSuchKey`], or with [`Rejection::BucketDeleted`] for a stale ID.
+    /// Fails with `Rejection::NoSuchKey`, or with `Rejection::BucketDeleted` for a stale ID.
     pub async fn get_row(
         &self,
         object: &ObjectKey,
         deadline: Instant,
     ) -> Result<ObjectRow, GatewayError> {
         let start = Instant::now();
-        let query = Query::GetObject(object.clone());
-        let result = self.query_shard::<Result<_, Rejection>>(object, query, deadline).await;
+        let query = GetObject(object.clone());
+        let result = self.query_shard(object, query, deadline).await;
         observe_stage!("gateway_index_lookup", start);
         Ok(result??)
     }

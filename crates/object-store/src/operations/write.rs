@@ -7,7 +7,7 @@ use groupstore_index::protocol::Mutation;
 use groupstore_index::rows::{
     Attributes, BodyDigest, CannedAcl, ChecksumAlgorithm, ETag, ObjectValue, Tags,
 };
-use groupstore_types::{ObjectKey, ReadBody, StreamReader};
+use groupstore_types::{ReadBody, StreamReader};
 
 use super::{RequestScope, WriteRequest};
 use crate::transfer::StoredBody;
@@ -65,12 +65,12 @@ impl<R: ReadBody> ReadBody for HashingReader<R> {
 impl ObjectStore {
     pub(super) async fn store_source<E: From<GatewayError>>(
         &self,
-        object: &ObjectKey,
+        request: &WriteRequest,
         source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
     ) -> Result<(StoredBody, BodyDigest), E> {
         let BodySource { reader, size, checksum_algorithm } = source;
         let mut reader = HashingReader { reader, hasher: checksum_algorithm.map(Hasher::new) };
-        let body = self.store_body(object, size.into(), &mut reader).await?;
+        let body = self.store_body(request, size.into(), &mut reader).await?;
         let (size, etag) = (body.size, ETag { md5: body.md5, part_count: 0 });
         Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
     }
@@ -83,7 +83,7 @@ impl ObjectStore {
         source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<BodyDigest, E> {
-        let (body, digest) = self.store_source(&request.object, source).await?;
+        let (body, digest) = self.store_source(&request, source).await?;
         verify_digest(&digest)?;
         let identity = request.create_identity(
             RequestScope::PutObject,
@@ -93,6 +93,7 @@ impl ObjectStore {
             digest: digest.clone(),
             attributes,
             multipart: None,
+            customer_key_check: self.create_key_check(request.customer_key.as_ref()),
             content: body.content,
         };
         self.commit_mutation(request, identity, Mutation::Put(Box::new(value)), body.deadline)

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use groupstore_blob::ChunkData;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
 use groupstore_types::BlobId;
@@ -38,7 +39,10 @@ impl ObjectStore {
             loop {
                 sleep(RECHECK_INTERVAL).await;
                 let result = store.fetch_window(&mut window, get_deadline()).await;
-                if matches!(result, Ok(_) | Err(GatewayError::ObjectReplaced)) {
+                if matches!(
+                    result,
+                    Ok(ChunkData { is_verified: true, .. }) | Err(GatewayError::ObjectReplaced)
+                ) {
                     break;
                 }
             }

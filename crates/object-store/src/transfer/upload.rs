@@ -12,7 +12,7 @@ use groupstore_index::IndexClient;
 use groupstore_index::protocol::Command;
 use groupstore_index::rows::{BlobExtent, Content};
 use groupstore_runtime::{observe_stage, warn_rate_limited};
-use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, ReadBody, ShardId};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ReadBody, ShardId};
 use tokio::time::Instant;
 
 use super::md5::Md5Stream;
@@ -20,7 +20,7 @@ use super::memory::Stage;
 use super::receive::{ChunkReader, ReceivedChunk};
 use crate::admission::Slot;
 use crate::admission::scope::{admit_chunk, keep_slot};
-use crate::{ErrorClass, GatewayError, ObjectStore, RefusalReason, get_deadline};
+use crate::{ErrorClass, GatewayError, ObjectStore, RefusalReason, WriteRequest, get_deadline};
 
 /// Enough to hide the two syncs of each chunk behind the hashing of the others.
 const MAX_IN_FLIGHT_CHUNK_COUNT: usize = 8;
@@ -41,10 +41,11 @@ impl ObjectStore {
     /// blob. If `size` is known, `body` must fail unless it yields exactly that many bytes.
     pub(crate) async fn store_body<E: From<GatewayError>>(
         &self,
-        object: &ObjectKey,
+        request: &WriteRequest,
         size: Option<u64>,
         body: &mut impl ReadBody<Error = E>,
     ) -> Result<StoredBody, E> {
+        let object = &request.object;
         if !crate::admission::scope::is_admitted() {
             let (class, object_key) = (crate::RequestClass::Upload, Some(&*object.key));
             let request =
@@ -55,7 +56,7 @@ impl ObjectStore {
         let ReceivedChunk { data, is_last } = reader.read_chunk().await?;
         let blob_id = BlobId(self.environment().generate_bytes());
         if !is_last {
-            return Box::pin(self.store_blob(object, blob_id, data, reader)).await;
+            return Box::pin(self.store_blob(request, blob_id, data, reader)).await;
         }
 
         let (size, deadline) = (data.len() as u64, get_deadline());
@@ -65,7 +66,7 @@ impl ObjectStore {
             Content::Empty
         } else {
             let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
-            let chunk = self.write_chunk(&owner, data, &mut slot, deadline).await?;
+            let chunk = self.write_chunk(request, &owner, data, &mut slot, deadline).await?;
             Content::Inline { blob_id, chunk }
         };
         keep_slot(slot);
@@ -76,11 +77,12 @@ impl ObjectStore {
     /// Hashes, stores and indexes chunks while later ones are received.
     async fn store_blob<E: From<GatewayError>>(
         &self,
-        object: &ObjectKey,
+        request: &WriteRequest,
         blob_id: BlobId,
         first_data: Bytes,
         mut reader: ChunkReader<'_, impl ReadBody<Error = E>>,
     ) -> Result<StoredBody, E> {
+        let object = &request.object;
         let shard_id = self.index().find_shard(object);
         let open_blob = OpenBlob { index: self.index().clone(), shard_id, blob_id };
         let (md5, mut stores) = (Md5Stream::new(), FuturesUnordered::new());
@@ -93,7 +95,7 @@ impl ObjectStore {
                 let hash = md5.submit_chunk(data.clone(), self.environment());
                 let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index };
                 stores.push(async move {
-                    self.append_chunk(owner, data, unit_count, deadline).await?;
+                    self.append_chunk(request, owner, data, unit_count, deadline).await?;
                     hash.await;
                     Ok::<_, GatewayError>(())
                 });
@@ -121,13 +123,14 @@ impl ObjectStore {
     /// Stores one chunk of an open blob.
     async fn append_chunk(
         &self,
+        request: &WriteRequest,
         owner: ChunkOwner,
         data: Bytes,
         unit_count: u32,
         deadline: Instant,
     ) -> Result<(), GatewayError> {
         let mut slot = admit_chunk(data.len(), deadline).await?;
-        let chunk = self.write_chunk(&owner, data, &mut slot, deadline).await?;
+        let chunk = self.write_chunk(request, &owner, data, &mut slot, deadline).await?;
         let shard_id = self.index().find_shard(&owner.object);
         let command = Command::AppendUnits { owner, chunk, unit_count };
         self.commit_command(shard_id, &command, deadline).await?;
@@ -137,6 +140,7 @@ impl ObjectStore {
 
     async fn write_chunk(
         &self,
+        request: &WriteRequest,
         owner: &ChunkOwner,
         data: Bytes,
         slot: &mut Option<Slot>,
@@ -145,10 +149,13 @@ impl ObjectStore {
         let layout = self.blobs.choose_layout(data.len());
         let fragment_length = layout.compute_fragment_length(data.len() as u32) as usize;
         let encoded_length = layout.fragment_count() * fragment_length;
-        let _reservation =
+        let reservation =
             self.memory.uploads.reserve_bytes(encoded_length, Stage::Encoding, deadline).await?;
         let start = Instant::now();
-        let result = self.blobs.write_chunk(owner, data.into(), deadline).await;
+        let customer_key = request.customer_key.as_ref();
+        let mut sealed = self.blobs.seal_chunk(owner, &data.into(), customer_key, deadline).await?;
+        sealed.attach_guard(reservation);
+        let result = self.blobs.write_sealed_chunk(owner, sealed, deadline).await;
         observe_stage!("gateway_append", start);
         result.map_err(GatewayError::from).inspect_err(|error| {
             // Without these samples, disks that let every append time out would never lower the limit.

@@ -7,15 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use groupstore_blob::BlobError;
-use groupstore_index::protocol::{IndexedChunk, Query};
+use groupstore_blob::{BlobErrorKind, ChunkData, ReadOptions};
+use groupstore_index::protocol::IndexedChunk;
+use groupstore_index::queries::FindChunks;
 use groupstore_index::rows::Content;
 use groupstore_runtime::observe_stage;
-use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
-use tokio::time::Instant;
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, CustomerKey, ObjectKey};
+use tokio::time::{Instant, sleep};
 
-use super::memory::Reservation;
-use crate::{GatewayError, ObjectStore};
+use super::memory::{Reservation, Stage};
+use crate::thresholds::{DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT, REQUEST_TIMEOUT};
+use crate::{ErrorClass, GatewayError, ObjectStore};
 
 #[derive(Clone)]
 pub struct Window {
@@ -24,39 +26,66 @@ pub struct Window {
     pub range: Range<usize>,
     /// Whether the descriptor is in the object's row.
     pub is_inline: bool,
+    /// Of the whole chunk, if the object's ETag is that.
+    pub md5: Option<[u8; 16]>,
+    pub customer_key: Option<CustomerKey>,
+}
+
+/// A read fetches whole multiples of this length.
+pub fn get_read_unit(chunk: &Chunk) -> usize {
+    chunk.seal.map_or(chunk.get_fragment_length(), |_| ChunkSeal::SEGMENT_LENGTH) as usize
 }
 
 impl Window {
-    /// The memory that the read needs. Fragments are read whole.
-    pub fn get_buffered_length(&self) -> usize {
-        let fragment_length = self.chunk.get_fragment_length() as usize;
-        (self.range.end.div_ceil(fragment_length) - self.range.start / fragment_length)
-            * fragment_length
+    fn get_fetched_length(&self) -> usize {
+        let unit = get_read_unit(&self.chunk);
+        let end = self.range.end.next_multiple_of(unit).min(self.chunk.length as usize);
+        end - self.range.start / unit * unit
+    }
+
+    /// The memory that the read needs for the fragments and for its result.
+    pub fn get_peak_length(&self) -> usize {
+        self.get_fetched_length() + self.range.len()
     }
 }
 
 impl ObjectStore {
-    /// Returns segments, the last of which owns `reservation`. Reports lost bytes as a problem.
+    /// The result owns `reservation`. Reports lost bytes as a problem.
     pub(super) async fn read_window(
         self: &Arc<Self>,
         window: &mut Window,
         mut reservation: Reservation,
         deadline: Instant,
-    ) -> Result<Vec<Bytes>, GatewayError> {
+    ) -> Result<ChunkData, GatewayError> {
         let start = Instant::now();
         let result = self.fetch_window(window, deadline).await;
-        if let Err(GatewayError::DataLost(_)) = result {
+        if result.as_ref().is_err_and(|error| error.classify() == ErrorClass::DataLost) {
             self.report_loss(window);
         }
-        let mut segments = result?;
+        let ChunkData { mut bytes, is_verified } = result?;
         observe_stage!("gateway_read", start);
-        if window.range.len() < reservation.get_length() / 2 {
-            segments = vec![segments.concat().into()];
-            reservation.shrink_to(window.range.len());
+        let mut held_length = window.get_fetched_length();
+        if bytes.len() < held_length / 2 {
+            (held_length, bytes) = (bytes.len(), Bytes::copy_from_slice(&bytes));
         }
-        let last_segment = segments.pop().map(|segment| reservation.attach_to(segment));
-        segments.extend(last_segment);
-        Ok(segments)
+        reservation.shrink_to(held_length);
+        Ok(ChunkData { bytes: reservation.attach_to(bytes), is_verified })
+    }
+
+    /// For a download whose response has started, and so cannot be refused any more.
+    pub(super) async fn read_window_with_retries(
+        self: &Arc<Self>,
+        window: &mut Window,
+    ) -> Result<ChunkData, GatewayError> {
+        let retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+        loop {
+            let (pool, length) = (&self.memory.downloads, window.get_peak_length());
+            let reservation = pool.reserve_bytes(length, Stage::Running, retry_deadline).await?;
+            match self.read_window(window, reservation, Instant::now() + REQUEST_TIMEOUT).await {
+                Err(error) => wait_for_retry(error, retry_deadline).await?,
+                result => return result,
+            }
+        }
     }
 
     /// Updates the descriptor in `window` if the chunk has moved.
@@ -64,19 +93,24 @@ impl ObjectStore {
         &self,
         window: &mut Window,
         deadline: Instant,
-    ) -> Result<Vec<Bytes>, GatewayError> {
+    ) -> Result<ChunkData, GatewayError> {
         loop {
             let Window { owner, chunk, range, .. } = &*window;
-            let error = match self.blobs.read_range(owner, chunk, range.clone(), deadline).await {
-                Ok(payload) => return Ok(payload.into_segments().collect()),
-                Err(error @ BlobError::FragmentsMissing) => error,
-                Err(error) => return Err(error.into()),
-            };
+            let options =
+                ReadOptions { customer_key: window.customer_key.as_ref(), md5: window.md5 };
+            let error =
+                match self.blobs.read_chunk(owner, chunk, range.clone(), options, deadline).await {
+                    Err(error)
+                        if error.may_have_moved()
+                            || error.get_kind() == BlobErrorKind::DataLoss =>
+                    {
+                        error
+                    }
+                    result => return Ok(result?),
+                };
             let current_chunk = Box::pin(self.find_current_chunk(window, deadline)).await?;
             match current_chunk.ok_or(GatewayError::ObjectReplaced)? {
-                current_chunk if current_chunk == window.chunk => {
-                    return Err(GatewayError::DataLost(error.to_string()));
-                }
+                current_chunk if current_chunk == window.chunk => return Err(error.into()),
                 current_chunk => window.chunk = current_chunk,
             }
         }
@@ -103,7 +137,7 @@ impl ObjectStore {
         })
     }
 
-    pub(super) async fn find_chunks(
+    pub(crate) async fn find_chunks(
         &self,
         object: &ObjectKey,
         blob_id: BlobId,
@@ -111,7 +145,21 @@ impl ObjectStore {
         max_count: usize,
         deadline: Instant,
     ) -> Result<Vec<IndexedChunk>, GatewayError> {
-        let query = Query::FindChunks { blob_id, unit_index, max_count };
-        Ok(self.index().run_query(self.index().find_shard(object), &query, deadline).await?)
+        let query = FindChunks { blob_id, unit_index, max_count };
+        Ok(self.index().query(self.index().find_shard(object), query, deadline).await?)
     }
+}
+
+/// Returns `error` if it is permanent, or if `retry_deadline` has passed.
+pub async fn wait_for_retry(
+    error: GatewayError,
+    retry_deadline: Instant,
+) -> Result<(), GatewayError> {
+    let is_transient = matches!(error.classify(), ErrorClass::Refused(_))
+        && !matches!(error, GatewayError::ObjectReplaced);
+    if !is_transient || Instant::now() >= retry_deadline {
+        return Err(error);
+    }
+    sleep(DOWNLOAD_RETRY_DELAY).await;
+    Ok(())
 }

@@ -1,0 +1,60 @@
+//! Which key encrypts an object, and whether a request has it.
+
+use groupstore_index::rows::{Content, CustomerKeyCheck, ObjectValue};
+use groupstore_types::{CustomerKey, ObjectKey};
+
+use crate::{CustomerKeyError, GatewayError, ObjectStore, get_deadline};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Encryption {
+    /// The object was written in format 1 or 2.
+    None,
+    ClusterKey,
+    CustomerKey,
+}
+
+/// `expected` is from the row of an object or an upload.
+pub fn check_customer_key(
+    expected: Option<&CustomerKeyCheck>,
+    key: Option<&CustomerKey>,
+) -> Result<(), CustomerKeyError> {
+    match (expected, key) {
+        (None, None) => Ok(()),
+        (Some(check), Some(key)) if key.matches_verifier(&check.salt, &check.verifier) => Ok(()),
+        (Some(_), Some(_)) => Err(CustomerKeyError::Wrong),
+        (Some(_), None) => Err(CustomerKeyError::Missing),
+        (None, Some(_)) => Err(CustomerKeyError::Unexpected),
+    }
+}
+
+impl ObjectStore {
+    pub(super) fn create_key_check(&self, key: Option<&CustomerKey>) -> Option<CustomerKeyCheck> {
+        key.map(|key| {
+            let salt = self.environment().generate_bytes();
+            CustomerKeyCheck { salt, verifier: key.compute_verifier(&salt) }
+        })
+    }
+
+    /// Looks up the first chunk if that has a row of its own.
+    pub async fn find_encryption(
+        &self,
+        object: &ObjectKey,
+        value: &ObjectValue,
+    ) -> Result<Encryption, GatewayError> {
+        let is_sealed = match &value.content {
+            _ if value.customer_key_check.is_some() => return Ok(Encryption::CustomerKey),
+            Content::Empty => true,
+            Content::Inline { chunk, .. } => chunk.seal.is_some(),
+            Content::Blobs(extents) => match extents.iter().find(|extent| extent.size > 0) {
+                Some(extent) => {
+                    let lookup = self.find_chunks(object, extent.blob_id, 0, 1, get_deadline());
+                    let first =
+                        Box::pin(lookup).await?.pop().ok_or(GatewayError::ObjectReplaced)?;
+                    first.chunk.seal.is_some()
+                }
+                None => true,
+            },
+        };
+        Ok(if is_sealed { Encryption::ClusterKey } else { Encryption::None })
+    }
+}

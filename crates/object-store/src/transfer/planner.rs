@@ -1,0 +1,152 @@
+//! Divides a byte range of an object into windows.
+//!
+//! A slow client holds its current window until it has read it. So windows shrink as the pool fills,
+//! which lets thousands of slow downloads continue.
+
+use std::ops::Range;
+
+use groupstore_index::protocol::IndexedChunk;
+use groupstore_index::rows::{BlobExtent, Content};
+use groupstore_types::{BlobId, ChunkOwner, CustomerKey, ObjectKey};
+use smallvec::{SmallVec, smallvec};
+use tokio::time::Instant;
+
+use super::DownloadRequest;
+use super::memory::MemoryPool;
+use super::window::{Window, get_read_unit, wait_for_retry};
+use crate::thresholds::{
+    ABUNDANT_SIXTEENTHS, DOWNLOAD_RETRY_TIMEOUT, DOWNLOAD_WINDOW_DIVISOR,
+    MAX_DOWNLOAD_WINDOW_LENGTH, MIN_DOWNLOAD_WINDOW_LENGTH, REQUEST_TIMEOUT,
+};
+use crate::{GatewayError, ObjectStore};
+
+const MAX_CHUNKS_PER_LOOKUP: u64 = 32;
+
+/// Whether memory is still abundant after `length` more bytes.
+pub fn is_abundant(pool: &MemoryPool, length: usize) -> bool {
+    pool.get_used_bytes() + length <= pool.get_sixteenths(ABUNDANT_SIXTEENTHS)
+}
+
+/// The part of one blob that remains to be planned.
+struct BlobRange {
+    blob_id: BlobId,
+    unit_length: u64,
+    range: Range<u64>,
+}
+
+pub struct WindowPlanner {
+    object: ObjectKey,
+    is_inline: bool,
+    md5: Option<[u8; 16]>,
+    customer_key: Option<CustomerKey>,
+    /// In reverse order, and none is empty.
+    blob_ranges: SmallVec<[BlobRange; 1]>,
+    /// The next chunks of the current blob, in reverse order.
+    chunks: Vec<IndexedChunk>,
+}
+
+impl WindowPlanner {
+    pub fn new(DownloadRequest { object, value, range, customer_key }: DownloadRequest) -> Self {
+        let (is_inline, digest) = (matches!(value.content, Content::Inline { .. }), value.digest);
+        let md5 = (is_inline && digest.size > 0 && digest.etag.part_count == 0)
+            .then_some(digest.etag.md5);
+        let (mut blob_ranges, chunks) = match value.content {
+            Content::Empty => Default::default(),
+            Content::Inline { blob_id, chunk } => (
+                smallvec![BlobRange { blob_id, unit_length: chunk.length.into(), range }],
+                vec![IndexedChunk { chunk_index: 0, chunk }],
+            ),
+            Content::Blobs(extents) => (split_range(&extents, range), Vec::new()),
+        };
+        blob_ranges.retain(|blob| !blob.range.is_empty());
+        blob_ranges.reverse();
+        Self { object, is_inline, md5, customer_key, blob_ranges, chunks }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.blob_ranges.is_empty()
+    }
+
+    /// For a download whose response has started.
+    pub async fn plan_window_with_retries(
+        &mut self,
+        store: &ObjectStore,
+    ) -> Result<Option<Window>, GatewayError> {
+        let retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+        loop {
+            match self.plan_window(store, Instant::now() + REQUEST_TIMEOUT).await {
+                Err(error) => wait_for_retry(error, retry_deadline).await?,
+                result => return result,
+            }
+        }
+    }
+
+    /// Can be repeated after a failure.
+    pub async fn plan_window(
+        &mut self,
+        store: &ObjectStore,
+        deadline: Instant,
+    ) -> Result<Option<Window>, GatewayError> {
+        let Some(BlobRange { blob_id, unit_length, range }) = self.blob_ranges.last_mut() else {
+            return Ok(None);
+        };
+        if self.chunks.is_empty() {
+            let unit_index = range.start / *unit_length;
+            let unit_count = range.end.div_ceil(*unit_length) - unit_index;
+            let max_count = unit_count.min(MAX_CHUNKS_PER_LOOKUP) as usize;
+            let lookup =
+                store.find_chunks(&self.object, *blob_id, unit_index as u32, max_count, deadline);
+            self.chunks = Box::pin(lookup).await?;
+            self.chunks.reverse();
+        }
+        // The chunks of a deleted blob disappear one by one.
+        let IndexedChunk { chunk_index, chunk } =
+            self.chunks.last().ok_or(GatewayError::ObjectReplaced)?.clone();
+        let chunk_offset = u64::from(chunk_index) * *unit_length;
+        let chunk_end = chunk_offset + u64::from(chunk.length);
+        if !(chunk_offset..chunk_end).contains(&range.start) {
+            return Err(GatewayError::ObjectReplaced);
+        }
+        let [start, max_end] =
+            [range.start, range.end.min(chunk_end)].map(|offset| (offset - chunk_offset) as usize);
+        let pool = &store.memory.downloads;
+        let end = if self.is_inline && is_abundant(pool, max_end - start) {
+            // One read cannot be interrupted by the object's deletion.
+            max_end
+        } else {
+            max_end.min(choose_window_end(pool, start, get_read_unit(&chunk)))
+        };
+        let owner = ChunkOwner { object: self.object.clone(), blob_id: *blob_id, chunk_index };
+        range.start = chunk_offset + end as u64;
+        if range.is_empty() {
+            self.blob_ranges.pop();
+            self.chunks.clear();
+        } else if range.start == chunk_end {
+            self.chunks.pop();
+        }
+        let (is_inline, md5, customer_key) = (self.is_inline, self.md5, self.customer_key.clone());
+        Ok(Some(Window { owner, chunk, range: start..end, is_inline, md5, customer_key }))
+    }
+}
+
+/// `start` and the result are offsets in a chunk.
+fn choose_window_end(pool: &MemoryPool, start: usize, read_unit: usize) -> usize {
+    let length = match is_abundant(pool, MAX_DOWNLOAD_WINDOW_LENGTH) {
+        true => MAX_DOWNLOAD_WINDOW_LENGTH,
+        false => (pool.get_free_bytes() / DOWNLOAD_WINDOW_DIVISOR)
+            .clamp(MIN_DOWNLOAD_WINDOW_LENGTH, MAX_DOWNLOAD_WINDOW_LENGTH),
+    };
+    let end = start + length;
+    if length >= read_unit { end - end % read_unit } else { end }
+}
+
+fn split_range(extents: &[BlobExtent], range: Range<u64>) -> SmallVec<[BlobRange; 1]> {
+    let mut extent_offset = 0;
+    let select_range = |&BlobExtent { blob_id, size, chunk_length }| {
+        let [start, end] =
+            [range.start, range.end].map(|offset| offset.saturating_sub(extent_offset).min(size));
+        extent_offset += size;
+        BlobRange { blob_id, unit_length: chunk_length.into(), range: start..end }
+    };
+    extents.iter().map(select_range).collect()
+}
