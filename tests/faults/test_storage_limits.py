@@ -1,9 +1,16 @@
-"""Storage nodes with few descriptors, little memory, or a disk that stops answering."""
+"""Storage nodes with few descriptors, little memory or space, or a disk that stops answering."""
 
 import fcntl
+import itertools
+import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
+from botocore.exceptions import ClientError
+from test_full_disks import WRAPPER
 
 from local_cluster import wait_until
 from operations.operated_cluster import OperatedCluster
@@ -58,6 +65,27 @@ def test_reclamation_stays_within_the_memory_budget(tmp_path):
             status = Path(f"/proc/{node['pid']}/status").read_text()
             assert int(status.split("VmHWM:")[1].split()[0]) // 1024 <= budget_mib
         assert all(read_object(client, "bench", key) == body for key, body in bodies.items())
+
+
+def test_repair_leaves_the_compaction_reserve(tmp_path):
+    arguments = ["--storage-args=--group-size=4MiB", "--index-args=--repair-delay=1s"]
+    with OperatedCluster(tmp_path, *arguments, f"--storage-wrapper={WRAPPER}") as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        with pytest.raises(ClientError):
+            for key in map(str, itertools.count()):
+                client.put_object(Bucket="photos", Key=key, Body=bytes(400_000))
+        # Each remaining disk now needs a copy of everything, which is more than it holds.
+        stopped, *running = cluster.list_nodes("storage")
+        cluster.kill_nodes([stopped])
+        directories = [Path(f"/proc/{n['pid']}/root{n['data_directory']}") for n in running]
+        wait_until(lambda: all(shutil.disk_usage(path).free < 2 << 20 for path in directories))
+        for _ in range(50):
+            for path in directories:
+                usage = shutil.disk_usage(path)
+                assert usage.free >= usage.total * 0.018
+                assert len(list(path.glob("*.group"))) < 20
+            time.sleep(0.1)
 
 
 def test_disk_whose_io_does_not_return_is_failed_and_repaired(tmp_path):

@@ -40,7 +40,7 @@ impl Default for DiskThreads {
         Self {
             reads: ThreadLimit::new(32),
             writes: ThreadLimit::new(12),
-            frees: ThreadLimit::new(6),
+            frees: ThreadLimit::new(12),
         }
     }
 }

@@ -39,15 +39,20 @@ struct LocalFile {
     is_in_memory: bool,
     file: Option<Arc<File>>,
     threads: Arc<DiskThreads>,
+    was_created: bool,
     direct_writer: Option<DirectWriter>,
     /// An unreadable page stays in the page cache, where it looks like any other.
     has_failed_read: AtomicBool,
 }
 
-/// Closing the last descriptor of a removed file frees its blocks, which waits for the device.
+/// Closing a removed file frees its blocks, and closing a written one may trim it. Both wait for the
+/// device, so another thread does that.
 impl Drop for LocalFile {
     fn drop(&mut self) {
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+        let is_linked = || self.file().metadata().is_ok_and(|metadata| metadata.nlink() > 0);
+        if (self.was_created || !is_linked())
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
             let (file, frees) = (self.file.take(), self.threads.frees.clone());
             let close = move || {
                 drop(file);
@@ -139,6 +144,7 @@ impl LocalDisk {
             is_in_memory: self.is_in_memory,
             file,
             threads: self.threads.clone(),
+            was_created: create,
             direct_writer: None,
             has_failed_read: false.into(),
         })

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use groupstore_commit_log::DEFAULT_IO_TIMEOUT;
 
-/// More cached descriptors would only save an `open` before a read that waits for the device.
-const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// Enough for every group of a 30 TB disk. A read of any other group first opens its file, and reads
+/// its first block to learn whether it is packed.
+const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32 << 10).unwrap();
 
 #[derive(Debug, Clone, Copy)]
 pub struct VolumeOptions {

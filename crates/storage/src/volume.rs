@@ -100,7 +100,9 @@ impl Volume {
         let writer = LogWriter::start(disk.clone(), options).await?;
         tokio::spawn(probe_failed_disk(disk.clone(), writer.clone()));
         tokio::spawn(release_memory(recent.clone(), lists.clone(), writer.clone()));
-        let open_files = OpenFiles { files: LruCache::new(max_open_files), deletion_count: 0 };
+        let mut files = LruCache::unbounded();
+        files.resize(max_open_files);
+        let open_files = OpenFiles { files, deletion_count: 0 };
         Ok(Self {
             disk_id,
             space,
