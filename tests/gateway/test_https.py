@@ -36,7 +36,9 @@ def open_tls_connection(client, context, session=None):
 
 
 @pytest.mark.parametrize("version", VERSIONS, ids=lambda version: version.name)
-def test_session_resumes_on_another_gateway_with_the_fastest_cipher(https_cluster, version):
+def test_fastest_cipher_is_chosen_and_only_tls_13_resumes_on_another_gateway(
+    https_cluster, version
+):
     context, session = ssl.create_default_context(), None
     context.maximum_version = version
     for gateway_index in range(2):
@@ -44,7 +46,9 @@ def test_session_resumes_on_another_gateway_with_the_fastest_cipher(https_cluste
         with open_tls_connection(client, context, session) as connection:
             connection.sendall(format_head(client, "PUT", "key"))
             assert receive_response(connection).status == 200
-            assert connection.session_reused == (gateway_index == 1)
+            has_ticket = version == ssl.TLSVersion.TLSv1_3
+            assert connection.session.has_ticket == has_ticket
+            assert connection.session_reused == (has_ticket and gateway_index == 1)
             assert "AES128GCM" in connection.cipher()[0].replace("_", "").replace("-", "")
             session = connection.session
 

@@ -20,6 +20,7 @@ mod transport;
 
 pub use chunked::{ChunkDecoder, ChunkEvent};
 pub use connection::{BodyLengths, Connection, RequestBody};
+pub use groupstore_tls::ConfigurationSelector;
 pub use head::{HeadError, MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 pub use response::{Response, ResponseBody};
 pub use slots::{Slot, SlotTable, WaitKind};

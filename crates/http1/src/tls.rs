@@ -6,12 +6,11 @@
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use groupstore_tls::ConfigurationSelector;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::LazyConfigAcceptor;
 
 use super::ClientSocket;
 
@@ -27,11 +26,13 @@ impl TlsStream {
     /// Runs the server's side of the handshake.
     pub async fn accept(
         socket: ClientSocket,
-        configuration: Arc<ServerConfig>,
+        select_configuration: &ConfigurationSelector,
     ) -> io::Result<Box<Self>> {
         let socket =
             ReadAheadSocket { socket, buffer: Vec::new(), offset: 0, read_length: MIN_READ_LENGTH };
-        Ok(Box::new(Self(TlsAcceptor::from(configuration).accept(socket).await?)))
+        let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+        let configuration = select_configuration(&start.client_hello());
+        Ok(Box::new(Self(start.into_stream(configuration).await?)))
     }
 
     pub fn is_resumed(&self) -> bool {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub use internal::{InternalNetwork, InternalTlsMode, is_loopback_address};
 use rustls::CipherSuite;
 use rustls::crypto::CryptoProvider;
-pub use s3::{CertificateError, S3TlsOptions};
+pub use s3::{CertificateError, ConfigurationSelector, S3TlsOptions};
 pub use status::StatusTlsOptions;
 
 /// AES-128-GCM is the fastest cipher on servers with AES instructions.

@@ -8,11 +8,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use rustls::{CipherSuite, ServerConfig};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -20,6 +20,9 @@ use crate::create_provider;
 use crate::tickets::TicketSealer;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Chooses the configuration for a client's handshake.
+pub type ConfigurationSelector = Box<dyn Fn(&ClientHello) -> Arc<ServerConfig> + Send + Sync>;
 
 #[derive(Clone, clap::Args)]
 pub struct S3TlsOptions {
@@ -48,12 +51,12 @@ impl S3TlsOptions {
         self.tls_certificate_file.is_some()
     }
 
-    /// Returns `None` if no certificate is configured. A session can resume on any gateway that has
+    /// Returns `None` if no certificate is configured. A TLS 1.3 session can resume on any gateway that has
     /// the same `ticket_seed`.
-    pub fn create_configuration(
+    pub fn create_selector(
         &self,
         ticket_seed: &[u8; 32],
-    ) -> Result<Option<Arc<ServerConfig>>, CertificateError> {
+    ) -> Result<Option<ConfigurationSelector>, CertificateError> {
         let Some((chain, key)) = self.tls_certificate_file.clone().zip(self.tls_key_file.clone())
         else {
             return Ok(None);
@@ -66,9 +69,16 @@ impl S3TlsOptions {
             .with_cert_resolver(certificate);
         configuration.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
         configuration.ignore_client_order = true;
+        // A TLS 1.2 ticket contains the keys of its connection, so the cluster secret would decrypt
+        // recorded traffic. Such sessions resume only from this process's memory.
+        let without_tickets = Arc::new(configuration.clone());
         configuration.ticketer = Arc::new(TicketSealer::new(ticket_seed));
-        configuration.session_storage = Arc::new(NoServerSessionStorage {});
-        Ok(Some(Arc::new(configuration)))
+        let with_tickets = Arc::new(configuration);
+        Ok(Some(Box::new(move |hello| {
+            let offers_tls_13 =
+                hello.cipher_suites().contains(&CipherSuite::TLS13_AES_128_GCM_SHA256);
+            if offers_tls_13 { with_tickets.clone() } else { without_tickets.clone() }
+        })))
     }
 }
 

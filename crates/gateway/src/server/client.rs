@@ -65,7 +65,7 @@ impl Server {
             address = result?.unwrap_or(address);
         }
         let peer = Origin { address, is_https: self.tls.is_some() };
-        let Some(configuration) = &self.tls else {
+        let Some(selector) = &self.tls else {
             let transport = Transport::Plain(socket);
             return Ok(Opened { transport, peer, queue_delay: Duration::ZERO });
         };
@@ -76,7 +76,7 @@ impl Server {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         let queue_delay = queue_start.elapsed();
-        let stream = Box::pin(TlsStream::accept(socket, configuration.clone())).await?;
+        let stream = Box::pin(TlsStream::accept(socket, selector)).await?;
         if stream.is_resumed() { &RESUMED_HANDSHAKES } else { &FULL_HANDSHAKES }.inc();
         Ok(Opened { transport: Transport::Tls(stream), peer, queue_delay })
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use access_log::AccessLog;
 pub use capacity::{Capacity, MIN_DESCRIPTOR_LIMIT};
 use client::Arrival;
-use groupstore_http1::ClientListener;
+use groupstore_http1::{ClientListener, ConfigurationSelector};
 use groupstore_object_store::ObjectStore;
 use groupstore_runtime::warn_rate_limited;
 use handler::Handler;
@@ -38,7 +38,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct ServerOptions {
     pub listener: TcpListener,
     /// `None` serves plain HTTP.
-    pub tls: Option<Arc<rustls::ServerConfig>>,
+    pub tls: Option<ConfigurationSelector>,
     pub worker_count: NonZeroUsize,
     pub capacity: Capacity,
     /// A client that sends and acknowledges no byte of a transfer for this long is disconnected.
@@ -54,7 +54,7 @@ struct Server {
     handler: Handler,
     limits: ConnectionLimits,
     workers: Workers,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    tls: Option<ConfigurationSelector>,
     proxies: ProxySettings,
 }
 

@@ -161,7 +161,7 @@ impl Options {
         let service = s3::Service::new(objects.clone(), catalog, settings);
         let options = ServerOptions {
             listener: TcpNetwork.bind_listener(&self.s3_address).await?,
-            tls: self.tls.create_configuration(&node.client().secret().derive_ticket_seed())?,
+            tls: self.tls.create_selector(&node.client().secret().derive_ticket_seed())?,
             worker_count,
             capacity,
             stall_timeout: self.stall_timeout,
