@@ -4,7 +4,10 @@ JAVASCRIPT_TESTS := tests/s3/javascript
 CLIENT_REQUIREMENTS := tests/s3/requirements-clients.txt
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
-.PHONY: build run test lint package system-packages test-packages
+# Each test worker runs a cluster of its own.
+TEST_WORKER_COUNT ?= $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+
+.PHONY: build run test quick-test lint audit package system-packages test-packages
 
 build: system-packages
 	cargo build --release --locked
@@ -14,14 +17,24 @@ run: build
 
 test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules
 	cargo test --release --locked --workspace
-	$(PYTHON_BIN)/pytest
+	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile
+
+# The S3 API and the crates' own tests, without faults or the simulation.
+quick-test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules
+	cargo test --release --locked --workspace --exclude groupstore-simulation --exclude groupstore-consensus
+	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile tests/s3
 
 lint: system-packages .venv/installed
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc --release --locked --workspace --no-deps --document-private-items
 	$(PYTHON_BIN)/ruff format --check
 	$(PYTHON_BIN)/ruff check
 	$(PYTHON_BIN)/mypy
+
+# Needs cargo-deny, and a network connection for the advisory database.
+audit:
+	cargo deny --workspace check
 
 package: build
 	packaging/build-deb.sh target/release/groupstore target/debian
