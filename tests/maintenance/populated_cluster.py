@@ -15,7 +15,14 @@ SIZES = [3000, 200 << 10] * 20 + [9 << 20]
 
 
 class PopulatedCluster(LocalCluster):
-    def __init__(self, directory, storage_node_count, storage_arguments="", repair_delay="1h"):
+    def __init__(
+        self,
+        directory,
+        storage_node_count,
+        storage_arguments="",
+        repair_delay="1h",
+        download_grace="0s",
+    ):
         super().__init__(
             directory,
             f"--storage-nodes={storage_node_count}",
@@ -23,7 +30,7 @@ class PopulatedCluster(LocalCluster):
             "--shards=4",
             f"--index-args=--down-timeout=2s --repair-delay={repair_delay}",
             f"--storage-args=--group-size=1MiB {storage_arguments}",
-            "--gateway-args=--download-grace=0s",
+            f"--gateway-args=--download-grace={download_grace}",
         )
 
     def __enter__(self):
@@ -54,8 +61,9 @@ class PopulatedCluster(LocalCluster):
         assert result.returncode == 0, result.stdout + result.stderr
         return result.stdout
 
-    def read_status(self):
-        return subprocess.check_output([BINARY, "status", f"--cluster={self.directory}"], text=True)
+    def read_status(self, *flags):
+        command = [BINARY, "status", f"--cluster={self.directory}", *flags]
+        return subprocess.check_output(command, text=True)
 
     def run_fsck(self):
         return json.loads(self.run_admin("fsck", "--read-data", "--json").stdout)
@@ -63,16 +71,17 @@ class PopulatedCluster(LocalCluster):
     def is_fully_redundant(self):
         return self.run_admin("fsck", "--read-data", "--strict").returncode == 0
 
-    def find_on_disk(self, pattern):
-        """Returns the path and offset of `pattern` in each group file that contains it."""
+    def find_on_disk(self, key):
+        """Returns the path and offset of `key` in each group file with a record of the object."""
         matches = []
         for path in self.directory.rglob("*.group"):
             with contextlib.suppress(FileNotFoundError, ValueError):
-                matches.append((path, path.read_bytes().index(pattern)))
+                # A record's head has the key after its length. The payload is encrypted.
+                matches.append((path, path.read_bytes().index(bytes([len(key)]) + key.encode())))
         return matches
 
-    def corrupt_fragments(self, key, copy_count=1, relative_offset=0):
-        for path, offset in self.find_on_disk(self.bodies[key][:32])[:copy_count]:
+    def corrupt_fragments(self, key, copy_count=1, is_head=False):
+        for path, offset in self.find_on_disk(key)[:copy_count]:
             with path.open("r+b") as file:
-                file.seek(offset + relative_offset)
+                file.seek(offset + (len(key) + 2 if is_head else 1000))
                 file.write(b"corrupt")

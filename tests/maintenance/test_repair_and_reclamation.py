@@ -45,7 +45,7 @@ def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_pa
 
         cluster.corrupt_fragments("first/2", copy_count=2)
         # The record's head, without which the disk cannot tell whose fragment it was.
-        cluster.corrupt_fragments("first/3", relative_offset=-10)
+        cluster.corrupt_fragments("first/3", is_head=True)
         assert cluster.run_fsck()["degraded_chunk_count"] == 2
         cluster.check_admin("scrub")
         assert cluster.is_fully_redundant()
@@ -64,11 +64,11 @@ def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path)
         cluster.kill_nodes([node])
         shutil.rmtree(node["data_directory"])
         wait_until(lambda: '"lost"' in cluster.check_admin("show-map"))
-        cluster.corrupt_fragments("first/0", relative_offset=-10)
+        cluster.corrupt_fragments("first/0", is_head=True)
         list(pool.map(cluster.check_admin, ["scrub", "reclaim"]))
         assert cluster.run_fsck()["corrupt_fragment_count"] == 0
 
-        cluster.corrupt_fragments("first/2", copy_count=None, relative_offset=-10)
+        cluster.corrupt_fragments("first/2", copy_count=None, is_head=True)
         for result in pool.map(cluster.run_admin, ["scrub", "reclaim"]):
             assert result.returncode != 0
             assert 'cannot repair key="first/2"' in result.stderr
@@ -130,18 +130,18 @@ def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_pa
 @pytest.mark.parametrize("erasure_period", ["7d", "10s"])
 def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(tmp_path, erasure_period):
     with PopulatedCluster(tmp_path, 5, f"--erasure-period={erasure_period}") as cluster:
-        cluster.bodies["last"] = random.Random(0).randbytes(100)
-        cluster.client.put_object(Bucket=BUCKET, Key="last", Body=cluster.bodies["last"])
+        cluster.bodies["last-object"] = random.Random(0).randbytes(100)
+        cluster.client.put_object(Bucket=BUCKET, Key="last-object", Body=cluster.bodies["last-object"])
         is_periodic = erasure_period == "10s"
-        keys = ["first/0", "first/1", "last"] + ["first/40"] * is_periodic
-        patterns = [cluster.bodies.pop(key)[:32] for key in keys]
-        assert all(map(cluster.find_on_disk, patterns))
+        keys = ["first/0", "first/1", "first/40", "last-object"]
+        assert all(map(cluster.find_on_disk, keys))
         for key in keys:
+            del cluster.bodies[key]
             cluster.client.delete_object(Bucket=BUCKET, Key=key)
         if is_periodic:
-            wait_until(lambda: not any(map(cluster.find_on_disk, patterns)))
+            wait_until(lambda: not any(map(cluster.find_on_disk, keys)))
         else:
             cluster.check_admin("reclaim")
-            assert not any(map(cluster.find_on_disk, patterns))
+            assert not any(map(cluster.find_on_disk, keys))
         assert cluster.is_fully_redundant()
         cluster.verify_objects()

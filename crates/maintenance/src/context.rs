@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_blob::BlobClient;
-use groupstore_controller::{ClusterMap, ControllerClient, DiskEntry, MapWatch};
+use groupstore_controller::{ClusterMap, ControllerClient, DiskEntry, MapWatch, Role};
 use groupstore_index::maintenance::{GroupRanges, IndexId};
 use groupstore_types::{DiskId, GroupId};
 use parking_lot::Mutex;
@@ -29,9 +29,13 @@ pub struct Context {
     pub options: MaintenanceOptions,
     pub repair_pacer: Pacer,
     pub verify_pacer: Pacer,
+    /// For the whole chunks that the scrubs of this node's shards read.
+    pub scrub_pacer: Pacer,
     pub rebuild_memory: Semaphore,
     /// The latest since a pass was requested, for the command that waits for it.
     pub last_repair_error: Mutex<Option<String>>,
+    /// When a rebuild last failed for lack of space.
+    pub out_of_space_at: Mutex<Option<Instant>>,
 }
 
 impl Context {
@@ -42,7 +46,11 @@ impl Context {
         options: MaintenanceOptions,
     ) -> Self {
         let client = controller.create_index_client(&maps.borrow());
+        let map = maps.borrow().clone();
+        let disks_per_node =
+            (map.disks.len() / map.list_nodes(Role::Storage).count().max(1)).max(1);
         Self {
+            scrub_pacer: Pacer::new(options.scrub_bytes_per_second * disks_per_node as u64),
             index: MaintenanceIndex { client, expected_id: index_id },
             blobs: BlobClient::start(controller.rpc_client().clone(), maps.clone()),
             controller: controller.clone(),
@@ -52,6 +60,7 @@ impl Context {
             verify_pacer: Pacer::new(options.repair_bytes_per_second),
             rebuild_memory: Semaphore::new(MAX_REBUILD_BYTES_IN_PROGRESS as usize),
             last_repair_error: Mutex::default(),
+            out_of_space_at: Mutex::default(),
         }
     }
 

@@ -85,7 +85,10 @@ pub async fn run_fsck(
         let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
             let page = context.index.scan_page(shard_id, cursor, None).await?;
-            let defects = context.find_defects(&page.chunks, mode, |_| true).await?;
+            let mut defects = context.find_defects(&page.chunks, mode, |_| true).await?;
+            if mode == ScanMode::Payloads {
+                context.add_wrong_fragments(&page.chunks, &mut defects, None).await?;
+            }
             let map = context.get_map();
             let unreadable = page.chunks.iter().filter(|(_, chunk)| {
                 Readability::from_defects(chunk, &defects, &map) == Readability::Unreadable

@@ -9,6 +9,7 @@ mod disk;
 mod error;
 pub mod fsck;
 mod index;
+mod index_passes;
 mod node;
 mod options;
 mod pacer;
@@ -21,6 +22,7 @@ mod verify;
 
 pub use error::MaintenanceError;
 pub use index::MaintenanceIndex;
+pub use index_passes::{StorePassProgress, run_store_passes};
 pub use node::{StorageNode, start_storage_node};
 pub use options::MaintenanceOptions;
 pub use rebuild::create_damage_handler;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use groupstore_commit_log::Disk;
+use groupstore_commit_log::{Disk, MonitoredDisk};
+use groupstore_consensus::store::passes::PassKind;
 use groupstore_controller::{
     ControllerClient, ControllerError, DiskEntry, DiskReport, NodeDescriptor,
 };
@@ -21,6 +22,7 @@ use crate::MaintenanceOptions;
 use crate::context::Context;
 use crate::disk::DiskWorker;
 use crate::error::{MaintenanceError, Result};
+use crate::index_passes::request_periodic_passes;
 use crate::protocol::{GetProgress, NodeProgress, ReportDamage, ReportDeadBytes, RequestPass};
 use crate::registration::{DiskRegistration, bind_directory};
 use crate::shard::supervise_shard;
@@ -55,13 +57,26 @@ struct BoundDirectory {
 async fn bind_directories(
     controller: &ControllerClient,
     disks: Vec<(u64, Arc<dyn Disk>)>,
+    io_timeout: Duration,
 ) -> Result<Vec<BoundDirectory>> {
     let (mut directories, mut last_error) = (Vec::new(), io::Error::other("the node has no disk"));
+    let mut bindings = Vec::new();
     for (directory_id, disk) in disks {
-        match bind_directory(controller, directory_id, &*disk).await {
-            Ok(index_id) => directories.push(BoundDirectory { directory_id, index_id, disk }),
+        bindings.push(async move {
+            let monitored = MonitoredDisk::new(disk.clone(), io_timeout);
+            let index_id = tokio::select! {
+                biased;
+                result = bind_directory(controller, directory_id, &monitored) => result,
+                error = monitored.wait_until_hung() => Err(error.into()),
+            };
+            index_id.map(|index_id| BoundDirectory { directory_id, index_id, disk })
+        });
+    }
+    for result in join_all(bindings).await {
+        match result {
+            Ok(directory) => directories.push(directory),
             Err(MaintenanceError::Io(error)) => {
-                tracing::error!(directory_id, %error, "cannot open the disk; running without it");
+                tracing::error!(%error, "cannot open the disk; running without it");
                 last_error = error;
             }
             Err(error) => return Err(error),
@@ -83,21 +98,30 @@ pub async fn start_storage_node(
     options: MaintenanceOptions,
     router: &mut Router,
 ) -> Result<StorageNode> {
-    let directories = bind_directories(controller, disks).await?;
+    let directories = bind_directories(controller, disks, volume_options.io_timeout).await?;
     let index_id = directories[0].index_id;
     let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
     let registration = controller.register_node(node_id, descriptor, directory_ids);
     let map = registration.await.map_err(ControllerError::from)?;
     let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
-    let (mut workers, mut failed_disks) = (BTreeMap::new(), Vec::new());
-    let disk_count = directories.len();
+    let mut openings = Vec::new();
     for BoundDirectory { directory_id, index_id, disk } in directories {
         let (disk_id, &DiskEntry { incarnation, .. }) =
             map.find_disk(directory_id).ok_or_else(|| {
                 io::Error::other(format!("directory_id={directory_id} was not registered"))
             })?;
         let registration = DiskRegistration { index_id, directory_id, disk_id, incarnation };
-        match DiskWorker::open(disk, registration, volume_options, now_ms).await {
+        let opening = timeout(
+            volume_options.io_timeout,
+            DiskWorker::open(disk, registration, volume_options, now_ms),
+        );
+        openings.push(async move {
+            (disk_id, opening.await.unwrap_or_else(|elapsed| Err(elapsed.into())))
+        });
+    }
+    let (mut workers, mut failed_disks, disk_count) = (BTreeMap::new(), Vec::new(), openings.len());
+    for (disk_id, result) in join_all(openings).await {
+        match result {
             Ok(worker) => drop(workers.insert(disk_id, Arc::new(worker))),
             Err(error) if failed_disks.len() + 1 == disk_count => return Err(error.into()),
             Err(error) => {
@@ -125,6 +149,11 @@ pub async fn start_storage_node(
     }
     for shard_id in context.index.client.list_shards() {
         tokio::spawn(supervise_shard(context.clone(), node_id, shard_id));
+    }
+    for (kind, period) in
+        [(PassKind::Erase, options.erasure_period), (PassKind::Verify, options.scrub_period)]
+    {
+        tokio::spawn(request_periodic_passes(context.clone(), kind, period));
     }
     add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
     add_maintenance_handlers(router, &(context, workers.clone()));
@@ -161,6 +190,7 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
             progress.errors.extend(table.find_error());
         }
         progress.errors.extend(context.last_repair_error.lock().clone());
+        progress.is_repair_out_of_space = context.is_repair_out_of_space();
         progress
     });
     router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {

@@ -29,6 +29,12 @@ impl Pacer {
         *slowdown = (*slowdown * if is_late { 1.05 } else { 0.995 }).clamp(1.0, MAX_SLOWDOWN);
     }
 
+    /// Starts no further units for `duration`.
+    pub fn pause(&self, duration: Duration) {
+        let mut next_start = self.next_start.lock();
+        *next_start = (Instant::now() + duration).max(*next_start);
+    }
+
     /// Waits until all earlier units have had their time.
     pub async fn consume_units(&self, unit_count: u64) {
         let seconds = unit_count as f64 * *self.slowdown.lock() / self.units_per_second;

@@ -63,6 +63,8 @@ pub struct NodeProgress {
     pub unreported_disks: Vec<DiskId>,
     /// The last failure to verify or repair a chunk, and one failing collection of each disk.
     pub errors: Vec<String>,
+    /// Whether a recent rebuild found no disk with space above its compaction reserve.
+    pub is_repair_out_of_space: bool,
 }
 
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]

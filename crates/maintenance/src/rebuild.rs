@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_blob::{BlobError, DamageReport};
+use groupstore_blob::{BlobError, BlobErrorKind, DamageReport};
 use groupstore_controller::{ClusterMap, DiskState, MapWatch};
 use groupstore_index::maintenance::{Command, Relocation};
 use groupstore_rpc::Client;
@@ -25,6 +25,8 @@ pub const MIN_OPERATION_BYTES: u32 = 64 << 10;
 /// A rebuild takes the path of a PUT, so when it is slower than this, PUTs are too, and repair yields.
 const TARGET_LATENCY: Duration = Duration::from_millis(50);
 const TARGET_LATENCY_PER_BYTE: Duration = Duration::from_nanos(20);
+/// Without space for their results, rebuilds would only load the disks with reads.
+const OUT_OF_SPACE_PAUSE_POLLS: u32 = 16;
 const MAX_REPAIR_ATTEMPTS: usize = 4;
 const MAX_DAMAGE_REPORTS_IN_PROGRESS: usize = 32;
 
@@ -51,7 +53,7 @@ impl Context {
             let Err(error) = rebuild.await else { break };
             let Some(current) = self.index.find_chunk(owner).await? else { break };
             if current == chunk || attempt == MAX_REPAIR_ATTEMPTS {
-                if matches!(error, MaintenanceError::Blob(BlobError::FragmentsMissing))
+                if matches!(&error, MaintenanceError::Blob(error) if error.get_kind() == BlobErrorKind::DataLoss)
                     && self.assess_chunk(owner, &current).await? == Readability::Unreadable
                 {
                     self.index.set_unreadable(vec![owner.clone()], true).await?;
@@ -150,20 +152,34 @@ impl Context {
         let result = replace.await;
         let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
         self.repair_pacer.record_operation(start.elapsed() > target_latency);
+        if matches!(result, Err(MaintenanceError::Blob(BlobError::DisksFull { .. }))) {
+            *self.out_of_space_at.lock() = Some(Instant::now());
+            self.repair_pacer.pause(self.options.poll_interval * OUT_OF_SPACE_PAUSE_POLLS);
+        }
         result
     }
 
-    /// Does nothing unless the fragment is still referenced and is really damaged.
+    /// Stays true across the pauses and the backoff between scans.
+    pub fn is_repair_out_of_space(&self) -> bool {
+        let max_age = self.options.poll_interval * OUT_OF_SPACE_PAUSE_POLLS * 8;
+        self.out_of_space_at.lock().is_some_and(|time| time.elapsed() < max_age)
+    }
+
+    /// Does nothing unless the fragment is still referenced and its chunk is really damaged.
     pub async fn repair_damage(&self, ReportDamage { owner, location }: ReportDamage) -> Result {
-        let Some(chunk) = self.index.find_chunk(&owner).await? else { return Ok(()) };
-        let (chunks, is_reported) = ([(owner, chunk)], |other: &Location| *other == location);
-        let defects = self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?;
-        if defects.values().all(|defect| *defect == Defect::Unreachable) {
+        let chunk = self.index.find_chunk(&owner).await?;
+        let Some(chunk) = chunk.filter(|chunk| chunk.locations.contains(&location)) else {
             return Ok(());
+        };
+        let (chunks, is_reported) = ([(owner, chunk)], |other: &Location| *other == location);
+        let mut defects = self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?;
+        self.add_wrong_fragments(&chunks, &mut defects, None).await?;
+        defects.retain(|_, defect| *defect != Defect::Unreachable);
+        if !defects.is_empty() {
+            warn_rate_limited!(?location, "repairing a fragment that a read found damaged");
         }
-        warn_rate_limited!(?location, "repairing a fragment that a read found damaged");
         let [(owner, chunk)] = chunks;
-        self.repair_chunk(&owner, chunk, is_reported, &[]).await
+        self.repair_chunk(&owner, chunk, |location| defects.contains_key(location), &[]).await
     }
 }
 

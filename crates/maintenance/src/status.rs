@@ -34,6 +34,8 @@ pub struct MaintenanceStatus {
     pub unreadable_chunk_count: u64,
     /// The evacuation of lost and draining disks, while there is one.
     pub repair: Option<Progress>,
+    /// Whether repair waits for free space.
+    pub is_repair_out_of_space: bool,
     /// The shards that are verifying references for a scrub, or after a crash or damage.
     pub verifying_shard_count: u64,
     /// The verifying shards in which a whole scan has left chunks unverified or unrepaired.
@@ -82,6 +84,10 @@ impl MaintenanceStatus {
             let count = self.degraded_chunk_count;
             let description = format!("{count} object chunks are below full redundancy; {detail}");
             add_problem(spare_count < 0, description);
+        }
+        if self.is_repair_out_of_space && (self.repair.is_some() || self.verifying_shard_count > 0)
+        {
+            add_problem(false, "repair waits for free space; add disks or delete objects".into());
         }
         if let count @ 1.. = self.unreachable_shard_count {
             add_problem(false, format!("the redundancy is unknown: {count} shards do not answer"));
@@ -170,6 +176,7 @@ pub async fn fetch_status(
             Ok(progress) => {
                 status.disks.extend(progress.disks);
                 status.unverified_disks.extend(progress.unreported_disks);
+                status.is_repair_out_of_space |= progress.is_repair_out_of_space;
                 progress.errors
             }
             Err(error) => vec![error.to_string()],

@@ -7,23 +7,27 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use futures::future::{join_all, try_join_all};
+use groupstore_blob::BlobErrorKind;
 use groupstore_controller::{ClusterMap, DiskEntry};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
 use groupstore_storage::protocol::{MAX_VERIFY_COUNT, ReadFragment, StorageError};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 
-use crate::context::{Context, find_up_address, start_deadline};
+use crate::context::{Context, MAX_REBUILD_BYTES_IN_PROGRESS, find_up_address, start_deadline};
 use crate::error::Result;
+use crate::pacer::Pacer;
 use crate::rebuild::MIN_OPERATION_BYTES;
 
 /// Keeps a request that reads payloads within its deadline.
 const MAX_PAYLOADS_PER_REQUEST: usize = 16;
+/// A chunk that stays unverified costs another scan of its shard.
+const MAX_READ_ATTEMPTS: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Defect {
     Missing,
-    /// It fails its CRC, or its disk cannot read it.
+    /// It fails its CRC, passes it with wrong bytes, or its disk cannot read it.
     Corrupt,
     /// Its node or its disk gave no answer, so its state is unknown.
     Unreachable,
@@ -66,7 +70,10 @@ impl Context {
         let chunks = [(owner.clone(), chunk.clone())];
         for (mode, byte_count) in [(ScanMode::Headers, 0), (ScanMode::Payloads, chunk.length)] {
             self.verify_pacer.consume_units(byte_count.max(MIN_OPERATION_BYTES).into()).await;
-            let defects = self.find_defects(&chunks, mode, |_| true).await?;
+            let mut defects = self.find_defects(&chunks, mode, |_| true).await?;
+            if mode == ScanMode::Payloads {
+                self.add_wrong_fragments(&chunks, &mut defects, None).await?;
+            }
             let readability = Readability::from_defects(chunk, &defects, &self.get_map());
             if readability != Readability::Readable {
                 return Ok(readability);
@@ -117,6 +124,63 @@ impl Context {
         Ok(defects)
     }
 
+    /// Reads the whole of each chunk that has no defect yet and whose disks are available, and adds
+    /// the fragments that do not match the digest from before its encoding. A CRC cannot show that.
+    pub async fn add_wrong_fragments(
+        &self,
+        chunks: &[(ChunkOwner, Chunk)],
+        defects: &mut BTreeMap<Location, Defect>,
+        pacer: Option<&Pacer>,
+    ) -> Result {
+        let map = self.get_map();
+        let is_readable = |location: &Location| {
+            !defects.contains_key(location)
+                && map.disks.get(&location.disk_id).is_some_and(|disk| map.is_disk_available(disk))
+        };
+        let mut reads = Vec::new();
+        for (owner, chunk) in
+            chunks.iter().filter(|(_, chunk)| chunk.locations.iter().all(is_readable))
+        {
+            reads.push(self.find_wrong_fragments(owner, chunk, pacer));
+        }
+        defects.extend(try_join_all(reads).await?.into_iter().flatten());
+        Ok(())
+    }
+
+    async fn find_wrong_fragments(
+        &self,
+        owner: &ChunkOwner,
+        chunk: &Chunk,
+        pacer: Option<&Pacer>,
+    ) -> Result<Vec<(Location, Defect)>> {
+        let byte_count = chunk.get_fragment_length().saturating_mul(chunk.locations.len() as u32);
+        if let Some(pacer) = pacer {
+            pacer.consume_units(byte_count.into()).await;
+        }
+        let cost = byte_count.clamp(MIN_OPERATION_BYTES, MAX_REBUILD_BYTES_IN_PROGRESS);
+        let _memory = self.rebuild_memory.acquire_many(cost).await;
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let locations =
+                match self.blobs.find_wrong_fragments(owner, chunk, start_deadline()).await {
+                    Ok(indexes) if indexes.is_empty() => return Ok(Vec::new()),
+                    Ok(indexes) => {
+                        indexes.iter().map(|index| chunk.locations[usize::from(*index)]).collect()
+                    }
+                    Err(error) if error.get_kind() == BlobErrorKind::DataLoss => {
+                        chunk.locations.clone()
+                    }
+                    Err(error) => {
+                        self.record_verification_error(chunk.locations[0].disk_id, error);
+                        continue;
+                    }
+                };
+            let is_current = self.index.find_chunk(owner).await?.as_ref() == Some(chunk);
+            let locations = locations.into_iter().filter(|_| is_current);
+            return Ok(locations.map(|location| (location, Defect::Corrupt)).collect());
+        }
+        Ok(vec![(chunk.locations[0], Defect::Unreachable)])
+    }
+
     async fn verify_disk(
         &self,
         disk_id: DiskId,
@@ -144,7 +208,7 @@ impl Context {
                 let defect = match results.get(index) {
                     Some(Ok(())) => continue,
                     Some(Err(StorageError::Missing(_))) => Defect::Missing,
-                    Some(Err(StorageError::Corrupt(_) | StorageError::Io(_))) => Defect::Corrupt,
+                    Some(Err(StorageError::Corrupt(_))) => Defect::Corrupt,
                     Some(Err(error)) => {
                         self.record_verification_error(disk_id, error);
                         Defect::Unreachable

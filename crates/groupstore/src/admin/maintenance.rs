@@ -1,14 +1,21 @@
 //! Checks and reclaims stored fragments.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
-use groupstore_controller::ClusterMap;
+use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::catalog::{self, BucketSummary};
 use groupstore_controller::protocol::Query;
+use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
-use groupstore_maintenance::{MaintenanceError, MaintenanceStatus, fetch_status, request_pass};
+use groupstore_maintenance::{
+    MaintenanceError, MaintenanceIndex, MaintenanceStatus, StorePassProgress, fetch_status,
+    request_pass, run_store_passes,
+};
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -27,9 +34,11 @@ pub enum Command {
     ///
     /// Repairs nothing, and is safe under load. Fails if an object cannot be read.
     Fsck(FsckOptions),
-    /// Physically erase the bytes of all deleted and overwritten objects now
+    /// Physically erase the bytes, names, metadata and tags of deleted and overwritten objects now
+    ///
+    /// A download that is still reading a deleted object fails.
     Reclaim(PassOptions),
-    /// Verify every stored byte and index entry now, and repair what is damaged
+    /// Verify every stored byte and index replica now, and repair what is damaged
     Scrub(PassOptions),
 }
 
@@ -169,46 +178,136 @@ fn check_all_disks_answered(map: &ClusterMap, status: &MaintenanceStatus) -> any
     Ok(())
 }
 
+/// Fails once the same kind of wait has lasted for [`FAILURE_TIMEOUT`].
+#[derive(Default)]
+struct FailureTimer(Option<Instant>);
+
+impl FailureTimer {
+    /// `lines` is empty while the pass progresses.
+    fn check_failure(&mut self, lines: Vec<String>) -> anyhow::Result<()> {
+        self.0 = (!lines.is_empty()).then(|| self.0.unwrap_or_else(Instant::now));
+        anyhow::ensure!(
+            self.0.is_none_or(|time| time.elapsed() < FAILURE_TIMEOUT),
+            lines.join("\n")
+        );
+        Ok(())
+    }
+}
+
+struct Pass {
+    controller: ControllerClient,
+    maps: MapWatch,
+    mode: ScanMode,
+    store_request: RunStorePass,
+}
+
 impl PassOptions {
     async fn run(self, mode: ScanMode) -> anyhow::Result<()> {
         let (controller, map) = self.cluster.connect().await?;
-        let fetch_progress = || fetch_status(&controller, &map, Instant::now() + REQUEST_TIMEOUT);
-        let bytes_before = sum_allocated_bytes(&fetch_progress().await);
-        request_pass(&controller, &map, mode).await?;
-        eprintln!("The pass has started. It continues if this command exits.");
+        let index = MaintenanceIndex::for_operator(controller.create_index_client(&map));
+        let request_id = controller.rpc_client().environment().generate_in_range(0..u64::MAX);
+        let kind = if mode == ScanMode::Headers { PassKind::Erase } else { PassKind::Verify };
+        let store_request = RunStorePass { kind, trigger: PassTrigger::Requested { request_id } };
+        let pass =
+            Pass { maps: controller.watch_map(map.clone()), controller, mode, store_request };
+
+        let bytes_before = sum_allocated_bytes(&pass.fetch_status().await);
+        if kind == PassKind::Erase && map.reclamation_hold.is_none() {
+            index.remove_deleted_blobs().await.context("cannot remove deleted large objects")?;
+        }
+        request_pass(&pass.controller, &map, mode).await?;
+        // An erasure waits for the storage nodes, which remove the last rows with deleted names.
+        if kind == PassKind::Verify || self.no_wait {
+            let blockers = pass.poll_index_nodes().await.blockers;
+            anyhow::ensure!(blockers.is_empty() || !self.no_wait, blockers.join("\n"));
+        }
+        eprintln!("The pass has started. The storage nodes continue it if this command exits.");
         if self.no_wait {
             return Ok(());
         }
-        let (progress, mut total_count) = (create_progress_bar(0, "groups")?, 0);
-        let (maps, mut failing_since) = (controller.watch_map(map.clone()), None);
-        let status = loop {
-            let status = fetch_progress().await;
-            let group_count: u64 =
-                status.disks.values().map(|disk| disk.requested_group_count).sum();
-            let shard_count = status.verifying_shard_count + status.unreachable_shard_count;
-            if group_count == 0 {
-                check_all_disks_answered(&map, &status)?;
-                if mode == ScanMode::Headers || shard_count == 0 {
-                    break status;
-                }
-            }
-            let failure = find_failure(&maps.borrow(), &status, mode);
-            failing_since = failure.as_ref().and(failing_since.or(Some(Instant::now())));
-            if failing_since.is_some_and(|time| time.elapsed() >= FAILURE_TIMEOUT) {
-                let lines = failure.into_iter().chain(status.errors);
-                anyhow::bail!(lines.collect::<Vec<_>>().join("\n"));
-            }
-            total_count = group_count.max(total_count);
-            progress.set_length(total_count);
-            progress.set_position(total_count - group_count);
-            progress.set_message(format!("{} in use", sum_allocated_bytes(&status)));
-            sleep(POLL_INTERVAL).await;
-        };
-        progress.finish_and_clear();
+        let status = pass.wait_for_storage_nodes().await?;
+        pass.wait_for_index_nodes().await?;
         println!(
             "Finished. Disk use went from {bytes_before} to {}.",
             sum_allocated_bytes(&status)
         );
+        if kind == PassKind::Erase {
+            print_remains(&pass.get_map(), &status, index.count_open_uploads().await?);
+        }
         Ok(())
+    }
+}
+
+fn print_remains(map: &ClusterMap, status: &MaintenanceStatus, open_upload_count: usize) {
+    if open_upload_count > 0 {
+        println!(
+            "Not erased: the parts of at least {open_upload_count} uploads, because they are \
+             neither completed nor aborted."
+        );
+    }
+    let disks = map.disks.iter().filter(|(disk_id, _)| !status.disks.contains_key(disk_id));
+    let silent_nodes = disks.map(|(_, disk)| &map.nodes[&disk.node_id]);
+    let index_nodes = map.list_nodes(Role::Index).map(|(_, node)| node).filter(|node| !node.is_up);
+    for name in BTreeSet::from_iter(silent_nodes.chain(index_nodes).map(|node| &node.name)) {
+        println!("Not erased: the lost or replaced disks of {name}, because they do not answer.");
+    }
+}
+
+impl Pass {
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.maps.borrow().clone()
+    }
+
+    async fn fetch_status(&self) -> MaintenanceStatus {
+        fetch_status(&self.controller, &self.get_map(), Instant::now() + REQUEST_TIMEOUT).await
+    }
+
+    async fn poll_index_nodes(&self) -> StorePassProgress {
+        run_store_passes(self.controller.rpc_client(), &self.get_map(), self.store_request).await
+    }
+
+    async fn wait_for_storage_nodes(&self) -> anyhow::Result<MaintenanceStatus> {
+        let (progress, mut timer) = (create_progress_bar(0, "groups")?, FailureTimer::default());
+        let initial_map = self.get_map();
+        loop {
+            let deadline = Instant::now() + REQUEST_TIMEOUT;
+            let status = fetch_status(&self.controller, &initial_map, deadline).await;
+            let group_count: u64 =
+                status.disks.values().map(|disk| disk.requested_group_count).sum();
+            let shard_count = status.verifying_shard_count + status.unreachable_shard_count;
+            if group_count == 0 {
+                check_all_disks_answered(&initial_map, &status)?;
+                if self.mode == ScanMode::Headers || shard_count == 0 {
+                    progress.finish_and_clear();
+                    return Ok(status);
+                }
+            }
+            let total_count = group_count.max(progress.length().unwrap_or(0));
+            progress.set_length(total_count);
+            progress.set_position(total_count - group_count);
+            progress.set_message(format!("{} in use", sum_allocated_bytes(&status)));
+            let failure = find_failure(&self.get_map(), &status, self.mode);
+            timer.check_failure(
+                failure.map_or(Vec::new(), |line| [vec![line], status.errors].concat()),
+            )?;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_index_nodes(&self) -> anyhow::Result<()> {
+        let (progress, mut timer) = (create_progress_bar(0, "MiB")?, FailureTimer::default());
+        loop {
+            let StorePassProgress { unfinished_node_count, done_bytes, total_bytes, blockers } =
+                self.poll_index_nodes().await;
+            if unfinished_node_count == 0 {
+                progress.finish_and_clear();
+                return Ok(());
+            }
+            timer.check_failure(blockers).context("the pass is incomplete on index nodes")?;
+            progress.set_length(total_bytes >> 20);
+            progress.set_position(done_bytes >> 20);
+            progress.set_message(format!("{unfinished_node_count} index nodes to go"));
+            sleep(POLL_INTERVAL).await;
+        }
     }
 }

@@ -5,12 +5,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use groupstore_commit_log::{Disk, FORMAT_VERSION, LocalDisk, read_state_file, write_state_file};
+use futures::future::join_all;
+use groupstore_commit_log::{
+    DEFAULT_IO_TIMEOUT, Disk, FORMAT_VERSION, LocalDisk, read_state_file, write_state_file,
+};
 use groupstore_controller::Role;
 use groupstore_runtime::Environment;
 use groupstore_types::NodeId;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
 
 use super::Node;
 use super::mounts::{NotMounted, is_unmounted};
@@ -33,25 +39,63 @@ pub fn generate_node_id(environment: &Environment) -> NodeId {
 }
 
 fn is_disk_failure(error: &anyhow::Error) -> bool {
-    error.is::<NotMounted>() || error.downcast_ref().and_then(io::Error::raw_os_error).is_some()
+    error.is::<NotMounted>()
+        || error.is::<Elapsed>()
+        || error.downcast_ref().and_then(io::Error::raw_os_error).is_some()
 }
 
 impl Node {
-    fn check_new_directory(&self, path: &Path, names: &[String]) -> anyhow::Result<()> {
+    async fn check_new_directory(&self, path: &Path, names: &[String]) -> anyhow::Result<()> {
         let is_ignorable = |name: &String| {
             is_foreign_entry(name)
                 || name.starts_with(FILE_NAME)
                 || name.starts_with(SEEDS_FILE_NAME)
         };
         ensure!(names.iter().all(is_ignorable), "it is not empty and has no {FILE_NAME} file");
-        let was_in_use = names.iter().any(|name| is_quarantine_entry(name));
-        ensure!(self.allows_root_filesystem || was_in_use || !is_unmounted(path)?, NotMounted);
+        if !self.allows_root_filesystem && !names.iter().any(|name| is_quarantine_entry(name)) {
+            let path = path.to_owned();
+            ensure!(!spawn_blocking(move || is_unmounted(&path)).await??, NotMounted);
+        }
         Ok(())
+    }
+
+    /// Does no I/O on this thread, so that the caller can abandon a disk that hangs.
+    async fn open_directory(
+        &self,
+        path: &Path,
+    ) -> anyhow::Result<(Arc<dyn Disk>, Option<Identity>)> {
+        let owned_path = path.to_owned();
+        let open = spawn_blocking(move || {
+            let disk = LocalDisk::open(&owned_path)?;
+            // Detects a filesystem that was remounted read-only after an error.
+            access(&owned_path, Access::WRITE_OK)?;
+            io::Result::Ok(disk)
+        });
+        let disk: Arc<dyn Disk> = Arc::new(open.await??);
+        let Some(identity) = read_state_file::<Identity>(&*disk, FILE_NAME).await? else {
+            self.check_new_directory(path, &disk.list_files().await?).await?;
+            return Ok((disk, None));
+        };
+        ensure!(
+            identity.cluster_id == self.client().secret().cluster_id,
+            "it belongs to another cluster, cluster_id={}",
+            hex::encode(identity.cluster_id)
+        );
+        ensure!(
+            identity.role == self.descriptor.role,
+            "it belongs to a node with role={}",
+            identity.role.as_str()
+        );
+        // An earlier release must refuse the directory before it has newer files.
+        if disk.open_file(FILE_NAME).await?.read_at(0, 1).await?[..] != [FORMAT_VERSION] {
+            write_state_file(&*disk, FILE_NAME, &identity).await?;
+        }
+        Ok((disk, Some(identity)))
     }
 
     /// Locks the directories. An empty one gets a new identity, under the others' node ID.
     ///
-    /// A directory that fails with an OS error, or is not mounted, is omitted if another one
+    /// A directory that fails with an OS error, hangs or is not mounted is omitted if another one
     /// identifies the node. The controller then treats it as a failed disk.
     pub(super) async fn open_directories(
         &self,
@@ -61,39 +105,24 @@ impl Node {
         let (cluster_id, role) = (self.client().secret().cluster_id, self.descriptor.role);
         let mut node_id = None;
         let (mut opened, mut disk_errors) = (Vec::new(), Vec::new());
-        for path in paths.iter().map(AsRef::as_ref) {
-            let open = async {
-                let disk: Arc<dyn Disk> = Arc::new(LocalDisk::open(path)?);
-                // Detects a filesystem that was remounted read-only after an error.
-                access(path, Access::WRITE_OK).map_err(io::Error::from)?;
-                let identity: Option<Identity> = read_state_file(&*disk, FILE_NAME).await?;
-                if let Some(found) = identity {
-                    ensure!(
-                        found.cluster_id == cluster_id,
-                        "it belongs to another cluster, cluster_id={}",
-                        hex::encode(found.cluster_id)
-                    );
-                    ensure!(
-                        found.role == role,
-                        "it belongs to a node with role={}",
-                        found.role.as_str()
-                    );
-                    ensure!(
-                        *node_id.get_or_insert(found.node_id) == found.node_id,
-                        "it belongs to another node, node_id={}",
-                        found.node_id
-                    );
-                    // An earlier release must refuse the directory before it has newer files.
-                    if std::fs::read(path.join(FILE_NAME))?.first() != Some(&FORMAT_VERSION) {
-                        write_state_file(&*disk, FILE_NAME, &found).await?;
+        let openings = paths
+            .iter()
+            .map(|path| timeout(DEFAULT_IO_TIMEOUT, self.open_directory(path.as_ref())));
+        for (path, result) in paths.iter().zip(join_all(openings).await) {
+            let result = result.unwrap_or_else(|elapsed| Err(elapsed.into())).and_then(
+                |(disk, identity)| {
+                    if let Some(Identity { node_id: found_id, .. }) = identity {
+                        ensure!(
+                            *node_id.get_or_insert(found_id) == found_id,
+                            "it belongs to another node, node_id={found_id}"
+                        );
                     }
-                } else {
-                    self.check_new_directory(path, &disk.list_files().await?)?;
-                }
-                Ok((disk, identity))
-            };
-            let describe_failure = || format!("cannot open data directory {}", path.display());
-            match open.await.with_context(describe_failure) {
+                    Ok((disk, identity))
+                },
+            );
+            match result
+                .with_context(|| format!("cannot open data directory {}", path.as_ref().display()))
+            {
                 Ok(directory) => opened.push(directory),
                 Err(error) if is_disk_failure(&error) => disk_errors.push(error),
                 Err(error) => return Err(error),

@@ -206,5 +206,7 @@ fn rebase_relocation(current: &Chunk, expected: &Chunk, relocated: &mut Chunk) -
     let has_own_disk = |(index, location): (usize, &Location)| {
         locations[..index].iter().all(|other| other.disk_id != location.disk_id)
     };
-    current.layout == expected.layout && locations.iter().enumerate().all(has_own_disk)
+    current.layout == expected.layout
+        && current.seal == expected.seal
+        && locations.iter().enumerate().all(has_own_disk)
 }

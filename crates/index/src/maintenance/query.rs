@@ -22,6 +22,8 @@ const CHUNK_TAG: u8 = b'c';
 /// The GETs in the same ReadIndex round wait for a page, so it takes about a millisecond.
 const MAX_ROWS_PER_PAGE: u64 = 2048;
 const MAX_CHUNKS_PER_PAGE: usize = 256;
+/// A scrub reads the chunks of a page before its worker looks for more urgent work.
+const MAX_CHUNK_BYTES_PER_PAGE: u64 = 32 << 20;
 const MAX_RELEASES_PER_PAGE: usize = 16_384;
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
@@ -115,9 +117,12 @@ fn scan_chunks(
         filter.is_none_or(|ranges| chunk.locations.iter().any(|location| ranges.contains(location)))
     };
     let get_blob = |blob_id| reader.get::<BlobRow>(&encode_blob_key(blob_id));
-    let mut page = ChunkPage::default();
+    let (mut page, mut chunk_bytes) = (ChunkPage::default(), 0);
     reader.scan(cursor.max(&[CHUNK_TAG]), &[OBJECT_TAG + 1], &mut |key, value| {
-        if page.visited_row_count >= MAX_ROWS_PER_PAGE || page.chunks.len() == MAX_CHUNKS_PER_PAGE {
+        if page.visited_row_count >= MAX_ROWS_PER_PAGE
+            || page.chunks.len() == MAX_CHUNKS_PER_PAGE
+            || chunk_bytes >= MAX_CHUNK_BYTES_PER_PAGE
+        {
             page.next_cursor = Some(key.to_vec());
             return Ok(ScanStep::Stop);
         }
@@ -128,18 +133,20 @@ fn scan_chunks(
         };
         match key[0] {
             CHUNK_TAG => {
-                let chunk = codec::decode(value)?;
+                let chunk: Chunk = codec::decode(value)?;
                 if is_selected(&chunk) {
                     let blob_id = BlobId(read_array(key, 1)?);
                     let chunk_index = u32::from_be_bytes(read_array(key, 17)?);
                     let BlobRow { object, .. } = get_blob(blob_id)?
                         .ok_or_else(|| io::Error::other(format!("{blob_id:?} has no blob row")))?;
+                    chunk_bytes += u64::from(chunk.length);
                     page.chunks.push((ChunkOwner { object, blob_id, chunk_index }, chunk));
                 }
             }
             OBJECT_TAG => match codec::decode::<ObjectRow>(value)?.value.content {
                 Content::Inline { blob_id, chunk } if is_selected(&chunk) => {
                     let object = decode_object_key()?;
+                    chunk_bytes += u64::from(chunk.length);
                     page.chunks.push((ChunkOwner { object, blob_id, chunk_index: 0 }, chunk));
                 }
                 Content::Blobs(extents) if filter.is_none() => {

@@ -11,7 +11,7 @@ mod unreadable;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{join, try_join, try_join_all};
+use futures::future::{join3, try_join, try_join_all};
 use groupstore_controller::protocol::Command as ControllerCommand;
 use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
 use groupstore_index::maintenance::{Command, GroupRanges, MaintenanceState, Query, RepairState};
@@ -27,6 +27,7 @@ use unreadable::UnreadableChunks;
 use crate::MaintenanceIndex;
 use crate::context::{Context, select_disk_ranges, start_deadline};
 use crate::error::Result;
+use crate::index_passes::remove_overdue_blobs;
 use crate::status::list_up_storage_nodes;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -97,11 +98,16 @@ pub async fn supervise_shard(context: Arc<Context>, node_id: NodeId, shard_id: S
             shard_id,
             progress: ShardProgress::default(),
             unreadable: UnreadableChunks::new(),
+            next_verification_at: Instant::now(),
         };
         tokio::select! {
             biased;
             result = maps.wait_for(|map| !is_assigned(map)) => if result.is_err() { return },
-            _ = join(worker.run(), releases::forward_releases(&context, shard_id)) => {}
+            _ = join3(
+                worker.run(),
+                releases::forward_releases(&context, shard_id),
+                remove_overdue_blobs(&context, shard_id),
+            ) => {}
         }
     }
 }
@@ -111,6 +117,8 @@ struct Worker<'a> {
     shard_id: ShardId,
     progress: ShardProgress,
     unreadable: UnreadableChunks,
+    /// Until then new suspects accumulate, so that they share a scan even in a small shard.
+    next_verification_at: Instant,
 }
 
 impl Worker<'_> {
@@ -194,7 +202,11 @@ impl Worker<'_> {
     async fn plan_verification(&mut self) -> Result {
         let (checkpoint, suspects) =
             (&mut self.progress.checkpoint, &self.progress.stored.suspects);
-        if checkpoint.verification.is_between_scans() && !suspects.0.is_empty() {
+        if checkpoint.verification.is_between_scans()
+            && !suspects.0.is_empty()
+            && self.next_verification_at <= Instant::now()
+        {
+            self.next_verification_at = Instant::now() + self.context.options.poll_interval;
             let mut ranges = suspects.clone();
             ranges.merge_ranges(checkpoint.verification.ranges.clone());
             checkpoint.verification = Pass::new(ranges);

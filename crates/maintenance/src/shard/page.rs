@@ -34,7 +34,8 @@ pub enum Goal {
     Evacuate,
     /// Repairs the references into the ranges whose fragments are missing.
     Verify,
-    /// Also re-encodes the chunks whose layouts are narrower than they could be.
+    /// Also checks each chunk's bytes against its digest, and re-encodes the chunks whose layouts
+    /// are narrower than they could be.
     Scrub,
 }
 
@@ -64,6 +65,10 @@ impl PageRepair<'_> {
             self.context.verify_pacer.consume_units(count * u64::from(MIN_OPERATION_BYTES)).await;
             defects =
                 self.context.find_defects(&page.chunks, ScanMode::Headers, is_selected).await?;
+        }
+        if self.goal == Goal::Scrub {
+            let pacer = Some(&self.context.scrub_pacer);
+            self.context.add_wrong_fragments(&page.chunks, &mut defects, pacer).await?;
         }
         for (location, _) in defects.extract_if(.., |_, defect| *defect == Defect::Unreachable) {
             outcome.unfinished_disks.insert(location.disk_id);

@@ -124,13 +124,13 @@ impl Pass {
             self.cursor = page.next_cursor.unwrap_or_default();
         }
         Ok(if self.is_between_scans() {
-            self.finish_scan(context, map_version)
+            self.finish_scan(context, goal, map_version)
         } else {
             GroupRanges::default()
         })
     }
 
-    fn finish_scan(&mut self, context: &Context, map_version: u64) -> GroupRanges {
+    fn finish_scan(&mut self, context: &Context, goal: Goal, map_version: u64) -> GroupRanges {
         self.backlog = take(&mut self.deferred);
         let scan_duration = SCAN_DELAY_PER_ROW.mul_f64(take(&mut self.visited_row_count) as f64);
         let next_urgency = self.backlog.keys().find(|urgency| Some(**urgency) > self.max_urgency);
@@ -146,6 +146,12 @@ impl Pass {
         let max_urgency = next_urgency.or(self.backlog.keys().next());
         self.max_urgency = Some(*max_urgency.unwrap_or(&Urgency::Unreadable));
         let unfinished = take(&mut self.unfinished_disks);
+        // A scrub reads whole chunks, so the defect may be on a disk that an earlier scan finished.
+        if unfinished.iter().any(|disk_id| !self.ranges.0.contains_key(disk_id))
+            && goal == Goal::Scrub
+        {
+            return GroupRanges::default();
+        }
         GroupRanges(
             self.ranges.0.extract_if(.., |disk_id, _| !unfinished.contains(disk_id)).collect(),
         )

@@ -1,0 +1,89 @@
+//! A disk that hangs or cannot read a sector is found and repaired with no operator.
+
+use std::time::Duration;
+
+use groupstore_commit_log::format_file_name;
+use groupstore_controller::MapChange;
+use groupstore_maintenance::MaintenanceOptions;
+use groupstore_simulation::disk::DiskCondition;
+use groupstore_storage::ScanMode;
+use groupstore_storage::protocol::{AppendFragment, FragmentHeader};
+use groupstore_types::compute_crc;
+
+use crate::harness::{Body, Cluster, create_options, start_deadline};
+
+#[test]
+fn hung_disk_is_reported_and_its_fragments_are_rebuilt() {
+    let cluster = Cluster::start_replicated(1, 4);
+    let (bodies, disk_id) = (cluster.put_objects(20, 1000), cluster.find_disk_id(0));
+    cluster.hosts.disks[0].set_condition(DiskCondition { hangs_io: true, ..Default::default() });
+    cluster.wait_until(|| cluster.fetch_map().disks[&disk_id].has_failed);
+    // The controller does this after its repair delay.
+    cluster.change_map(&[MapChange::MarkDiskLost(disk_id)]);
+    cluster.wait_until(|| cluster.run_fsck().is_clean());
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn periodic_scrub_repairs_unreadable_heads_and_payloads() {
+    let options = MaintenanceOptions { scrub_period: Duration::from_secs(3), ..create_options() };
+    let cluster = Cluster::start(2, 4, 1, options);
+    let (bodies, disk_id) = (cluster.put_objects(40, 20_000), cluster.find_disk_id(0));
+    let locations = bodies.iter().flat_map(|body| &body.chunk.locations);
+    let locations = locations.filter(|location| location.disk_id == disk_id).step_by(3);
+    for (location, distance) in locations.zip([0, 10_000].into_iter().cycle()) {
+        let name = format_file_name(location.group_id.into(), "group");
+        cluster.hosts.disks[0].break_sector(&name, location.offset + distance);
+    }
+    assert!(cluster.hosts.disks[0].count_broken_sectors() >= 4);
+    cluster.wait_until(|| cluster.hosts.disks[0].count_broken_sectors() == 0);
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn repair_stops_at_the_compaction_reserve_and_resumes_with_space() {
+    let cluster = Cluster::start_replicated(3, 4);
+    let bodies: Vec<_> = (0..10).flat_map(|_| cluster.put_objects(40, 10_000)).collect();
+    let disks = &cluster.hosts.disks[1..4];
+    let capacities =
+        Vec::from_iter(disks.iter().map(|disk| disk.count_allocated_bytes() * 11 / 10));
+    (1..).zip(&capacities).for_each(|(index, bytes)| cluster.hosts.set_capacity(index, *bytes));
+    cluster.hosts.advance_time(1000);
+    cluster.hosts.cut_power(0);
+    cluster.change_map(&[MapChange::MarkDiskLost(cluster.find_disk_id(0))]);
+    cluster.wait_until(|| cluster.fetch_status().is_repair_out_of_space);
+    cluster.hosts.advance_time(10_000);
+    for (disk, capacity_bytes) in disks.iter().zip(capacities) {
+        assert!(disk.count_allocated_bytes() < capacity_bytes / 100 * 99);
+    }
+    let problems = cluster.fetch_status().list_problems(&cluster.fetch_map());
+    assert!(problems.iter().any(|problem| problem.description.contains("waits for free space")));
+
+    (1..4).for_each(|index| cluster.hosts.set_capacity(index, 1 << 30));
+    cluster.wait_until(|| cluster.fetch_status().repair.is_none());
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
+fn scrub_repairs_a_parity_fragment_that_passes_its_crc_with_wrong_bytes() {
+    let cluster = Cluster::start(4, 7, 4, create_options());
+    let mut bodies = cluster.write_bodies(1, 8000);
+    let Body { owner, chunk, .. } = &mut bodies[0];
+    let location = &mut chunk.locations[5];
+    let (disk_id, payload) = (location.disk_id, vec![7; 2000]);
+    let header = FragmentHeader { owner: owner.clone(), fragment_index: 5, chunk: None };
+    let append = AppendFragment { disk_id, header, payload_crc: compute_crc(&payload) };
+    let map = cluster.fetch_map();
+    let (client, address) =
+        (cluster.controller.rpc_client(), &map.nodes[&map.disks[&disk_id].node_id].address);
+    let call = async {
+        client.call_with_payload(address, &append, payload.into(), start_deadline()).await
+    };
+    *location = cluster.hosts.run(call).unwrap().0.unwrap().location;
+    cluster.hosts.run(cluster.commit_body(&bodies[0])).unwrap();
+    assert_eq!(cluster.run_fsck().corrupt_fragment_count, 1);
+
+    cluster.request_pass(ScanMode::Payloads);
+    cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
+    cluster.assert_intact(&bodies);
+}

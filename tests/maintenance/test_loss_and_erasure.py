@@ -1,0 +1,91 @@
+"""Lost objects are reported, and deleted ones leave no trace."""
+
+import contextlib
+import json
+import os
+import random
+
+import pytest
+from botocore.exceptions import ClientError
+from populated_cluster import BUCKET, PopulatedCluster
+
+from cluster_health import wait_until_healthy
+from local_cluster import wait_until
+from s3_clients import create_client, read_object
+
+
+def list_files_with(cluster, marker):
+    paths = []
+    for node in cluster.list_nodes("index") + cluster.list_nodes("storage"):
+        for directory, _, names in os.walk(node["data_directory"]):
+            for path in (os.path.join(directory, name) for name in names):
+                with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+                    paths += [path] * (marker.encode() in file.read())
+    return paths
+
+
+def test_chunk_that_a_read_finds_unreadable_is_a_problem_until_it_is_deleted(tmp_path):
+    def list_problems():
+        return json.loads(cluster.read_status("--json"))["problems"]
+
+    with PopulatedCluster(tmp_path, 3) as cluster:
+        cluster.check_admin("reclaim")
+        for path in tmp_path.rglob("*.group"):
+            os.truncate(path, 0)
+        client = create_client(cluster, retries={"total_max_attempts": 1})
+
+        def is_loss_reported():
+            # A storage node serves a recent fragment from its memory.
+            with contextlib.suppress(ClientError):
+                read_object(client, BUCKET, "first/0")
+            return any("1 object chunks cannot be read" in line for line in list_problems())
+
+        wait_until(is_loss_reported, timeout_seconds=30)
+        metric = 'groupstore_state{name="unreadable_chunks"}'
+        wait_until(lambda: cluster.sum_metrics("storage")[metric] == 1)
+        cluster.client.delete_object(Bucket=BUCKET, Key="first/0")
+        wait_until_healthy(cluster)
+        wait_until(lambda: cluster.sum_metrics("storage")[metric] == 0)
+
+
+@pytest.mark.parametrize("erasure_period", ["7d", "10s"])
+def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, erasure_period):
+    arguments = f"--erasure-period={erasure_period}"
+    with PopulatedCluster(tmp_path, 3, arguments, download_grace="1h") as cluster:
+        generator, markers, keys = random.Random(0), [], []
+        for size in [100, 200 << 10, 9 << 20]:
+            key, value, tag = (generator.randbytes(12).hex() for _ in range(3))
+            cluster.client.put_object(
+                Bucket=BUCKET,
+                Key=key,
+                Body=generator.randbytes(size),
+                Metadata={"owner": value},
+                Tagging=f"owner={tag}",
+            )
+            markers += [key, value, tag]
+            keys.append(key)
+        assert all(list_files_with(cluster, marker) for marker in markers)
+        cluster.client.create_multipart_upload(Bucket=BUCKET, Key="unfinished")
+        for key in keys:
+            cluster.client.delete_object(Bucket=BUCKET, Key=key)
+
+        def list_remains():
+            return [path for marker in markers for path in list_files_with(cluster, marker)]
+
+        if erasure_period == "10s":
+            wait_until(lambda: not list_remains(), timeout_seconds=30)
+        else:
+            output = cluster.check_admin("reclaim")
+            assert list_remains() == []
+            assert "Not erased: the parts of at least 1 uploads" in output
+        assert cluster.is_fully_redundant()
+        cluster.verify_objects()
+
+
+def test_reclaim_names_an_index_node_that_it_cannot_erase(tmp_path):
+    with PopulatedCluster(tmp_path, 3) as cluster:
+        node = cluster.list_nodes("index")[0]
+        cluster.kill_nodes([node])
+        result = cluster.run_admin("reclaim")
+        assert result.returncode == 1
+        assert node["name"] in result.stderr
