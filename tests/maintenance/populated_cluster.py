@@ -81,7 +81,13 @@ class PopulatedCluster(LocalCluster):
         return matches
 
     def corrupt_fragments(self, key, copy_count=1, is_head=False):
-        for path, offset in self.find_on_disk(key)[:copy_count]:
+        """Starts with the first data fragment, which a GET reads."""
+
+        def read_fragment_index(match):
+            # It follows the key, a blob ID of 16 bytes and the chunk index.
+            return match[0].read_bytes()[match[1] + 1 + len(key) + 17]
+
+        for path, offset in sorted(self.find_on_disk(key), key=read_fragment_index)[:copy_count]:
             with path.open("r+b") as file:
                 file.seek(offset + (len(key) + 2 if is_head else 1000))
                 file.write(b"corrupt")

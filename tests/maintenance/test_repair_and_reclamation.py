@@ -131,7 +131,9 @@ def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_pa
 def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(tmp_path, erasure_period):
     with PopulatedCluster(tmp_path, 5, f"--erasure-period={erasure_period}") as cluster:
         cluster.bodies["last-object"] = random.Random(0).randbytes(100)
-        cluster.client.put_object(Bucket=BUCKET, Key="last-object", Body=cluster.bodies["last-object"])
+        cluster.client.put_object(
+            Bucket=BUCKET, Key="last-object", Body=cluster.bodies["last-object"]
+        )
         is_periodic = erasure_period == "10s"
         keys = ["first/0", "first/1", "first/40", "last-object"]
         assert all(map(cluster.find_on_disk, keys))

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::disk::DiskWorker;
 use crate::error::{MaintenanceError, Result};
 use crate::index_passes::request_periodic_passes;
-use crate::protocol::{GetProgress, NodeProgress, ReportDamage, ReportDeadBytes, RequestPass};
+use crate::protocol::{GetProgress, NodeProgress, ReportDamage, ReportReleases, RequestPass};
 use crate::registration::{DiskRegistration, bind_directory};
 use crate::shard::supervise_shard;
 
@@ -163,12 +163,14 @@ pub async fn start_storage_node(
 fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)) {
     router.add_async_handler(
         state,
-        |(context, workers), request: Request<ReportDeadBytes>| async move {
-            for ((disk_id, group_id), hint) in request.message.0 {
+        |(context, workers), request: Request<ReportReleases>| async move {
+            let mut fences = BTreeMap::new();
+            for (disk_id, releases) in request.message.0 {
                 if let Some(worker) = workers.get(&disk_id) {
-                    worker.lock_table(&context).add_hint(group_id, hint);
+                    fences.insert(disk_id, worker.add_releases(&context, releases));
                 }
             }
+            fences
         },
     );
     router.add_async_handler(
@@ -186,7 +188,7 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
         for (disk_id, worker) in workers.iter() {
             progress.unreported_disks.extend((!worker.is_restart_reported()).then_some(disk_id));
             let table = worker.lock_table(&context);
-            progress.disks.insert(*disk_id, table.get_progress());
+            progress.disks.insert(*disk_id, table.get_progress(&context.options));
             progress.errors.extend(table.find_error());
         }
         progress.errors.extend(context.last_repair_error.lock().clone());

@@ -1,27 +1,58 @@
 //! The maintenance requests that a storage node serves.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 
 use groupstore_rpc::{Lane, Method};
 use groupstore_storage::ScanMode;
 use groupstore_types::{ChunkOwner, DiskId, GroupId, Location};
 use serde::{Deserialize, Serialize};
 
-/// Hints at which groups are worth reclaiming. They may be lost or repeated.
+/// Passes on a shard's releases. It may be repeated. Returns, for each disk that is on the node, the
+/// lowest group that must not be fenced yet.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct ReportDeadBytes(pub BTreeMap<(DiskId, GroupId), DeadRecords>);
+pub struct ReportReleases(pub BTreeMap<DiskId, DiskReleases>);
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct DeadRecords {
-    pub byte_count: u64,
-    /// The offset and approximate length of those that are large enough for a hole of their own.
-    pub large_records: Vec<(u64, u64)>,
-}
-
-impl Method for ReportDeadBytes {
+impl Method for ReportReleases {
     const ID: u16 = 0x0501;
     const LANE: Lane = Lane::Background;
-    type Response = ();
+    type Response = BTreeMap<DiskId, GroupId>;
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct DiskReleases {
+    /// The disk's incarnation in the sender's map, before the shard was asked. A recovery raises
+    /// it, so a proof from before the recovery is never accepted after it.
+    pub incarnation: u32,
+    /// Whether some earlier releases never reached the disk.
+    pub has_gap: bool,
+    pub groups: BTreeMap<GroupId, GroupReleases>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct GroupReleases {
+    /// The records that are proven dead.
+    pub dead_records: Vec<DeadRecord>,
+    /// The length of the other released records.
+    pub unproven_bytes: u64,
+    /// The part of `dead_records` that an earlier report counted as unproven.
+    pub confirmed_bytes: u64,
+}
+
+impl GroupReleases {
+    /// Keeps only the byte count.
+    pub fn discard_proofs(&mut self) {
+        let lengths =
+            take(&mut self.dead_records).into_iter().map(|record| u64::from(record.length));
+        self.unproven_bytes += lengths.sum::<u64>().saturating_sub(take(&mut self.confirmed_bytes));
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct DeadRecord {
+    pub offset: u64,
+    /// An estimate.
+    pub length: u32,
 }
 
 /// A read found this fragment missing or corrupt. The node verifies it and repairs it.
@@ -72,6 +103,8 @@ pub struct DiskProgress {
     pub allocated_bytes: u64,
     /// An estimate.
     pub dead_bytes: u64,
+    /// Whether deletions have been outrunning reclamation.
+    pub has_backlog: bool,
     pub group_count: u64,
     /// The groups that a [`RequestPass`] has yet to finish.
     pub requested_group_count: u64,

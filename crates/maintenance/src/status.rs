@@ -92,7 +92,9 @@ impl MaintenanceStatus {
         if let count @ 1.. = self.unreachable_shard_count {
             add_problem(false, format!("the redundancy is unknown: {count} shards do not answer"));
         }
+        let backlogs = self.disks.iter().filter(|(_, disk)| disk.has_backlog).map(|(id, _)| id);
         for (title, disks) in [
+            ("disks on which reclamation is behind the deletions", describe_disks(map, backlogs)),
             (
                 "disks under verification after a crash or damage",
                 describe_disks(map, &self.unverified_disks),

@@ -1,7 +1,7 @@
 //! Enforces fences, records released fragments and applies maintenance commands.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use groupstore_consensus::{LogTime, Transaction};
@@ -9,9 +9,9 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, codec};
 
 use super::query::{ChunkRow, find_chunk_row};
 use super::{
-    Command, INDEX_ID_KEY, IndexId, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedFragment, Relocation,
-    RepairState, SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, encode_unreadable_key, find_index_id,
-    locate_fence,
+    Acknowledgement, Command, INDEX_ID_KEY, IndexId, MISSED_RELEASES_KEY, MissedReleases,
+    RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedChunk, Relocation, RepairState,
+    SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, encode_unreadable_key, find_index_id, locate_fence,
 };
 use crate::apply::{ApplyError, ApplyResult};
 use crate::keys::SETTINGS_KEY;
@@ -22,7 +22,7 @@ use crate::rows::Content;
 #[derive(Default)]
 pub struct LocationTracker {
     fence_pages: BTreeMap<[u8; 5], Vec<GroupId>>,
-    released: Vec<ReleasedFragment>,
+    released: Vec<ReleasedChunk>,
 }
 
 impl LocationTracker {
@@ -40,27 +40,40 @@ impl LocationTracker {
         Ok(())
     }
 
+    /// Must be called exactly when the only reference to `chunk` is dropped. The disks may free the
+    /// fragments without asking again.
     pub fn release_chunk(
         &mut self,
-        _transaction: &Transaction,
+        transaction: &Transaction,
         chunk: &Chunk,
-        _get_owner: impl FnOnce() -> ChunkOwner,
+        get_owner: impl FnOnce() -> ChunkOwner,
     ) -> io::Result<()> {
-        chunk.locations.iter().for_each(|location| self.release_fragment(chunk, *location));
-        Ok(())
+        self.release_locations(transaction, chunk, chunk.locations.to_vec(), get_owner)
     }
 
-    fn release_fragment(&mut self, chunk: &Chunk, location: Location) {
-        // Apply must not panic, even on an invalid layout.
-        let length = chunk.length.checked_div(chunk.layout.data_count.into()).unwrap_or(0);
-        self.released.push(ReleasedFragment { location, length });
+    fn release_locations(
+        &mut self,
+        transaction: &Transaction,
+        chunk: &Chunk,
+        locations: Vec<Location>,
+        get_owner: impl FnOnce() -> ChunkOwner,
+    ) -> io::Result<()> {
+        let mut is_fenced = true;
+        for location in &locations {
+            is_fenced &= location.group_id < *self.load_fence(transaction, location.disk_id)?;
+        }
+        let unproven_owner = (!is_fenced).then(get_owner);
+        let fragment_length = chunk.get_fragment_length();
+        self.released.push(ReleasedChunk { fragment_length, locations, unproven_owner });
+        Ok(())
     }
 
     /// Writes one row for all the fragments that the entry released.
     pub fn store_releases(self, transaction: &mut Transaction, time: LogTime) {
-        if let Some(ReleasedFragment { location, .. }) = self.released.first() {
+        if let Some(location) = self.released.iter().flat_map(|chunk| &chunk.locations).next() {
             let prefix = [&[RELEASE_TAG][..], &time.elapsed_ms.to_be_bytes()].concat();
-            transaction.put(codec::encode_after(prefix, location), &self.released);
+            let key = codec::encode_after(prefix, location);
+            transaction.put(key, &(RELEASE_ROW_VERSION, &self.released));
         }
     }
 
@@ -71,10 +84,7 @@ impl LocationTracker {
     ) -> ApplyResult {
         match command {
             Command::RaiseFence { disk_id, min_group_id } => {
-                let fence = self.load_fence(transaction, disk_id)?;
-                *fence = min_group_id.max(*fence);
-                let (key, _) = locate_fence(disk_id);
-                transaction.put(key.to_vec(), &self.fence_pages[&key]);
+                self.raise_fences(transaction, [(disk_id, min_group_id)].into())?;
             }
             Command::Relocate(relocations) => {
                 let mut result = Ok(());
@@ -86,10 +96,12 @@ impl LocationTracker {
                 }
                 return result;
             }
-            Command::RemoveReleases(row_ids) => {
-                row_ids
-                    .iter()
-                    .for_each(|id| transaction.delete([&[RELEASE_TAG], &id[..]].concat()));
+            Command::RemoveReleases(row_ids) => remove_releases(transaction, &row_ids),
+            Command::AcknowledgeReleases(acknowledgement) => {
+                let Acknowledgement { row_ids, fences, missed_disks, notified } = acknowledgement;
+                self.raise_fences(transaction, fences)?;
+                remove_releases(transaction, &row_ids);
+                update_missed_releases(transaction, &missed_disks, &notified)?;
             }
             Command::AddSuspects(suspects) => {
                 let mut state: RepairState = transaction.get(REPAIR_STATE_KEY)?.unwrap_or_default();
@@ -126,6 +138,21 @@ impl LocationTracker {
         Ok(())
     }
 
+    fn raise_fences(
+        &mut self,
+        transaction: &mut Transaction,
+        fences: BTreeMap<DiskId, GroupId>,
+    ) -> io::Result<()> {
+        let mut page_keys = BTreeSet::new();
+        for (disk_id, min_group_id) in fences {
+            let fence = self.load_fence(transaction, disk_id)?;
+            *fence = min_group_id.max(*fence);
+            page_keys.insert(locate_fence(disk_id).0);
+        }
+        page_keys.iter().for_each(|key| transaction.put(key.to_vec(), &self.fence_pages[key]));
+        Ok(())
+    }
+
     fn load_fence(
         &mut self,
         transaction: &Transaction,
@@ -153,9 +180,9 @@ impl LocationTracker {
         if !rebase_relocation(&current, &expected, &mut relocated) {
             return Err(Rejection::Conflict.into());
         }
-        for location in current.locations.iter().filter(|old| !relocated.locations.contains(old)) {
-            self.release_fragment(&current, *location);
-        }
+        let mut replaced = current.locations.to_vec();
+        replaced.retain(|location| !relocated.locations.contains(location));
+        self.release_locations(transaction, &current, replaced, || owner.clone())?;
         match object {
             Some(mut object) => {
                 object.value.content = Content::Inline { blob_id: owner.blob_id, chunk: relocated };
@@ -165,6 +192,26 @@ impl LocationTracker {
         }
         Ok(())
     }
+}
+
+fn remove_releases(transaction: &mut Transaction, row_ids: &[Vec<u8>]) {
+    row_ids.iter().for_each(|id| transaction.delete([&[RELEASE_TAG], &id[..]].concat()));
+}
+
+fn update_missed_releases(
+    transaction: &mut Transaction,
+    missed_disks: &[DiskId],
+    notified: &BTreeMap<DiskId, u64>,
+) -> io::Result<()> {
+    if missed_disks.is_empty() && notified.is_empty() {
+        return Ok(());
+    }
+    let mut missed: MissedReleases = transaction.get(MISSED_RELEASES_KEY)?.unwrap_or_default();
+    missed.disks.retain(|disk_id, miss_count| notified.get(disk_id) != Some(miss_count));
+    missed.miss_count += 1;
+    missed.disks.extend(missed_disks.iter().map(|disk_id| (*disk_id, missed.miss_count)));
+    transaction.put(MISSED_RELEASES_KEY.to_vec(), &missed);
+    Ok(())
 }
 
 fn load_index_id(transaction: &Transaction) -> io::Result<Option<IndexId>> {

@@ -2,19 +2,23 @@
 //!
 //! Invariants: a chunk is referenced only from its object's row or from its own chunk row, and a
 //! reference never moves between rows. No command introduces a location below its disk's fence.
-//! So a fenced location that one snapshot does not reference is never referenced again.
+//! So a fenced location that one snapshot does not reference is never referenced again, and neither
+//! is one that was already fenced when its only reference was released. `model` checks both.
 //!
 //! | Key | Row |
 //! |---|---|
 //! | `f`, page index | the fences of 128 consecutive disk IDs |
-//! | `h`, elapsed time, location | the [`ReleasedFragment`]s of one log entry |
+//! | `h`, elapsed time, location | the [`ReleasedChunk`]s of one log entry |
 //! | `i` | [`IndexId`] |
 //! | `l`, blob ID, chunk index | the `ChunkOwner` of a chunk that was found unreadable |
 //! | `m` | [`RepairState`] |
 //! | `ml` | the number of `l` rows |
+//! | `mm` | [`MissedReleases`] |
 //! | `ms` | empty; exists while a scrub is requested |
 
 mod apply;
+#[cfg(test)]
+mod model;
 mod query;
 
 use std::collections::BTreeMap;
@@ -30,10 +34,13 @@ use crate::rows::ShardSettings;
 
 const DISKS_PER_FENCE_PAGE: u32 = 128;
 const RELEASE_TAG: u8 = b'h';
+/// Starts a release row. In formats 1 and 2, a nonzero fragment count does.
+const RELEASE_ROW_VERSION: u8 = 0;
 const INDEX_ID_KEY: &[u8] = b"i";
 const UNREADABLE_TAG: u8 = b'l';
 const REPAIR_STATE_KEY: &[u8] = b"m";
 const UNREADABLE_COUNT_KEY: &[u8] = b"ml";
+const MISSED_RELEASES_KEY: &[u8] = b"mm";
 const SCRUB_REQUEST_KEY: &[u8] = b"ms";
 
 /// Tells apart the indexes that were initialized with one cluster secret. A backup keeps it.
@@ -70,23 +77,58 @@ fn locate_fence(disk_id: DiskId) -> ([u8; 5], usize) {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Command {
     /// From now on, rejects new references to the disk's groups below `min_group_id`.
-    RaiseFence { disk_id: DiskId, min_group_id: GroupId },
+    RaiseFence {
+        disk_id: DiskId,
+        min_group_id: GroupId,
+    },
     /// Applies each relocation that is still valid. Answers `Conflict` if any chunk has changed.
     Relocate(Vec<Relocation>),
-    /// Removes the rows that [`ReleasePage::row_ids`] names.
+    /// [`Self::AcknowledgeReleases`] as the logs of formats 1 and 2 hold it.
     RemoveReleases(Vec<Vec<u8>>),
     /// Asks for the verification of every reference into these groups.
     AddSuspects(GroupRanges),
     /// Answers `Conflict` unless [`RepairState::version`] is `expected_version`.
-    SaveCheckpoint { expected_version: u64, checkpoint: Vec<u8>, taken_suspects: GroupRanges },
+    SaveCheckpoint {
+        expected_version: u64,
+        checkpoint: Vec<u8>,
+        taken_suspects: GroupRanges,
+    },
     /// Takes effect only on a shard that is not initialized.
     SetIndexId(IndexId),
     /// Applies `command` if the shard belongs to `index_id`, and otherwise answers `Conflict`.
-    ForIndex { index_id: IndexId, command: Box<Command> },
+    ForIndex {
+        index_id: IndexId,
+        command: Box<Command>,
+    },
     /// Sets [`MaintenanceState::is_scrub_requested`].
     SetScrubRequest(bool),
     /// Adds the chunks to those that [`Query::ListUnreadable`] returns, or removes them.
-    SetUnreadable { owners: Vec<ChunkOwner>, is_unreadable: bool },
+    SetUnreadable {
+        owners: Vec<ChunkOwner>,
+        is_unreadable: bool,
+    },
+    AcknowledgeReleases(Acknowledgement),
+}
+
+/// Ends one round of forwarding a [`ReleasePage`] to the disks.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// The rows to remove.
+    pub row_ids: Vec<Vec<u8>>,
+    /// Each is applied like [`Command::RaiseFence`].
+    pub fences: BTreeMap<DiskId, GroupId>,
+    /// The disks that did not receive their releases in those rows.
+    pub missed_disks: Vec<DiskId>,
+    /// The entries of [`ReleasePage::missed`] whose disks now know of their miss.
+    pub notified: BTreeMap<DiskId, u64>,
+}
+
+/// The disks that have missed a release, and so must look up all their records.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct MissedReleases {
+    /// The value of `miss_count` at each disk's latest miss.
+    pub disks: BTreeMap<DiskId, u64>,
+    miss_count: u64,
 }
 
 /// The response to every [`Query`]. An absent reference means nothing in another index.
@@ -112,6 +154,8 @@ pub enum Query {
     ListUnreadable { after: Option<ChunkOwner> },
     /// Returns `Vec<Option<Chunk>>`: the current chunk of each owner.
     FindChunks(Vec<ChunkOwner>),
+    /// Returns `Vec<ReleasedChunk>`: the locations that are now fenced and unreferenced.
+    ConfirmReleases(Vec<ReleasedChunk>),
 }
 
 /// A compare-and-swap of the locations in which `relocated` differs from `expected`.
@@ -162,16 +206,20 @@ pub struct ChunkPage {
     pub next_cursor: Option<Vec<u8>>,
 }
 
-/// A hint that a fragment lost its reference.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReleasedFragment {
-    pub location: Location,
-    pub length: u32,
+/// Fragments of one chunk that lost their reference.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleasedChunk {
+    pub fragment_length: u32,
+    pub locations: Vec<Location>,
+    /// `None` proves that the fragments are dead. It is present if one of them was not fenced, and
+    /// so a duplicate of the command that introduced them may reference them again.
+    pub unproven_owner: Option<ChunkOwner>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ReleasePage {
-    pub fragments: Vec<ReleasedFragment>,
+    pub chunks: Vec<ReleasedChunk>,
+    pub missed: MissedReleases,
     pub row_ids: Vec<Vec<u8>>,
     /// The `min_elapsed_ms` with which the next query skips the tombstones of removed rows.
     pub last_elapsed_ms: u64,

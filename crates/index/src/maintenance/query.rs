@@ -1,16 +1,19 @@
 //! Answers maintenance queries from one snapshot. Each visits a bounded number of rows.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, GroupId, ObjectKey, codec};
+use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, GroupId, ObjectKey, codec};
 use serde::Serialize;
 
 use super::{
-    Answer, ChunkPage, GroupRanges, INDEX_ID_KEY, MaintenanceState, Query, RELEASE_TAG,
-    REPAIR_STATE_KEY, References, ReleasePage, ReleasedFragment, SCRUB_REQUEST_KEY,
-    UNREADABLE_COUNT_KEY, UNREADABLE_TAG, encode_unreadable_key, find_index_id, locate_fence,
+    Answer, ChunkPage, GroupRanges, INDEX_ID_KEY, MISSED_RELEASES_KEY, MaintenanceState, Query,
+    RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, References, ReleasePage, ReleasedChunk,
+    SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, UNREADABLE_TAG, encode_unreadable_key, find_index_id,
+    locate_fence,
 };
 use crate::keys::{
     OBJECT_PREFIX_LENGTH, OBJECT_TAG, SETTINGS_KEY, encode_blob_key, encode_chunk_key,
@@ -24,14 +27,12 @@ const MAX_ROWS_PER_PAGE: u64 = 2048;
 const MAX_CHUNKS_PER_PAGE: usize = 256;
 /// A scrub reads the chunks of a page before its worker looks for more urgent work.
 const MAX_CHUNK_BYTES_PER_PAGE: u64 = 32 << 20;
-const MAX_RELEASES_PER_PAGE: usize = 16_384;
+const MAX_RELEASES_PER_PAGE: usize = 4096;
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     match query {
         Query::FindReferences { disk_id, owners } => {
-            let (key, index) = locate_fence(disk_id);
-            let page: Vec<GroupId> = reader.get(&key)?.unwrap_or_default();
-            let fence = page.get(index).copied().unwrap_or_default();
+            let fence = read_fence(reader, disk_id)?;
             encode_answer(reader, References { fence, chunks: find_chunks(reader, &owners)? })
         }
         Query::FindChunks(owners) => encode_answer(reader, find_chunks(reader, &owners)?),
@@ -41,6 +42,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::ListReleases { min_elapsed_ms } => {
             encode_answer(reader, list_releases(reader, min_elapsed_ms)?)
         }
+        Query::ConfirmReleases(chunks) => encode_answer(reader, confirm_releases(reader, chunks)?),
         Query::GetState => {
             let state = MaintenanceState {
                 repair: reader.get(REPAIR_STATE_KEY)?.unwrap_or_default(),
@@ -56,6 +58,33 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
 fn encode_answer(reader: &Reader, value: impl Serialize) -> io::Result<Vec<u8>> {
     let index_id = find_index_id(reader.get(INDEX_ID_KEY)?, || reader.get(SETTINGS_KEY))?;
     Ok(codec::encode(&Answer { index_id, value }))
+}
+
+fn read_fence(reader: &Reader, disk_id: DiskId) -> io::Result<GroupId> {
+    let (key, index) = locate_fence(disk_id);
+    let page: Vec<GroupId> = reader.get(&key)?.unwrap_or_default();
+    Ok(page.get(index).copied().unwrap_or_default())
+}
+
+fn confirm_releases(
+    reader: &Reader,
+    mut chunks: Vec<ReleasedChunk>,
+) -> io::Result<Vec<ReleasedChunk>> {
+    let mut fences = BTreeMap::new();
+    for location in chunks.iter().flat_map(|chunk| &chunk.locations) {
+        if let Entry::Vacant(entry) = fences.entry(location.disk_id) {
+            entry.insert(read_fence(reader, location.disk_id)?);
+        }
+    }
+    for chunk in &mut chunks {
+        let Some(owner) = chunk.unproven_owner.take() else { continue };
+        let current = find_chunks(reader, &[owner])?.pop().flatten();
+        chunk.locations.retain(|location| {
+            location.group_id < fences[&location.disk_id]
+                && current.as_ref().is_none_or(|current| !current.locations.contains(location))
+        });
+    }
+    Ok(chunks)
 }
 
 fn find_chunks(reader: &Reader, owners: &[ChunkOwner]) -> io::Result<Vec<Option<Chunk>>> {
@@ -170,13 +199,17 @@ fn scan_chunks(
 }
 
 fn list_releases(reader: &Reader, min_elapsed_ms: u64) -> io::Result<ReleasePage> {
-    let mut page = ReleasePage { last_elapsed_ms: min_elapsed_ms, ..Default::default() };
+    let missed = reader.get(MISSED_RELEASES_KEY)?.unwrap_or_default();
+    let mut page = ReleasePage { missed, last_elapsed_ms: min_elapsed_ms, ..Default::default() };
     let start = [&[RELEASE_TAG][..], &min_elapsed_ms.to_be_bytes()].concat();
     reader.scan(&start, &[RELEASE_TAG + 1], &mut |key, value| {
-        page.fragments.extend(codec::decode::<Vec<ReleasedFragment>>(value)?);
+        // An older row is only removed: after its restart, each disk looks up all its records.
+        if let [RELEASE_ROW_VERSION, chunks @ ..] = value {
+            page.chunks.extend(codec::decode::<Vec<ReleasedChunk>>(chunks)?);
+        }
         page.row_ids.push(key[1..].to_vec());
         page.last_elapsed_ms = u64::from_be_bytes(read_array(key, 1)?);
-        page.is_truncated = page.fragments.len() >= MAX_RELEASES_PER_PAGE;
+        page.is_truncated = page.chunks.len().max(page.row_ids.len()) >= MAX_RELEASES_PER_PAGE;
         Ok(if page.is_truncated { ScanStep::Stop } else { ScanStep::Next })
     })?;
     Ok(page)

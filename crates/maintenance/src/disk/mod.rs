@@ -1,16 +1,24 @@
-//! The worker of one disk: it schedules the collection of groups.
+//! The worker of one disk: it tracks the groups and has them collected.
 
 mod collect;
+mod group;
+mod job;
+mod liveness;
+mod policy;
+mod ranking;
 mod reader;
 mod rebalance;
+mod relocate;
 mod restart;
-mod survey;
+mod scan_result;
+mod scheduler;
 mod table;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use groupstore_commit_log::{Disk, read_state_file, write_state_file};
 use groupstore_controller::{DiskReport, DiskSpace};
@@ -19,31 +27,36 @@ use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{GroupStatus, Volume, VolumeOptions};
 use groupstore_types::{GroupId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
-use table::{GroupTable, Job, Purpose};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use scheduler::Scheduler;
+use table::GroupTable;
+use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
-use crate::error::{MaintenanceError, Result};
+use crate::error::Result;
+use crate::protocol::{DiskReleases, GroupReleases};
 use crate::registration::DiskRegistration;
 
 const TABLE_FILE_NAME: &str = "maintenance";
 const POLLS_PER_SAVE: u32 = 240;
-/// A collection mostly waits for the index and for syncs, so one cannot keep up with the writer.
-const MAX_RECLAIM_JOBS: usize = 4;
-const NEARLY_FULL_FREE_PERCENT: u64 = 10;
+/// Both lists of dead records, with their spare capacity, then take half as much memory as reads.
+const READ_BYTES_PER_LISTED_RECORD: usize = 64;
+/// One confirmation serves the jobs that start within this time, if their proofs preceded it.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(1);
+/// During a backlog, appends are limited to the rate that would fill the disk in this many seconds.
+const MIN_SECONDS_TO_FILL: u64 = 60;
 
 pub struct DiskWorker {
     pub volume: Arc<Volume>,
-    disk: Arc<dyn Disk>,
     registration: DiskRegistration,
+    /// When the last successful confirmation of `registration` began.
+    confirmed_at: Mutex<Option<Instant>>,
     max_group_bytes: u64,
     table: Mutex<GroupTable>,
     save_at: Mutex<Instant>,
     space: Mutex<DiskSpace>,
     /// The groups that may have lost records while the node was stopped.
     restart_suspects: Option<Range<GroupId>>,
-    /// The last fence seen in each shard. It only spares commands: verdicts carry their own fence.
+    /// The last fence seen in each shard. It only spares commands: answers carry their own fence.
     fences: Mutex<BTreeMap<ShardId, GroupId>>,
     copied_bytes: IntCounter,
     /// An erasure syncs twice, and PUTs wait behind those syncs, so only one runs at a time.
@@ -60,22 +73,28 @@ impl DiskWorker {
         unix_time_ms: u64,
     ) -> io::Result<Self> {
         let DiskRegistration { disk_id, incarnation, .. } = registration;
-        let volume = Arc::new(Volume::open(disk.clone(), disk_id, incarnation, options).await?);
-        let saved_table = read_state_file(&*disk, TABLE_FILE_NAME).await.unwrap_or_else(|error| {
+        let volume = Arc::new(Volume::open(disk, disk_id, incarnation, options).await?);
+        let saved_table = read_state_file(&*volume.disk(), TABLE_FILE_NAME).await.unwrap_or_else(|error| {
             tracing::warn!(%disk_id, %error, "cannot read the group table; collecting every group");
             None
         });
-        let mut table: GroupTable = saved_table.unwrap_or_default();
-        let (open_group_id, mut groups) =
-            (volume.get_min_open_group_id(), volume.list_groups().await?);
-        groups.retain(|group| group.group_id < open_group_id);
-        table.restore_groups(&groups, open_group_id, unix_time_ms);
+        let (open_group_id, mut group_ids) =
+            (volume.get_min_open_group_id(), volume.list_group_ids().await?);
+        group_ids.retain(|group_id| *group_id < open_group_id);
+        let max_listed_count = (options.max_read_bytes / READ_BYTES_PER_LISTED_RECORD) as u64;
+        let table = GroupTable::restore(
+            saved_table.unwrap_or_default(),
+            &group_ids,
+            open_group_id,
+            max_listed_count,
+            unix_time_ms,
+        );
         let suspects =
-            restart::find_suspects(&*disk, &groups, table.reported_incarnation, incarnation);
+            restart::find_suspects(&volume, table.reported_incarnation, incarnation).await?;
         let worker = Self {
-            restart_suspects: suspects.await,
+            restart_suspects: suspects,
             volume,
-            disk,
+            confirmed_at: Mutex::default(),
             registration,
             max_group_bytes: options.max_group_bytes,
             table: Mutex::new(table),
@@ -102,6 +121,30 @@ impl DiskWorker {
         table
     }
 
+    /// Returns the lowest group that must not be fenced yet.
+    pub fn add_releases(&self, context: &Context, mut releases: DiskReleases) -> GroupId {
+        if releases.incarnation != self.registration.incarnation {
+            releases.groups.values_mut().for_each(GroupReleases::discard_proofs);
+        }
+        let mut table = self.lock_table(context);
+        table.gap_count += u64::from(releases.has_gap);
+        for (group_id, group_releases) in releases.groups {
+            table.add_releases(group_id, group_releases);
+        }
+        table.advance_fence(context.options.fence_delay)
+    }
+
+    /// Must succeed before bytes are freed on the evidence that shards gave until `evidence_at`.
+    async fn confirm_registration(&self, context: &Context, evidence_at: Instant) -> Result {
+        let (now, confirmed_at) = (Instant::now(), *self.confirmed_at.lock());
+        if confirmed_at.is_none_or(|time| time <= evidence_at || now - time > MAX_CONFIRMATION_AGE)
+        {
+            self.registration.confirm(context).await?;
+            *self.confirmed_at.lock() = Some(now);
+        }
+        Ok(())
+    }
+
     /// Fences the earlier incarnations, and has the index verify what a rollback would have lost.
     pub async fn report_restart(self: Arc<Self>, context: Arc<Context>) {
         if let Some(groups) = &self.restart_suspects {
@@ -126,17 +169,12 @@ impl DiskWorker {
         if !self.is_restart_reported() {
             return Ok(());
         }
-        restart::write_shutdown_marker(&*self.disk, &self.volume).await
+        restart::write_shutdown_marker(&self.volume).await
     }
 
     pub async fn run(self: Arc<Self>, context: Arc<Context>) {
-        let mut scheduler = Scheduler {
-            jobs: JoinSet::new(),
-            is_auditing: false,
-            rebalance_at: Instant::now(),
-            worker: self.clone(),
-            context: context.clone(),
-        };
+        tokio::spawn(self.clone().measure_sealed_groups());
+        let mut scheduler = Scheduler::new(self.clone(), context.clone());
         loop {
             if let Err(error) = self.refresh_sizes(context.get_unix_time_ms()).await {
                 warn_rate_limited!(disk_id = self.volume.disk_id().0, %error, "cannot measure groups");
@@ -144,11 +182,31 @@ impl DiskWorker {
             if Instant::now() >= *self.save_at.lock() {
                 self.save_table(&context).await;
             }
-            match &context.get_map().reclamation_hold {
-                Some(reason) => warn_rate_limited!(reason, "reclamation is on hold"),
-                None => scheduler.start_jobs(),
+            self.limit_appends(&context);
+            scheduler.run_until(Instant::now() + context.options.poll_interval).await;
+        }
+    }
+
+    /// Leaves reclamation the time to catch up before the disk is full.
+    fn limit_appends(&self, context: &Context) {
+        let mut table = self.table.lock();
+        table.track_backlog(&context.options, self.max_group_bytes);
+        let max_rate = self.space.lock().free_bytes / MIN_SECONDS_TO_FILL;
+        self.volume.limit_append_rate(table.has_backlog(&context.options).then_some(max_rate));
+    }
+
+    /// Runs after the start, which therefore does not open every group.
+    async fn measure_sealed_groups(self: Arc<Self>) {
+        let group_ids = Vec::from_iter(self.table.lock().groups.get_all().keys().copied());
+        for group_id in group_ids {
+            match self.find_group_status(group_id).await {
+                Ok(status) => {
+                    status.into_iter().for_each(|status| self.table.lock().set_size(status))
+                }
+                Err(error) => {
+                    warn_rate_limited!(?group_id, %error, "cannot measure a group until its audit")
+                }
             }
-            scheduler.wait_for_job().await;
         }
     }
 
@@ -170,8 +228,9 @@ impl DiskWorker {
             statuses.extend(self.find_group_status(file_id.into()).await?);
         }
         let mut table = self.table.lock();
+        table.add_new_groups(open_group_id, unix_time_ms);
         table.min_open_group_id = open_group_id;
-        statuses.into_iter().for_each(|status| table.update_group(status, unix_time_ms));
+        statuses.into_iter().for_each(|status| table.set_size(status));
         Ok(())
     }
 
@@ -181,83 +240,9 @@ impl DiskWorker {
 
     async fn save_table(&self, context: &Context) {
         *self.save_at.lock() = Instant::now() + context.options.poll_interval * POLLS_PER_SAVE;
-        let mut table = self.lock_table(context).clone();
-        table.saved_unix_ms = context.get_unix_time_ms();
-        if let Err(error) = write_state_file(&*self.disk, TABLE_FILE_NAME, &table).await {
+        let table = self.lock_table(context).to_saved(context.get_unix_time_ms());
+        if let Err(error) = write_state_file(&*self.volume.disk(), TABLE_FILE_NAME, &table).await {
             warn_rate_limited!(disk_id = self.volume.disk_id().0, %error, "cannot save the group table");
-        }
-    }
-}
-
-/// Runs up to [`MAX_RECLAIM_JOBS`] reclamations, and beside them one audit or rebalance.
-struct Scheduler {
-    worker: Arc<DiskWorker>,
-    context: Arc<Context>,
-    jobs: JoinSet<(Result<Option<GroupStatus>>, Job)>,
-    is_auditing: bool,
-    rebalance_at: Instant,
-}
-
-impl Scheduler {
-    fn start_jobs(&mut self) {
-        let Self { worker, context, jobs, is_auditing, rebalance_at } = self;
-        let (options, now_ms, space) =
-            (&context.options, context.get_unix_time_ms(), *worker.space.lock());
-        let is_nearly_full =
-            space.free_bytes < space.capacity_bytes / 100 * NEARLY_FULL_FREE_PERCENT;
-        let (mut table, mut started) = (worker.table.lock(), Vec::new());
-        while jobs.len() + started.len() < MAX_RECLAIM_JOBS + usize::from(*is_auditing)
-            && let Some(group_id) =
-                table.find_reclaimable(options, worker.max_group_bytes / 64, is_nearly_full)
-        {
-            started.push(table.start_job(group_id, Purpose::Reclaim, now_ms));
-        }
-        let find_rebalance = || {
-            let is_due = jobs.is_empty()
-                && started.is_empty()
-                && *rebalance_at <= Instant::now()
-                && rebalance::is_overfull(&context.get_map(), worker.volume.disk_id(), space);
-            is_due.then(|| table.find_oldest_sealed()).flatten().zip(Some(Purpose::Rebalance))
-        };
-        if !*is_auditing
-            && let Some((group_id, purpose)) =
-                table.find_audit(options, now_ms, is_nearly_full).or_else(find_rebalance)
-        {
-            started.push(table.start_job(group_id, purpose, now_ms));
-            *is_auditing = true;
-        }
-        for job in started {
-            let (worker, context) = (worker.clone(), context.clone());
-            jobs.spawn(async move { (collect::collect_group(&context, &worker, &job).await, job) });
-        }
-    }
-
-    /// Returns when a job has ended or a poll interval has passed.
-    async fn wait_for_job(&mut self) {
-        let options = &self.context.options;
-        let (result, job) = match timeout(options.poll_interval, self.jobs.join_next()).await {
-            Ok(Some(Ok(output))) => output,
-            Ok(Some(Err(error))) if error.is_panic() => {
-                std::panic::resume_unwind(error.into_panic())
-            }
-            Ok(_) => return sleep(options.poll_interval).await,
-            Err(_) => return,
-        };
-        self.is_auditing &= job.purpose == Purpose::Reclaim;
-        match result {
-            Ok(status) => self.worker.table.lock().complete_job(job, status),
-            Err(error) => {
-                let disk_id = self.worker.volume.disk_id();
-                warn_rate_limited!(%disk_id, ?job.group_id, ?job.purpose, %error, "collection is delayed");
-                self.worker.table.lock().fail_job(&job, &error, options);
-                if job.purpose == Purpose::Rebalance {
-                    self.rebalance_at = Instant::now() + options.compute_retry_delay(6);
-                }
-                // Other causes are rarely specific to the group.
-                if !matches!(error, MaintenanceError::DamageNotVerified) {
-                    sleep(options.poll_interval).await;
-                }
-            }
         }
     }
 }

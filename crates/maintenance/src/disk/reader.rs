@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use groupstore_storage::{GroupEntry, GroupScanner, ScannedFragment};
 
-use super::survey::{BLOCK_LENGTH, Extent};
+use super::scan_result::{BLOCK_LENGTH, Extent};
 use crate::error::Result;
 use crate::pacer::Pacer;
 
-pub const MAX_BATCH_RECORDS: usize = 4096;
+const MAX_BATCH_RECORDS: usize = 4096;
 
 pub struct BatchReader<'a> {
     pub scanner: GroupScanner,

@@ -7,8 +7,8 @@
 use std::io;
 use std::ops::Range;
 
-use groupstore_commit_log::{Disk, read_state_file, write_state_file};
-use groupstore_storage::{GroupStatus, Volume};
+use groupstore_commit_log::{read_state_file, write_state_file};
+use groupstore_storage::Volume;
 use groupstore_types::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -22,32 +22,34 @@ struct ShutdownMarker {
 }
 
 /// Returns the ID and length of the last nonempty group, up to `max_incarnation`.
-fn find_end(groups: &[GroupStatus], max_incarnation: u32) -> (GroupId, u64) {
-    let mut ends = groups.iter().map(|group| (group.group_id, group.length));
-    ends.rfind(|(id, length)| *length > 0 && id.incarnation <= max_incarnation).unwrap_or_default()
+async fn find_end(volume: &Volume, max_incarnation: u32) -> io::Result<(GroupId, u64)> {
+    let group = volume.find_last_nonempty_group(max_incarnation).await?;
+    Ok(group.map(|group| (group.group_id, group.length)).unwrap_or_default())
 }
 
 /// The suspects of the volume's own start must have been reported.
-pub async fn write_shutdown_marker(disk: &dyn Disk, volume: &Volume) -> io::Result<()> {
+pub async fn write_shutdown_marker(volume: &Volume) -> io::Result<()> {
     volume.stop_acknowledgements();
     let incarnation = volume.get_min_open_group_id().incarnation;
-    let end = find_end(&volume.list_groups().await?, incarnation);
-    write_state_file(disk, MARKER_FILE_NAME, &ShutdownMarker { incarnation, end }).await
+    let marker = ShutdownMarker { incarnation, end: find_end(volume, incarnation).await? };
+    write_state_file(&*volume.disk(), MARKER_FILE_NAME, &marker).await
 }
 
 /// A rollback removes a suffix of the disk's records. So at each start after
 /// `reported_incarnation`, the loss began in or after the last nonempty group that survived.
 pub async fn find_suspects(
-    disk: &dyn Disk,
-    groups: &[GroupStatus],
+    volume: &Volume,
     reported_incarnation: u32,
     incarnation: u32,
-) -> Option<Range<GroupId>> {
+) -> io::Result<Option<Range<GroupId>>> {
     // An unreadable marker only costs a scan.
-    let marker = read_state_file::<ShutdownMarker>(disk, MARKER_FILE_NAME).await.ok().flatten();
-    let is_complete = marker.is_some_and(|marker| {
-        marker.incarnation == incarnation - 1 && find_end(groups, marker.incarnation) >= marker.end
-    });
-    let (start, _) = find_end(groups, reported_incarnation);
-    (incarnation > 1 && !is_complete).then_some(start..GroupId { incarnation, sequence: 0 })
+    let marker = read_state_file::<ShutdownMarker>(&*volume.disk(), MARKER_FILE_NAME).await;
+    if let Ok(Some(marker)) = marker
+        && marker.incarnation == incarnation - 1
+        && find_end(volume, marker.incarnation).await? >= marker.end
+    {
+        return Ok(None);
+    }
+    let (start, _) = find_end(volume, reported_incarnation.min(incarnation - 1)).await?;
+    Ok((incarnation > 1).then_some(start..GroupId { incarnation, sequence: 0 }))
 }

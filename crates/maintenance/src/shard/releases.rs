@@ -1,83 +1,183 @@
-//! Turns a shard's released fragments into dead-byte hints for their disks.
+//! Forwards a shard's releases to their disks, and fences the groups that the disks have sealed.
+//!
+//! A release of fenced fragments proves their death. Any other waits here for its fences, and is
+//! then confirmed with one lookup per chunk.
+//!
+//! Invariant: a release row is removed only after each of its disks has at least counted its bytes,
+//! or together with a note in the shard that the disk has missed it.
 
 use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::Duration;
 
 use futures::future::join_all;
-use groupstore_index::maintenance::{Command, Query, ReleasePage, ReleasedFragment};
-use groupstore_types::ShardId;
-use tokio::time::sleep;
+use groupstore_controller::ClusterMap;
+use groupstore_index::maintenance::{Acknowledgement, Command, Query, ReleasePage, ReleasedChunk};
+use groupstore_runtime::metrics::get_event_counter;
+use groupstore_runtime::warn_rate_limited;
+use groupstore_types::{DiskId, GroupId, Location, ShardId};
+use tokio::time::{Instant, sleep_until};
 
-use crate::context::{Context, find_up_address, start_deadline};
+use crate::context::{Context, find_up_address};
 use crate::error::Result;
-use crate::protocol::{DeadRecords, ReportDeadBytes};
+use crate::protocol::{DeadRecord, DiskReleases, ReportReleases};
+use crate::status::list_up_storage_nodes;
 
 /// The record prefix and a header with a short key.
-const TYPICAL_HEAD_LENGTH: u64 = 64;
-/// A hole frees all but about one block of a record.
-const MIN_LARGE_RECORD_LENGTH: u64 = 16 << 10;
+const TYPICAL_HEAD_LENGTH: u32 = 96;
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_UNDELIVERED_GROUPS: usize = 32_768;
+/// Past either limit a release stays unproven, and its disk looks the record up.
+const MAX_UNPROVEN_CHUNKS: usize = 8192;
+const MAX_UNPROVEN_POLLS: u32 = 64;
+const MAX_CONFIRMATIONS_PER_QUERY: usize = 1024;
+/// A round sends a message from each shard to each node, so a large cluster has longer rounds.
+const MESSAGES_PER_POLL: usize = 256;
+const MAX_POLLS_PER_ROUND: usize = 8;
 
-pub async fn forward_releases(context: &Context, shard_id: ShardId) {
-    let mut min_elapsed_ms = 0;
-
-    let mut undelivered = ReportDeadBytes::default();
-    loop {
-        let result = take_page(context, shard_id, min_elapsed_ms).await;
-        let page = result
-            .inspect_err(|error| tracing::debug!(%shard_id, %error, "cannot read releases"))
-            .unwrap_or_default();
-        min_elapsed_ms = min_elapsed_ms.max(page.last_elapsed_ms);
-        for ReleasedFragment { location, length } in page.fragments {
-            let hint = undelivered.0.entry((location.disk_id, location.group_id)).or_default();
-            let length = u64::from(length) + TYPICAL_HEAD_LENGTH;
-            hint.byte_count += length;
-            if length >= MIN_LARGE_RECORD_LENGTH {
-                hint.large_records.push((location.offset, length));
-            }
-        }
-        undelivered = deliver_hints(context, undelivered).await;
-        if !page.is_truncated {
-            sleep(context.options.poll_interval).await;
-        }
-    }
+struct UnprovenRelease {
+    chunk: ReleasedChunk,
+    expires_at: Instant,
 }
 
-async fn take_page(
-    context: &Context,
+struct Forwarder<'a> {
+    context: &'a Context,
     shard_id: ShardId,
     min_elapsed_ms: u64,
-) -> Result<ReleasePage> {
-    let mut page: ReleasePage =
-        context.index.run_query(shard_id, Query::ListReleases { min_elapsed_ms }).await?;
-    if !page.row_ids.is_empty() {
-        let command = Command::RemoveReleases(std::mem::take(&mut page.row_ids));
-        context.index.run_command(shard_id, command).await?;
-    }
-    Ok(page)
+    /// The fences that this forwarder has committed.
+    fences: BTreeMap<DiskId, GroupId>,
+    unproven: Vec<UnprovenRelease>,
+    /// Between rounds, it holds the byte counts for the disks that did not answer.
+    outbox: BTreeMap<DiskId, DiskReleases>,
 }
 
-/// Returns the byte counts that were not delivered and whose disks are still in the cluster.
-async fn deliver_hints(context: &Context, hints: ReportDeadBytes) -> ReportDeadBytes {
-    let (map, client) = (context.get_map(), context.controller.rpc_client());
-    let mut reports = BTreeMap::<_, ReportDeadBytes>::new();
-    for (key @ (disk_id, _), hint) in hints.0 {
-        if map.disks.contains_key(&disk_id) {
-            reports.entry(find_up_address(&map, disk_id)).or_default().0.insert(key, hint);
+pub async fn forward_releases(context: &Context, shard_id: ShardId) {
+    let (fences, unproven, outbox) = Default::default();
+    let mut forwarder =
+        Forwarder { context, shard_id, min_elapsed_ms: 0, fences, unproven, outbox };
+    loop {
+        let map = context.get_map();
+        let message_count =
+            list_up_storage_nodes(&map).count() * usize::from(map.settings.shard_count);
+        let poll_count = (message_count / MESSAGES_PER_POLL).clamp(1, MAX_POLLS_PER_ROUND);
+        let round_end = Instant::now() + context.options.poll_interval * poll_count as u32;
+        match forwarder.run_round(&map).await {
+            Ok(true) => continue,
+            Ok(false) => {}
+            Err(error) => warn_rate_limited!(%shard_id, %error, "cannot forward releases"),
+        }
+        sleep_until(round_end).await;
+    }
+}
+
+impl Forwarder<'_> {
+    /// Returns whether more releases are waiting.
+    async fn run_round(&mut self, map: &ClusterMap) -> Result<bool> {
+        let (index, min_elapsed_ms) = (&self.context.index, self.min_elapsed_ms);
+        let page: ReleasePage =
+            index.run_query(self.shard_id, Query::ListReleases { min_elapsed_ms }).await?;
+        let confirmed = self.confirm_releases().await?;
+        confirmed.iter().for_each(|chunk| self.add_fragments(chunk, true));
+        self.add_new_releases(page.chunks);
+        for disk_id in page.missed.disks.keys() {
+            self.outbox.entry(*disk_id).or_default().has_gap = true;
+        }
+
+        let (mut acknowledgement, mut notified) = (Acknowledgement::default(), page.missed.disks);
+        acknowledgement.fences = self.deliver_outbox(map).await;
+        acknowledgement.fences.retain(|disk_id, fence| self.fences.get(disk_id) < Some(fence));
+        if !page.row_ids.is_empty() {
+            acknowledgement.missed_disks = self.outbox.keys().copied().collect();
+        }
+        notified.retain(|disk_id, _| !self.outbox.contains_key(disk_id));
+        self.trim_outbox();
+        let acknowledgement =
+            Acknowledgement { row_ids: page.row_ids, notified, ..acknowledgement };
+        if acknowledgement != Acknowledgement::default() {
+            let fences = acknowledgement.fences.clone();
+            index.run_command(self.shard_id, Command::AcknowledgeReleases(acknowledgement)).await?;
+            self.fences.extend(fences);
+        }
+        self.min_elapsed_ms = page.last_elapsed_ms;
+        Ok(page.is_truncated)
+    }
+
+    /// Returns the dead fragments among the unproven releases that are fenced by now.
+    async fn confirm_releases(&mut self) -> Result<Vec<ReleasedChunk>> {
+        let is_fenced =
+            |location: &Location| self.fences.get(&location.disk_id) > Some(&location.group_id);
+        let now = Instant::now();
+        let due = self.unproven.extract_if(.., |release| {
+            release.expires_at <= now || release.chunk.locations.iter().all(is_fenced)
+        });
+        let (due, mut confirmed) = (Vec::from_iter(due.map(|release| release.chunk)), Vec::new());
+        for batch in due.chunks(MAX_CONFIRMATIONS_PER_QUERY) {
+            let query = Query::ConfirmReleases(batch.into());
+            confirmed.append(&mut self.context.index.run_query(self.shard_id, query).await?);
+            get_event_counter("reclamation_lookups").inc_by(batch.len() as u64);
+        }
+        Ok(confirmed)
+    }
+
+    fn add_new_releases(&mut self, chunks: Vec<ReleasedChunk>) {
+        // A disk answers even an empty report with its fence.
+        for location in self.unproven.iter().flat_map(|release| &release.chunk.locations) {
+            self.outbox.entry(location.disk_id).or_default();
+        }
+        let expires_at = Instant::now() + self.context.options.poll_interval * MAX_UNPROVEN_POLLS;
+        for chunk in chunks {
+            self.add_fragments(&chunk, false);
+            if chunk.unproven_owner.is_some() && self.unproven.len() < MAX_UNPROVEN_CHUNKS {
+                self.unproven.push(UnprovenRelease { chunk, expires_at });
+            }
         }
     }
-    let mut calls = Vec::new();
-    for (address, report) in reports {
-        calls.push(async move {
-            match address {
-                Some(address) if client.call(address, &report, start_deadline()).await.is_ok() => {
-                    BTreeMap::new()
-                }
-                _ => report.0,
+
+    fn add_fragments(&mut self, chunk: &ReleasedChunk, was_unproven: bool) {
+        let length = chunk.fragment_length.saturating_add(TYPICAL_HEAD_LENGTH);
+        for &Location { disk_id, group_id, offset } in &chunk.locations {
+            let group = self.outbox.entry(disk_id).or_default().groups.entry(group_id).or_default();
+            match chunk.unproven_owner {
+                Some(_) => group.unproven_bytes += u64::from(length),
+                None => group.dead_records.push(DeadRecord { offset, length }),
             }
+            group.confirmed_bytes += if was_unproven { length.into() } else { 0 };
+        }
+    }
+
+    /// Leaves in the outbox what was not delivered. Returns the fences that the disks permit.
+    async fn deliver_outbox(&mut self, map: &ClusterMap) -> BTreeMap<DiskId, GroupId> {
+        let mut reports = BTreeMap::<_, ReportReleases>::new();
+        for (disk_id, releases) in take(&mut self.outbox) {
+            let disk = map.disks.get(&disk_id);
+            // IDs ascend, so a disk outside the map was removed, unless it is newer than the map.
+            if disk.is_some() || map.disks.keys().next_back() < Some(&disk_id) {
+                let incarnation = disk.map_or(0, |disk| disk.incarnation);
+                let report = reports.entry(find_up_address(map, disk_id)).or_default();
+                report.0.insert(disk_id, DiskReleases { incarnation, ..releases });
+            }
+        }
+        let (client, deadline) =
+            (self.context.controller.rpc_client(), Instant::now() + DELIVERY_TIMEOUT);
+        let mut calls = Vec::new();
+        for (address, report) in &reports {
+            calls.push(async move { client.call((*address)?, report, deadline).await.ok() });
+        }
+        let fences = BTreeMap::from_iter(join_all(calls).await.into_iter().flatten().flatten());
+        self.outbox = reports.into_values().flat_map(|report| report.0).collect();
+        self.outbox.retain(|disk_id, _| !fences.contains_key(disk_id));
+        fences
+    }
+
+    /// Drops the proofs, which the next round's incarnation would not describe, and bounds the rest.
+    fn trim_outbox(&mut self) {
+        let mut capacity = 0..MAX_UNDELIVERED_GROUPS;
+        self.outbox.retain(|_, releases| {
+            releases.groups.retain(|_, group| {
+                group.discard_proofs();
+                capacity.next().is_some()
+            });
+            !releases.groups.is_empty()
         });
     }
-    let hints = join_all(calls).await.into_iter().flatten().take(MAX_UNDELIVERED_GROUPS);
-    ReportDeadBytes(
-        hints.map(|(key, hint)| (key, DeadRecords { large_records: Vec::new(), ..hint })).collect(),
-    )
 }

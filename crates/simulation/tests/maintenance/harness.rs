@@ -206,6 +206,13 @@ impl Hosts {
         self.disks[index].lose_power();
     }
 
+    /// Keeps the node from running while `action` does.
+    pub fn pause_node(&self, index: usize, action: impl FnOnce()) {
+        let process = self.storage_processes.lock()[index].take();
+        action();
+        self.storage_processes.lock()[index] = process;
+    }
+
     pub fn set_capacity(&self, index: usize, capacity_bytes: u64) {
         let capacity_bytes = Some(capacity_bytes);
         self.disks[index].set_condition(DiskCondition { capacity_bytes, ..Default::default() });
@@ -396,6 +403,20 @@ impl Cluster {
             }
         });
         contents.array_windows::<8>().filter(|window| suffixes.remove(window)).count()
+    }
+
+    /// The space that a node's groups and their record lists take.
+    pub fn count_group_bytes(&self, node_index: usize) -> u64 {
+        let (disk, mut byte_count) = (self.hosts.disks[node_index].take_snapshot(), 0);
+        self.hosts.run(async {
+            for name in disk.list_files().await.unwrap() {
+                if name.contains(".group") || name.contains(".list") {
+                    let file = disk.open_file(&name).await.unwrap();
+                    byte_count += file.get_allocated_bytes().await.unwrap();
+                }
+            }
+        });
+        byte_count
     }
 
     pub fn has_remains(&self, bodies: &[Body]) -> bool {

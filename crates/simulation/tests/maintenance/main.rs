@@ -4,6 +4,7 @@ mod disk_faults;
 mod foreign_index;
 mod harness;
 mod reclamation;
+mod releases;
 mod repair;
 mod restart;
 mod status;

@@ -153,7 +153,7 @@ fn small_records_are_packed_repeatedly_without_changing_their_locations() {
         (live, deleted) = cluster.keep_every_nth(&live, 2);
         cluster.wait_until(|| !cluster.has_remains(&deleted));
         let live_bytes = (live.len() * COPIED_LENGTH) as u64;
-        assert!(cluster.hosts.disks[0].count_allocated_bytes() < live_bytes * 5 / 4);
+        assert!(cluster.count_group_bytes(0) < live_bytes * 5 / 4);
     }
     for body in &live {
         assert_eq!(cluster.hosts.run(cluster.find_chunk(&body.owner)), body.chunk);

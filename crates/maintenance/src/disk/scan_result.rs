@@ -38,7 +38,7 @@ impl<const UNIT_LENGTH: u64> Footprint<UNIT_LENGTH> {
 }
 
 #[derive(Default)]
-pub struct Survey {
+pub struct GroupScanResult {
     /// Ascending.
     pub dead_extents: Vec<Extent>,
     /// Whether `dead_extents` includes bytes that are not records.
@@ -50,7 +50,7 @@ pub struct Survey {
     granules: Footprint<GRANULE_LENGTH>,
 }
 
-impl Survey {
+impl GroupScanResult {
     pub fn new(group_length: u64) -> Self {
         Self { group_length, ..Self::default() }
     }

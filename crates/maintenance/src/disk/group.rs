@@ -1,0 +1,149 @@
+//! What a disk's worker knows about one group, and the queues that this puts it in. Performs no I/O.
+
+use groupstore_storage::ScanMode;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// The fixed cost of one collection, in bytes that it could process instead.
+const JOB_COST_BYTES: u64 = 1 << 20;
+
+/// What survives a restart.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SavedGroup {
+    /// The released bytes that only a scan and lookups can locate.
+    pub unlisted_bytes: u64,
+    /// No record whose release reached this disk before this time remains.
+    pub collected_unix_ms: u64,
+    pub scrubbed_unix_ms: u64,
+    /// Until then it may hold records of failed PUTs, which are never released.
+    pub was_collected: bool,
+    pub requested_mode: Option<ScanMode>,
+}
+
+/// Records that are proven dead.
+#[derive(Default)]
+pub struct DeadList {
+    pub offsets: Vec<u64>,
+    pub byte_count: u64,
+}
+
+impl DeadList {
+    pub fn append(&mut self, mut other: Self) {
+        self.offsets.append(&mut other.offsets);
+        self.byte_count += other.byte_count;
+    }
+}
+
+#[derive(Default)]
+pub struct Group {
+    pub saved: SavedGroup,
+    /// Each of these frees its blocks when it is punched.
+    pub large_records: DeadList,
+    /// These share their blocks with their neighbours.
+    pub small_records: DeadList,
+    /// The dead bytes that the running job has taken over, if there is one.
+    pub running_bytes: Option<u64>,
+    pub allocated_bytes: u64,
+    /// Packing shortens the file, but not this.
+    pub max_length: u64,
+    /// The disk's gap count at the last collection that looked up every record, unless a release
+    /// since then is not listed. While it is current, the lists hold every dead record.
+    pub looked_up_gap_count: Option<u64>,
+    pub sealed_at: Option<Instant>,
+    pub released_at: Option<Instant>,
+    pub retry_at: Option<Instant>,
+    pub failure_count: u32,
+    /// Present while its collection keeps failing.
+    pub error: Option<String>,
+    /// Its last collection found damage that the shards had not verified yet.
+    pub awaits_verification: bool,
+}
+
+/// The orders in which the table keeps its groups, so that no decision visits all of them.
+#[derive(Clone, Copy)]
+pub enum Queue {
+    /// By the benefit of punching.
+    Punch,
+    /// By the benefit of a scan or a copy.
+    Copy,
+    /// The groups that are at least half dead, by their last release.
+    MostlyDead,
+    Erasure,
+    Scrub,
+    Requested,
+    Uncollected,
+    AwaitingVerification,
+    Retry,
+    Failing,
+}
+
+impl Queue {
+    pub const ALL: [Self; 10] = [
+        Self::Punch,
+        Self::Copy,
+        Self::MostlyDead,
+        Self::Erasure,
+        Self::Scrub,
+        Self::Requested,
+        Self::Uncollected,
+        Self::AwaitingVerification,
+        Self::Retry,
+        Self::Failing,
+    ];
+}
+
+impl Group {
+    pub fn is_idle(&self) -> bool {
+        self.running_bytes.is_none() && self.retry_at.is_none()
+    }
+
+    pub fn get_listed_bytes(&self) -> u64 {
+        self.large_records.byte_count + self.small_records.byte_count
+    }
+
+    pub fn get_dead_bytes(&self) -> u64 {
+        let byte_count = self.saved.unlisted_bytes + self.get_listed_bytes();
+        (byte_count + self.running_bytes.unwrap_or(0)).min(self.allocated_bytes)
+    }
+
+    pub fn get_dead_fraction(&self) -> f64 {
+        self.get_dead_bytes() as f64 / self.allocated_bytes.max(1) as f64
+    }
+
+    /// The bytes that punching frees, per million that it costs.
+    pub fn compute_punch_benefit(&self) -> u64 {
+        let freed_bytes = self.large_records.byte_count.min(self.allocated_bytes);
+        freed_bytes * 1_000_000 / (JOB_COST_BYTES + freed_bytes)
+    }
+
+    /// The bytes that only a scan or a copy frees, per million that it costs.
+    pub fn compute_copy_benefit(&self) -> u64 {
+        let freed_bytes = self.saved.unlisted_bytes + self.small_records.byte_count;
+        freed_bytes.min(self.allocated_bytes) * 1_000_000 / (JOB_COST_BYTES + self.allocated_bytes)
+    }
+
+    /// Returns `None` if the group is not in `queue`. Instants are ranked by their time since `epoch`.
+    pub fn compute_rank(&self, queue: Queue, epoch: Instant) -> Option<u64> {
+        let rank_instant = |instant: Instant| (instant - epoch).as_millis() as u64;
+        let (saved, is_sealed) = (&self.saved, self.sealed_at.is_some());
+        match queue {
+            Queue::Retry => self.retry_at.map(rank_instant),
+            Queue::Failing => self.error.as_ref().map(|_| 0),
+            _ if !self.is_idle() => None,
+            Queue::Erasure => Some(saved.collected_unix_ms),
+            Queue::AwaitingVerification => self.awaits_verification.then_some(0),
+            Queue::Scrub | Queue::Requested | Queue::Uncollected if self.awaits_verification => {
+                None
+            }
+            Queue::Scrub => Some(saved.scrubbed_unix_ms),
+            Queue::Requested => saved.requested_mode.map(|_| saved.collected_unix_ms),
+            _ if !is_sealed => None,
+            Queue::Uncollected => (!saved.was_collected).then_some(0),
+            Queue::Punch => Some(self.compute_punch_benefit()).filter(|benefit| *benefit > 0),
+            Queue::Copy => Some(self.compute_copy_benefit()).filter(|benefit| *benefit > 0),
+            Queue::MostlyDead => {
+                (self.get_dead_fraction() >= 0.5).then(|| self.released_at.map_or(0, rank_instant))
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Asks the shards which records of a group are live.
+//!
+//! Invariant: a record counts as dead only if one snapshot of its shard shows both that the group
+//! is fenced and that nothing references the record.
+
+use futures::future::try_join_all;
+use groupstore_index::maintenance::{Command, Query, References};
+use groupstore_runtime::metrics::get_event_counter;
+use groupstore_storage::ScannedFragment;
+use groupstore_types::{Chunk, ShardId};
+
+use super::collect::Collection;
+use super::scan_result::Extent;
+use super::table::compute_fence;
+use crate::error::{MaintenanceError, Result};
+use crate::shard::ShardProgress;
+
+pub struct RecordLiveness {
+    pub record: ScannedFragment,
+    /// The chunk that references the record. Without one, the record may be freed.
+    pub chunk: Option<Chunk>,
+}
+
+impl Collection<'_> {
+    /// Returns the records in file order.
+    pub async fn classify_records(
+        &self,
+        mut records: Vec<ScannedFragment>,
+    ) -> Result<Vec<RecordLiveness>> {
+        let is_listed = |record: &mut ScannedFragment| {
+            self.dead_offsets.binary_search(&record.location.offset).is_ok()
+        };
+        let listed =
+            records.extract_if(.., is_listed).map(|record| RecordLiveness { record, chunk: None });
+        let mut classified = Vec::from_iter(listed);
+        get_event_counter("reclamation_lookups").inc_by(records.len() as u64);
+        let shards = self.context.index.group_by_shard(records, |record| &record.header.owner);
+        let queries =
+            shards.into_iter().map(|(shard_id, records)| self.classify_in_shard(shard_id, records));
+        classified.extend(try_join_all(queries).await?.into_iter().flatten());
+        classified.sort_by_cached_key(|liveness| liveness.record.extent.start);
+        Ok(classified)
+    }
+
+    async fn classify_in_shard(
+        &self,
+        shard_id: ShardId,
+        records: Vec<ScannedFragment>,
+    ) -> Result<Vec<RecordLiveness>> {
+        let (index, disk_id, min_group_id) =
+            (&self.context.index, self.disk_id, compute_fence(self.group_id));
+        loop {
+            if self.worker.fences.lock().get(&shard_id) < Some(&min_group_id) {
+                index.run_command(shard_id, Command::RaiseFence { disk_id, min_group_id }).await?;
+            }
+            let owners = records.iter().map(|record| record.header.owner.clone()).collect();
+            let References { fence, chunks } =
+                index.run_query(shard_id, Query::FindReferences { disk_id, owners }).await?;
+            self.worker.fences.lock().insert(shard_id, fence);
+            if fence >= min_group_id {
+                assert_eq!(chunks.len(), records.len(), "one chunk per owner");
+                let classified = records.into_iter().zip(chunks).map(|(record, chunk)| {
+                    let chunk = chunk.filter(|chunk| chunk.locations.contains(&record.location));
+                    RecordLiveness { record, chunk }
+                });
+                return Ok(classified.collect());
+            }
+        }
+    }
+
+    /// Damaged bytes name no owner, so only a scan of every shard can find references to them.
+    pub async fn check_damage_unreferenced(&self, damage: &Vec<Extent>) -> Result {
+        let (index, reported) = (&self.context.index, &self.worker.reported_damage);
+        if damage.is_empty() {
+            return Ok(());
+        }
+        if reported.lock().get(&self.group_id) != Some(damage) {
+            tracing::warn!(%self.disk_id, ?self.group_id, first_range = ?damage[0], "torn or corrupt bytes");
+            index
+                .report_suspects(self.disk_id, self.group_id..compute_fence(self.group_id))
+                .await?;
+            reported.lock().insert(self.group_id, damage.clone());
+        }
+        let mut shards = ShardProgress::fetch_all(index).await?;
+        shards.retain(|shard| shard.list_suspect_disks().any(|id| *id == self.disk_id));
+        if shards.iter().any(ShardProgress::is_verification_failing) {
+            return Err(MaintenanceError::DamageNotRepaired);
+        } else if !shards.is_empty() {
+            return Err(MaintenanceError::DamageNotVerified);
+        }
+        reported.lock().remove(&self.group_id);
+        Ok(())
+    }
+}

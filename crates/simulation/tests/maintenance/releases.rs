@@ -1,0 +1,97 @@
+//! Records that are freed on the proof of a release, without a lookup by their disk.
+
+use std::time::Duration;
+
+use groupstore_controller::MapChange;
+use groupstore_maintenance::MaintenanceOptions;
+
+use crate::harness::{Cluster, create_options};
+
+const LENGTHS: [usize; 2] = [1000, 20_000];
+const ERASURE_PERIOD_MS: u64 = 8000;
+
+fn start_with_erasure_period(seed: u64) -> Cluster {
+    let erasure_period = Duration::from_millis(ERASURE_PERIOD_MS);
+    Cluster::start(seed, 3, 1, MaintenanceOptions { erasure_period, ..create_options() })
+}
+
+/// A new request ID stands for a duplicate whose request record has expired.
+#[test]
+fn duplicate_put_at_any_moment_after_its_release_is_intact_or_rejected() {
+    for length in LENGTHS {
+        let (mut accepted_count, delays_ms) = (0, (0..600).step_by(40));
+        for delay_ms in delays_ms.clone() {
+            let cluster = Cluster::start_replicated(delay_ms, 3);
+            let bodies = cluster.put_objects(200_000 / length, length);
+            let (mut live, deleted) = cluster.keep_every_nth(&bodies, 2);
+            cluster.hosts.advance_time(delay_ms);
+            for body in [&live[0].clone(), &deleted[0]] {
+                let is_accepted = cluster.hosts.run(cluster.commit_body(body)).is_ok();
+                if is_accepted && body.owner == deleted[0].owner {
+                    live.push(body.clone());
+                    accepted_count += 1;
+                }
+            }
+            cluster.hosts.advance_time(2000);
+            cluster.assert_intact(&live);
+        }
+        assert!(
+            (1..delays_ms.count()).contains(&accepted_count),
+            "the delays did not span the fence"
+        );
+    }
+}
+
+#[test]
+fn single_deletion_after_the_first_audit_is_erased_within_the_period() {
+    for length in LENGTHS {
+        let cluster = start_with_erasure_period(1);
+        let mut live = cluster.put_objects(50, length);
+        cluster.hosts.advance_time(ERASURE_PERIOD_MS + 500);
+        let deleted = [live.remove(7)];
+        cluster.delete_objects(&deleted);
+        cluster.hosts.advance_time(ERASURE_PERIOD_MS);
+        assert!(!cluster.has_remains(&deleted), "length={length}");
+        cluster.assert_intact(&live);
+    }
+}
+
+#[test]
+fn release_that_its_disk_never_receives_is_erased_within_the_period() {
+    let cluster = start_with_erasure_period(2);
+    let mut live = cluster.put_objects(50, 20_000);
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS + 500);
+    let deleted = [live.remove(7)];
+    cluster.hosts.pause_node(2, || {
+        // A node that is marked down is sent nothing.
+        cluster.wait_until(|| cluster.fetch_map().list_down_nodes().count() == 1);
+        cluster.hosts.advance_time(500);
+        cluster.delete_objects(&deleted);
+        cluster.hosts.advance_time(1000);
+        // The shards' workers lose what they could not deliver.
+        for index in 0..2 {
+            cluster.hosts.cut_power(index);
+            cluster.hosts.start_node(index);
+        }
+    });
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS);
+    assert!(!cluster.has_remains(&deleted));
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn backlog_is_reported_until_reclamation_catches_up() {
+    let cluster = Cluster::start_replicated(3, 3);
+    let bodies = cluster.put_objects(100, 20_000);
+    let has_backlog = || {
+        let problems = cluster.fetch_status().list_problems(&cluster.fetch_map());
+        problems.iter().any(|problem| problem.description.contains("reclamation is behind"))
+    };
+    cluster.change_map(&[MapChange::SetReclamationHold(Some("test".into()))]);
+    let (live, _) = cluster.keep_every_nth(&bodies, 4);
+    cluster.wait_until(has_backlog);
+    cluster.change_map(&[MapChange::SetReclamationHold(None)]);
+    cluster.wait_until(|| !has_backlog());
+    cluster.wait_until(|| cluster.count_group_bytes(0) < 25 * 20_000 * 14 / 10);
+    cluster.assert_intact(&live);
+}
