@@ -16,6 +16,7 @@ mod placement;
 mod read;
 mod relocate;
 mod requests;
+mod runs;
 mod seal;
 mod topology;
 mod write;
@@ -31,7 +32,6 @@ use groupstore_rpc::Client;
 use groupstore_types::{Chunk, ChunkOwner, Layout};
 use hedging::HedgePolicy;
 pub use keys::{ClusterKeys, KeySource};
-use placement::SeedSource;
 pub use read::{ChunkData, ReadOptions};
 pub use seal::SealedChunk;
 use topology::Topology;
@@ -55,7 +55,6 @@ pub struct DamageReport {
 pub struct BlobClient {
     client: Client,
     topology: Arc<ArcSwap<Topology>>,
-    seeds: Arc<SeedSource>,
     append_hedging: Arc<HedgePolicy>,
     read_hedging: Arc<HedgePolicy>,
     keys: Option<Arc<dyn KeySource>>,
@@ -79,7 +78,6 @@ impl BlobClient {
             }
         });
         Self {
-            seeds: Arc::default(),
             client,
             topology,
             append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),

@@ -1,14 +1,9 @@
 //! Chooses a chunk's layout, and its disks by the power of two choices (`journal/placement.md`).
 
-use std::cell::RefCell;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use groupstore_runtime::{Environment, MAX_WORKER_COUNT, get_worker_index};
+use groupstore_runtime::Environment;
 use groupstore_types::Layout;
-use parking_lot::Mutex;
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -18,70 +13,6 @@ use crate::topology::{DiskTarget, PlacementSet, Topology, count_domains};
 const BASE_LOAD_BYTES: u64 = 64 << 10;
 /// Free space favors one disk over another by at most this factor, so an empty one is not flooded.
 const MAX_FREE_SPACE_RATIO: f64 = 2.0;
-/// A shorter replica costs less to send than the system call and the wakeup that carry it.
-const MAX_GROUPED_LENGTH: usize = 24 << 10;
-const GROUPING_PERIOD: Duration = Duration::from_millis(8);
-/// Fewer chunks per period would share few system calls, and only be spread less evenly.
-const MIN_BUSY_CHUNK_COUNT: u32 = 16;
-
-/// Gives the short replicated chunks that a busy worker writes in one period the same random
-/// choices. They mostly get the same disks, so their requests and responses share system calls.
-pub struct SeedSource {
-    /// Indexed by worker.
-    periods: Vec<Mutex<Period>>,
-}
-
-/// Aligned so that two workers share no cache line.
-#[repr(align(64))]
-struct Period {
-    start: Instant,
-    chunk_count: u32,
-    seed: Option<u64>,
-}
-
-impl Default for SeedSource {
-    fn default() -> Self {
-        let create_period = |_| Period { start: Instant::now(), chunk_count: 0, seed: None }.into();
-        Self { periods: (0..MAX_WORKER_COUNT).map(create_period).collect() }
-    }
-}
-
-impl SeedSource {
-    /// Returns `None` for a chunk that is placed independently.
-    pub fn find_shared_seed(
-        &self,
-        environment: &Environment,
-        layout: Layout,
-        length: usize,
-    ) -> Option<u64> {
-        if layout.data_count > 1 || length > MAX_GROUPED_LENGTH {
-            return None;
-        }
-        let (now, mut period) = (Instant::now(), self.periods[get_worker_index()].lock());
-        let age = now - period.start;
-        if age >= GROUPING_PERIOD {
-            let is_busy = period.chunk_count >= MIN_BUSY_CHUNK_COUNT && age < 2 * GROUPING_PERIOD;
-            let seed = is_busy.then(|| u64::from_le_bytes(environment.generate_bytes()));
-            *period = Period { start: now, chunk_count: 0, seed };
-        }
-        period.chunk_count += 1;
-        period.seed
-    }
-}
-
-enum RandomSource<'a> {
-    Independent(&'a Environment),
-    Shared(RefCell<SmallRng>),
-}
-
-impl RandomSource<'_> {
-    fn draw_number(&self) -> u64 {
-        match self {
-            Self::Independent(environment) => u64::from_le_bytes(environment.generate_bytes()),
-            Self::Shared(random) => random.borrow_mut().next_u64(),
-        }
-    }
-}
 
 impl Topology {
     /// Never lowers `parity_count`. One active domain is left out of the layout, so that a hedge,
@@ -103,8 +34,8 @@ impl Topology {
 /// Chooses the disks of one chunk.
 pub struct DiskChooser<'a> {
     topology: &'a Topology,
-    random: RandomSource<'a>,
-    set: PlacementSet,
+    environment: &'a Environment,
+    pub set: PlacementSet,
     /// Assumed for a disk without a recent request.
     default_latency_us: u64,
 }
@@ -114,22 +45,17 @@ impl<'a> DiskChooser<'a> {
     pub fn new(
         topology: &'a Topology,
         environment: &'a Environment,
-        shared_seed: Option<u64>,
         default_latency_us: u64,
         kept_disks: &[&DiskTarget],
     ) -> Self {
         let sets = &topology.placement_sets;
-        let random = match shared_seed {
-            Some(seed) => RandomSource::Shared(SmallRng::seed_from_u64(seed).into()),
-            None => RandomSource::Independent(environment),
-        };
-        let start = random.draw_number() as usize % sets.len().max(1);
+        let start = u64::from_le_bytes(environment.generate_bytes()) as usize % sets.len().max(1);
         let mut rotated_sets = sets[start..].iter().chain(&sets[..start]).cloned();
         let set = match kept_disks {
             [] => rotated_sets.next(),
             _ => rotated_sets.max_by_key(|set| topology.count_members(set, kept_disks)),
         };
-        Self { topology, random, set: set.unwrap_or_default(), default_latency_us }
+        Self { topology, environment, set: set.unwrap_or_default(), default_latency_us }
     }
 
     /// Returns an eligible active disk. A disk that seems unhealthy is the last resort.
@@ -159,7 +85,7 @@ impl<'a> DiskChooser<'a> {
         if candidates.len() < 2 {
             return candidates.pop();
         }
-        let random = self.random.draw_number();
+        let random = u64::from_le_bytes(self.environment.generate_bytes());
         let pair = [random >> 40, random >> 16 & 0xff_ffff]
             .map(|draw| candidates.swap_remove(draw as usize % candidates.len()));
         let costs = pair.map(|disk| {

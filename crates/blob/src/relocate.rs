@@ -46,7 +46,7 @@ impl BlobClient {
             deadline,
             kept_disks: &kept_disks,
             excluded_disks: &mut excluded_disks,
-            placement_seed: None,
+            joins_run: false,
             can_narrow: false,
         };
         let result = write.append_fragments().await;

@@ -10,6 +10,7 @@ use groupstore_types::{DiskId, NodeId};
 use tokio::time::Instant;
 
 use crate::health::DiskHealth;
+use crate::runs::PlacementRuns;
 
 const MIN_NODES_PER_SET: usize = 16;
 /// A placement set has this many more failure domains than the widest layout needs, if they exist.
@@ -64,6 +65,7 @@ pub struct Topology {
     /// One set starts at each node. A chunk stays in one set, so that in a large cluster most
     /// combinations of failed nodes share no chunk.
     pub placement_sets: Vec<PlacementSet>,
+    pub runs: PlacementRuns,
     /// Ordered by ID.
     disks: Vec<DiskTarget>,
     /// The indexes of the active disks, ordered by their nodes' IDs, which are random.
@@ -102,8 +104,14 @@ impl Topology {
             disks[*index].ring_position = Some(position);
         }
         let settings = map.settings.clone();
-        let mut topology =
-            Self { settings, active_domain_count: 0, placement_sets: Vec::new(), disks, ring };
+        let mut topology = Self {
+            settings,
+            active_domain_count: 0,
+            placement_sets: Vec::new(),
+            runs: PlacementRuns::default(),
+            disks,
+            ring,
+        };
         topology.active_domain_count = count_domains(topology.iter_active_disks(), usize::MAX);
         topology.placement_sets = topology.compute_placement_sets();
         topology

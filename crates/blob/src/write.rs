@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::erasure::{Fragment, PaddedBytes, encode_chunk};
 use crate::placement::DiskChooser;
 use crate::requests::{RequestSet, Response, select_transport};
+use crate::runs::can_join_run;
 use crate::topology::{DiskTarget, Topology};
 use crate::{BlobClient, BlobError, FragmentError, PerFragment, SealedChunk};
 
@@ -61,7 +62,8 @@ pub struct ChunkWrite<'a> {
     pub fragments: &'a [Fragment],
     pub priority: Priority,
     pub deadline: Instant,
-    pub placement_seed: Option<u64>,
+    /// Whether the chunk may take the disks of the one before it.
+    pub joins_run: bool,
     /// The disks of the chunk's other fragments.
     pub kept_disks: &'a [&'a DiskTarget],
     /// Disks that fail are added.
@@ -113,11 +115,7 @@ impl BlobClient {
                 fragments: &encode_chunk(&bytes, layout),
                 priority,
                 deadline,
-                placement_seed: self.seeds.find_shared_seed(
-                    self.client.environment(),
-                    layout,
-                    length as usize,
-                ),
+                joins_run: can_join_run(&chunk) && excluded_disks.disk_ids.is_empty(),
                 kept_disks: &[],
                 excluded_disks: &mut excluded_disks,
                 can_narrow: layout.data_count > 1,
@@ -165,7 +163,6 @@ impl ChunkWrite<'_> {
             chooser: DiskChooser::new(
                 self.topology,
                 client.client.environment(),
-                self.placement_seed,
                 policy.get_median_us(),
                 self.kept_disks,
             ),
@@ -179,9 +176,7 @@ impl ChunkWrite<'_> {
             synced: smallvec::smallvec![None; fragment_count],
             write: self,
         };
-        for slot in 0..fragment_count {
-            appends.start_append(slot, appends.choose_disk(start)?, start);
-        }
+        appends.start_first_appends(start)?;
         let mut hedge_timer = pin!(sleep_until(start + hedge_delay));
         let (mut synced_count, mut majority_latency) = (0, None::<Duration>);
         while synced_count < fragment_count {
@@ -228,6 +223,26 @@ impl<'a> Appends<'a> {
         self.chooser
             .choose_disk(now, is_eligible)
             .ok_or(BlobError::TooFewDomains { fragment_count })
+    }
+
+    fn start_first_appends(&mut self, now: Instant) -> Result<(), BlobError> {
+        let ChunkWrite { topology, joins_run, .. } = self.write;
+        if joins_run && let Some((set, disks)) = topology.continue_run(now) {
+            self.chooser.set = set;
+            disks
+                .into_iter()
+                .enumerate()
+                .for_each(|(slot, disk)| self.start_append(slot, disk, now));
+            return Ok(());
+        }
+        for slot in 0..self.synced.len() {
+            self.start_append(slot, self.choose_disk(now)?, now);
+        }
+        if joins_run {
+            let disk_ids = self.in_flight.iter().map(|(_, disk)| disk.disk_id).collect();
+            topology.start_run(self.chooser.set.clone(), disk_ids, now);
+        }
+        Ok(())
     }
 
     fn start_append(&mut self, slot: usize, disk: &'a DiskTarget, now: Instant) {
