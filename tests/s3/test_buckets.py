@@ -129,8 +129,22 @@ def test_cached_buckets_work_while_only_the_controller_has_no_quorum(tmp_path):
         wait_until(lambda: send_raw_request(cluster, "GET", "/uncached/photo")[0] == 404)
 
 
-def test_tags_of_a_new_bucket_are_not_dropped(writer, bucket):
-    configuration = {"Tags": [{"Key": "team", "Value": "photos"}]}
+def test_bucket_tags_are_stored_replaced_and_deleted(writer, reader, bucket):
+    name, tags = f"{bucket}-2", [{"Key": "team", "Value": "R&D <photos>"}]
+    writer.create_bucket(Bucket=name, CreateBucketConfiguration={"Tags": tags})
+    assert reader.get_bucket_tagging(Bucket=name)["TagSet"] == tags
+    tags = [{"Key": f"{number:02}", "Value": ""} for number in range(51)]
+    with expect_error("InvalidTag"):
+        writer.put_bucket_tagging(Bucket=name, Tagging={"TagSet": tags})
+    writer.put_bucket_tagging(Bucket=name, Tagging={"TagSet": tags[:50]})
+    assert reader.get_bucket_tagging(Bucket=name)["TagSet"] == tags[:50]
+    writer.delete_bucket_tagging(Bucket=name)
+    with expect_error("NoSuchTagSet"):
+        reader.get_bucket_tagging(Bucket=name)
+
+
+def test_directory_bucket_is_refused(writer, bucket):
+    configuration = {"Bucket": {"Type": "Directory"}}
     with expect_error("NotImplemented"):
         writer.create_bucket(Bucket=f"{bucket}-2", CreateBucketConfiguration=configuration)
 
@@ -138,3 +152,15 @@ def test_tags_of_a_new_bucket_are_not_dropped(writer, bucket):
 def test_new_bucket_has_no_policy(writer, bucket):
     with expect_error("NoSuchBucketPolicy"):
         writer.get_bucket_policy(Bucket=bucket)
+
+
+def test_lifecycle_returns_its_minimum_object_size(writer, reader, bucket):
+    name = "TransitionDefaultMinimumObjectSize"
+    rules = [{"Filter": {"Prefix": "tmp/"}, "Status": "Enabled", "Expiration": {"Days": 1}}]
+    for arguments in ({name: "varies_by_storage_class"}, {}):
+        expected = arguments.get(name, "all_storage_classes_128K")
+        response = writer.put_bucket_lifecycle_configuration(
+            Bucket=bucket, LifecycleConfiguration={"Rules": rules}, **arguments
+        )
+        assert response[name] == expected
+        assert reader.get_bucket_lifecycle_configuration(Bucket=bucket)[name] == expected

@@ -1,4 +1,4 @@
-"""XML bodies and form files, which a gateway holds in memory as a whole."""
+"""XML bodies, which a gateway holds in memory as a whole, and form files, which it does not."""
 
 import contextlib
 import random
@@ -13,16 +13,14 @@ import urllib3
 from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, read_object, send_raw_request, send_unsigned_request
 
-POOL_SIZE = 8 << 20
-MAX_FILE_SIZE = POOL_SIZE * 3 // 4
-MAX_XML_SIZE = POOL_SIZE // 4
+MEMORY_BUDGET = 128 << 20
 DELETE_XML = b"<Delete><Object><Key>photo</Key></Object></Delete>"
 TAGGING_XML = b"<Tagging><TagSet></TagSet></Tagging>"
 
 
 @pytest.fixture(scope="module")
 def small_cluster(tmp_path_factory):
-    arguments = ["--shards=1", f"--gateway-args=--memory-budget {16 * POOL_SIZE}"]
+    arguments = ["--shards=1", f"--gateway-args=--memory-budget {MEMORY_BUDGET}"]
     with LocalCluster(tmp_path_factory.mktemp("cluster"), *arguments) as running:
         create_client(running).create_bucket(Bucket="photos")
         yield running
@@ -58,7 +56,7 @@ def post_xml(cluster, size):
             100,
             {"X-Amz-Content-SHA256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER"},
             400,
-            "InvalidRequest",
+            "IncompleteBody",
         ),
         (100, {"Transfer-Encoding": "chunked"}, 400, "InvalidRequest"),
         (9 << 20, {}, 400, "MaxMessageLengthExceeded"),
@@ -74,12 +72,6 @@ def test_invalid_xml_changes_nothing(
     assert f"<Code>{code}</Code>" in error.decode()
     assert actual_status == status
     assert writer.get_object(Bucket=bucket, Key="photo")["TagCount"] == 1
-
-
-def test_xml_needs_a_content_length(writer, bucket):
-    url = writer.generate_presigned_url("put_object_acl", {"Bucket": bucket, "Key": "photo"})
-    response = send_unsigned_request("PUT", url, body=iter([b"<AccessControlPolicy/>"]))
-    assert (response.status, b"MissingContentLength" in response.data) == (411, True)
 
 
 def test_waiting_for_the_client_does_not_use_up_the_timeout(small_cluster):
@@ -107,37 +99,34 @@ def test_waiting_for_the_client_does_not_use_up_the_timeout(small_cluster):
     assert send_slowly("POST", url, xml, {}) == 200
 
 
-def test_size_limits_follow_the_memory_budget(small_cluster):
-    body = random.Random(0).randbytes(MAX_FILE_SIZE)
+def test_form_file_may_exceed_the_memory_budget(small_cluster):
+    body = random.Random(0).randbytes(1 << 20) * (MEMORY_BUDGET >> 20) + b"end"
     assert post_file(small_cluster, body).status == 204
-    assert b"EntityTooLarge" in post_file(small_cluster, body + b"x").data
     assert read_object(create_client(small_cluster), "photos", "form") == body
-    assert post_xml(small_cluster, MAX_XML_SIZE) == 200
-    assert post_xml(small_cluster, MAX_XML_SIZE + 1) == 400
 
 
-@pytest.mark.parametrize("is_form", [True, False], ids=["form", "xml"])
-def test_unfinished_bodies_share_one_bounded_pool(small_cluster, is_form):
+def test_xml_size_limit_follows_the_memory_budget(cluster, bucket, small_cluster):
+    assert post_xml(small_cluster, MEMORY_BUDGET // 128) == 200
+    assert post_xml(small_cluster, MEMORY_BUDGET // 32) == 400
+    xml = DELETE_XML.ljust(MEMORY_BUDGET // 32)
+    assert send_raw_request(cluster, "POST", f"/{bucket}?delete", xml)[0] == 200
+
+
+def test_unfinished_documents_share_one_bounded_pool(small_cluster):
     client, size = create_client(small_cluster), 900_000
-    url = urlsplit(client.meta.endpoint_url)
-    if is_form:
-        body, content_type = encode_form(small_cluster, bytes(size))
-        head = f"POST /photos HTTP/1.1\r\nContent-Type: {content_type}"
-    else:
-        parameters = {"Bucket": "photos", "Key": "photo", "UploadId": "0"}
-        url = urlsplit(client.generate_presigned_url("complete_multipart_upload", parameters))
-        body, head = bytes(size), f"POST {url.path}?{url.query} HTTP/1.1"
-    head += f"\r\nHost: {url.netloc}\r\nContent-Length: {len(body)}\r\n\r\n"
+    parameters = {"Bucket": "photos", "Key": "photo", "UploadId": "0"}
+    url = urlsplit(client.generate_presigned_url("complete_multipart_upload", parameters))
+    head = f"POST {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
+    head += f"Content-Length: {size}\r\n\r\n"
     with contextlib.ExitStack() as stack:
         connections = []
-        for _ in range(2 * POOL_SIZE // size):
+        for _ in range(MEMORY_BUDGET // 8 // size):
             connection = socket.create_connection((url.hostname, url.port), timeout=20)
             connections.append(stack.enter_context(connection))
-            connection.sendall(head.encode() + body[:-100])
+            connection.sendall(head.encode() + bytes(size - 100))
         refused, _, _ = select.select(connections, [], [], 20)
         assert {connection.recv(12) for connection in refused} == {b"HTTP/1.1 503"}
         assert post_xml(small_cluster, 100) == 200
-        # The stalled senders lose their memory.
-        wait_until(lambda: post_file(small_cluster, bytes(size)).status == 204, timeout_seconds=10)
+        assert post_file(small_cluster, bytes(size)).status == 204
         client.put_object(Bucket="photos", Key="other", Body=bytes(size))
-    wait_until(lambda: post_xml(small_cluster, MAX_XML_SIZE) == 200)
+    wait_until(lambda: post_xml(small_cluster, size) == 200)

@@ -207,3 +207,34 @@ def test_presigned_listing_reveals_only_its_prefix(signer, bucket, operation):
     for replacement in ("prefix=private", "x-removed"):
         changed_url = url.replace("prefix=public", replacement)
         assert send_unsigned_request("GET", changed_url).status == 403
+
+
+def test_every_response_of_a_bucket_with_cors_rules_varies_by_origin(writer, bucket):
+    writer.put_object(Bucket=bucket, Key="photo")
+    url = writer.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "photo"})
+    assert "Vary" not in send_unsigned_request("GET", url).headers
+    rules = [{"AllowedOrigins": ["https://example.com"], "AllowedMethods": ["GET"]}]
+    writer.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": rules})
+    for headers in ({}, {"Origin": "https://example.org"}, {"If-None-Match": "*"}):
+        assert "Origin" in send_unsigned_request("GET", url, headers=headers).headers["Vary"]
+
+
+def test_form_expands_the_file_name_in_every_field(signer, bucket):
+    fields = {"x-amz-meta-name": "${filename}", "Content-Disposition": "inline; ${filename}"}
+    conditions = [{"x-amz-meta-name": "${filename}"}, {"Content-Disposition": "inline; cat.jpg"}]
+    form = signer.generate_presigned_post(bucket, "a b/${filename}", fields, conditions)
+    assert post_form(form, b"photo").headers["Location"] == f"{form['url']}/a%20b/cat.jpg"
+    stored = signer.head_object(Bucket=bucket, Key="a b/cat.jpg")
+    assert stored["Metadata"] == {"name": "cat.jpg"}
+    assert stored["ContentDisposition"] == "inline; cat.jpg"
+
+
+def test_signed_idempotency_key_of_a_form_outlives_its_signature(signer, bucket):
+    field = {"Idempotency-Key": "upload-1"}
+    for lifetime_seconds in (100, 200):
+        form = signer.generate_presigned_post(bucket, "photo", field, [field], lifetime_seconds)
+        assert post_form(form, b"old").status == 204
+        assert read_object(signer, bucket, "photo") == (
+            b"old" if lifetime_seconds == 100 else b"new"
+        )
+        signer.put_object(Bucket=bucket, Key="photo", Body=b"new")

@@ -146,7 +146,7 @@ def encode_deletion(key_count):
         ("PUT", "/photo", 0, {"x-amz-tagging": "a=1&a=2"}, "InvalidTag"),
         ("PUT", "/photo", 0, {"Content-Length": str(6 << 30)}, "EntityTooLarge"),
         ("PUT", "/photo", 0, {"If-None-Match": '"a", "b"'}, "NotImplemented"),
-        ("PUT", "?policy=", 0, {}, "NotImplemented"),
+        ("PUT", "?website=", 0, {}, "NotImplemented"),
         ("DELETE", "/photo?versionId=7", 0, {}, "NotImplemented"),
         ("POST", "?delete=", 1, {"x-amz-checksum-crc32": "AAAAAA=="}, "BadDigest"),
         ("POST", "?delete=", 1001, {}, "MalformedXML"),

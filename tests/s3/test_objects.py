@@ -86,14 +86,16 @@ def test_anonymous_request_is_refused(cluster, bucket):
         create_client(cluster, signature_version=UNSIGNED).list_objects_v2(Bucket=bucket)
 
 
-@pytest.mark.parametrize("arguments", [{"ServerSideEncryption": "AES256"}, {"ACL": "public-read"}])
+@pytest.mark.parametrize("arguments", [{"ServerSideEncryption": "aws:kms"}, {"ACL": "public-read"}])
 def test_unsupported_header_is_refused(writer, bucket, arguments):
     with expect_error("NotImplemented"):
         writer.put_object(Bucket=bucket, Key="photo", Body=b"x", **arguments)
     assert writer.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
-@pytest.mark.parametrize("header", ["Idempotency-Key", "amz-sdk-invocation-id"])
+@pytest.mark.parametrize(
+    "header", ["Idempotency-Key", "amz-sdk-invocation-id", "aws-sdk-invocation-id"]
+)
 @pytest.mark.parametrize(("method", "body", "status"), [("PUT", b"old", 200), ("DELETE", b"", 204)])
 def test_retry_after_a_newer_put_changes_nothing(
     cluster, writer, bucket, header, method, body, status
@@ -102,7 +104,10 @@ def test_retry_after_a_newer_put_changes_nothing(
     assert send_raw_request(cluster, method, path, body, headers)[0] == status
     writer.put_object(Bucket=bucket, Key="photo", Body=b"new")
     assert send_raw_request(cluster, method, path, body, headers, gateway_index=1)[0] == status
-    reuse_status, error = send_raw_request(cluster, "PUT", path, b"other", headers)
+    # An invocation ID is scoped by its operation, and Idempotency-Key is not.
+    other_method = "PUT" if header == "Idempotency-Key" else method
+    headers |= {"If-Match": "*"} if other_method == "DELETE" else {}
+    reuse_status, error = send_raw_request(cluster, other_method, path, b"other", headers)
     assert (reuse_status, b"IdempotencyParameterMismatch" in error) == (400, True)
     assert read_object(writer, bucket, "photo") == b"new"
 

@@ -3,9 +3,17 @@
 import re
 
 import pytest
+from botocore.exceptions import ClientError
 
 from local_cluster import LocalCluster
-from s3_clients import create_client, list_keys, send_raw_request, send_unsigned_request
+from s3_clients import (
+    create_client,
+    expect_error,
+    list_keys,
+    read_object,
+    send_raw_request,
+    send_unsigned_request,
+)
 
 
 def test_host_names_match_by_whole_labels_in_any_case(tmp_path):
@@ -77,3 +85,70 @@ def test_every_upload_method_stores_headers_as_opaque_bytes(cluster, writer, buc
 def test_listings_encode_their_prefix(cluster, bucket, operation):
     path = f"/{bucket}?encoding-type=url&prefix=a%2Bb%2F{operation}"
     assert b"<Prefix>a%2Bb/</Prefix>" in send_raw_request(cluster, "GET", path)[1]
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "headers"),
+    [
+        ("PUT", "photo", {"Content-Range": "bytes 0-0/5"}),
+        ("PUT", "photo", {"x-amz-if-match-size": "1"}),
+        ("PUT", "photo", {"x-amz-trailer": "x-amz-meta-a"}),
+        ("PUT", "photo", {"x-amz-decoded-content-length": "1"}),
+        ("PUT", "photo?x-amz-tagging=a%3D%25FF", {}),
+        ("PUT", "photo?x-amz-storage-class=GLACIER", {}),
+        ("PUT", "photo?acl", {"If-Match": '"other"'}),
+        ("DELETE", "photo?tagging", {"If-Match": '"other"'}),
+        ("DELETE", "photo?versionid=7", {}),
+        ("DELETE", "photo?versionId=null&versionId=7", {}),
+        ("POST", "photo?uploads", {"If-None-Match": "*"}),
+        ("PUT", "photo", {"x-amz-copy-source": "{}/other", "x-amz-copy-source-range": "bytes=0-1"}),
+    ],
+    ids=str,
+)
+def test_option_that_would_be_ignored_is_refused(cluster, writer, bucket, method, path, headers):
+    for key in ("photo", "other"):
+        writer.put_object(Bucket=bucket, Key=key, Body=key, Tagging="a=b")
+    headers = {name: value.format(bucket) for name, value in headers.items()}
+    assert send_raw_request(cluster, method, f"/{bucket}/{path}", b"", headers)[0] in (400, 501)
+    current = writer.get_object(Bucket=bucket, Key="photo")
+    assert (current["Body"].read(), current["TagCount"]) == (b"photo", 1)
+
+
+@pytest.mark.parametrize(
+    "headers", [{"x-amz-storage-class": "REDUCED_REDUNDANCY"}, {"x-amz-acl": ""}], ids=str
+)
+def test_harmless_option_is_accepted(cluster, reader, bucket, headers):
+    assert send_raw_request(cluster, "PUT", f"/{bucket}/photo", b"photo", headers)[0] == 200
+    assert reader.list_objects_v2(Bucket=bucket)["Contents"][0]["StorageClass"] == "STANDARD"
+
+
+@pytest.mark.parametrize("signature_version", ["s3", "s3v4"])
+def test_repeated_parameter_is_signed(cluster, writer, bucket, signature_version):
+    def append_parameters(request, **_):
+        request.url += "?size=2&size=1&size=2"
+
+    writer.put_object(Bucket=bucket, Key="photo", Body=b"photo")
+    client = create_client(cluster, signature_version=signature_version)
+    client.meta.events.register("before-sign.s3.GetObject", append_parameters)
+    assert read_object(client, bucket, "photo") == b"photo"
+
+
+def test_repeated_parameter_may_be_signed_in_its_own_order(cluster, bucket, monkeypatch):
+    query = "size=2&size=1"
+    monkeypatch.setattr("botocore.auth.SigV4Auth.canonical_query_string", lambda *_: query)
+    assert send_raw_request(cluster, "GET", f"/{bucket}?{query}")[0] == 200
+
+
+def test_absent_key_meets_a_size_condition_of_a_deletion(writer, bucket):
+    target = {"Bucket": bucket, "Key": "photo"}
+    writer.delete_object(**target, IfMatchSize=1)
+    objects = [{"Key": "photo", "Size": 1}]
+    assert "Errors" not in writer.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+    writer.put_object(**target, Body=b"photo")
+    with expect_error("PreconditionFailed"):
+        writer.delete_object(**target, IfMatchSize=1)
+
+
+def test_unsupported_feature_is_named(writer, bucket):
+    with pytest.raises(ClientError, match="Versioning is not supported"):
+        writer.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})

@@ -1,8 +1,16 @@
 """XML means what XML 1.0 says, and content that is not understood deletes nothing."""
 
+from xml.etree.ElementTree import fromstring
+
 import pytest
 
-from s3_clients import expect_error, list_keys, send_raw_request
+from s3_clients import (
+    create_client,
+    expect_error,
+    list_keys,
+    read_object,
+    send_raw_request,
+)
 
 
 def encode_lifecycle(selector):
@@ -54,3 +62,48 @@ def test_document_type_declaration_is_refused(cluster, writer, bucket):
     xml = b"<!DOCTYPE Delete><Delete><Object><Key>photo</Key></Object></Delete>"
     assert send_raw_request(cluster, "POST", f"/{bucket}?delete", xml)[0] == 400
     assert list_keys(writer, bucket) == ["photo"]
+
+
+@pytest.mark.parametrize(
+    ("root", "extra_element"),
+    [("CompletedMultipartUpload", ""), ("CompleteMultipartUpload", "<Size>4</Size>")],
+)
+def test_completion_accepts_the_variants_of_clients(cluster, writer, bucket, root, extra_element):
+    upload = {"Bucket": bucket, "Key": "video"}
+    upload["UploadId"] = writer.create_multipart_upload(**upload)["UploadId"]
+    etag = writer.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag>{extra_element}</Part>"
+    path = f"/{bucket}/video"
+    status, result = send_raw_request(
+        cluster,
+        "POST",
+        f"{path}?uploadId={upload['UploadId']}",
+        f"<{root}>{part}</{root}>".encode(),
+    )
+    assert status == 200
+    assert f"<Location>{cluster.manifest['endpoints'][0]}{path}</Location>" in result.decode()
+
+
+def test_error_names_the_unknown_element(cluster, bucket):
+    xml = b"<Delete><Object><Key>photo</Key><IfMatch>1</IfMatch></Object></Delete>"
+    error = fromstring(send_raw_request(cluster, "POST", f"/{bucket}?delete", xml)[1])
+    assert error.findtext("Code") == "MalformedXML"
+    assert "IfMatch" in error.findtext("Message")
+    assert error.findtext("RequestId")
+
+
+def test_requests_may_have_chunked_transfer_encoding(cluster, writer, bucket):
+    def replace_framing_like_a_proxy(request, **_):
+        body = request.body.read() if hasattr(request.body, "read") else request.body or b""
+        request.body = iter([body[:3], body[3:]])
+        request.headers.pop("Content-Length", None)
+        request.headers["Transfer-Encoding"] = "chunked"
+
+    client, name = create_client(cluster), f"{bucket}-2"
+    client.meta.events.register("before-send.s3", replace_framing_like_a_proxy)
+    client.create_bucket(Bucket=name)
+    client.put_object(Bucket=name, Key="photo", Body=b"photo")
+    client.copy_object(Bucket=name, Key="copy", CopySource=f"{name}/photo")
+    client.delete_objects(Bucket=name, Delete={"Objects": [{"Key": "photo"}]})
+    assert list_keys(writer, name) == ["copy"]
+    assert read_object(writer, name, "copy") == b"photo"

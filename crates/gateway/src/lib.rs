@@ -1,11 +1,13 @@
 //! The stateless S3 gateway.
 //!
-//! A request passes through `server` (connections) and `s3` (authentication and the S3 protocol)
-//! to the `object-store` crate.
+//! `server` owns the connections. It passes each request to `pipeline`, which parses, authenticates,
+//! authorizes and admits it. One of the `handlers` then runs it on the `object-store` crate.
 
-pub mod s3;
+mod handlers;
+mod pipeline;
 mod server;
 
+pub use pipeline::{Service, Settings};
 pub use server::{
     Capacity, MIN_DESCRIPTOR_LIMIT, Origin, ProxySettings, RequestRecord, ServerOptions, serve_s3,
 };

@@ -3,19 +3,24 @@
 //! Invariant: only the latest deletion attempt can commit, and only if it was not cancelled. A
 //! fence is lifted after its attempt has lost that ability, so a committing attempt's fences held.
 
-use std::io;
+use std::{fmt, io};
 
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_index::rows::CannedAcl;
 use groupstore_types::BucketId;
-use serde::{Deserialize, Serialize};
+use groupstore_types::object::{CannedAcl, Tags};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Counters, Rejection};
 
 pub const DAY_MS: u64 = 24 * 3_600_000;
 const MAX_BUCKET_COUNT: u32 = 10_000;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// Starts the encoding of a [`Bucket`]. Formats 1 and 2 start with the ID, which is never 0, and
+/// have no settings.
+const FORMAT_3_MARKER: u32 = 0;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Bucket {
     pub id: BucketId,
     pub name: String,
@@ -24,6 +29,101 @@ pub struct Bucket {
     pub acl: CannedAcl,
     pub cors_rules: Vec<CorsRule>,
     pub lifecycle_rules: Vec<LifecycleRule>,
+    pub settings: BucketSettings,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketSettings {
+    pub tags: Tags,
+    /// The JSON that the client sent.
+    pub policy: Option<String>,
+    pub public_access: PublicAccess,
+    pub encryption: EncryptionSettings,
+    /// The lifecycle's `x-amz-transition-default-minimum-object-size`. No rule has a transition, but
+    /// clients wait until they read back what they set.
+    pub transition_minimum_size: Option<String>,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PublicAccess {
+    /// Never configured. The gateway decides.
+    #[default]
+    Default,
+    Configured(PublicAccessBlock),
+    BlockDeleted,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicAccessBlock {
+    pub blocks_public_acls: bool,
+    pub ignores_public_acls: bool,
+    pub blocks_public_policy: bool,
+    pub restricts_public_buckets: bool,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncryptionSettings {
+    /// Concerns only SSE-KMS, so it is only reported.
+    pub is_bucket_key_enabled: bool,
+    /// Refuses new objects with SSE-C.
+    pub blocks_customer_keys: bool,
+}
+
+impl Serialize for Bucket {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self {
+            id,
+            name,
+            created_unix_ms,
+            deletion,
+            acl,
+            cors_rules,
+            lifecycle_rules,
+            settings,
+        } = self;
+        let format_2_fields =
+            (id, name, created_unix_ms, deletion, acl, cors_rules, lifecycle_rules);
+        (FORMAT_3_MARKER, format_2_fields, settings).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Bucket {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        const MAX_FIELD_COUNT: usize = 9;
+        deserializer.deserialize_tuple(MAX_FIELD_COUNT, BucketVisitor)
+    }
+}
+
+struct BucketVisitor;
+
+fn decode_field<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| Error::custom("a bucket's row is truncated"))
+}
+
+impl<'de> Visitor<'de> for BucketVisitor {
+    type Value = Bucket;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a bucket")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Bucket, A::Error> {
+        let fields = &mut fields;
+        let marker_or_id: u32 = decode_field(fields)?;
+        let is_format_3 = marker_or_id == FORMAT_3_MARKER;
+        Ok(Bucket {
+            id: if is_format_3 { decode_field(fields)? } else { BucketId(marker_or_id) },
+            name: decode_field(fields)?,
+            created_unix_ms: decode_field(fields)?,
+            deletion: decode_field(fields)?,
+            acl: decode_field(fields)?,
+            cors_rules: decode_field(fields)?,
+            lifecycle_rules: decode_field(fields)?,
+            settings: if is_format_3 { decode_field(fields)? } else { BucketSettings::default() },
+        })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +147,11 @@ pub enum BucketChange {
     },
     /// Frees the name of a bucket whose deletion is committed.
     FinishDeletion,
+    SetTags(Tags),
+    SetPolicy(Option<String>),
+    SetPublicAccess(PublicAccess),
+    SetEncryption(EncryptionSettings),
+    SetTransitionMinimumSize(Option<String>),
 }
 
 /// An origin or a header may contain one `*`.
@@ -123,6 +228,7 @@ pub(super) fn create_bucket(
         acl: CannedAcl::Private,
         cors_rules: Vec::new(),
         lifecycle_rules: Vec::new(),
+        settings: BucketSettings::default(),
     };
     transaction.put(key, &bucket);
     Ok(Ok(bucket))
@@ -144,6 +250,13 @@ pub(super) fn change_bucket(
         BucketChange::SetAcl(acl) => bucket.acl = acl,
         BucketChange::SetCorsRules(rules) => bucket.cors_rules = rules,
         BucketChange::SetLifecycleRules(rules) => bucket.lifecycle_rules = rules,
+        BucketChange::SetTags(tags) => bucket.settings.tags = tags,
+        BucketChange::SetPolicy(policy) => bucket.settings.policy = policy,
+        BucketChange::SetPublicAccess(access) => bucket.settings.public_access = access,
+        BucketChange::SetEncryption(encryption) => bucket.settings.encryption = encryption,
+        BucketChange::SetTransitionMinimumSize(size) => {
+            bucket.settings.transition_minimum_size = size;
+        }
         BucketChange::BeginDeletion
             if !is_committed && counters.last_deletion_attempt < u32::MAX =>
         {
@@ -170,6 +283,7 @@ pub(super) fn change_bucket(
 mod tests {
     use groupstore_consensus::Reader;
     use groupstore_consensus::store::MemoryStore;
+    use groupstore_types::codec;
 
     use super::*;
 
@@ -197,6 +311,18 @@ mod tests {
             let bucket = change_bucket(&mut transaction, &mut counters, "a", id, change.clone());
             assert_eq!(bucket.unwrap().unwrap().deletion, expected, "change={change:?}");
         }
+    }
+
+    #[test]
+    fn format_2_row_decodes_with_default_settings() {
+        let row = b"\xac\x02\x06photos\x07\x00\x02\x00\x01\x01r\x01\x04tmp/\x01\x01\x00\x1e\x00";
+        let mut bucket: Bucket = codec::decode(row).unwrap();
+        assert_eq!((bucket.id, &*bucket.name), (BucketId(300), "photos"));
+        assert_eq!(bucket.acl, CannedAcl::PublicRead);
+        assert_eq!(bucket.lifecycle_rules[0].expiration, Some(Expiration::Days(30)));
+        assert_eq!(bucket.settings, BucketSettings::default());
+        bucket.settings.tags.push(("team".into(), "photos".into()));
+        assert_eq!(codec::decode::<Bucket>(&codec::encode(&bucket)).unwrap(), bucket);
     }
 
     #[test]

@@ -4,18 +4,21 @@ use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
 
-use groupstore_http1::{HeadError, RequestBody, Response, ResponseBody};
+use groupstore_http1::{HeadError, RequestBody, Response};
 use groupstore_object_store::{ObjectStore, share_timeout_since};
 use groupstore_runtime::TraceId;
 use groupstore_runtime::panics::isolate_panic;
+use groupstore_s3_protocol::headers::format_header_value;
+use groupstore_s3_protocol::{S3Error, s3_error};
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Method, StatusCode, header};
+use http::{HeaderName, HeaderValue, StatusCode, header};
 use tokio::time::Instant;
 
 use super::access_log::AccessLog;
 use super::metrics::RequestMetrics;
 use super::record::{Origin, Outcome, RequestRecord};
-use crate::s3::{self, format_header_value};
+use crate::pipeline::Service;
+use crate::pipeline::response::create_error_response;
 
 const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-amz-request-id");
 const RETRY_AFTER_MS_HEADER: HeaderName = HeaderName::from_static("x-amz-retry-after");
@@ -26,7 +29,7 @@ const RETRY_AFTER_MS: std::ops::Range<u64> = 250..750;
 
 pub struct Handler {
     objects: Arc<ObjectStore>,
-    service: s3::Service,
+    service: Service,
     pub metrics: RequestMetrics,
     access_log: Option<Arc<AccessLog>>,
 }
@@ -34,7 +37,7 @@ pub struct Handler {
 impl Handler {
     pub fn new(
         objects: Arc<ObjectStore>,
-        service: s3::Service,
+        service: Service,
         access_log: Option<Arc<AccessLog>>,
     ) -> Self {
         Self { objects, service, metrics: RequestMetrics::new(), access_log }
@@ -56,22 +59,12 @@ impl Handler {
         let request_id = record.request_id;
         tracing::debug!(%request_id, method = %head.method, path = head.uri.path(), "request started");
 
-        // A browser can read a refusal only if the S3 layer adds the bucket's CORS headers.
-        let response = if head.method == Method::PUT
-            && body.get_unread_length() != Some(0)
-            && self.objects.should_refuse_put(|| self.service.decode_key(head))
-            && !head.headers.contains_key(header::ORIGIN)
-        {
-            let message = "The cluster is overloaded. Retry with backoff.";
-            create_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", message, record)
-        } else {
-            let result = {
-                let call = pin!(self.service.answer_request(head, body));
-                let call = share_timeout_since(start, isolate_panic(call));
-                TraceId::enter_scope(Some(request_id), call).await
-            };
-            result.unwrap_or_else(|_| create_panic_response(record))
+        let result = {
+            let call = pin!(self.service.answer_request(head, body, record));
+            let call = share_timeout_since(start, isolate_panic(call));
+            TraceId::enter_scope(Some(request_id), call).await
         };
+        let response = result.unwrap_or_else(|_| create_panic_response(record));
 
         let status = response.status();
         tracing::debug!(%request_id, status = status.as_u16(), "request answered");
@@ -82,15 +75,15 @@ impl Handler {
     }
 
     pub fn refuse_connection(&self, record: &mut RequestRecord) -> Response {
-        record.refusal_reason = Some("connections");
         let message = "The gateway is at its connection limit. Retry with backoff.";
-        let response = create_error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", message, record);
+        let response =
+            create_error_response(S3Error::create_refusal("connections", message), record);
         self.finish_response(response, record.request_id)
     }
 
     pub fn refuse_head(&self, error: &HeadError, record: &mut RequestRecord) -> Response {
-        let response =
-            create_error(error.get_status(), "InvalidRequest", &error.to_string(), record);
+        let mut response = create_error_response(s3_error!(InvalidRequest, "{error}"), record);
+        *response.status_mut() = error.get_status();
         self.finish_response(response, record.request_id)
     }
 
@@ -109,14 +102,6 @@ impl Handler {
             headers.insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
             headers.insert(RETRY_AFTER_MS_HEADER, delay_ms.into());
         }
-        // SDKs read the ID of a failed request from its error document.
-        if !status.is_success()
-            && let ResponseBody::Whole(document) = response.body_mut()
-            && let Some(prefix) = document.strip_suffix(b"</Error>")
-        {
-            let suffix = format!("<RequestId>{request_id}</RequestId></Error>");
-            *document = [prefix, suffix.as_bytes()].concat().into();
-        }
         response
     }
 }
@@ -124,23 +109,5 @@ impl Handler {
 fn create_panic_response(record: &mut RequestRecord) -> Response {
     tracing::error!(request_id = %record.request_id, record.operation, "a request panicked");
     let message = "The gateway failed to process the request. Its log has the cause.";
-    create_error(StatusCode::INTERNAL_SERVER_ERROR, "InternalError", message, record)
-}
-
-/// `message` is not escaped, so it must not quote the request.
-fn create_error(
-    status: StatusCode,
-    code: &'static str,
-    message: &str,
-    record: &mut RequestRecord,
-) -> Response {
-    record.error_code = Some(code);
-    let prefix = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><Error><Code>";
-    let document = [prefix, code, "</Code><Message>", message, "</Message></Error>"].concat();
-    let mut response = Response::new(ResponseBody::Whole(document.into()));
-    *response.status_mut() = status;
-    response
-        .headers_mut()
-        .insert(header::CONTENT_TYPE, HeaderValue::from_static("application/xml"));
-    response
+    create_error_response(s3_error!(InternalError, "{message}"), record)
 }

@@ -31,7 +31,7 @@ use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 use workers::Workers;
 
-use crate::s3;
+use crate::Service;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -62,7 +62,7 @@ struct Server {
 pub async fn serve_s3(
     options: ServerOptions,
     objects: Arc<ObjectStore>,
-    service: s3::Service,
+    service: Service,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let listener = ClientListener::new(options.listener)?;

@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_controller::Role;
 use groupstore_gateway::{
-    Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, s3, serve_s3,
+    Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, Service, Settings, serve_s3,
 };
 use groupstore_object_store::{Catalog, Housekeeper, KeyLimit, ObjectStore, StoreOptions};
 use groupstore_rpc::Router;
@@ -153,12 +153,12 @@ impl Options {
         };
         tokio::spawn(housekeeper.run_when_first(node_id, maps));
         let catalog = Catalog::new(node.controller.clone());
-        let settings = s3::Settings {
+        let settings = Settings {
             region,
             domains: self.s3_domain,
             allows_public_acls: self.allow_public_acls,
         };
-        let service = s3::Service::new(objects.clone(), catalog, settings);
+        let service = Service::new(objects.clone(), catalog, settings);
         let options = ServerOptions {
             listener: TcpNetwork.bind_listener(&self.s3_address).await?,
             tls: self.tls.create_selector(&node.client().secret().derive_ticket_seed())?,

@@ -1,0 +1,153 @@
+//! Creating, finding, listing and deleting buckets. The submodules configure them.
+
+pub mod cors;
+pub mod lifecycle;
+pub mod policy;
+pub mod settings;
+
+use groupstore_controller::catalog::{BucketChange, Deletion};
+use groupstore_http1::Response;
+use groupstore_object_store::DeletionResult;
+use groupstore_s3_protocol::attributes::{MAX_BUCKET_TAG_COUNT, parse_acl, parse_tag_set};
+use groupstore_s3_protocol::headers::{format_header_value, insert_header};
+use groupstore_s3_protocol::xml::Element;
+use groupstore_s3_protocol::{S3Result, s3_error};
+use groupstore_types::codec;
+use groupstore_types::object::{CannedAcl, Tags};
+use http::{StatusCode, header};
+
+use crate::pipeline::response::{
+    create_empty_response, create_xml_response, write_owner, write_time,
+};
+use crate::pipeline::{Request, RequestResult, Service, create_denial, require_bucket};
+
+const MAX_BUCKETS_PER_PAGE: usize = 10_000;
+const MAX_CONFIGURATION_BYTES: usize = 256 << 10;
+
+/// Applies `change` to the request's bucket. This gateway uses the result at once.
+pub async fn configure_bucket(
+    service: &Service,
+    request: &Request<'_>,
+    change: BucketChange,
+    status: StatusCode,
+) -> RequestResult<Response> {
+    if codec::encode(&change).len() > MAX_CONFIGURATION_BYTES {
+        Err(s3_error!(InvalidRequest, "The rules exceed {MAX_CONFIGURATION_BYTES} bytes."))?;
+    }
+    let bucket = request.fetch_bucket(service).await?;
+    require_bucket(service.catalog.change_bucket(&bucket.name, bucket.id, change).await?)?;
+    service.catalog.fetch_bucket(&bucket.name).await?;
+    Ok(create_empty_response(status))
+}
+
+/// Checks a `CreateBucketConfiguration`, and returns its tags.
+fn parse_configuration(xml: &[u8], region: &str) -> S3Result<Tags> {
+    if xml.trim_ascii().is_empty() {
+        return Ok(Tags::new());
+    }
+    // Some SDKs name the root after their own type.
+    let root_names = ["CreateBucketConfiguration", "CreateBucketConstraint"];
+    Element::parse(xml, &root_names)?.read_children(|configuration| {
+        configuration.refuse_elements(&["Bucket", "Location"])?;
+        let constraint = configuration.take_text("LocationConstraint")?.unwrap_or_default();
+        if !constraint.is_empty() && constraint != region {
+            return Err(s3_error!(InvalidLocationConstraint, "The cluster's region is {region}."));
+        }
+        let tags = configuration.take_element("Tags")?;
+        tags.map_or(Ok(Tags::new()), |tags| parse_tag_set(tags, MAX_BUCKET_TAG_COUNT))
+    })
+}
+
+/// Creating an existing bucket succeeds, as it does for its owner in `us-east-1`.
+pub async fn create_bucket(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    let name = &*request.head.bucket;
+    let tags = parse_configuration(request.get_document(), &service.settings.region)?;
+    let acl = parse_acl(&request.head.headers)?;
+    service.check_new_acl(None, acl)?;
+    let mut changes = Vec::new();
+    changes.extend((acl != CannedAcl::Private).then_some(BucketChange::SetAcl(acl)));
+    changes.extend((!tags.is_empty()).then_some(BucketChange::SetTags(tags)));
+    let is_admin = request.caller.is_admin();
+    if is_admin {
+        let bucket = service.objects.create_bucket(&service.catalog, name).await?;
+        service.check_new_acl(Some(&bucket), acl)?;
+        for change in changes.drain(..) {
+            service.catalog.change_bucket(name, bucket.id, change).await?;
+        }
+    }
+    // The lookup also replaces a cached bucket of the same name.
+    let exists = service.catalog.fetch_bucket(name).await?.is_some();
+    if !(is_admin || exists && changes.is_empty()) {
+        return Err(create_denial().into());
+    }
+    let mut response = Response::default();
+    response.headers_mut().insert(header::LOCATION, format_header_value(format_args!("/{name}")));
+    Ok(response)
+}
+
+pub async fn delete_bucket(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    // The policy of the bucket that has the name now decides, and not that of a cached one.
+    let bucket = service.fetch_bucket(&request.head.bucket).await?;
+    service.check_access(request, request.operation, &bucket, "")?;
+    match service.objects.delete_bucket(&service.catalog, &bucket.name).await? {
+        DeletionResult::Deleted => Ok(create_empty_response(StatusCode::NO_CONTENT)),
+        DeletionResult::NotEmpty => Err(s3_error!(BucketNotEmpty, "The bucket is not empty."))?,
+    }
+}
+
+pub async fn head_bucket(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    request.fetch_bucket(service).await?;
+    let mut response = Response::default();
+    let region = service.settings.region.as_bytes();
+    insert_header(response.headers_mut(), "x-amz-bucket-region", region)?;
+    Ok(response)
+}
+
+pub async fn get_bucket_location(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    request.fetch_bucket(service).await?;
+    let region = Some(&*service.settings.region).filter(|region| *region != "us-east-1");
+    Ok(create_xml_response("LocationConstraint", |xml| xml.write_characters(region.unwrap_or(""))))
+}
+
+pub async fn list_buckets(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    let query = &request.head.query;
+    let max_buckets = query.parse_value("max-buckets")?.unwrap_or(MAX_BUCKETS_PER_PAGE);
+    if !(1..=MAX_BUCKETS_PER_PAGE).contains(&max_buckets) {
+        Err(s3_error!(InvalidArgument, "max-buckets must be 1 to {MAX_BUCKETS_PER_PAGE}."))?;
+    }
+    let prefix = query.find_text("prefix")?;
+    let first_name = query.get_text("continuation-token")?;
+    let region = &service.settings.region;
+    let is_in_region = query.find_text("bucket-region")?.is_none_or(|other| other == region);
+    let mut buckets = service.catalog.list_buckets().await?;
+    buckets.retain(|bucket| {
+        bucket.deletion != Some(Deletion::Committed)
+            && request.caller.key.as_ref().is_some_and(|key| key.is_bucket_visible(&bucket.name))
+            && bucket.name.starts_with(prefix.unwrap_or_default())
+            && *bucket.name >= *first_name
+            && is_in_region
+    });
+    Ok(create_xml_response("ListAllMyBucketsResult", |xml| {
+        xml.write_element("Owner", write_owner);
+        xml.write_element("Buckets", |xml| {
+            for bucket in buckets.iter().take(max_buckets) {
+                xml.write_element("Bucket", |xml| {
+                    xml.write_text("Name", &bucket.name);
+                    write_time(xml, "CreationDate", bucket.created_unix_ms);
+                    xml.write_text("BucketRegion", region);
+                });
+            }
+        });
+        xml.write_texts("ContinuationToken", buckets.get(max_buckets).map(|bucket| &bucket.name));
+        xml.write_texts("Prefix", prefix);
+    }))
+}

@@ -1,0 +1,120 @@
+//! CopyObject and UploadPartCopy.
+
+use groupstore_http1::Response;
+use groupstore_index::protocol::Rejection;
+use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest};
+use groupstore_s3_protocol::checksums::{
+    parse_algorithm_header, write_checksum, write_object_checksum,
+};
+use groupstore_s3_protocol::conditions::{
+    ConditionSubject, parse_copy_range, parse_write_conditions,
+};
+use groupstore_s3_protocol::headers::get_text;
+use groupstore_s3_protocol::xml::Document;
+use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
+use groupstore_types::ObjectKey;
+use http::HeaderMap;
+
+use super::multipart::parse_part_target;
+use super::{extract_attributes, parse_conditions};
+use crate::pipeline::response::{answer_with_keep_alive, write_etag, write_time};
+use crate::pipeline::{Authority, Request, RequestResult, Service, create_denial};
+
+/// Authorizes reading the source, and returns it with the name of its bucket.
+async fn resolve_source(
+    service: &Service,
+    request: &Request<'_>,
+) -> RequestResult<(CopySource, String)> {
+    let headers = &request.head.headers;
+    let protocol::CopySource { bucket: bucket_name, key } = protocol::CopySource::parse(headers)?;
+    let Some(bucket) = service.catalog.find_bucket(&bucket_name).await? else {
+        let caller = request.caller.key.as_ref();
+        return Err(match caller.is_some_and(|caller| caller.is_bucket_visible(&bucket_name)) {
+            true => s3_error!(NoSuchBucket, "The source's bucket does not exist.").into(),
+            false => create_denial().into(),
+        });
+    };
+    if service.check_access(request, Operation::GetObject, &bucket, &key)? == Authority::ObjectAcl {
+        return Err(create_denial().into());
+    }
+    let source = CopySource {
+        object: ObjectKey { bucket_id: bucket.id, key },
+        range: parse_copy_range(headers)?,
+        conditions: parse_conditions(headers, ConditionSubject::CopySource)?,
+    };
+    Ok((source, bucket_name))
+}
+
+async fn run_copy(
+    service: &Service,
+    request: &Request<'_>,
+    write: WriteRequest,
+    options: CopyOptions,
+) -> RequestResult<Response> {
+    let (source, source_bucket_name) = resolve_source(service, request).await?;
+    let is_onto_itself = source.object == write.object && options.part.is_none();
+    let has_changes = options != CopyOptions::default()
+        || write.rewrites_data
+        || get_text(&request.head.headers, "x-amz-storage-class").is_some();
+    if is_onto_itself && !has_changes {
+        Err(s3_error!(InvalidRequest, "A copy of an object onto itself must change something."))?;
+    }
+    // Otherwise the data stays as it is, and may be older than encryption.
+    let is_encrypted = !is_onto_itself || write.rewrites_data;
+    let (objects, catalog) = (service.objects.clone(), service.catalog.clone());
+    let is_part = options.part.is_some();
+    let copy = async move {
+        let result = objects.copy_object(write, source, options).await;
+        // The source's cached ID may be the stale one, and the pipeline refreshes only the target's.
+        if let Err(GatewayError::Rejected(Rejection::BucketDeleted)) = result {
+            catalog.fetch_bucket(&source_bucket_name).await?;
+        }
+        let summary = result?;
+        Ok(Document::create(if is_part { "CopyPartResult" } else { "CopyObjectResult" }, |xml| {
+            write_time(xml, "LastModified", summary.modified_unix_ms);
+            write_etag(xml, summary.digest.etag);
+            match is_part {
+                true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
+                false => write_object_checksum(xml, &summary.digest),
+            }
+        }))
+    };
+    let mut response = answer_with_keep_alive(request.request_id, copy).await?;
+    if is_encrypted {
+        request.encryption.insert_headers(response.headers_mut());
+    }
+    Ok(response)
+}
+
+fn is_replacement(headers: &HeaderMap, directive_name: &str) -> S3Result<bool> {
+    match get_text(headers, directive_name) {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(_) => Err(s3_error!(InvalidArgument, "{directive_name} must be COPY or REPLACE.")),
+    }
+}
+
+pub async fn copy_object(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    let headers = &request.head.headers;
+    let attributes = extract_attributes(headers)?;
+    let options = CopyOptions {
+        part: None,
+        acl: attributes.acl,
+        headers: is_replacement(headers, "x-amz-metadata-directive")?.then_some(attributes.headers),
+        tags: is_replacement(headers, "x-amz-tagging-directive")?.then_some(attributes.tags),
+        checksum_algorithm: parse_algorithm_header(headers)?,
+    };
+    let mut write = request.create_write(service)?;
+    write.conditions = parse_write_conditions(headers)?;
+    write.rewrites_data = request.encryption.is_explicit || write.source_customer_key.is_some();
+    run_copy(service, request, write, options).await
+}
+
+pub async fn upload_part_copy(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    let part = Some(parse_part_target(&request.head.query)?);
+    let options = CopyOptions { part, ..Default::default() };
+    run_copy(service, request, request.create_write(service)?, options).await
+}

@@ -1,0 +1,151 @@
+//! Creating, listing, completing and aborting a multipart upload.
+
+use groupstore_http1::Response;
+use groupstore_index::rows::UploadId;
+use groupstore_object_store::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
+use groupstore_s3_protocol::checksums::{
+    ExpectedDigest, insert_scheme, parse_scheme, take_checksum, write_checksum,
+    write_object_checksum,
+};
+use groupstore_s3_protocol::conditions::parse_write_conditions;
+use groupstore_s3_protocol::headers::parse_value;
+use groupstore_s3_protocol::xml::{Children, Document, Element};
+use groupstore_s3_protocol::{Query, S3Result, s3_error};
+use hex::FromHex;
+use http::StatusCode;
+
+use super::extract_attributes;
+use crate::handlers::listing::{limit_page_size, write_upload};
+use crate::pipeline::response::{
+    answer_with_keep_alive, create_empty_response, create_xml_response, write_etag, write_time,
+};
+use crate::pipeline::{Request, RequestResult, Service};
+
+const MIN_PART_SIZE: u64 = 5 << 20;
+
+fn parse_upload_id(query: &Query) -> S3Result<UploadId> {
+    let id = FromHex::from_hex(query.get_text("uploadId")?);
+    id.map(UploadId).map_err(|_| s3_error!(NoSuchUpload, "The upload ID is invalid."))
+}
+
+pub fn check_part_number(number: i64) -> S3Result<u16> {
+    (u16::try_from(number).ok().filter(|number| (1..=MAX_PART_NUMBER).contains(number)))
+        .ok_or_else(|| s3_error!(InvalidArgument, "A part number must be 1 to {MAX_PART_NUMBER}."))
+}
+
+pub fn parse_part_target(query: &Query) -> S3Result<PartTarget> {
+    let part_number = check_part_number(query.parse_value("partNumber")?.unwrap_or(0))?;
+    Ok(PartTarget { part_number, upload_id: parse_upload_id(query)? })
+}
+
+pub async fn create_multipart_upload(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    let scheme = parse_scheme(&request.head.headers)?;
+    let attributes = extract_attributes(&request.head.headers)?;
+    let write = request.create_write(service)?;
+    let upload_id = service.objects.create_upload(write, attributes, scheme).await?;
+    let mut response = create_xml_response("InitiateMultipartUploadResult", |xml| {
+        xml.write_text("Bucket", &request.head.bucket);
+        xml.write_text("Key", &request.head.key);
+        xml.write_text("UploadId", upload_id);
+    });
+    request.encryption.insert_headers(response.headers_mut());
+    if let Some(scheme) = scheme {
+        insert_scheme(response.headers_mut(), scheme);
+    }
+    Ok(response)
+}
+
+fn parse_completed_part(part: &mut Children) -> S3Result<CompletedPart> {
+    let part_number = check_part_number(part.take_value("PartNumber")?.unwrap_or(0))?;
+    let etag = part.take_text("ETag")?.unwrap_or_default();
+    let md5 = FromHex::from_hex(etag.trim().trim_matches('"'))
+        .map_err(|_| s3_error!(InvalidPart, "Part {part_number} has no valid ETag."))?;
+    // Some clients return the elements of ListParts. The ETag already determines the part.
+    part.take_text("Size")?;
+    part.take_text("LastModified")?;
+    Ok(CompletedPart { part_number, md5, checksum: take_checksum(part)? })
+}
+
+fn parse_completed_parts(xml: &[u8]) -> S3Result<Vec<CompletedPart>> {
+    let root = Element::parse(xml, &["CompleteMultipartUpload", "CompletedMultipartUpload"])?;
+    let parse_element = |part: Element| part.read_children(parse_completed_part);
+    let parts: Vec<_> = root.read_children(|x| x.take_all("Part").map(parse_element).collect())?;
+    if parts.is_empty() {
+        return Err(s3_error!(MalformedXML, "Expected at least one part."));
+    }
+    if !parts.is_sorted_by(|left, right| left.part_number < right.part_number) {
+        return Err(s3_error!(InvalidPartOrder, "The part numbers must be strictly ascending."));
+    }
+    Ok(parts)
+}
+
+pub async fn complete_multipart_upload(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    let head = &request.head;
+    let completion = CompletionRequest {
+        upload_id: parse_upload_id(&head.query)?,
+        parts: parse_completed_parts(request.get_document())?,
+        min_part_size: MIN_PART_SIZE,
+        expected_size: parse_value(&head.headers, "x-amz-mp-object-size")?,
+        expected_checksum: ExpectedDigest::parse(&head.headers)?.take_object_checksum()?,
+    };
+    let mut write = request.create_write(service)?;
+    write.conditions = parse_write_conditions(&head.headers)?;
+    let objects = service.objects.clone();
+    let location = head.format_object_url(request.is_https);
+    let (bucket_name, key) = (head.bucket.to_string(), head.key.to_string());
+    let complete = async move {
+        let digest = objects.complete_upload(write, completion).await?.digest;
+        Ok(Document::create("CompleteMultipartUploadResult", |xml| {
+            xml.write_text("Location", location);
+            xml.write_text("Bucket", bucket_name);
+            xml.write_text("Key", key);
+            write_etag(xml, digest.etag);
+            write_object_checksum(xml, &digest);
+        }))
+    };
+    answer_with_keep_alive(request.request_id, complete).await
+}
+
+pub async fn abort_multipart_upload(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<Response> {
+    let upload_id = parse_upload_id(&request.head.query)?;
+    service.objects.abort_upload(request.create_write(service)?, upload_id).await?;
+    Ok(create_empty_response(StatusCode::NO_CONTENT))
+}
+
+pub async fn list_parts(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    let query = &request.head.query;
+    let upload_id = parse_upload_id(query)?;
+    let max_parts = limit_page_size(query.parse_value("max-parts")?);
+    let marker = query.parse_value::<u64>("part-number-marker")?.unwrap_or(0);
+    let marker = marker.min(MAX_PART_NUMBER.into()) as u16;
+    let object = request.get_object();
+    let stored = service.objects.list_parts(&object, upload_id, marker + 1, max_parts + 1).await?;
+    let parts = &stored.parts[..max_parts.min(stored.parts.len())];
+    Ok(create_xml_response("ListPartsResult", |xml| {
+        xml.write_text("Bucket", &request.head.bucket);
+        xml.write_text("Key", &object.key);
+        write_upload(xml, &stored.upload.summary);
+        xml.write_text("PartNumberMarker", marker);
+        xml.write_texts("NextPartNumberMarker", parts.last().map(|part| part.part_number));
+        xml.write_text("MaxParts", max_parts);
+        xml.write_text("IsTruncated", stored.parts.len() > max_parts);
+        for part in parts {
+            xml.write_element("Part", |xml| {
+                xml.write_text("PartNumber", part.part_number);
+                write_time(xml, "LastModified", part.summary.modified_unix_ms);
+                write_etag(xml, part.summary.digest.etag);
+                xml.write_text("Size", part.extent.size);
+                write_checksum(xml, part.summary.digest.checksum.as_ref(), 0);
+            });
+        }
+    }))
+}

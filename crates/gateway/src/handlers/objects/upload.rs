@@ -1,0 +1,116 @@
+//! The operations that receive an object's data: PutObject, PostObject and UploadPart.
+
+use groupstore_http1::Response;
+use groupstore_s3_protocol::attributes::{MAX_OBJECT_TAG_COUNT, parse_tagging_document};
+use groupstore_s3_protocol::checksums::insert_checksum;
+use groupstore_s3_protocol::conditions::parse_write_conditions;
+use groupstore_s3_protocol::encode_key;
+use groupstore_s3_protocol::form::FormFields;
+use groupstore_s3_protocol::headers::insert_header;
+use groupstore_s3_protocol::xml::Document;
+use groupstore_types::object::BodyDigest;
+use http::{HeaderMap, StatusCode, Uri};
+
+use super::extract_attributes;
+use super::multipart::parse_part_target;
+use crate::handlers::buckets::lifecycle::insert_expiration;
+use crate::pipeline::response::{convert_document, create_empty_response, insert_etag, write_etag};
+use crate::pipeline::{Request, RequestResult, Service, Upload};
+
+fn describe_data(headers: &mut HeaderMap, request: &Request, digest: &BodyDigest) {
+    request.encryption.insert_headers(headers);
+    insert_etag(headers, digest.etag);
+    insert_checksum(headers, digest.checksum.as_ref(), digest);
+}
+
+fn describe_new_object(service: &Service, request: &Request, digest: &BodyDigest) -> HeaderMap {
+    let mut headers = HeaderMap::new();
+    describe_data(&mut headers, request, digest);
+    let get_modified_unix_ms = || service.get_unix_time_ms();
+    insert_expiration(&mut headers, request.get_bucket(), &request.head.key, get_modified_unix_ms);
+    headers
+}
+
+pub async fn put_object(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    let Upload { source, expected_digest, .. } = request.open_upload()?;
+    let mut write = request.create_write(service)?;
+    // Frees the headers before the wait, so the next request reuses their memory while it is cached.
+    let headers = std::mem::take(&mut request.head.headers);
+    write.conditions = parse_write_conditions(&headers)?;
+    let attributes = extract_attributes(&headers)?;
+    drop(headers);
+    let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
+    let digest = service.objects.put_object(write, attributes, source, verify_digest).await?;
+    let mut response = Response::default();
+    *response.headers_mut() = describe_new_object(service, request, &digest);
+    Ok(response)
+}
+
+pub async fn post_object(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    let Upload { source, expected_digest, form_fields } = request.open_upload()?;
+    let mut write = request.create_write(service)?;
+    write.conditions = parse_write_conditions(&request.head.headers)?;
+    let mut attributes = extract_attributes(&request.head.headers)?;
+    if let Some(xml) = form_fields.find_field("tagging") {
+        attributes.tags = parse_tagging_document(xml.as_bytes(), MAX_OBJECT_TAG_COUNT)?;
+    }
+    let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
+    let digest = service.objects.put_object(write, attributes, source, verify_digest).await?;
+    let mut response = create_form_response(request, &form_fields, &digest)?;
+    response.headers_mut().extend(describe_new_object(service, request, &digest));
+    Ok(response)
+}
+
+/// As on AWS, a redirect that is not an absolute URL is ignored.
+fn format_redirect(request: &Request, fields: &FormFields, digest: &BodyDigest) -> Option<String> {
+    let url = fields.find_field("success_action_redirect").or(fields.find_field("redirect"))?;
+    let (url, fragment) = url.split_at(url.find('#').unwrap_or(url.len()));
+    let url = url.parse::<Uri>().ok().filter(|url| url.scheme().is_some())?;
+    let separator = if url.query().is_some() { '&' } else { '?' };
+    let fragment: String = fragment.chars().filter(char::is_ascii_graphic).collect();
+    Some(format!(
+        "{url}{separator}bucket={}&key={}&etag=%22{}%22{fragment}",
+        request.head.bucket,
+        encode_key(&request.head.key),
+        digest.etag
+    ))
+}
+
+fn create_form_response(
+    request: &Request,
+    fields: &FormFields,
+    digest: &BodyDigest,
+) -> RequestResult<Response> {
+    let object_url = request.head.format_object_url(request.is_https);
+    let redirect = format_redirect(request, fields, digest);
+    let mut response = match (&redirect, fields.find_field("success_action_status")) {
+        (Some(_), _) => create_empty_response(StatusCode::SEE_OTHER),
+        (None, Some("200")) => create_empty_response(StatusCode::OK),
+        (None, Some("201")) => {
+            let document = Document::create_without_namespace("PostResponse", |xml| {
+                xml.write_text("Location", &object_url);
+                xml.write_text("Bucket", &request.head.bucket);
+                xml.write_text("Key", &request.head.key);
+                write_etag(xml, digest.etag);
+            });
+            let mut response = convert_document(document);
+            *response.status_mut() = StatusCode::CREATED;
+            response
+        }
+        (None, _) => create_empty_response(StatusCode::NO_CONTENT),
+    };
+    let location = redirect.unwrap_or(object_url);
+    insert_header(response.headers_mut(), "location", location.as_bytes())?;
+    Ok(response)
+}
+
+pub async fn upload_part(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
+    let part = parse_part_target(&request.head.query)?;
+    let Upload { source, expected_digest, .. } = request.open_upload()?;
+    let write = request.create_write(service)?;
+    let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
+    let summary = service.objects.upload_part(write, part, source, verify_digest).await?;
+    let mut response = Response::default();
+    describe_data(response.headers_mut(), request, &summary.digest);
+    Ok(response)
+}

@@ -1,0 +1,181 @@
+//! The steps that every request takes: parse, authenticate, authorize, admit and dispatch.
+//!
+//! Invariant: a handler runs only for a request that was authorized against the very bucket that
+//! the handler then uses. No byte of a body is read before admission, except a form's fields.
+
+mod authenticate;
+mod authorize;
+mod cors;
+mod errors;
+mod request;
+pub mod response;
+
+use std::sync::Arc;
+
+use authorize::PolicyCache;
+pub use authorize::{Authority, create_denial};
+pub use cors::CorsRequest;
+pub use errors::{RequestError, RequestResult};
+use groupstore_controller::catalog::Bucket;
+use groupstore_http1::{RequestBody, Response};
+use groupstore_object_store::{AdmissionRequest, Catalog, ObjectStore, RequestClass};
+use groupstore_s3_protocol::encryption::EncryptionRequest;
+use groupstore_s3_protocol::headers::check_headers;
+use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind, route_request};
+use groupstore_s3_protocol::request_id::is_retry;
+use groupstore_s3_protocol::{
+    Domains, ErrorCode, Head, Operation, S3Error, check_version_id, s3_error,
+};
+use http::request::Parts;
+pub use request::{Request, Upload};
+use response::create_error_response;
+
+use crate::handlers::dispatch_request;
+use crate::server::RequestRecord;
+
+#[derive(Clone)]
+pub struct Settings {
+    pub region: String,
+    /// The domains under which `BUCKET.DOMAIN` names a bucket. Any other host uses the path style.
+    pub domains: Vec<String>,
+    /// Lets canned ACLs permit anonymous requests, for an application that was written for them,
+    /// and leaves new buckets without a public access block. Off by default, because any key that
+    /// can write could then publish its objects. See `journal/s3-protocol.md`.
+    pub allows_public_acls: bool,
+}
+
+pub struct Service {
+    pub(crate) objects: Arc<ObjectStore>,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) settings: Settings,
+    domains: Domains,
+    policies: PolicyCache,
+}
+
+pub fn require_bucket<T>(bucket: Option<T>) -> RequestResult<T> {
+    Ok(bucket.ok_or_else(|| s3_error!(NoSuchBucket, "The bucket does not exist."))?)
+}
+
+impl Service {
+    /// Also keeps `catalog` current until the service is dropped.
+    pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Self {
+        let catalog = Arc::new(catalog);
+        tokio::spawn(catalog.clone().refresh_periodically());
+        let domains = Domains::new(&settings.domains);
+        Self { objects, catalog, settings, domains, policies: PolicyCache::default() }
+    }
+
+    pub(crate) fn get_unix_time_ms(&self) -> u64 {
+        self.objects.environment().system.get_unix_time_ms()
+    }
+
+    /// Asks the controller, and so also brings the cached bucket up to date.
+    pub(crate) async fn fetch_bucket(&self, name: &str) -> RequestResult<Arc<Bucket>> {
+        require_bucket(Box::pin(self.catalog.fetch_bucket(name)).await?)
+    }
+
+    pub(crate) async fn answer_request(
+        &self,
+        parts: &mut Parts,
+        body: RequestBody<'_>,
+        record: &mut RequestRecord,
+    ) -> Response {
+        let head = match Head::parse(parts, &self.domains) {
+            Ok(head) => head,
+            Err(error) => return create_error_response(error, record),
+        };
+        record.bucket = (!head.bucket.is_empty()).then(|| head.bucket.to_string());
+        let cors_request = CorsRequest::parse(&head);
+        let mut bucket = None;
+        let result = self.run_request(head, body, record, &mut bucket).await;
+        let mut response = result.unwrap_or_else(|error| create_error_response(error.0, record));
+        // A browser shows a page its error only if that has the bucket's CORS headers too.
+        if let (None, Some(_), Some(name)) = (&bucket, &cors_request, &record.bucket) {
+            bucket = self.catalog.find_bucket(name).await.unwrap_or_default();
+        }
+        if let Some(bucket) = bucket {
+            record.has_bucket = true;
+            cors::insert_headers(&bucket, cors_request.as_deref(), response.headers_mut());
+        }
+        response
+    }
+
+    /// Sets `used_bucket` if it finds the request's bucket.
+    async fn run_request<'a>(
+        &self,
+        head: Head<'a>,
+        body: RequestBody<'a>,
+        record: &mut RequestRecord,
+        used_bucket: &mut Option<Arc<Bucket>>,
+    ) -> RequestResult<Response> {
+        let mut request = self.parse_and_authenticate(head, body, record).await?;
+        let result = async {
+            self.authorize_request(&mut request).await?;
+            self.admit_request(&request).await?;
+            request.read_document(&self.objects).await?;
+            match dispatch_request(self, &mut request).await {
+                Err(error) if error.code() == ErrorCode::NoSuchBucket => {
+                    Box::pin(self.repeat_if_bucket_is_stale(&mut request, error)).await
+                }
+                result => result,
+            }
+        };
+        let result = result.await;
+        *used_bucket = request.bucket;
+        result
+    }
+
+    async fn parse_and_authenticate<'a>(
+        &self,
+        mut head: Head<'a>,
+        body: RequestBody<'a>,
+        record: &mut RequestRecord,
+    ) -> RequestResult<Request<'a>> {
+        let route = route_request(&head);
+        record.operation = route.as_ref().map_or("", |operation| operation.get_name());
+        let authentication = self.authenticate_request(&mut head, route, body).await;
+        record.key = (!head.key.is_empty()).then(|| head.key.to_string());
+        let (operation, caller, body) = authentication?;
+        record.access_key = caller.key.as_ref().map(|key| key.credential.access_key[..].into());
+        if operation != Operation::PreflightRequest {
+            check_version_id(head.query.find_text("versionId")?)?;
+            check_headers(operation, &head)?;
+        }
+        let encryption = EncryptionRequest::parse(&head.headers, record.is_https)?;
+        Ok(Request::new(head, operation, caller, encryption, body, record))
+    }
+
+    async fn admit_request(&self, request: &Request<'_>) -> RequestResult {
+        let class = match request.operation.get_admission_class() {
+            AdmissionClass::Read => RequestClass::Read,
+            AdmissionClass::Upload => RequestClass::Upload,
+            AdmissionClass::Mutation => RequestClass::Mutation,
+        };
+        let admission = AdmissionRequest {
+            class,
+            access_key: request.caller.get_access_key(),
+            object_key: Some(&*request.head.key).filter(|key| !key.is_empty()),
+            is_retry: is_retry(&request.head.headers),
+        };
+        Ok(self.objects.admit_request(admission).await?)
+    }
+
+    /// `error` may come from the cached ID of a bucket that was deleted and created again.
+    async fn repeat_if_bucket_is_stale(
+        &self,
+        request: &mut Request<'_>,
+        error: RequestError,
+    ) -> RequestResult<Response> {
+        // A bucket that was created again meanwhile is not the target of a deletion.
+        if request.operation == Operation::DeleteBucket {
+            return Err(error);
+        }
+        self.fetch_bucket(&request.head.bucket).await?;
+        if matches!(request.operation.get_body_kind(), BodyKind::Data | BodyKind::Form) {
+            let message = "The bucket was just created again. Retry.";
+            return Err(S3Error::create_refusal("conflict", message).into());
+        }
+        self.authorize_request(request).await?;
+        dispatch_request(self, request).await
+    }
+}

@@ -1,0 +1,100 @@
+//! Builds responses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use groupstore_http1::{Response, ResponseBody};
+use groupstore_object_store::{get_deadline, take_scope};
+use groupstore_runtime::TraceId;
+use groupstore_s3_protocol::headers::format_header_value;
+use groupstore_s3_protocol::timestamps::format_iso_date;
+use groupstore_s3_protocol::xml::{DECLARATION, Document, XmlWriter};
+use groupstore_s3_protocol::{OWNER_ID, S3Error};
+use groupstore_types::object::ETag;
+use http::{HeaderMap, HeaderValue, StatusCode, header};
+use tokio::time::{timeout, timeout_at};
+
+use super::RequestResult;
+use crate::server::RequestRecord;
+
+/// Lets a request that fails at its deadline report that in its status.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub fn create_empty_response(status: StatusCode) -> Response {
+    let mut response = Response::default();
+    *response.status_mut() = status;
+    response
+}
+
+pub fn create_typed_response(content_type: &'static str, body: ResponseBody) -> Response {
+    let mut response = Response::new(body);
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+pub fn convert_document(document: Document) -> Response {
+    create_typed_response("application/xml", ResponseBody::Whole(document.into_bytes()))
+}
+
+pub fn create_xml_response(
+    root_name: &str,
+    write_content: impl FnOnce(&mut XmlWriter),
+) -> Response {
+    convert_document(Document::create(root_name, write_content))
+}
+
+pub fn create_error_response(error: S3Error, record: &mut RequestRecord) -> Response {
+    record.error_code = Some(error.code().get_name());
+    record.refusal_reason = error.refusal_reason();
+    let mut response = convert_document(error.create_document(record.request_id));
+    *response.status_mut() = error.code().get_status();
+    response.headers_mut().extend(error.into_headers());
+    response
+}
+
+/// Answers with the result of `operation`. If that is still making progress after the request's
+/// first deadline, sends `200` and whitespace so that the client keeps waiting. The document that
+/// follows may then be an error, as on AWS.
+pub async fn answer_with_keep_alive(
+    request_id: TraceId,
+    operation: impl Future<Output = RequestResult<Document>> + Send + 'static,
+) -> RequestResult<Response> {
+    let mut operation = Box::pin(operation);
+    if let Ok(result) = timeout_at(get_deadline() + DEADLINE_MARGIN, &mut operation).await {
+        return result.map(convert_document);
+    }
+    let operation = Box::pin(TraceId::enter_scope(Some(request_id), take_scope(operation)));
+    let remainder = stream::unfold(Some(operation), move |operation| async move {
+        let mut operation = operation?;
+        Some(match timeout(KEEP_ALIVE_INTERVAL, &mut operation).await {
+            Ok(result) => {
+                let document = result.unwrap_or_else(|error| error.create_document(request_id));
+                (document.into_root_element(), None)
+            }
+            Err(_) => (Bytes::from_static(b" "), Some(operation)),
+        })
+    });
+    let chunks = stream::iter([Bytes::from_static(DECLARATION.as_bytes())]).chain(remainder);
+    Ok(create_typed_response("application/xml", ResponseBody::Chunked(chunks.map(Ok).boxed())))
+}
+
+pub fn insert_etag(headers: &mut HeaderMap, etag: ETag) {
+    headers.insert(header::ETAG, format_header_value(format_args!("\"{etag}\"")));
+}
+
+pub fn write_etag(xml: &mut XmlWriter, etag: ETag) {
+    xml.write_text("ETag", format_args!("\"{etag}\""));
+}
+
+/// Drops the milliseconds, so that documents agree with `Last-Modified` headers.
+pub fn write_time(xml: &mut XmlWriter, name: &str, unix_ms: u64) {
+    xml.write_text(name, format_iso_date(unix_ms / 1000));
+}
+
+/// Writes the content of an `Owner`, an `Initiator` or a `Grantee`.
+pub fn write_owner(xml: &mut XmlWriter) {
+    xml.write_text("ID", OWNER_ID);
+    xml.write_text("DisplayName", OWNER_ID);
+}

@@ -1,0 +1,366 @@
+//! The operations that the gateway serves. Every property of a request that depends on its
+//! operation is an exhaustive `match` here, so a new operation cannot miss one.
+
+mod routing;
+
+use std::fmt;
+
+pub use routing::route_request;
+
+macro_rules! define_operations {
+    ($($name:ident)+) => {
+        /// Named as in the S3 API reference.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum Operation {
+            $($name,)+
+        }
+
+        impl Operation {
+            pub const ALL: &[Self] = &[$(Self::$name,)+];
+
+            pub fn get_name(self) -> &'static str {
+                match self {
+                    $(Self::$name => stringify!($name),)+
+                }
+            }
+        }
+    };
+}
+
+define_operations! {
+    ListBuckets CreateBucket HeadBucket DeleteBucket GetBucketLocation GetBucketVersioning
+    GetBucketAcl PutBucketAcl
+    GetBucketCors PutBucketCors DeleteBucketCors
+    GetBucketEncryption PutBucketEncryption DeleteBucketEncryption
+    GetBucketLifecycleConfiguration PutBucketLifecycleConfiguration DeleteBucketLifecycle
+    GetBucketPolicy GetBucketPolicyStatus PutBucketPolicy DeleteBucketPolicy
+    GetBucketTagging PutBucketTagging DeleteBucketTagging
+    GetPublicAccessBlock PutPublicAccessBlock DeletePublicAccessBlock
+    ListObjects ListObjectsV2 ListObjectVersions ListMultipartUploads
+    GetObject HeadObject GetObjectAttributes PutObject PostObject CopyObject
+    DeleteObject DeleteObjects
+    GetObjectAcl PutObjectAcl GetObjectTagging PutObjectTagging DeleteObjectTagging
+    CreateMultipartUpload UploadPart UploadPartCopy ListParts
+    CompleteMultipartUpload AbortMultipartUpload
+    PreflightRequest
+}
+
+/// What an access key needs, unless a bucket policy or an ACL permits the operation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RequiredGrant {
+    /// Any valid key.
+    None,
+    /// Any grant on the bucket.
+    AnyInBucket,
+    /// A read grant that covers the key, or the prefix of a listing.
+    Read,
+    Write,
+    Admin,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BodyKind {
+    /// The method gives a body no meaning.
+    Ignored,
+    /// A body is an error.
+    Empty,
+    /// XML or JSON, which is read whole before the operation runs.
+    Document,
+    /// An object's data, which is streamed.
+    Data,
+    /// `multipart/form-data`: the signature and the headers as fields, and then the data.
+    Form,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AdmissionClass {
+    Read,
+    /// Stores an object's data.
+    Upload,
+    Mutation,
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.get_name())
+    }
+}
+
+use Operation::*;
+
+impl Operation {
+    pub fn get_required_grant(self) -> RequiredGrant {
+        match self {
+            ListBuckets | PreflightRequest => RequiredGrant::None,
+            // Tools create their destination before writing to it, which changes nothing if it
+            // exists. DeleteObjects checks each of its keys as a DeleteObject.
+            CreateBucket | DeleteObjects | HeadBucket | GetBucketLocation | GetBucketVersioning => {
+                RequiredGrant::AnyInBucket
+            }
+            GetObject | HeadObject | GetObjectAttributes | GetObjectAcl | GetObjectTagging
+            | ListObjects | ListObjectsV2 | ListObjectVersions => RequiredGrant::Read,
+            PutObject
+            | PostObject
+            | CopyObject
+            | DeleteObject
+            | PutObjectAcl
+            | PutObjectTagging
+            | DeleteObjectTagging
+            | CreateMultipartUpload
+            | UploadPart
+            | UploadPartCopy
+            | ListParts
+            | CompleteMultipartUpload
+            | AbortMultipartUpload
+            | ListMultipartUploads => RequiredGrant::Write,
+            DeleteBucket
+            | GetBucketAcl
+            | PutBucketAcl
+            | GetBucketCors
+            | PutBucketCors
+            | DeleteBucketCors
+            | GetBucketEncryption
+            | PutBucketEncryption
+            | DeleteBucketEncryption
+            | GetBucketLifecycleConfiguration
+            | PutBucketLifecycleConfiguration
+            | DeleteBucketLifecycle
+            | GetBucketPolicy
+            | GetBucketPolicyStatus
+            | PutBucketPolicy
+            | DeleteBucketPolicy
+            | GetBucketTagging
+            | PutBucketTagging
+            | DeleteBucketTagging
+            | GetPublicAccessBlock
+            | PutPublicAccessBlock
+            | DeletePublicAccessBlock => RequiredGrant::Admin,
+        }
+    }
+
+    /// The action that names the operation in a bucket policy. `None` if no policy applies.
+    pub fn get_policy_action(self) -> Option<&'static str> {
+        Some(match self {
+            ListBuckets | CreateBucket | PreflightRequest => return None,
+            HeadBucket | ListObjects | ListObjectsV2 => "s3:ListBucket",
+            ListObjectVersions => "s3:ListBucketVersions",
+            ListMultipartUploads => "s3:ListBucketMultipartUploads",
+            DeleteBucket => "s3:DeleteBucket",
+            GetBucketLocation => "s3:GetBucketLocation",
+            GetBucketVersioning => "s3:GetBucketVersioning",
+            GetBucketAcl => "s3:GetBucketAcl",
+            PutBucketAcl => "s3:PutBucketAcl",
+            GetBucketCors => "s3:GetBucketCORS",
+            PutBucketCors | DeleteBucketCors => "s3:PutBucketCORS",
+            GetBucketEncryption => "s3:GetEncryptionConfiguration",
+            PutBucketEncryption | DeleteBucketEncryption => "s3:PutEncryptionConfiguration",
+            GetBucketLifecycleConfiguration => "s3:GetLifecycleConfiguration",
+            PutBucketLifecycleConfiguration | DeleteBucketLifecycle => {
+                "s3:PutLifecycleConfiguration"
+            }
+            GetBucketPolicy => "s3:GetBucketPolicy",
+            GetBucketPolicyStatus => "s3:GetBucketPolicyStatus",
+            PutBucketPolicy => "s3:PutBucketPolicy",
+            DeleteBucketPolicy => "s3:DeleteBucketPolicy",
+            GetBucketTagging => "s3:GetBucketTagging",
+            PutBucketTagging | DeleteBucketTagging => "s3:PutBucketTagging",
+            GetPublicAccessBlock => "s3:GetBucketPublicAccessBlock",
+            PutPublicAccessBlock | DeletePublicAccessBlock => "s3:PutBucketPublicAccessBlock",
+            GetObject | HeadObject | GetObjectAttributes => "s3:GetObject",
+            PutObject
+            | PostObject
+            | CopyObject
+            | CreateMultipartUpload
+            | UploadPart
+            | UploadPartCopy
+            | CompleteMultipartUpload => "s3:PutObject",
+            DeleteObject | DeleteObjects => "s3:DeleteObject",
+            GetObjectAcl => "s3:GetObjectAcl",
+            PutObjectAcl => "s3:PutObjectAcl",
+            GetObjectTagging => "s3:GetObjectTagging",
+            PutObjectTagging => "s3:PutObjectTagging",
+            DeleteObjectTagging => "s3:DeleteObjectTagging",
+            ListParts => "s3:ListMultipartUploadParts",
+            AbortMultipartUpload => "s3:AbortMultipartUpload",
+        })
+    }
+
+    pub fn get_body_kind(self) -> BodyKind {
+        match self {
+            PutObject | UploadPart => BodyKind::Data,
+            PostObject => BodyKind::Form,
+            CreateBucket
+            | PutBucketAcl
+            | PutBucketCors
+            | PutBucketEncryption
+            | PutBucketLifecycleConfiguration
+            | PutBucketPolicy
+            | PutBucketTagging
+            | PutPublicAccessBlock
+            | DeleteObjects
+            | PutObjectAcl
+            | PutObjectTagging
+            | CompleteMultipartUpload => BodyKind::Document,
+            CopyObject | UploadPartCopy | CreateMultipartUpload => BodyKind::Empty,
+            ListBuckets
+            | HeadBucket
+            | DeleteBucket
+            | GetBucketLocation
+            | GetBucketVersioning
+            | GetBucketAcl
+            | GetBucketCors
+            | DeleteBucketCors
+            | GetBucketEncryption
+            | DeleteBucketEncryption
+            | GetBucketLifecycleConfiguration
+            | DeleteBucketLifecycle
+            | GetBucketPolicy
+            | GetBucketPolicyStatus
+            | DeleteBucketPolicy
+            | GetBucketTagging
+            | DeleteBucketTagging
+            | GetPublicAccessBlock
+            | DeletePublicAccessBlock
+            | ListObjects
+            | ListObjectsV2
+            | ListObjectVersions
+            | ListMultipartUploads
+            | GetObject
+            | HeadObject
+            | GetObjectAttributes
+            | DeleteObject
+            | GetObjectAcl
+            | GetObjectTagging
+            | DeleteObjectTagging
+            | ListParts
+            | AbortMultipartUpload
+            | PreflightRequest => BodyKind::Ignored,
+        }
+    }
+
+    pub fn get_admission_class(self) -> AdmissionClass {
+        match self {
+            PutObject | PostObject | CopyObject | UploadPart | UploadPartCopy => {
+                AdmissionClass::Upload
+            }
+            ListBuckets
+            | HeadBucket
+            | GetBucketLocation
+            | GetBucketVersioning
+            | GetBucketAcl
+            | GetBucketCors
+            | GetBucketEncryption
+            | GetBucketLifecycleConfiguration
+            | GetBucketPolicy
+            | GetBucketPolicyStatus
+            | GetBucketTagging
+            | GetPublicAccessBlock
+            | ListObjects
+            | ListObjectsV2
+            | ListObjectVersions
+            | ListMultipartUploads
+            | GetObject
+            | HeadObject
+            | GetObjectAttributes
+            | GetObjectAcl
+            | GetObjectTagging
+            | ListParts
+            | PreflightRequest => AdmissionClass::Read,
+            CreateBucket
+            | DeleteBucket
+            | PutBucketAcl
+            | PutBucketCors
+            | DeleteBucketCors
+            | PutBucketEncryption
+            | DeleteBucketEncryption
+            | PutBucketLifecycleConfiguration
+            | DeleteBucketLifecycle
+            | PutBucketPolicy
+            | DeleteBucketPolicy
+            | PutBucketTagging
+            | DeleteBucketTagging
+            | PutPublicAccessBlock
+            | DeletePublicAccessBlock
+            | DeleteObject
+            | DeleteObjects
+            | PutObjectAcl
+            | PutObjectTagging
+            | DeleteObjectTagging
+            | CreateMultipartUpload
+            | CompleteMultipartUpload
+            | AbortMultipartUpload => AdmissionClass::Mutation,
+        }
+    }
+
+    /// Whether SigV2 signs every query parameter that selects the operation or limits its scope.
+    /// Otherwise the holder of a presigned URL could turn it into another request.
+    pub fn is_signed_by_v2(self) -> bool {
+        match self {
+            ListBuckets
+            | ListObjects
+            | ListObjectsV2
+            | ListObjectVersions
+            | ListMultipartUploads
+            | GetObjectAttributes
+            | GetBucketEncryption
+            | PutBucketEncryption
+            | DeleteBucketEncryption
+            | GetBucketPolicyStatus
+            | GetPublicAccessBlock
+            | PutPublicAccessBlock
+            | DeletePublicAccessBlock => false,
+            CreateBucket
+            | HeadBucket
+            | DeleteBucket
+            | GetBucketLocation
+            | GetBucketVersioning
+            | GetBucketAcl
+            | PutBucketAcl
+            | GetBucketCors
+            | PutBucketCors
+            | DeleteBucketCors
+            | GetBucketLifecycleConfiguration
+            | PutBucketLifecycleConfiguration
+            | DeleteBucketLifecycle
+            | GetBucketPolicy
+            | PutBucketPolicy
+            | DeleteBucketPolicy
+            | GetBucketTagging
+            | PutBucketTagging
+            | DeleteBucketTagging
+            | GetObject
+            | HeadObject
+            | PutObject
+            | PostObject
+            | CopyObject
+            | DeleteObject
+            | DeleteObjects
+            | GetObjectAcl
+            | PutObjectAcl
+            | GetObjectTagging
+            | PutObjectTagging
+            | DeleteObjectTagging
+            | CreateMultipartUpload
+            | UploadPart
+            | UploadPartCopy
+            | ListParts
+            | CompleteMultipartUpload
+            | AbortMultipartUpload
+            | PreflightRequest => true,
+        }
+    }
+
+    pub fn is_read(self) -> bool {
+        self.get_admission_class() == AdmissionClass::Read
+    }
+
+    /// Whether the grant must cover the `prefix` parameter instead of a key.
+    pub fn is_listing(self) -> bool {
+        matches!(self, ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads)
+    }
+
+    /// Whether the mutation enforces `If-Match` and `If-None-Match`. Any other refuses them.
+    pub fn has_write_conditions(self) -> bool {
+        matches!(self, PutObject | PostObject | CopyObject | DeleteObject | CompleteMultipartUpload)
+    }
+}

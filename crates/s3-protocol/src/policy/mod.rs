@@ -1,0 +1,152 @@
+//! Bucket policies: a subset of the IAM policy language.
+//!
+//! Invariant: a policy is understood whole or refused. An ignored condition would widen an `Allow`,
+//! and an ignored action would narrow a `Deny`.
+
+mod conditions;
+mod document;
+
+use std::net::IpAddr;
+
+use conditions::Condition;
+
+use crate::Head;
+
+pub struct Policy {
+    statements: Vec<Statement>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Deserialize)]
+pub enum Effect {
+    Allow,
+    Deny,
+}
+
+struct Statement {
+    effect: Effect,
+    principals: Selector<Principal>,
+    /// The names of the actions, with wildcards expanded.
+    actions: Selector<&'static str>,
+    /// Patterns of `BUCKET` or `BUCKET/KEY`.
+    resources: Selector<String>,
+    conditions: Vec<Condition>,
+}
+
+/// The value of an element such as `Action`, or of its complement `NotAction`.
+struct Selector<T> {
+    values: Vec<T>,
+    is_complement: bool,
+}
+
+#[derive(PartialEq)]
+enum Principal {
+    Everyone,
+    AccessKey(String),
+    /// A key keeps its name when it is rotated.
+    KeyName(String),
+}
+
+#[derive(Clone, Copy)]
+pub struct Identity<'a> {
+    pub access_key: &'a str,
+    pub name: &'a str,
+}
+
+/// Who sent a request, and how.
+#[derive(Clone, Copy)]
+pub struct Requester<'a> {
+    /// `None` for an anonymous request.
+    pub identity: Option<Identity<'a>>,
+    pub address: IpAddr,
+    pub is_https: bool,
+    pub head: &'a Head<'a>,
+}
+
+impl<T> Selector<T> {
+    fn is_selected(&self, is_match: impl FnMut(&T) -> bool) -> bool {
+        self.values.iter().any(is_match) != self.is_complement
+    }
+}
+
+impl Statement {
+    /// Whether the statement applies to `action` on some resource.
+    fn is_applicable(&self, requester: Requester, action: &str) -> bool {
+        let is_requester = |principal: &Principal| match (principal, requester.identity) {
+            (Principal::Everyone, _) => true,
+            (Principal::AccessKey(access_key), Some(identity)) => access_key == identity.access_key,
+            (Principal::KeyName(name), Some(identity)) => name == identity.name,
+            (_, None) => false,
+        };
+        self.actions.is_selected(|other| *other == action)
+            && self.principals.is_selected(is_requester)
+            && self.conditions.iter().all(|condition| condition.is_met(requester, action))
+    }
+
+    /// Whether it allows anyone, from more than a fixed range of addresses.
+    fn is_public(&self) -> bool {
+        self.effect == Effect::Allow
+            && self.principals.values.contains(&Principal::Everyone)
+            && !self.conditions.iter().any(Condition::is_address_restriction)
+    }
+}
+
+impl Policy {
+    pub fn is_public(&self) -> bool {
+        self.statements.iter().any(Statement::is_public)
+    }
+
+    /// Decides `action` on `resource`, which is `BUCKET` or `BUCKET/KEY`. A `Deny` prevails.
+    ///
+    /// Without a `resource`, returns `Allow` if that is possible for any resource.
+    pub fn evaluate(
+        &self,
+        requester: Requester,
+        action: &str,
+        resource: Option<&str>,
+        ignores_public_statements: bool,
+    ) -> Option<Effect> {
+        let mut effect = None;
+        for statement in &self.statements {
+            let covers_resource = match resource {
+                Some(resource) => statement.resources.is_selected(|x| matches_pattern(x, resource)),
+                None => statement.effect == Effect::Allow,
+            };
+            if covers_resource
+                && statement.is_applicable(requester, action)
+                && !(ignores_public_statements && statement.is_public())
+            {
+                effect = Some(statement.effect);
+                if statement.effect == Effect::Deny {
+                    break;
+                }
+            }
+        }
+        effect
+    }
+}
+
+/// In `pattern`, `*` matches any text and `?` any one character.
+fn matches_pattern(pattern: &str, text: &str) -> bool {
+    let (mut pattern, mut text) = (pattern.chars(), text.chars());
+    // The positions after the latest `*`. A mismatch lets it consume one more character.
+    let mut resumption = None;
+    loop {
+        let unconsumed_text = text.clone();
+        match (pattern.next(), text.next()) {
+            (None, None) => return true,
+            (Some('*'), _) if pattern.as_str().is_empty() => return true,
+            (Some('*'), _) => {
+                text = unconsumed_text;
+                resumption = Some((pattern.clone(), text.clone()));
+            }
+            (Some(expected), Some(actual)) if expected == actual || expected == '?' => {}
+            _ => {
+                let Some((resumed_pattern, resumed_text)) = &mut resumption else { return false };
+                if resumed_text.next().is_none() {
+                    return false;
+                }
+                (pattern, text) = (resumed_pattern.clone(), resumed_text.clone());
+            }
+        }
+    }
+}

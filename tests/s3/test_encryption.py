@@ -1,0 +1,160 @@
+"""The S3 side of encryption: SSE-S3, SSE-C and a bucket's encryption settings."""
+
+import base64
+import random
+
+import pytest
+
+from local_cluster import LocalCluster, create_certificate
+from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
+
+PART_SIZE = 5 << 20
+
+
+def create_key_arguments(seed, prefix=""):
+    key = random.Random(seed).randbytes(32)
+    return {f"{prefix}SSECustomerAlgorithm": "AES256", f"{prefix}SSECustomerKey": key}
+
+
+KEY, OTHER_KEY = create_key_arguments(1), create_key_arguments(2)
+SOURCE_KEY = create_key_arguments(1, "CopySource")
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    """Uses HTTPS, and has the bucket `photos`."""
+    directory = tmp_path_factory.mktemp("https")
+    certificate_file, key_file = create_certificate(directory)
+    arguments = f"--tls-certificate-file {certificate_file} --tls-key-file {key_file}"
+    with LocalCluster(directory / "data", "--shards=1", f"--gateway-args={arguments}") as cluster:
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate_file))
+            https_client = create_client(cluster)
+        https_client.create_bucket(Bucket="photos")
+        yield https_client
+
+
+@pytest.mark.parametrize("size", [0, 1000, 9 << 20])
+@pytest.mark.parametrize("arguments", [{}, {"ServerSideEncryption": "AES256"}], ids=str)
+def test_every_new_object_reports_sse_s3(writer, reader, bucket, size, arguments):
+    target = {"Bucket": bucket, "Key": "photo"}
+    for response in [
+        writer.put_object(**target, Body=bytes(size), **arguments),
+        reader.head_object(**target),
+        writer.copy_object(**target, CopySource=target, ServerSideEncryption="AES256"),
+        reader.get_object(**target),
+        writer.create_multipart_upload(**target, **arguments),
+    ]:
+        assert response["ServerSideEncryption"] == "AES256"
+
+
+@pytest.mark.parametrize("size", [0, 100_000, 9 << 20])
+def test_only_its_customer_key_reads_an_object(client, size):
+    body, target = random.Random(size).randbytes(size), {"Bucket": "photos", "Key": "photo"}
+    stored = client.put_object(**target, Body=body, **KEY)
+    current = client.get_object(**target, **KEY)
+    assert current["Body"].read() == body
+    assert current["SSECustomerKeyMD5"] == stored["SSECustomerKeyMD5"]
+    assert "ServerSideEncryption" not in current
+    if size:
+        tail = read_object(client, "photos", "photo", Range="bytes=70001-", **KEY)
+        assert tail == body[70_001:]
+    for key in ({}, OTHER_KEY):
+        with expect_error("InvalidRequest"):
+            client.get_object(**target, **key)
+        with expect_error("400"):
+            client.head_object(**target, **key)
+    with expect_error("InvalidRequest"):
+        client.get_object_attributes(**target, ObjectAttributes=["ETag"])
+    client.put_object(**target, Body=body)
+    with expect_error("InvalidRequest"):
+        client.get_object(**target, **KEY)
+
+
+def test_copy_changes_or_removes_a_customer_key(client):
+    source, copy = ({"Bucket": "photos", "Key": key} for key in ("source", "copy"))
+    client.put_object(**source, Body=b"photo", **KEY)
+    for target in (source, copy):
+        for key in ({}, create_key_arguments(2, "CopySource")):
+            with expect_error("InvalidRequest"):
+                client.copy_object(**target, CopySource=source, MetadataDirective="REPLACE", **key)
+    client.copy_object(**copy, CopySource=source, **SOURCE_KEY)
+    assert read_object(client, "photos", "copy") == b"photo"
+    client.copy_object(**source, CopySource=source, **SOURCE_KEY, **OTHER_KEY)
+    assert read_object(client, "photos", "source", **OTHER_KEY) == b"photo"
+
+
+def test_every_part_needs_the_key_of_its_upload(client):
+    body, upload = random.Random(0).randbytes(PART_SIZE), {"Bucket": "photos", "Key": "video"}
+    client.put_object(Bucket="photos", Key="source", Body=b"0123456789", **KEY)
+    upload["UploadId"] = client.create_multipart_upload(**upload, **OTHER_KEY)["UploadId"]
+    for key in ({}, KEY):
+        with expect_error("InvalidRequest"):
+            client.upload_part(**upload, PartNumber=1, Body=b"part", **key)
+    first = client.upload_part(**upload, PartNumber=1, Body=body, **OTHER_KEY)
+    source = {"CopySource": "photos/source", "CopySourceRange": "bytes=2-4"} | SOURCE_KEY
+    second = client.upload_part_copy(**upload, PartNumber=2, **source, **OTHER_KEY)
+    etags = [first["ETag"], second["CopyPartResult"]["ETag"]]
+    parts = [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, 1)]
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    assert read_object(client, "photos", "video", **OTHER_KEY) == body + b"234"
+    assert read_object(client, "photos", "video", PartNumber=2, **OTHER_KEY) == b"234"
+    with expect_error("InvalidRequest"):
+        read_object(client, "photos", "video")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "code"),
+    [
+        (KEY | {"SSECustomerAlgorithm": "DES"}, "InvalidEncryptionAlgorithmError"),
+        (KEY | {"SSECustomerKey": b"short"}, "InvalidArgument"),
+        (KEY | {"ServerSideEncryption": "AES256"}, "InvalidArgument"),
+        ({"SSECustomerAlgorithm": "AES256"}, "InvalidArgument"),
+        (
+            KEY
+            | {"SSECustomerKey": base64.b64encode(bytes(32)).decode(), "SSECustomerKeyMD5": "A"},
+            "InvalidArgument",
+        ),
+        ({"SSEKMSKeyId": "1"}, "InvalidArgument"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "-".join(value),
+)
+def test_invalid_encryption_headers_store_nothing(client, arguments, code):
+    with expect_error(code):
+        client.put_object(Bucket="photos", Key="invalid", **arguments)
+    assert list_keys(client, "photos", Prefix="invalid") == []
+
+
+def test_customer_key_needs_https(writer, bucket):
+    with expect_error("InvalidRequest"):
+        writer.put_object(Bucket=bucket, Key="photo", **KEY)
+    form = writer.generate_presigned_post(bucket, "photo")
+    fields = form["fields"] | {"file": ("cat.jpg", b"photo")}
+    headers = {"x-amz-server-side-encryption-customer-algorithm": "AES256"}
+    assert send_unsigned_request("POST", form["url"], fields=fields, headers=headers).status == 400
+    assert list_keys(writer, bucket) == []
+
+
+def test_bucket_encryption_settings(client):
+    def get_rules():
+        response = client.get_bucket_encryption(Bucket="settings")
+        return response["ServerSideEncryptionConfiguration"]["Rules"]
+
+    def put_rule(rule):
+        configuration = {"ServerSideEncryptionConfiguration": {"Rules": [rule]}}
+        client.put_bucket_encryption(Bucket="settings", **configuration)
+
+    client.create_bucket(Bucket="settings")
+    name = "ApplyServerSideEncryptionByDefault"
+    default = {name: {"SSEAlgorithm": "AES256"}, "BucketKeyEnabled": False}
+    assert get_rules() == [default]
+    with expect_error("NotImplemented"):
+        put_rule({name: {"SSEAlgorithm": "aws:kms"}})
+    rule = default | {"BlockedEncryptionTypes": {"EncryptionType": ["SSE-C"]}}
+    put_rule(rule)
+    assert get_rules() == [rule]
+    with expect_error("AccessDenied"):
+        client.put_object(Bucket="settings", Key="photo", **KEY)
+    client.delete_bucket_encryption(Bucket="settings")
+    assert get_rules() == [default]
+    client.put_object(Bucket="settings", Key="photo", **KEY)
