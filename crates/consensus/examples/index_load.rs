@@ -1,4 +1,4 @@
-//! Offers an open-loop insert rate to three index nodes in this process, and prints the result.
+//! Offers an open-loop insert rate to index nodes in this process, and prints the result.
 //!
 //! The nodes are the production ones: TCP, RocksDB, the object state machine and synced logs.
 
@@ -15,7 +15,7 @@ use groupstore_commit_log::{DelayedDisk, LocalDisk, SyncLatency};
 use groupstore_consensus::protocol::{CreateReplicas, Peer};
 use groupstore_consensus::store::RocksStore;
 use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources};
-use groupstore_index::protocol::Command;
+use groupstore_index::protocol::{Command, Mutation};
 use groupstore_index::{IndexClient, ShardStateMachine, get_shard_group_id};
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
@@ -23,12 +23,11 @@ use groupstore_types::{BucketId, NodeId, ObjectKey, ShardId};
 use rustix::time::ClockId;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::common::{generate_put, generate_request, read_clock};
 
-const NODE_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const CLIENT_COUNT: u32 = 2;
+const MAX_LIFECYCLE_DELAY: Duration = Duration::from_millis(900);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
@@ -45,6 +44,15 @@ struct Options {
     /// Follow every insert with a linearizable read, instead of one insert in 1,000
     #[arg(long)]
     read_back: bool,
+    /// Read each object back after up to 900 ms, and delete it after as long again
+    #[arg(long, conflicts_with = "keys")]
+    lifecycle: bool,
+    /// Index nodes, each with a replica of every shard
+    #[arg(long, default_value_t = 3)]
+    replicas: u64,
+    /// Threads with connections of their own, like a gateway's workers
+    #[arg(long, default_value_t = 2)]
+    clients: u32,
     #[arg(long, default_value = "2..10")]
     sync_latency_ms: SyncLatency,
     #[arg(long, default_value_t = 1)]
@@ -109,17 +117,32 @@ async fn insert_object(
     start: Instant,
     is_read_back: bool,
     is_unique: bool,
+    is_lifecycle: bool,
 ) -> anyhow::Result<(Duration, Option<Duration>)> {
     let (object, request) = (ObjectKey { bucket_id: BucketId(1), key }, generate_request());
     let command = generate_put(object.clone(), request);
     index.run_command(index.find_shard(&object), &command, start + REQUEST_TIMEOUT).await??;
-    let inserted_at = Instant::now();
-    if is_read_back {
-        let row = index.get_object(&object, inserted_at + REQUEST_TIMEOUT).await?;
-        let row = row.with_context(|| format!("{object:?} is missing"))?;
-        ensure!(!is_unique || row.request == request, "{object:?} has another version");
+    let insert_latency = start.elapsed();
+    if !is_read_back {
+        return Ok((insert_latency, None));
     }
-    Ok((inserted_at - start, is_read_back.then(|| inserted_at.elapsed())))
+    let draw_delay = || MAX_LIFECYCLE_DELAY.mul_f64(rand::random());
+    if is_lifecycle {
+        sleep(draw_delay()).await;
+    }
+    let read_start = Instant::now();
+    let row = index.get_object(&object, read_start + REQUEST_TIMEOUT).await?;
+    let read_latency = read_start.elapsed();
+    let row = row.with_context(|| format!("{object:?} is missing"))?;
+    ensure!(!is_unique || row.request == request, "{object:?} has another version");
+    if is_lifecycle {
+        sleep(draw_delay()).await;
+        let (shard_id, request) = (index.find_shard(&object), generate_request());
+        let command =
+            Command::Mutate { object, request, conditions: Vec::new(), mutation: Mutation::Delete };
+        index.run_command(shard_id, &command, Instant::now() + REQUEST_TIMEOUT).await??;
+    }
+    Ok((insert_latency, Some(read_latency)))
 }
 
 async fn offer_load(
@@ -128,14 +151,14 @@ async fn offer_load(
     index: IndexClient,
     report: &parking_lot::Mutex<Report>,
 ) {
-    let (start, rate) = (Instant::now(), options.rate / CLIENT_COUNT);
+    let (start, rate) = (Instant::now(), options.rate / options.clients);
     let (mut tasks, mut results) = (JoinSet::new(), Vec::new());
     for number in 0..rate * options.duration_seconds {
         let scheduled = start + Duration::from_secs(number.into()) / rate;
         if scheduled > Instant::now() {
             sleep_until(scheduled).await;
         }
-        let is_read_back = options.read_back || number % 1000 == 0;
+        let is_read_back = options.read_back || options.lifecycle || number % 1000 == 0;
         let is_unique = options.keys != KeyDistribution::Zipf;
         tasks.spawn(insert_object(
             index.clone(),
@@ -143,6 +166,7 @@ async fn offer_load(
             scheduled,
             is_read_back,
             is_unique,
+            options.lifecycle,
         ));
         results.extend(std::iter::from_fn(|| tasks.try_join_next()).map(Result::unwrap));
     }
@@ -173,9 +197,11 @@ fn main() -> anyhow::Result<()> {
     let directory = tempfile::tempdir_in(&options.parent_directory)?;
     let secret = ClusterSecret::generate(&Environment::new_production());
     let (mut peers, mut nodes) = (Vec::new(), Vec::new());
-    for node_id in NODE_IDS {
+    let node_ids = Vec::from_iter((1..=options.replicas).map(NodeId));
+    for &node_id in &node_ids {
         let runtime = Builder::new_multi_thread()
             .worker_threads(options.node_threads)
+            .thread_name("index-node")
             .enable_all()
             .build()?;
         let path = directory.path().join(node_id.to_string());
@@ -185,7 +211,7 @@ fn main() -> anyhow::Result<()> {
     }
     for (runtime, node) in &nodes {
         let groups =
-            (0..options.shards).map(|id| (get_shard_group_id(ShardId(id)), NODE_IDS.to_vec()));
+            (0..options.shards).map(|id| (get_shard_group_id(ShardId(id)), node_ids.clone()));
         runtime.block_on(
             node.create_replicas(CreateReplicas { groups: groups.collect(), peers: peers.clone() }),
         );
@@ -200,15 +226,21 @@ fn main() -> anyhow::Result<()> {
         runtime.block_on(offer_load(&options, &keys, index, &report));
         anyhow::Ok(())
     };
+    // Lets the leaders spread out, and then measures the idle nodes.
+    std::thread::sleep(Duration::from_secs(2));
+    let idle_start_cpu_time = read_clock(ClockId::ProcessCPUTime);
+    std::thread::sleep(Duration::from_secs(2));
+    let idle_cpu_time = (read_clock(ClockId::ProcessCPUTime) - idle_start_cpu_time) / 2;
     let start_cpu_time = read_clock(ClockId::ProcessCPUTime);
     std::thread::scope(|scope| {
-        let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| scope.spawn(run_client)).collect();
+        let clients: Vec<_> = (0..options.clients).map(|_| scope.spawn(run_client)).collect();
         clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))
     })?;
     let mut report = report.into_inner();
     let cpu_time = read_clock(ClockId::ProcessCPUTime) - start_cpu_time - report.client_cpu_time;
     println!(
-        "node_cpu_per_insert={:.1?} inserts: {} reads: {} error_count={}",
+        "idle_cpu_per_second={idle_cpu_time:.1?} client_cpu_per_insert={:.1?} node_cpu_per_insert={:.1?} inserts: {} reads: {} error_count={}",
+        report.client_cpu_time / report.insert_latencies.len().max(1) as u32,
         cpu_time / report.insert_latencies.len().max(1) as u32,
         format_latencies(report.insert_latencies, report.duration),
         format_latencies(report.read_latencies, report.duration),
