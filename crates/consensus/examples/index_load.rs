@@ -227,7 +227,7 @@ fn main() -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     // Lets the leaders spread out, and then measures the idle nodes.
-    std::thread::sleep(Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(7));
     let idle_start_cpu_time = read_clock(ClockId::ProcessCPUTime);
     std::thread::sleep(Duration::from_secs(2));
     let idle_cpu_time = (read_clock(ClockId::ProcessCPUTime) - idle_start_cpu_time) / 2;

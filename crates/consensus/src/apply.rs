@@ -3,7 +3,7 @@
 //! Invariant: at most one worker holds a group at a time, which keeps its jobs in order. A worker
 //! turns the jobs of several groups into one store write. More workers start only while a backlog
 //! remains, so a low load costs one wakeup, and under a high one the store's disk reads overlap.
-//! Nobody waits for a follower's entries, so they are applied once per tick, after urgent jobs.
+//! Nobody waits for a follower's entries, so they are applied after urgent jobs.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
-use crate::events::{Event, EventSender, GroupEvent};
+use crate::events::{AppliedBatch, Event, EventSender};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
 use crate::protocol::MembershipError;
@@ -95,16 +95,19 @@ impl Queue {
 #[derive(Default)]
 struct Output {
     mutations: Vec<Mutation>,
-    responses: Vec<(Call, Vec<u8>)>,
-    events: Vec<Event>,
+    applied: AppliedBatch,
 }
 
 /// The queues are bounded by each replica's limit on unapplied bytes.
 pub struct ApplyPool {
     workers: Arc<Workers>,
-    urgent_jobs: Vec<(RaftGroupId, Job)>,
-    /// Each is later than the urgent jobs of its group.
-    deferred_jobs: BTreeMap<RaftGroupId, Vec<Job>>,
+    submitted_jobs: Vec<SubmittedJob>,
+}
+
+struct SubmittedJob {
+    group_id: RaftGroupId,
+    job: Job,
+    is_urgent: bool,
 }
 
 struct Workers {
@@ -134,10 +137,9 @@ impl ApplyPool {
             max_worker_count,
             queue: Mutex::default(),
         };
-        Self { workers: Arc::new(workers), urgent_jobs: Vec::new(), deferred_jobs: BTreeMap::new() }
+        Self { workers: Arc::new(workers), submitted_jobs: Vec::new() }
     }
 
-    /// An entry that is not urgent waits for the next tick, to share a wakeup and a write.
     pub fn submit_entry(
         &mut self,
         group_id: RaftGroupId,
@@ -145,15 +147,11 @@ impl ApplyPool {
         calls: Vec<Call>,
         is_urgent: bool,
     ) {
-        self.submit_job(group_id, Job::Apply(entry, calls), is_urgent);
-    }
-
-    fn submit_job(&mut self, group_id: RaftGroupId, job: Job, is_urgent: bool) {
-        let jobs = self.deferred_jobs.entry(group_id).or_default();
-        jobs.push(job);
-        if is_urgent {
-            self.urgent_jobs.extend(jobs.drain(..).map(|job| (group_id, job)));
-        }
+        self.submitted_jobs.push(SubmittedJob {
+            group_id,
+            job: Job::Apply(entry, calls),
+            is_urgent,
+        });
     }
 
     /// Runs `task` after the group's earlier jobs. Its event is sent once its writes are durable.
@@ -162,21 +160,21 @@ impl ApplyPool {
         group_id: RaftGroupId,
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send + 'static,
     ) {
-        self.submit_job(group_id, Job::Run(Box::new(task)), true);
+        let job = Job::Run(Box::new(task));
+        self.submitted_jobs.push(SubmittedJob { group_id, job, is_urgent: true });
     }
 
     pub fn dispatch_jobs(&mut self, is_tick: bool) {
-        if self.urgent_jobs.is_empty() && !is_tick {
+        if self.submitted_jobs.is_empty() && !is_tick {
             return;
         }
         let mut queue = self.workers.queue.lock();
-        self.urgent_jobs.drain(..).for_each(|(group_id, job)| queue.push_job(group_id, job, true));
         if is_tick {
             let Queue { ready_groups, deferred_groups, .. } = &mut *queue;
             ready_groups.append(deferred_groups);
-            for (group_id, jobs) in &mut self.deferred_jobs {
-                jobs.drain(..).for_each(|job| queue.push_job(*group_id, job, false));
-            }
+        }
+        for SubmittedJob { group_id, job, is_urgent } in self.submitted_jobs.drain(..) {
+            queue.push_job(group_id, job, is_urgent);
         }
         let has_work = !queue.ready_groups.is_empty() || !queue.deferred_groups.is_empty();
         if has_work && (is_tick || queue.worker_count < MAX_EAGER_WORKER_COUNT) {
@@ -264,22 +262,21 @@ impl Workers {
         let mut transaction = Transaction::with_cache(reader, rows);
         for (entry, calls) in entries {
             let responses = self.apply_entry(group_id, &mut meta, &mut transaction, &entry)?;
-            output.responses.extend(calls.into_iter().zip(responses));
+            output.applied.responses.extend(calls.into_iter().zip(responses));
         }
         let rows = transaction.take_cache();
         output.mutations.extend(transaction.into_mutations());
         output.mutations.push(meta.to_mutation(group_id));
-        output.events.push(Event::Group(group_id, GroupEvent::Applied(meta.applied)));
+        output.applied.entries.push((group_id, meta.applied));
         work.cache = Some((meta, rows));
         Ok(())
     }
 
-    fn write_output(&self, Output { mutations, responses, events }: Output) -> io::Result<()> {
+    fn write_output(&self, Output { mutations, applied }: Output) -> io::Result<()> {
         if !mutations.is_empty() {
             self.store.write(mutations)?;
+            self.events.send(Event::Applied(applied));
         }
-        responses.into_iter().for_each(|(call, response)| call.complete(Ok(response)));
-        events.into_iter().for_each(|event| self.events.send(event));
         Ok(())
     }
 

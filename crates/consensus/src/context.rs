@@ -13,6 +13,7 @@ use crate::apply::ApplyPool;
 use crate::events::{Event, EventSender, GroupEvent};
 use crate::keyspace::encode_peer;
 use crate::memory::MemoryPool;
+use crate::peers::Peers;
 use crate::protocol::Peer;
 use crate::queries::QueryRunner;
 use crate::replica_log::FetchRequest;
@@ -29,6 +30,14 @@ pub struct Context {
     pub store: Arc<dyn Store>,
     pub shared_log: SharedLog,
     pub transport: Transport,
+    pub peers: Peers,
+    /// The epoch must change before the next frame is sent.
+    pub is_epoch_outdated: bool,
+    /// Queries were confirmed in this iteration, so frames to their clients are about to be sent.
+    pub has_answered_queries: bool,
+    pub tick_count: u64,
+    /// The time that a recent log write took, including its wait for the previous sync.
+    pub write_latency: Duration,
     pub apply_pool: ApplyPool,
     pub queries: QueryRunner,
     /// Holds the cached log entries of all replicas.
@@ -43,7 +52,7 @@ pub struct Context {
     pub clock_correction_ms: i64,
     /// The node gives up every leadership that another node takes, and leads only as a last resort.
     pub is_degraded: bool,
-    /// The number of groups that the node led at the last tick.
+    /// The number of groups that the node leads.
     pub leader_count: usize,
     /// The node gives up every leadership and accepts none.
     pub is_stopping: bool,
@@ -85,6 +94,7 @@ impl Context {
             return;
         }
         self.transport.addresses.insert(peer.node_id, peer.address.clone());
+        self.is_epoch_outdated = true;
         // All addresses go through one group's queue, which keeps them in order.
         self.apply_pool.submit_task(RaftGroupId(0), move |store| {
             store.write(vec![encode_peer(&peer)])?;

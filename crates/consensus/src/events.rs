@@ -5,6 +5,7 @@ use std::io;
 use groupstore_commit_log::Position;
 use groupstore_rpc::Responder;
 use groupstore_runtime::Environment;
+use groupstore_types::NodeId;
 use raft::SnapshotStatus;
 use raft::eraftpb::Entry;
 use tokio::sync::mpsc::UnboundedSender;
@@ -26,6 +27,13 @@ pub enum Event {
     Call(RaftGroupId, Call),
     Messages(MessageBatch),
     Group(RaftGroupId, GroupEvent),
+    /// One store write has completed.
+    Applied(AppliedBatch),
+    /// The connection to a peer was established, or else refused or closed.
+    ConnectionChanged {
+        node_id: NodeId,
+        is_connected: bool,
+    },
     /// The store durably holds a new replica with this state.
     ReplicaCreated(RaftGroupId, Box<GroupMeta>, Option<Confirmation>),
     /// A replica was durably destroyed, or its creation was refused.
@@ -52,10 +60,16 @@ pub enum Event {
     Failed(io::Error),
 }
 
+#[derive(Default)]
+pub struct AppliedBatch {
+    /// The last applied entry of each group in the write.
+    pub entries: Vec<(RaftGroupId, EntryId)>,
+    pub responses: Vec<(Call, Vec<u8>)>,
+}
+
 pub enum GroupEvent {
     Synced(Position),
     ThrottleElapsed,
-    Applied(EntryId),
     EntriesFetched(Box<FetchRequest>, io::Result<Vec<Entry>>),
     SnapshotChunk(Box<SnapshotChunk>, Responder<SnapshotChunk>),
     SnapshotInstalled(Box<GroupMeta>),

@@ -10,6 +10,8 @@ use std::time::Duration;
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::peers::Epoch;
+
 const AVERAGE_WEIGHT: f32 = 1.0 / 8.0;
 /// The part of the peak that is lost per tick after a single stall. Halves it in about 90 ticks.
 const PEAK_DECAY_RATE: f32 = 1.0 / 128.0;
@@ -19,6 +21,8 @@ const STALL_COUNT_DECAY_RATE: f32 = 1.0 / 7000.0;
 const MAX_STALL_COUNT: f32 = 6.0;
 /// Delays below this count as equal.
 const NORMAL_DELAY_MS: f32 = 10.0;
+/// A replica whose average delay exceeds this is slow.
+pub const SLOW_DELAY: Duration = Duration::from_millis(20);
 const SLOW_LEADER_FACTOR: f32 = 3.0;
 /// Longer than a heartbeat interval, so that the followers' reports cover the same stall.
 const SLOW_LEADER_TICKS: u32 = 4;
@@ -38,6 +42,22 @@ pub struct HealthReport {
     pub can_lead: bool,
     /// The number of groups that the follower's node leads.
     pub leader_count: usize,
+    /// Present if the follower accepts the leader.
+    pub epochs: Option<EpochPair>,
+}
+
+impl HealthReport {
+    /// Whether a transfer from a node that leads `leader_count` groups would improve the balance.
+    pub fn leads_fewer_than(&self, leader_count: usize) -> bool {
+        self.leader_count + 2 <= leader_count
+    }
+}
+
+/// The follower follows the leader for as long as both nodes keep these epochs.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct EpochPair {
+    pub leader: Epoch,
+    pub follower: Epoch,
 }
 
 #[derive(Default)]
@@ -73,9 +93,8 @@ impl HealthTracker {
     pub fn tick(&mut self, delay: Duration) {
         let delay_ms = delay.as_secs_f32() * 1000.0;
         self.average_delay_ms += (delay_ms - self.average_delay_ms) * AVERAGE_WEIGHT;
-        let decay_rate = PEAK_DECAY_RATE / self.recent_stall_count.max(1.0).powi(2);
-        self.peak_delay_ms = delay_ms.max(self.peak_delay_ms * (1.0 - decay_rate));
-        let is_slow = self.average_delay_ms > 2.0 * NORMAL_DELAY_MS;
+        self.peak_delay_ms = delay_ms.max(self.peak_delay_ms * self.compute_peak_decay());
+        let is_slow = self.average_delay_ms > SLOW_DELAY.as_millis() as f32;
         self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
         let new_stall_count = f32::from(self.slow_ticks == SLOW_LEADER_TICKS);
         self.recent_stall_count = MAX_STALL_COUNT
@@ -88,6 +107,37 @@ impl HealthTracker {
                 if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
             follower.age_ticks <= MAX_REPORT_AGE_TICKS
         });
+    }
+
+    fn compute_peak_decay(&self) -> f32 {
+        1.0 - PEAK_DECAY_RATE / self.recent_stall_count.max(1.0).powi(2)
+    }
+
+    /// Accounts for ticks in which the replica was idle, and its followers were responsive.
+    pub fn skip_ticks(&mut self, tick_count: u32) {
+        let exponent = tick_count as f32;
+        self.average_delay_ms *= (1.0 - AVERAGE_WEIGHT).powf(exponent);
+        self.recent_stall_count *= (1.0 - STALL_COUNT_DECAY_RATE).powf(exponent);
+        self.peak_delay_ms *= self.compute_peak_decay().powf(exponent);
+        for follower in self.followers.values_mut() {
+            follower.stable_ticks = follower.stable_ticks.saturating_add(tick_count);
+        }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.slow_ticks > 0
+    }
+
+    /// Treats each report as if it had been repeated in its node's last frame.
+    pub fn renew_reports(&mut self, get_silent_ticks: impl Fn(NodeId) -> u32) {
+        for (node_id, follower) in &mut self.followers {
+            follower.age_ticks = get_silent_ticks(*node_id);
+        }
+    }
+
+    /// Makes the leader send heartbeats until the follower accepts it again.
+    pub fn forget_epochs(&mut self, follower_id: NodeId) {
+        self.followers.entry(follower_id).and_modify(|follower| follower.report.epochs = None);
     }
 
     pub fn peak_delay_ms(&self) -> f32 {
@@ -121,7 +171,7 @@ impl HealthTracker {
                         && *stable_ticks >= STABLE_TICKS_TO_REPLACE_SLOW_LEADER
                 }
                 TransferReason::Balance { leader_count } => {
-                    report.leader_count + 2 <= leader_count
+                    report.leads_fewer_than(leader_count)
                         && *stable_ticks >= STABLE_TICKS_TO_BALANCE
                         && is_as_fast(report)
                 }

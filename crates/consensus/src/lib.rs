@@ -16,6 +16,7 @@ mod log_disk;
 mod memory;
 mod messages;
 mod node;
+mod peers;
 mod proposals;
 pub mod protocol;
 mod queries;

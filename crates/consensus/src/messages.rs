@@ -5,6 +5,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::health::HealthReport;
+use crate::peers::Epoch;
 use crate::rejoin::{RejoinAnswer, RejoinRequest};
 use crate::wire::{EntryId, WireEntry};
 
@@ -19,6 +20,12 @@ pub enum GroupMessage {
     ReadProbeResponse {
         round: u64,
     },
+    /// Follows each heartbeat. The sender leads in `term` for as long as its node has `epoch`.
+    Leading {
+        term: u64,
+        epoch: Epoch,
+    },
+    /// Answers [`Self::Leading`].
     Health(HealthReport),
     RejoinRequest(RejoinRequest),
     RejoinAnswer(Box<RejoinAnswer>),

@@ -61,6 +61,10 @@ impl ProposalQueue {
         self.queued.push_back(call);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queued.is_empty() && self.uncommitted.is_empty()
+    }
+
     /// Returns the data of the next entry and its callers. An expired command is never included,
     /// so it cannot be ordered after a write that started once its caller had given up.
     pub fn take_batch(

@@ -66,6 +66,8 @@ pub enum GroupError {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindLeader {
     pub group_id: RaftGroupId,
+    /// If present, the node waits briefly until it leads in a later term.
+    pub wait_after_term: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ pub struct ReadQueue {
     round: u64,
     /// The running round's queries, with the index that must be applied first.
     running: Option<(u64, Vec<Call>)>,
+    round_at_tick: u64,
     responders: Vec<NodeId>,
     previous_responders: Vec<NodeId>,
     confirmed: VecDeque<(u64, Vec<Call>)>,
@@ -49,8 +50,8 @@ impl ReadQueue {
         })
     }
 
-    /// A round first asks only the followers that confirmed the previous one. If it is still
-    /// running at the next tick, it asks all voters.
+    /// A round first asks only the followers that confirmed the previous one. Once it is
+    /// overdue, it asks all voters.
     pub fn select_peers<'a>(&'a self, voters: &'a [NodeId]) -> &'a [NodeId] {
         if is_quorum(&self.previous_responders, voters) {
             &self.previous_responders
@@ -59,7 +60,17 @@ impl ReadQueue {
         }
     }
 
-    pub fn get_running_round(&self) -> Option<u64> {
+    pub fn is_empty(&self) -> bool {
+        self.queued.is_empty() && self.running.is_none() && self.confirmed.is_empty()
+    }
+
+    /// Returns the running round if it was already running at the previous tick.
+    pub fn find_overdue_round(&mut self) -> Option<u64> {
+        let previous_round = std::mem::replace(&mut self.round_at_tick, self.round);
+        self.get_running_round().filter(|round| *round == previous_round)
+    }
+
+    fn get_running_round(&self) -> Option<u64> {
         self.running.is_some().then_some(self.round)
     }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_commit_log::{
-    Disk, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, WriterOptions,
-    format_file_name, list_file_ids, read_record,
+    Disk, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, StoredRecord, WriterOptions,
+    format_file_name, is_media_error, list_file_ids, read_record,
 };
 use groupstore_types::{codec, compute_crc};
 use raft::Storage;
@@ -22,7 +22,9 @@ use crate::{CorruptionError, RaftGroupId};
 const EXTENSION: &str = "raft";
 const MAX_BATCH_BYTES: usize = 16 << 20;
 const MAX_FETCH_BYTES: usize = 1 << 20;
-const FETCH_LENGTH_HINT: usize = 16 << 10;
+const FETCH_LENGTH_HINT: usize = 2 << 10;
+const REPLAY_RETRY_COUNT: u32 = 10;
+const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Verification shares the driver's thread, and pauses after this many bytes.
 const VERIFICATION_STEP_BYTES: u64 = 512 << 10;
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(2);
@@ -196,6 +198,17 @@ impl SharedLog {
     }
 }
 
+/// A sector that stays unreadable is damage, because every later start would fail there too.
+async fn read_for_replay(scanner: &mut Scanner, file_id: u64) -> io::Result<Option<StoredRecord>> {
+    for _ in 0..REPLAY_RETRY_COUNT {
+        match scanner.read_next().await {
+            Err(error) if is_media_error(&error) => tokio::time::sleep(REPLAY_RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+    Err(create_corruption_error(format!("{} is unreadable", format_file_name(file_id, EXTENSION))))
+}
+
 async fn replay_files(
     disk: &dyn Disk,
     file_ids: &[u64],
@@ -211,7 +224,7 @@ async fn replay_files(
     let last_file_id = nonempty_files.last().map(|(file_id, _)| *file_id);
     for (file_id, file) in nonempty_files {
         let mut scanner = Scanner::new(file, file_id);
-        while let Some(record) = scanner.read_next().await? {
+        while let Some(record) = read_for_replay(&mut scanner, file_id).await? {
             last_offsets.insert(file_id, record.offset);
             let header: RecordHeader = codec::decode(&record.header)?;
             if let Some(log) = groups.get_mut(&header.group_id)

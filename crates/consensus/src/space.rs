@@ -2,14 +2,12 @@
 
 use groupstore_commit_log::DiskSpace;
 
+use crate::store::SpaceLevel;
+
 /// The retained log files take at most this fraction of the disk.
 const LOG_DIVISOR: u64 = 16;
 /// The open file, and one whose removal has started, add this fraction each.
 const FILE_DIVISOR: u64 = 64;
-/// Below this fraction of free space, or [`MAX_LOW_SPACE_BYTES`], no applied entries are retained.
-/// Below half as much, snapshots are refused. Uploads are refused at a still lower level.
-const LOW_SPACE_DIVISOR: u64 = 8;
-const MAX_LOW_SPACE_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, Copy)]
 pub struct SpaceBudget {
@@ -25,19 +23,19 @@ impl SpaceBudget {
         }
     }
 
-    fn get_low_space_bytes(self) -> u64 {
-        MAX_LOW_SPACE_BYTES.min(self.space.total_bytes / LOW_SPACE_DIVISOR)
+    pub fn get_level(self) -> SpaceLevel {
+        SpaceLevel::from_space(self.space.total_bytes, self.space.available_bytes)
     }
 
     /// The number of sealed log files that may be kept for followers.
     pub fn get_max_log_file_count(self) -> u64 {
-        match self.space.available_bytes < self.get_low_space_bytes() {
-            true => 0,
-            false => self.space.total_bytes / LOG_DIVISOR / self.log_file_bytes,
+        match self.get_level() {
+            SpaceLevel::Normal => self.space.total_bytes / LOG_DIVISOR / self.log_file_bytes,
+            _ => 0,
         }
     }
 
     pub fn accepts_snapshots(self) -> bool {
-        self.space.available_bytes >= self.get_low_space_bytes() / 2
+        self.get_level() < SpaceLevel::Critical
     }
 }

@@ -11,9 +11,12 @@ use tokio::time::Instant;
 
 use crate::RaftGroupId;
 use crate::messages::{GroupMessage, WireMessage};
+use crate::peers::{Epoch, NodeHeartbeat};
 use crate::protocol::Peer;
 
 const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
+/// A read probe does not wait behind more entries than this.
+const MAX_SHARED_FRAME_BYTES: usize = 128 << 10;
 const ADDRESS_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub type AddressBook = BTreeMap<NodeId, String>;
@@ -32,6 +35,7 @@ impl<const IS_DATA: bool> Method for Deliver<IS_DATA> {
 pub struct MessageBatch {
     pub sender: Peer,
     pub recipient_id: NodeId,
+    pub heartbeat: NodeHeartbeat,
     /// The sender's own wall clock.
     pub unix_time_ms: u64,
     /// Periodically the sender's address book, through which new members become known.
@@ -46,14 +50,17 @@ struct PendingFrame {
 }
 
 pub struct Transport {
-    client: Client,
+    pub client: Client,
     local: Peer,
     /// Bounds the unsent entries of all peers together.
     max_queued_bytes: usize,
     pub addresses: AddressBook,
+    /// What every frame says about this node.
+    pub heartbeat: NodeHeartbeat,
     next_announcements: BTreeMap<NodeId, Instant>,
     /// Keyed by recipient and `IS_DATA`.
     frames: BTreeMap<(NodeId, bool), PendingFrame>,
+    read_probes: Vec<(NodeId, RaftGroupId, GroupMessage)>,
     /// `MsgSnapshot` messages, which the driver turns into transfers.
     pub snapshot_requests: Vec<(RaftGroupId, Message)>,
 }
@@ -65,7 +72,10 @@ impl Transport {
         addresses: AddressBook,
         max_queued_bytes: usize,
     ) -> Self {
+        let epoch = Epoch(u64::from_le_bytes(client.environment().generate_bytes()));
         Self {
+            heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
+            read_probes: Vec::new(),
             client,
             local,
             max_queued_bytes,
@@ -83,6 +93,20 @@ impl Transport {
         message: GroupMessage,
     ) {
         self.frames.entry((recipient_id, false)).or_default().messages.push((group_id, message));
+    }
+
+    pub fn queue_heartbeat(&mut self, recipient_id: NodeId) {
+        self.frames.entry((recipient_id, false)).or_default();
+    }
+
+    /// Queues a read probe or its response, which shares a frame with appends if there are any.
+    pub fn queue_read_probe(
+        &mut self,
+        group_id: RaftGroupId,
+        recipient_id: NodeId,
+        message: GroupMessage,
+    ) {
+        self.read_probes.push((recipient_id, group_id, message));
     }
 
     pub fn queue_raft_message(&mut self, group_id: RaftGroupId, message: Message) {
@@ -105,6 +129,16 @@ impl Transport {
 
     /// Raft retransmits what is lost here.
     pub fn send_frames(&mut self) {
+        for (recipient_id, group_id, message) in self.read_probes.drain(..) {
+            let data_frame = self.frames.get(&(recipient_id, true));
+            let is_data =
+                data_frame.is_some_and(|frame| frame.entry_bytes <= MAX_SHARED_FRAME_BYTES);
+            self.frames
+                .entry((recipient_id, is_data))
+                .or_default()
+                .messages
+                .push((group_id, message));
+        }
         while let Some(((recipient_id, is_data), frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
             let max_peer_bytes = self.max_queued_bytes / self.addresses.len();
@@ -126,6 +160,7 @@ impl Transport {
                 sender: self.local.clone(),
                 recipient_id,
                 unix_time_ms: self.client.environment().system.get_unix_time_ms(),
+                heartbeat: self.heartbeat,
                 known_peers,
                 messages: frame.messages,
             };

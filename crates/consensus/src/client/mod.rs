@@ -1,12 +1,13 @@
 //! Sends commands and queries to a group's leader, and retries them within a budget.
 //!
-//! There are no batching workers: each caller retries on its own, and the transport coalesces
-//! concurrent requests to one node into one write. Commands must tolerate being applied twice.
+//! There are no batching workers: each caller retries on its own, and concurrent requests to one
+//! node leave in one write. Commands must tolerate being applied twice.
 //!
 //! Invariant: a command fails only once no attempt can be appended to the log any more, so it is
 //! never ordered after a command that started after that failure.
 
 mod backpressure;
+mod pacing;
 mod route;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::backpressure::Backpressure;
+use self::pacing::CallPacer;
 use self::route::{Leader, Route};
 use crate::protocol::{Execute, GroupError, MembershipChange, MembershipError, Operation, Peer};
 use crate::store::SpaceLevel;
@@ -70,6 +72,7 @@ struct Group {
 pub struct GroupClient {
     client: Client,
     groups: Arc<[Group]>,
+    pacer: Arc<CallPacer>,
 }
 
 impl GroupClient {
@@ -78,7 +81,8 @@ impl GroupClient {
             route: Route::new(client.clone(), RaftGroupId(id)),
             backpressure: Backpressure::default(),
         };
-        Self { groups: (0..MAX_GROUP_COUNT as u16).map(create_group).collect(), client }
+        let groups = (0..MAX_GROUP_COUNT as u16).map(create_group).collect();
+        Self { client, groups, pacer: Arc::new(CallPacer::new()) }
     }
 
     pub fn rpc_client(&self) -> &Client {
@@ -168,12 +172,19 @@ impl GroupClient {
             let Some(leader) = route.wait_for_leader(deadline).await else {
                 break AttemptError::NoLeader;
             };
-            let start = Instant::now();
+            let mut start = Instant::now();
+            if let Some(release) = self.pacer.schedule_call(&leader.address, is_write, start) {
+                sleep_until(release).await;
+                start = release;
+            }
             let attempt_deadline =
                 if is_write { deadline.min(start + COMMAND_ATTEMPT_TIMEOUT) } else { deadline };
             let error = match self.send_attempt(&leader, &message, &input, attempt_deadline).await {
                 Ok(output) => {
-                    tracked.iter_mut().for_each(|command| command.latency = Some(start.elapsed()));
+                    if let Some(command) = &mut tracked {
+                        let latency = *command.latency.insert(start.elapsed());
+                        self.pacer.record_commit(&leader.address, latency);
+                    }
                     return Ok(output);
                 }
                 Err(error) => error,

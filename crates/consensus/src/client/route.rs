@@ -11,14 +11,13 @@ use futures::stream::FuturesUnordered;
 use groupstore_rpc::Client;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::RaftGroupId;
 use crate::protocol::{FindLeader, LeaderAnswer};
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Leader {
@@ -122,21 +121,30 @@ impl Route {
     }
 
     async fn poll_replica(&self, address: &str, deadline: Instant) -> Leader {
-        let mut interval = MIN_POLL_INTERVAL;
+        let get_known_term = || self.state.lock().leader.as_ref().map_or(0, |known| known.term);
+        // The first request does not wait, so that a redirection is followed at once.
+        let mut wait_after_term = None;
         loop {
-            if let Some(found) = self.ask_for_leader(address.to_owned(), deadline).await
-                && self.state.lock().leader.as_ref().is_none_or(|known| found.term > known.term)
+            let next_poll =
+                Instant::now() + MIN_POLL_INTERVAL * u32::from(wait_after_term.is_some());
+            let request = FindLeader { group_id: self.group_id, wait_after_term };
+            if let Some(found) = self.ask_for_leader(address.to_owned(), request, deadline).await
+                && found.term > get_known_term()
             {
                 return found;
             }
-            sleep(interval).await;
-            interval = MAX_POLL_INTERVAL.min(interval * 5 / 4);
+            sleep_until(next_poll).await;
+            wait_after_term = Some(get_known_term());
         }
     }
 
     /// Follows a redirection only to a node that is not polled anyway.
-    async fn ask_for_leader(&self, mut address: String, deadline: Instant) -> Option<Leader> {
-        let request = FindLeader { group_id: self.group_id };
+    async fn ask_for_leader(
+        &self,
+        mut address: String,
+        mut request: FindLeader,
+        deadline: Instant,
+    ) -> Option<Leader> {
         for _ in 0..2 {
             match self.client.call(&address, &request, deadline).await.ok()?? {
                 LeaderAnswer::Leading { term } => return Some(Leader { address, term }),
@@ -145,6 +153,7 @@ impl Route {
             if self.state.lock().addresses.contains(&address) {
                 break;
             }
+            request.wait_after_term = None;
         }
         None
     }

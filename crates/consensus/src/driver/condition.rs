@@ -1,6 +1,5 @@
 //! Detects a hung disk, a wrong clock and a damaged store.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -27,20 +26,18 @@ impl Driver {
     pub(super) fn update_condition(&mut self) {
         let compute_age =
             |time: Option<Instant>| time.map_or(Duration::ZERO, |time| time.elapsed());
-        let writes = self.replicas.values().filter_map(Replica::find_oldest_unsynced_write);
+        let writes = self.replicas.list_awake().filter_map(Replica::find_oldest_unsynced_write);
         let oldest_io = writes.chain(self.context.queries.find_overdue_start()).min();
         self.context.disk_delay = compute_age(oldest_io);
-        let applies = self.replicas.values().filter_map(Replica::find_oldest_unfinished_apply);
+        let applies = self.replicas.list_awake().filter_map(Replica::find_oldest_unfinished_apply);
         let stall = compute_age(applies.chain(oldest_io).chain(self.log_files.flush_start).min());
         self.condition.disk_stall = (stall >= self.disk_timeout).then_some(stall);
         self.condition.is_disk_full = !self.context.budget.accepts_snapshots();
-        self.context.is_degraded =
+        let is_degraded =
             self.condition.disk_stall.is_some() || self.condition.corruption.is_some();
-
-        let members: BTreeSet<_> = (self.replicas.values())
-            .flat_map(|replica| replica.log().membership.list_members())
-            .collect();
-        self.clock.retain_peers(|node_id| members.contains(&node_id));
+        if std::mem::replace(&mut self.context.is_degraded, is_degraded) != is_degraded {
+            self.context.is_epoch_outdated = true;
+        }
     }
 
     /// Runs before entries are proposed, because any clock can jump at any time.

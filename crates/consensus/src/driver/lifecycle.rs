@@ -76,7 +76,7 @@ impl Driver {
     pub fn import_rows(&mut self, request: ImportRows, confirmation: Confirmation) {
         let ImportRows { group_id, chunk_id, rows, initial_state } = request;
         let next_chunk = match self.transitions.get(&group_id) {
-            _ if self.replicas.contains_key(&group_id) => return,
+            _ if self.replicas.get(group_id).is_some() => return,
             None => None,
             Some(Transition::Importing { next_chunk }) => Some(*next_chunk),
             Some(_) => return,
@@ -110,7 +110,7 @@ impl Driver {
 
     pub fn destroy_replica(&mut self, request: DestroyReplica, confirmation: Confirmation) {
         let group_id = request.group_id;
-        let Some(replica) = self.replicas.get(&group_id) else {
+        let Some(replica) = self.replicas.get(group_id) else {
             if !self.transitions.contains_key(&group_id) {
                 confirmation.send(()).ok();
             }
@@ -123,7 +123,8 @@ impl Driver {
             return;
         }
         tracing::info!(group_id = group_id.0, "destroying the replica");
-        self.replicas.remove(&group_id);
+        self.replicas.remove(group_id);
+        self.context.is_epoch_outdated = true;
         self.transitions.insert(group_id, Transition::Destroying);
         self.context.apply_pool.submit_task(group_id, move |store| {
             store.write(list_destruction_mutations(group_id))?;

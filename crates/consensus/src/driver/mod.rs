@@ -1,9 +1,12 @@
 //! The event loop that owns all replicas of a node.
 
 mod condition;
+mod connections;
 mod handle;
+mod leader_search;
 mod lifecycle;
 mod pacing;
+mod replicas;
 mod truncation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,42 +14,50 @@ use std::io;
 use std::time::Duration;
 
 pub use condition::NodeCondition;
+pub use connections::add_watch_handler;
+use groupstore_types::NodeId;
 pub use handle::DriverHandle;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 pub use truncation::LogFiles;
 
+use self::connections::ConnectionWatchers;
 use self::handle::DriverTask;
+use self::leader_search::LeaderRequest;
 use self::lifecycle::Transition;
-use self::pacing::CommandPacer;
+use self::pacing::Pacer;
+use self::replicas::Replicas;
 use crate::clock::ClusterClock;
 use crate::context::Context;
-use crate::events::{Event, GroupEvent};
-use crate::health::TransferReason;
+use crate::events::{AppliedBatch, Event, GroupEvent};
+use crate::health::{SLOW_DELAY, TransferReason};
+use crate::messages::GroupMessage;
+use crate::peers::Epoch;
 use crate::proposals::Call;
-use crate::protocol::{GroupError, LeaderAnswer, NodeStatus, Operation};
+use crate::protocol::{GroupError, NodeStatus, Operation};
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::transport::MessageBatch;
 use crate::{RaftGroupId, TICK_INTERVAL};
 
-/// A node gives away one leadership in this many ticks, so each decision sees the last one's result.
+/// A node balances its leaderships this often, so each decision sees the last one's result.
 const BALANCE_INTERVAL_TICKS: u64 = 8;
+/// It gives away only one in this many of its excess, because other nodes may choose the same peer.
+const BALANCE_DAMPING: usize = 8;
 const MAX_EVENTS_PER_ITERATION: usize = 4096;
 
 pub struct Driver {
     pub context: Context,
-    pub replicas: BTreeMap<RaftGroupId, Replica>,
+    pub replicas: Replicas,
     /// The groups whose replica is being created or destroyed.
     transitions: BTreeMap<RaftGroupId, Transition>,
-    /// The groups that had an event in this iteration.
-    active_groups: BTreeSet<RaftGroupId>,
     pub log_files: LogFiles,
     pub condition: NodeCondition,
     disk_timeout: Duration,
     clock: ClusterClock,
-    tick_count: u64,
-    pacer: CommandPacer,
+    pacer: Pacer,
+    watchers: ConnectionWatchers,
+    leader_requests: Vec<LeaderRequest>,
 }
 
 impl Driver {
@@ -56,18 +67,21 @@ impl Driver {
         log_files: LogFiles,
         disk_timeout: Duration,
     ) -> io::Result<Self> {
-        let open_replica = |(group_id, log)| Ok((group_id, Replica::new(&context, group_id, log)?));
+        let mut replicas = Replicas::default();
+        for (group_id, log) in logs {
+            replicas.insert(group_id, Replica::new(&context, group_id, log)?);
+        }
         Ok(Self {
-            replicas: logs.into_iter().map(open_replica).collect::<io::Result<_>>()?,
             context,
+            replicas,
             transitions: BTreeMap::new(),
-            active_groups: BTreeSet::new(),
             log_files,
             condition: NodeCondition::default(),
             disk_timeout,
             clock: ClusterClock::default(),
-            tick_count: 0,
-            pacer: CommandPacer::default(),
+            pacer: Pacer::new(),
+            watchers: ConnectionWatchers::default(),
+            leader_requests: Vec::new(),
         })
     }
 
@@ -75,27 +89,29 @@ impl Driver {
     pub async fn run(
         mut self,
         mut receiver: UnboundedReceiver<Event>,
-        mut tasks: UnboundedReceiver<DriverTask>,
+        mut task_receiver: UnboundedReceiver<DriverTask>,
     ) -> io::Error {
         let mut ticker = tokio::time::interval(TICK_INTERVAL);
         // A node that was paused or starved of CPU must not conclude that its leaders are gone.
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut events = Vec::new();
+        let mut pacing_timer = std::pin::pin!(sleep_until(Instant::now()));
+        let (mut events, mut tasks) = (Vec::new(), Vec::new());
         loop {
-            let mut task = None;
+            let deadline = self.pacer.get_deadline();
+            if let Some(deadline) = deadline.filter(|time| *time != pacing_timer.deadline()) {
+                pacing_timer.as_mut().reset(deadline);
+            }
             let is_tick = tokio::select! {
                 biased;
                 _ = ticker.tick() => true,
-                Some(next) = tasks.recv() => {
-                    task = Some(next);
-                    false
-                }
+                _ = task_receiver.recv_many(&mut tasks, MAX_EVENTS_PER_ITERATION) => false,
                 _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_ITERATION) => false,
+                () = &mut pacing_timer, if deadline.is_some() => false,
             };
-            if task.is_some() {
+            if is_tick || !tasks.is_empty() {
                 events.extend((0..receiver.len()).map_while(|_| receiver.try_recv().ok()));
             }
-            if let Err(error) = self.run_iteration(is_tick, &mut events, task) {
+            if let Err(error) = self.run_iteration(is_tick, &mut events, &mut tasks) {
                 return error;
             }
         }
@@ -105,65 +121,107 @@ impl Driver {
         &mut self,
         is_tick: bool,
         events: &mut Vec<Event>,
-        task: Option<DriverTask>,
+        tasks: &mut Vec<DriverTask>,
     ) -> io::Result<()> {
+        events.drain(..).try_for_each(|event| self.handle_event(event))?;
+        tasks.drain(..).for_each(|task| task(self));
         if is_tick {
+            self.replicas.advance_active(&mut self.context)?;
             self.tick();
         }
-        events.drain(..).try_for_each(|event| self.handle_event(event))?;
-        if let Some(task) = task {
-            task(self);
+        let now = Instant::now();
+        let calls = self.pacer.take_due_calls(now);
+        if is_tick || !calls.is_empty() {
+            self.update_clock();
         }
-        for (group_id, call) in self.pacer.take_due_calls(&self.context.events) {
-            self.route_call(group_id, call);
+        calls.into_iter().for_each(|(group_id, call)| self.route_call(group_id, call));
+        self.replicas.advance_active(&mut self.context)?;
+        if std::mem::take(&mut self.context.is_epoch_outdated) {
+            self.start_epoch();
         }
-        self.update_clock();
-        while let Some(group_id) = self.active_groups.pop_first() {
-            if let Some(replica) = self.replicas.get_mut(&group_id) {
-                replica.advance(&mut self.context)?;
-            }
-        }
-        self.context.transport.send_frames();
-        self.context.apply_pool.dispatch_jobs(is_tick);
-        self.context.queries.dispatch_queries(&self.context.environment, &self.context.events);
-        for (group_id, request) in std::mem::take(&mut self.context.transport.snapshot_requests) {
-            self.context.start_snapshot_transfer(group_id, request);
+        let context = &mut self.context;
+        context.transport.send_frames();
+        context.apply_pool.dispatch_jobs(is_tick);
+        context.queries.dispatch_queries(&context.environment, &context.events);
+        self.pacer.send_due_responses(now, std::mem::take(&mut context.has_answered_queries));
+        for (group_id, request) in std::mem::take(&mut context.transport.snapshot_requests) {
+            context.start_snapshot_transfer(group_id, request);
         }
         Ok(())
     }
 
     fn tick(&mut self) {
-        self.tick_count += 1;
-        self.pacer.tick();
+        self.context.tick_count += 1;
+        self.pacer.tick(self.context.write_latency);
         self.update_condition();
-        self.context.queries.expire_queries(tokio::time::Instant::now());
-        self.context.leader_count = self.replicas.values().filter_map(Replica::leader_term).count();
-        self.context.max_released_bytes =
-            self.context.log_memory.capacity_bytes() / 4 / self.replicas.len().max(1);
-        self.replicas.values_mut().for_each(|replica| replica.tick(&mut self.context));
-        self.active_groups.extend(self.replicas.keys());
-        if self.tick_count.is_multiple_of(BALANCE_INTERVAL_TICKS) {
-            let reason = TransferReason::Balance { leader_count: self.context.leader_count };
-            self.replicas.values_mut().any(|replica| replica.transfer_leadership(reason));
+        self.context.queries.expire_queries(Instant::now());
+        if self.context.peers.tick() || self.context.disk_delay > SLOW_DELAY {
+            self.replicas.wake_all();
         }
+        for node_id in self.context.peers.0.keys() {
+            self.context.transport.queue_heartbeat(*node_id);
+        }
+        self.replicas.tick(&mut self.context);
+        if self.context.tick_count.is_multiple_of(BALANCE_INTERVAL_TICKS) {
+            let mut leader_count = self.context.leader_count;
+            self.replicas.visit_unsteady(|replica| {
+                if replica.transfer_leadership(TransferReason::Balance { leader_count }) {
+                    leader_count = leader_count.saturating_sub(BALANCE_DAMPING);
+                }
+            });
+        }
+        self.answer_leader_requests();
         self.start_log_truncation();
+    }
+
+    /// Recomputes what depends on the replicas' roles, and makes every group confirm its leader.
+    fn start_epoch(&mut self) {
+        let (context, replicas) = (&mut self.context, &mut self.replicas);
+        let heartbeat = &mut context.transport.heartbeat;
+        heartbeat.epoch = Epoch(heartbeat.epoch.0.wrapping_add(1));
+        heartbeat.is_rejoining = replicas.list_all().any(Replica::is_rejoining);
+        context.leader_count = replicas.list_all().filter_map(Replica::leader_term).count();
+        context.max_released_bytes =
+            context.log_memory.capacity_bytes() / 4 / replicas.get_count().max(1);
+        let mut peer_ids = BTreeSet::new();
+        peer_ids.extend(
+            replicas.list_all().flat_map(|replica| replica.log().membership.list_members()),
+        );
+        peer_ids.remove(&context.node_id);
+        context.peers.set_members(&peer_ids);
+        self.clock.retain_peers(|node_id| peer_ids.contains(&node_id));
+        let find_address = |id: &NodeId| Some((*id, context.transport.addresses.get(id)?));
+        let addresses = peer_ids.iter().filter_map(find_address).collect();
+        self.watchers.set_peers(&context.transport.client, &context.events, addresses);
+        replicas.wake_all();
+        self.answer_leader_requests();
     }
 
     fn handle_event(&mut self, event: Event) -> io::Result<()> {
         match event {
             Event::Call(group_id, call) => match call.operation {
-                Operation::Command => self.pacer.push(group_id, call),
-                _ => self.route_call(group_id, call),
+                Operation::ChangeMembership => self.route_call(group_id, call),
+                _ => self.pacer.push_call(group_id, call),
             },
             Event::Messages(batch) => self.receive_messages(batch),
             Event::Group(group_id, event) => {
                 if let GroupEvent::Synced(position) = event {
                     self.log_files.record_sync(position);
                 }
-                self.active_groups.insert(group_id);
-                if let Some(replica) = self.replicas.get_mut(&group_id) {
+                if let Some(replica) = self.replicas.activate(group_id) {
                     replica.handle_event(&mut self.context, event);
                 }
+            }
+            Event::Applied(AppliedBatch { entries, responses }) => {
+                self.pacer.push_responses(responses);
+                for (group_id, applied) in entries {
+                    if let Some(replica) = self.replicas.activate(group_id) {
+                        replica.log_mut().applied = applied;
+                    }
+                }
+            }
+            Event::ConnectionChanged { node_id, is_connected } => {
+                self.record_connection(node_id, is_connected)
             }
             Event::ReplicaCreated(group_id, meta, confirmation) => {
                 self.start_replica(group_id, &meta)?;
@@ -185,9 +243,18 @@ impl Driver {
         Ok(())
     }
 
+    fn record_connection(&mut self, node_id: NodeId, is_connected: bool) {
+        let Some(peer) = self.context.peers.0.get_mut(&node_id) else { return };
+        let was_connected = !std::mem::replace(&mut peer.is_disconnected, !is_connected);
+        if was_connected && !is_connected {
+            for replica in self.replicas.activate_all() {
+                replica.handle_disconnection(&self.context, node_id);
+            }
+        }
+    }
+
     fn route_call(&mut self, group_id: RaftGroupId, call: Call) {
-        self.active_groups.insert(group_id);
-        match self.replicas.get_mut(&group_id) {
+        match self.replicas.activate(group_id) {
             Some(replica) => replica.accept_call(&mut self.context, call),
             None => call.complete(Err(GroupError::NotLeader)),
         }
@@ -198,11 +265,22 @@ impl Driver {
         if batch.recipient_id != self.context.node_id {
             return;
         }
-        self.clock.record_reading(batch.sender.node_id, batch.unix_time_ms);
+        let sender_id = batch.sender.node_id;
+        if let Some(peer) = self.context.peers.0.get_mut(&sender_id) {
+            if !peer.has_epoch(batch.heartbeat.epoch) {
+                self.replicas.wake_all();
+            }
+            (peer.heartbeat, peer.silent_ticks) = (Some(batch.heartbeat), 0);
+            self.clock.record_reading(sender_id, batch.unix_time_ms);
+        }
         for (group_id, message) in batch.messages {
-            if let Some(replica) = self.replicas.get_mut(&group_id) {
-                replica.receive_message(&mut self.context, batch.sender.node_id, message);
-                self.active_groups.insert(group_id);
+            if let GroupMessage::ReadProbe { term, round } = message {
+                // This changes nothing, so the replica need not be woken.
+                if let Some(replica) = self.replicas.get(group_id) {
+                    replica.answer_read_probe(&mut self.context, sender_id, term, round);
+                }
+            } else if let Some(replica) = self.replicas.activate(group_id) {
+                replica.receive_message(&mut self.context, sender_id, message);
             } else if message.is_heartbeat() {
                 self.create_empty_replica(group_id);
             }
@@ -216,20 +294,9 @@ impl Driver {
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        let replicas = self.replicas.values().map(Replica::get_status).collect();
+        let replicas = self.replicas.list_all().map(Replica::get_status).collect();
         let unix_time_ms = self.context.environment.system.get_unix_time_ms();
         NodeStatus { node_id: self.context.node_id, unix_time_ms, replicas }
-    }
-
-    pub fn find_leader(&self, group_id: RaftGroupId) -> Option<LeaderAnswer> {
-        let replica = self.replicas.get(&group_id)?;
-        Some(match replica.leader_term() {
-            Some(term) => LeaderAnswer::Leading { term },
-            None => {
-                let address = self.context.transport.addresses.get(&replica.get_leader_id()?)?;
-                LeaderAnswer::Following { leader_address: address.clone() }
-            }
-        })
     }
 
     /// The replica of `group_id`, or all replicas if it is `None`.
@@ -237,10 +304,7 @@ impl Driver {
         &mut self,
         group_id: Option<RaftGroupId>,
     ) -> impl Iterator<Item = &mut Replica> {
-        let selected = self
-            .replicas
-            .iter_mut()
-            .filter(move |(id, _)| group_id.is_none_or(|target| target == **id));
-        selected.map(|(_, replica)| replica)
+        let replicas = self.replicas.activate_all();
+        replicas.filter(move |replica| group_id.is_none_or(|id| id == replica.group_id))
     }
 }

@@ -1,59 +1,91 @@
-//! Releases a busy node's commands to its replicas together.
+//! Makes a busy node work in rounds.
 //!
-//! A release costs a frame to every peer and a log entry per shard, however many commands it holds.
-//! The interval between releases grows with the command rate, so a light load pays no latency
+//! A round costs one frame to every peer and client, however many calls and groups it covers. It
+//! proposes the commands and starts the ReadIndex probes of all groups together, and the responses
+//! to commands leave with those to its queries. A light load pays no latency
 //! (`journal/index-batching.md`).
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::RaftGroupId;
-use crate::events::{Event, EventSender};
 use crate::proposals::Call;
+use crate::protocol::Operation;
 
-const MAX_UNPACED_COMMANDS_PER_TICK: u32 = 64;
-const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(30);
 const MAX_INTERVAL: Duration = Duration::from_millis(3);
+/// From this rate on, a round holds several commands, and may last a third of a log write.
+const MIN_PACED_COMMANDS_PER_TICK: u32 = 16;
+/// From this rate on, the interval grows even on a fast disk.
+const HIGH_COMMANDS_PER_TICK: u32 = 64;
+const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(30);
 
-#[derive(Default)]
-pub struct CommandPacer {
+pub struct Pacer {
     calls: Vec<(RaftGroupId, Call)>,
+    responses: Vec<(Call, Vec<u8>)>,
     /// The commands since the last tick.
     command_count: u32,
     interval: Duration,
-    next_release: Option<Instant>,
-    has_timer: bool,
+    next_round: Instant,
+    /// Responses that no queries have taken along by this time leave on their own.
+    response_deadline: Instant,
 }
 
-impl CommandPacer {
-    pub fn push(&mut self, group_id: RaftGroupId, call: Call) {
-        self.command_count += 1;
+impl Pacer {
+    pub fn new() -> Self {
+        Self {
+            calls: Vec::new(),
+            responses: Vec::new(),
+            command_count: 0,
+            interval: Duration::ZERO,
+            next_round: Instant::now(),
+            response_deadline: Instant::now(),
+        }
+    }
+
+    pub fn push_call(&mut self, group_id: RaftGroupId, call: Call) {
+        self.command_count += u32::from(call.operation == Operation::Command);
         self.calls.push((group_id, call));
     }
 
-    pub fn tick(&mut self) {
-        let excess_count =
-            std::mem::take(&mut self.command_count).saturating_sub(MAX_UNPACED_COMMANDS_PER_TICK);
-        self.interval = MAX_INTERVAL.min(INTERVAL_PER_COMMAND * excess_count);
+    pub fn push_responses(&mut self, responses: Vec<(Call, Vec<u8>)>) {
+        self.responses.extend(responses);
     }
 
-    /// If the calls must wait, returns none, and sends an event once they are due.
-    pub fn take_due_calls(&mut self, events: &EventSender) -> Vec<(RaftGroupId, Call)> {
-        if self.calls.is_empty() {
+    pub fn tick(&mut self, write_latency: Duration) {
+        let command_count = std::mem::take(&mut self.command_count);
+        let rate_interval =
+            INTERVAL_PER_COMMAND * command_count.saturating_sub(HIGH_COMMANDS_PER_TICK);
+        self.interval = match command_count {
+            ..MIN_PACED_COMMANDS_PER_TICK => Duration::ZERO,
+            _ => MAX_INTERVAL.min(rate_interval.max(write_latency / 3)),
+        };
+    }
+
+    /// The time at which the driver must run even without an event.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let round = (!self.calls.is_empty()).then_some(self.next_round);
+        round
+            .into_iter()
+            .chain((!self.responses.is_empty()).then_some(self.response_deadline))
+            .min()
+    }
+
+    /// Returns no calls before the next round is due.
+    pub fn take_due_calls(&mut self, now: Instant) -> Vec<(RaftGroupId, Call)> {
+        if self.calls.is_empty() || now < self.next_round {
             return Vec::new();
         }
-        let now = Instant::now();
-        let Some(next_release) = self.next_release.filter(|time| *time > now) else {
-            (self.next_release, self.has_timer) = (Some(now + self.interval), false);
-            return std::mem::take(&mut self.calls);
-        };
-        if !std::mem::replace(&mut self.has_timer, true) {
-            events.spawn_critical(async move {
-                sleep_until(next_release).await;
-                Ok(Some(Event::Wake))
-            });
+        self.next_round = now + self.interval;
+        let next_calls = Vec::with_capacity(self.calls.len());
+        std::mem::replace(&mut self.calls, next_calls)
+    }
+
+    pub fn send_due_responses(&mut self, now: Instant, has_answered_queries: bool) {
+        if has_answered_queries || (!self.responses.is_empty() && now >= self.response_deadline) {
+            // The next round's queries are confirmed about one interval after these.
+            self.response_deadline = now + self.interval * (1 + u32::from(has_answered_queries));
+            self.responses.drain(..).for_each(|(call, response)| call.complete(Ok(response)));
         }
-        Vec::new()
     }
 }

@@ -4,17 +4,22 @@
 //! every group's state is restated in a later file.
 
 use std::io;
+use std::time::Duration;
 
 use groupstore_commit_log::Position;
 use tokio::time::Instant;
 
 use super::{Driver, Transition};
+use crate::TICK_INTERVAL;
 use crate::events::Event;
 use crate::replica::Replica;
 use crate::shared_log::{LastOffsets, encode_record};
 
 /// The memory of an uncached entry: its file offset, in a queue that grows by doubling.
 const UNCACHED_ENTRY_BYTES: u64 = 8;
+
+/// Covers the time between a peer's return and its leaders' learning where its logs end.
+const HOLD_EXTENSION: Duration = Duration::from_secs(1);
 
 /// The log files whose removal has not started.
 pub struct LogFiles {
@@ -26,6 +31,10 @@ pub struct LogFiles {
     pub retained_count: u64,
     /// The files below this one are removed even if a follower needs them.
     pub discarded_id: u64,
+    /// How long files are kept for a peer that is down.
+    pub max_absence: Duration,
+    /// Until this time, files are kept for a peer that was down or is rejoining.
+    pub held_until: Instant,
     pub flush_start: Option<Instant>,
 }
 
@@ -45,25 +54,27 @@ impl LogFiles {
 impl Driver {
     /// The oldest file from which a responsive follower still needs an entry.
     pub fn find_first_unreplicated_file_id(&self) -> Option<u64> {
-        self.replicas.values().filter_map(Replica::find_first_unreplicated_file_id).min()
+        self.replicas.list_awake().filter_map(Replica::find_first_unreplicated_file_id).min()
     }
 
-    /// While a follower catches up, the log grows as far as the disk and the memory allow.
-    /// Otherwise a long snapshot transfer would end behind the start of the log, and be repeated.
+    /// While a peer reboots or catches up, the log grows as far as the disk and the memory allow.
+    /// Otherwise a reboot would need a snapshot, whose transfer could end behind the log's start.
     fn select_first_retained_file(&self) -> u64 {
         let LogFiles { first_id, open_id, retained_count, discarded_id, .. } = self.log_files;
         let limit_id =
             discarded_id.max(open_id.saturating_sub(self.context.budget.get_max_log_file_count()));
         let mut file_id = open_id.saturating_sub(retained_count);
         if file_id > first_id {
-            let logs = self.replicas.values().map(Replica::log);
+            let logs = self.replicas.list_all().map(Replica::log);
             let entry_count: u64 = logs.map(|log| log.get_last_index() - log.base().index).sum();
-            if entry_count * UNCACHED_ENTRY_BYTES < self.context.log_memory.capacity_bytes() as u64
-            {
-                file_id =
-                    self.find_first_unreplicated_file_id().map_or(file_id, |id| id.min(file_id));
-            } else {
+            let max_entry_count =
+                self.context.log_memory.capacity_bytes() as u64 / UNCACHED_ENTRY_BYTES;
+            if entry_count >= max_entry_count {
                 file_id = first_id + 1;
+            } else if Instant::now() < self.log_files.held_until {
+                file_id = first_id;
+            } else if let Some(unreplicated_id) = self.find_first_unreplicated_file_id() {
+                file_id = file_id.min(unreplicated_id);
             }
         }
         file_id.max(limit_id).min(open_id)
@@ -71,16 +82,20 @@ impl Driver {
 
     /// Flushes the store if there are log files beyond the retention whose entries are all applied.
     pub(super) fn start_log_truncation(&mut self) {
+        let max_absent_ticks = self.log_files.max_absence.div_duration_f64(TICK_INTERVAL) as u32;
+        if self.context.peers.expects_catch_up(max_absent_ticks) {
+            self.log_files.held_until = Instant::now() + HOLD_EXTENSION;
+        }
         let mut end_file_id = self.select_first_retained_file();
         if end_file_id <= self.log_files.first_id || self.log_files.flush_start.is_some() {
             return;
         }
-        for replica in self.replicas.values_mut() {
+        for replica in self.replicas.activate_all() {
             replica.rewrite_uncommitted_entries(&mut self.context, end_file_id);
         }
         let unapplied = self
             .replicas
-            .values()
+            .list_all()
             .filter_map(|replica| replica.log().get_first_unreleased_file_id());
         end_file_id = unapplied.fold(end_file_id, u64::min);
         if end_file_id > self.log_files.first_id {
@@ -103,9 +118,9 @@ impl Driver {
         self.log_files.last_offsets.retain(|file_id, _| *file_id >= end_file_id);
         let shared_log = self.context.shared_log.clone();
         let mut checkpoints = Vec::new();
-        for (group_id, replica) in &mut self.replicas {
+        for replica in self.replicas.activate_all() {
             replica.log_mut().truncate_files_below(end_file_id);
-            let record = encode_record(*group_id, replica.log(), Vec::new());
+            let record = encode_record(replica.group_id, replica.log(), Vec::new());
             checkpoints.push(shared_log.writer.append_and_wait(record));
         }
         self.context.events.spawn_critical(async move {

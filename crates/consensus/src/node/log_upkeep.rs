@@ -58,14 +58,14 @@ impl ConsensusNode {
         let min_applied = Arc::new(min_applied);
         self.wait_until(move |driver| {
             min_applied.iter().all(|(group_id, index)| {
-                let replica = driver.replicas.get(group_id);
+                let replica = driver.replicas.get(*group_id);
                 replica.is_none_or(|replica| replica.log().released_index >= *index)
             })
         })
         .await;
         let discard_snapshots = |driver: &mut Driver| {
             let mut receivers = Vec::new();
-            for replica in driver.replicas.values_mut() {
+            for replica in driver.replicas.activate_all() {
                 let (sender, receiver) = oneshot::channel();
                 replica.discard_abandoned_snapshot(&mut driver.context, sender);
                 receivers.push(receiver);

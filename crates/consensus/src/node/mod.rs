@@ -20,11 +20,12 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::apply::ApplyPool;
 use crate::context::Context;
 pub use crate::driver::NodeCondition;
-use crate::driver::{Driver, DriverHandle, LogFiles};
+use crate::driver::{Driver, DriverHandle, LogFiles, add_watch_handler};
 use crate::events::{Event, EventSender, GroupEvent};
 use crate::keyspace::{GroupMeta, load_address_book};
 use crate::log_disk::LogDisk;
 use crate::memory::{GroupQuota, MemoryPool};
+use crate::peers::Peers;
 use crate::proposals::Call;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
@@ -50,6 +51,8 @@ pub struct NodeOptions {
     pub max_log_file_bytes: u64,
     /// The number of sealed log files that are kept although no follower lags.
     pub retained_log_file_count: u64,
+    /// The log is kept for this long for a node that is down, as far as its disk allows.
+    pub max_absence: Duration,
     /// A log record is removed between one and two of these periods after it was written, at most.
     pub max_log_age: Duration,
     /// A node whose oldest I/O is this old reports a hung disk.
@@ -71,6 +74,7 @@ impl Default for NodeOptions {
         Self {
             max_log_file_bytes: 128 << 20,
             retained_log_file_count: 8,
+            max_absence: Duration::from_secs(600),
             max_log_age: Duration::from_secs(3600),
             disk_timeout: Duration::from_secs(30),
             apply_worker_count: 16,
@@ -131,6 +135,11 @@ impl ConsensusNode {
                 load_address_book(&*store)?,
                 options.pool_bytes,
             ),
+            peers: Peers::default(),
+            is_epoch_outdated: true,
+            has_answered_queries: false,
+            tick_count: 0,
+            write_latency: Duration::ZERO,
             apply_pool: ApplyPool::new(
                 &environment,
                 &store,
@@ -155,6 +164,8 @@ impl ConsensusNode {
             last_offsets: recovered.last_offsets,
             retained_count: options.retained_log_file_count,
             discarded_id: 0,
+            max_absence: options.max_absence,
+            held_until: Instant::now(),
             flush_start: None,
         };
         let driver = Driver::new(context, recovered.groups, log_files, options.disk_timeout)?;
@@ -175,7 +186,7 @@ impl ConsensusNode {
             creation_lock: Mutex::default(),
         });
         tokio::spawn(node.clone().track_free_space(log_disk));
-        tokio::spawn(node.clone().expire_log_files(options.max_log_age));
+        tokio::spawn(node.clone().expire_log_files(options.max_log_age.max(options.max_absence)));
         tokio::spawn(node.clone().stop_when_damaged());
         Ok((node, tokio::spawn(driver.run(receiver, tasks))))
     }
@@ -212,16 +223,18 @@ impl ConsensusNode {
         });
         self.add_rebuild_handler(router);
         self.add_driver_handler(router, |driver, GetStatus| driver.get_status());
-        self.add_driver_handler(router, |driver, FindLeader { group_id }| {
-            driver.find_leader(group_id)
+        let driver = self.driver.clone();
+        router.add_handler(move |request: Request<FindLeader>, responder| {
+            driver.submit_task(|driver| driver.accept_leader_request(request.message, responder));
         });
+        add_watch_handler(router);
         self.add_driver_handler(router, |driver, DeclareIntact { group_id }| {
             driver.select_replicas(group_id).for_each(Replica::declare_intact)
         });
         self.add_driver_handler(router, |driver, ForceMembership { group_id, voters }| {
             driver
                 .replicas
-                .get_mut(&group_id)
+                .activate(group_id)
                 .is_some_and(|replica| replica.force_membership(voters))
         });
     }
@@ -276,6 +289,13 @@ impl ConsensusNode {
         self.driver.run_task(|driver| driver.condition.clone()).await
     }
 
+    /// Whether some replica has a [`WaitReason`](crate::protocol::WaitReason). Costs nothing per
+    /// idle group. Never returns if the node has failed.
+    pub async fn has_waiting_replica(&self) -> bool {
+        let is_waiting = |replica: &Replica| replica.find_wait_reason().is_some();
+        self.driver.run_task(move |driver| driver.replicas.list_awake().any(is_waiting)).await
+    }
+
     /// Never returns if the node has failed.
     pub async fn create_replicas(&self, request: CreateReplicas) {
         // A concurrent request would skip the groups of this one before they are durable.
@@ -304,8 +324,9 @@ impl ConsensusNode {
     /// campaigns again. Returns within two seconds.
     pub async fn hand_off_leadership(&self) {
         let request_hand_off = |driver: &mut Driver| {
-            driver.context.is_stopping = true;
-            driver.replicas.values().any(Replica::has_transferable_leadership)
+            driver.context.is_epoch_outdated |=
+                !std::mem::replace(&mut driver.context.is_stopping, true);
+            driver.replicas.list_all().any(Replica::has_transferable_leadership)
         };
         let hand_off = async {
             while self.driver.run_task(request_hand_off).await {

@@ -2,8 +2,6 @@
 
 use std::io;
 
-use groupstore_types::NodeId;
-
 use super::Replica;
 use crate::context::Context;
 use crate::messages::GroupMessage;
@@ -36,6 +34,7 @@ impl Replica {
     pub fn advance(&mut self, context: &mut Context) -> io::Result<()> {
         self.release_synced_writes(context);
         if self.is_installing_snapshot {
+            self.publish_role(context);
             return Ok(());
         }
         loop {
@@ -51,6 +50,7 @@ impl Replica {
             self.node.advance_apply_to(released_index);
             self.log_mut().released_index = released_index;
         }
+        self.publish_role(context);
         self.update_log_memory(context);
         self.advance_reads(context);
         if let Some(request) = self.log().fetch_request.take()
@@ -91,7 +91,12 @@ impl Replica {
             let voters = &self.node.store().membership.voters;
             self.reads.confirm_round(voters);
             if let Some(round) = self.reads.start_round(self.node.raft.raft_log.committed) {
-                self.send_read_probes(context, round, self.reads.select_peers(voters));
+                for peer in self.reads.select_peers(voters) {
+                    if *peer != context.node_id {
+                        let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
+                        context.transport.queue_read_probe(self.group_id, *peer, probe);
+                    }
+                }
                 // A single voter needs no answer.
                 self.reads.confirm_round(voters);
             }
@@ -99,6 +104,7 @@ impl Replica {
         let applied_index = self.log().applied.index;
         while let Some(calls) = self.reads.take_runnable(applied_index) {
             for call in calls {
+                context.has_answered_queries = true;
                 context.queries.push(RunnableQuery {
                     group_id: self.group_id,
                     applied_index,
@@ -108,8 +114,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn send_read_probes(&self, context: &mut Context, round: u64, peers: &[NodeId]) {
-        for peer in peers.iter().filter(|peer| **peer != context.node_id) {
+    /// Asks all voters, on the connection that no append delays.
+    pub(super) fn repeat_read_probes(&self, context: &mut Context, round: u64) {
+        for peer in self.log().membership.voters.iter().filter(|peer| **peer != context.node_id) {
             let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
             context.transport.queue_message(self.group_id, *peer, probe);
         }

@@ -1,4 +1,4 @@
-//! Election timeouts and leadership transfer.
+//! Changes of role, and leadership transfer.
 
 use std::time::Duration;
 
@@ -11,22 +11,8 @@ use super::Replica;
 use crate::context::Context;
 use crate::health::TransferReason;
 
-pub const HEARTBEAT_TICKS: usize = 2;
-/// For this long after a leader's message, a follower ignores candidates. A leader that hears
-/// from no majority for as long steps down.
-pub const ELECTION_TICKS: usize = 12;
-/// The difference between two voters' timeouts, which is enough for an election.
-const RANK_TICKS: usize = 3;
-const MAX_BACKOFF_EXPONENT: u64 = 3;
 /// A follower within this many entries of the commit index counts as caught up.
 const MAX_LAG_ENTRIES: u64 = 16;
-
-#[derive(Default)]
-pub struct ElectionTimer {
-    jitter_ticks: usize,
-    /// The last term in which this replica knew a leader or could not lead.
-    pub stable_term: u64,
-}
 
 impl Replica {
     pub fn leader_term(&self) -> Option<u64> {
@@ -54,37 +40,20 @@ impl Replica {
     }
 
     /// The age of the oldest unfinished log write or apply.
-    pub(super) fn measure_delay(&self) -> Duration {
+    pub(super) fn measure_delay(&self, now: Instant) -> Duration {
         let write_start = self.pending_writes.front().map(|write| write.started_at);
         self.find_oldest_unfinished_apply()
             .into_iter()
             .chain(write_start)
             .min()
-            .map_or(Duration::ZERO, |time| time.elapsed())
+            .map_or(Duration::ZERO, |time| now - time)
     }
 
     pub(super) fn tick_leadership(&mut self, context: &Context) {
-        let is_eligible = self.can_lead(context);
-        if self.get_leader_id().is_some() || !is_eligible {
-            self.election_timer.stable_term = self.node.raft.term;
-        }
-        // A candidate's requests wait for its own log writes, so its timeout does too.
-        if self.leader_term.is_some() || (is_eligible && self.pending_writes.is_empty()) {
-            // Replaces the value that `raft` draws from an unseeded generator.
-            let timeout_ticks = self.compute_election_timeout(context);
-            self.node.raft.set_randomized_election_timeout(timeout_ticks);
+        if self.leader_term.is_some() {
             self.node.tick();
-            // `raft` lets only a voter time out. It does not count a learner's vote for itself.
-            if !self.node.raft.promotable() && self.node.raft.pass_election_timeout() {
-                self.node.raft.election_elapsed = 0;
-                self.node.campaign().expect("`raft` accepts every MsgHup");
-            }
-        } else if self.node.raft.state == StateRole::Follower {
-            self.node.raft.election_elapsed += 1;
-            if self.node.raft.election_elapsed > 2 * ELECTION_TICKS {
-                self.node.raft.leader_id = raft::INVALID_ID;
-            }
         }
+        self.tick_election(context);
         self.observe_leadership();
         let reason = if context.is_stopping || context.is_degraded {
             TransferReason::Departure
@@ -92,21 +61,6 @@ impl Replica {
             TransferReason::SlowLeader
         };
         self.transfer_leadership(reason);
-    }
-
-    /// Voters time out one after another, which avoids split votes. The order differs per group,
-    /// which spreads the leaders. Repeated failures double the timeout, for slow disks and links.
-    fn compute_election_timeout(&mut self, context: &Context) -> usize {
-        if self.node.raft.election_elapsed == ELECTION_TICKS {
-            self.election_timer.jitter_ticks = context.environment.generate_in_range(0..2) as usize;
-        }
-        let voters = &self.log().membership.voters;
-        let voter_index = voters.iter().position(|voter| *voter == context.node_id);
-        let rank =
-            voter_index.map_or(0, |index| (index + usize::from(self.group_id.0)) % voters.len());
-        let failure_count = self.node.raft.term.saturating_sub(self.election_timer.stable_term + 1);
-        (ELECTION_TICKS + 2 + rank * RANK_TICKS + self.election_timer.jitter_ticks)
-            << if voters.len() > 1 { failure_count.min(MAX_BACKOFF_EXPONENT) } else { 0 }
     }
 
     pub(super) fn observe_leadership(&mut self) {

@@ -6,7 +6,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use crate::context::Context;
-use crate::health::HealthReport;
+use crate::health::{EpochPair, HealthReport};
 use crate::messages::GroupMessage;
 use crate::wire::EntryId;
 
@@ -30,16 +30,32 @@ impl Replica {
                 }
             }
             GroupMessage::ReadProbe { term, round } => {
-                // This promises only that no later term has been seen, so it waits for no sync.
-                if !self.is_silent() && self.node.raft.term <= term {
-                    let response = GroupMessage::ReadProbeResponse { round };
-                    context.transport.queue_message(self.group_id, sender_id, response);
+                self.answer_read_probe(context, sender_id, term, round)
+            }
+            GroupMessage::Leading { term, epoch } => {
+                if !self.is_silent() {
+                    let epochs = self.record_leader_epoch(context, sender_id, term, epoch);
+                    self.send_health_report(context, sender_id, epochs);
                 }
             }
             GroupMessage::ReadProbeResponse { round } => {
                 self.reads.record_response(sender_id, round)
             }
             GroupMessage::Health(report) => self.health.record_report(sender_id, report),
+        }
+    }
+
+    /// The answer promises only that no later term has been seen, so it waits for no sync.
+    pub fn answer_read_probe(
+        &self,
+        context: &mut Context,
+        sender_id: NodeId,
+        term: u64,
+        round: u64,
+    ) {
+        if !self.is_silent() && self.node.raft.term <= term {
+            let response = GroupMessage::ReadProbeResponse { round };
+            context.transport.queue_read_probe(self.group_id, sender_id, response);
         }
     }
 
@@ -52,7 +68,6 @@ impl Replica {
             }
             _ if self.is_silent() => false,
             MessageType::MsgHeartbeat => {
-                self.send_health_report(context, sender_id);
                 message.commit = self.limit_heartbeat_commit(&message);
                 true
             }
@@ -63,7 +78,12 @@ impl Replica {
             }
             MessageType::MsgHeartbeatResponse => !self.suspend_congested_follower(&message),
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                self.is_at_floor(EntryId { term: message.log_term, index: message.index })
+                self.health.forget_epochs(sender_id);
+                let last_entry = EntryId { term: message.log_term, index: message.index };
+                if last_entry < self.get_last_entry() {
+                    self.election_timer.has_stale_candidate = true;
+                }
+                self.is_at_floor(last_entry)
             }
             MessageType::MsgTimeoutNow => self.can_lead(context),
             _ => true,
@@ -71,6 +91,7 @@ impl Replica {
         if is_admitted && self.node.snap().is_none() {
             self.step_message(message);
         }
+        self.replace_stale_candidate(context);
     }
 
     pub(super) fn step_message(&mut self, message: Message) {
@@ -80,12 +101,18 @@ impl Replica {
         self.observe_leadership();
     }
 
-    fn send_health_report(&self, context: &mut Context, leader_id: NodeId) {
+    fn send_health_report(
+        &self,
+        context: &mut Context,
+        leader_id: NodeId,
+        epochs: Option<EpochPair>,
+    ) {
         let report = HealthReport {
             peak_delay_ms: self.health.peak_delay_ms(),
             is_congested: self.is_congested(),
             can_lead: self.can_lead(context) && !context.is_degraded,
             leader_count: context.leader_count,
+            epochs,
         };
         context.transport.queue_message(self.group_id, leader_id, GroupMessage::Health(report));
     }

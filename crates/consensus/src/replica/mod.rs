@@ -1,12 +1,14 @@
 //! One group's Raft state machine, and the effects that it asks for.
 
 mod calls;
+mod elections;
 mod leadership;
 mod membership;
 mod messages;
 mod rejoining;
 mod snapshots;
 mod status;
+mod steady;
 mod writes;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,7 +20,8 @@ use raft::{Config, RawNode};
 use slog::Drain;
 use tokio::time::Instant;
 
-use self::leadership::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
+use self::elections::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
+use self::steady::SteadyState;
 use self::writes::PendingWrite;
 use crate::context::Context;
 use crate::events::{Event, GroupEvent};
@@ -33,16 +36,19 @@ use crate::wire::{EntryId, Membership};
 use crate::{RaftGroupId, ReplicaThrottle};
 
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
+/// A follower applies its entries this often, because nobody waits for them.
+const APPLY_INTERVAL_TICKS: u64 = 4;
 const MAX_IN_FLIGHT_MESSAGES: usize = 32;
 
 pub struct Replica {
-    group_id: RaftGroupId,
+    pub group_id: RaftGroupId,
     node: RawNode<ReplicaLog>,
     proposals: ProposalQueue,
     reads: ReadQueue,
     /// The term in which this replica leads.
     leader_term: Option<u64>,
     election_timer: ElectionTimer,
+    steady: SteadyState,
     health: HealthTracker,
     /// `None` once the log has reached the floor.
     rejoin: Option<Rejoin>,
@@ -52,6 +58,8 @@ pub struct Replica {
     /// The membership that this replica would know as committed after a power loss.
     durable_membership: Membership,
     pending_writes: VecDeque<PendingWrite>,
+    /// The last committed entry that was checked for a membership.
+    scanned_index: u64,
     /// The last entry that was given to the apply worker.
     submitted_index: u64,
     /// An index that was submitted at that time.
@@ -94,6 +102,7 @@ impl Replica {
         let memberships = log.list_memberships().commit_up_to(log.hard_state.commit);
         Ok(Self {
             group_id,
+            scanned_index: log.applied.index,
             submitted_index: log.applied.index,
             durable_term: log.hard_state.term,
             durable_membership: memberships.committed.clone(),
@@ -103,6 +112,7 @@ impl Replica {
             reads: ReadQueue::new(context.environment.generate_bytes()),
             leader_term: None,
             election_timer: ElectionTimer::default(),
+            steady: SteadyState::default(),
             health: HealthTracker::default(),
             barriers: BTreeMap::new(),
             pending_writes: VecDeque::new(),
@@ -137,25 +147,34 @@ impl Replica {
         EntryId { term: log.last_term(), index: log.last_index() }
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
-        self.health.tick(self.measure_delay().max(context.disk_delay));
+    /// Returns whether [`Self::advance`] must follow.
+    pub fn tick(&mut self, context: &mut Context, now: Instant) -> bool {
+        self.health.tick(self.measure_delay(now).max(context.disk_delay));
+        if (context.tick_count + u64::from(self.group_id.0)).is_multiple_of(APPLY_INTERVAL_TICKS) {
+            self.submit_committed_entries(context);
+        }
         if self.log().applied.index >= self.apply_probe.0 {
-            self.apply_probe = (self.submitted_index, Instant::now());
+            self.apply_probe = (self.submitted_index, now);
+        }
+        self.proposals.expire_calls(now);
+        self.reads.expire_calls(now);
+        let overdue_round = self.reads.find_overdue_round();
+        if let Some(round) = overdue_round {
+            self.repeat_read_probes(context, round);
+        }
+        if self.tick_steady_state(context) && overdue_round.is_none() {
+            self.skip_raft_tick(context);
+            return !self.node.raft.msgs.is_empty();
         }
         self.tick_rejoin(context);
         self.tick_leadership(context);
-        self.proposals.expire_calls(Instant::now());
-        self.reads.expire_calls(Instant::now());
-        if let Some(round) = self.reads.get_running_round() {
-            self.send_read_probes(context, round, &self.log().membership.voters);
-        }
+        true
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) {
         match event {
             GroupEvent::Synced(position) => self.complete_write(position),
             GroupEvent::ThrottleElapsed => {}
-            GroupEvent::Applied(applied) => self.log_mut().applied = applied,
             GroupEvent::EntriesFetched(request, result) => {
                 self.is_fetching = false;
                 match result {

@@ -14,6 +14,10 @@ impl Replica {
         self.rejoin.as_ref().is_some_and(|rejoin| rejoin.floor().is_none())
     }
 
+    pub fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
+    }
+
     /// Whether a log that ends with `last_entry` has everything that this replica may have lost.
     pub(super) fn is_at_floor(&self, last_entry: EntryId) -> bool {
         let is_reached = |floor: Floor| last_entry >= floor.last_entry;

@@ -84,7 +84,7 @@ impl Replica {
     ) {
         tracing::info!(group_id = self.group_id.0, ?applied, "installed a snapshot");
         self.is_installing_snapshot = false;
-        self.submitted_index = applied.index;
+        (self.scanned_index, self.submitted_index) = (applied.index, applied.index);
         self.durable_membership = membership.clone();
         let log = self.log_mut();
         log.reset(applied);

@@ -43,7 +43,7 @@ impl Replica {
         })
     }
 
-    fn find_wait_reason(&self) -> Option<WaitReason> {
+    pub fn find_wait_reason(&self) -> Option<WaitReason> {
         let Some(rejoin) = &self.rejoin else {
             return self.get_leader_id().is_none().then_some(WaitReason::Leader);
         };

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::Replica;
 use crate::context::Context;
 use crate::events::{Event, GroupEvent};
+use crate::messages::GroupMessage;
 use crate::shared_log::encode_record;
 use crate::wire::{EntryId, Membership};
 
@@ -43,7 +44,13 @@ impl Replica {
             self.log_mut().hard_state = hard_state.clone();
         }
         ready.entries().iter().for_each(|entry| self.log_mut().append_entry(entry.clone()));
-        let memberships = self.submit_committed_entries(context);
+        let memberships = self.scan_committed_entries();
+        if self.leader_term.is_some()
+            || !memberships.is_empty()
+            || self.log().exceeds_memory_quota()
+        {
+            self.submit_committed_entries(context);
+        }
         // A restarted replica that forgot a committed removal would wait for the removed node.
         if ready.must_sync() || !memberships.is_empty() {
             self.start_write(context, ready.take_entries());
@@ -65,20 +72,30 @@ impl Replica {
         memberships.into_iter().try_for_each(|membership| self.activate_membership(membership))
     }
 
-    /// Returns the memberships among the entries. `Ready` would offer an entry only after the local
+    /// Returns the newly committed memberships. `Ready` would offer an entry only after the local
     /// sync, but a committed entry is durable on a quorum, so a slow local disk need not delay it.
-    fn submit_committed_entries(&mut self, context: &mut Context) -> Vec<Membership> {
+    fn scan_committed_entries(&mut self) -> Vec<Membership> {
         let commit_index = self.node.raft.raft_log.committed;
-        let submitted_index = std::mem::replace(&mut self.submitted_index, commit_index);
+        let scanned_index = std::mem::replace(&mut self.scanned_index, commit_index);
+        let entries = self.log().list_entries_after(scanned_index);
+        entries
+            .take_while(|entry| entry.index <= commit_index)
+            .filter_map(Membership::from_entry)
+            .collect()
+    }
+
+    pub(super) fn submit_committed_entries(&mut self, context: &mut Context) {
+        // The snapshot is already queued, and replaces these entries.
+        if self.is_installing_snapshot {
+            return;
+        }
+        let submitted_index = std::mem::replace(&mut self.submitted_index, self.scanned_index);
         let entries = self.node.store().list_entries_after(submitted_index);
-        let mut memberships = Vec::new();
-        for entry in entries.take_while(|entry| entry.index <= commit_index) {
-            memberships.extend(Membership::from_entry(entry));
+        for entry in entries.take_while(|entry| entry.index <= self.scanned_index) {
             let calls = self.proposals.take_committed(EntryId::from(entry));
             let is_urgent = self.leader_term.is_some();
             context.apply_pool.submit_entry(self.group_id, entry.clone(), calls, is_urgent);
         }
-        memberships
     }
 
     fn send_message(&mut self, context: &mut Context, message: Message, depends_on_log: bool) {
@@ -88,7 +105,16 @@ impl Replica {
                     write.messages.push(message);
                 }
             }
-            _ => context.transport.queue_raft_message(self.group_id, message),
+            _ => {
+                let (recipient_id, term) = (NodeId(message.to), message.term);
+                let is_heartbeat = message.msg_type == MessageType::MsgHeartbeat;
+                context.transport.queue_raft_message(self.group_id, message);
+                if is_heartbeat {
+                    let epoch = context.transport.heartbeat.epoch;
+                    let leading = GroupMessage::Leading { term, epoch };
+                    context.transport.queue_message(self.group_id, recipient_id, leading);
+                }
+            }
         }
     }
 
@@ -139,6 +165,7 @@ impl Replica {
             write.is_synced && write.throttled_until.is_none_or(|time| time <= Instant::now())
         };
         while let Some(write) = self.pending_writes.pop_front_if(is_complete) {
+            context.write_latency = write.started_at.elapsed();
             self.durable_term = write.term;
             self.record_durable_commit(write.commit_index);
             self.node.on_persist_ready(write.ready_number);

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use groupstore_commit_log::Disk;
+use groupstore_commit_log::{Disk, format_file_name};
 use groupstore_consensus::protocol::MembershipChange;
 use groupstore_consensus::{CorruptionError, NodeOptions};
 use groupstore_simulation::disk::DiskCondition;
@@ -211,4 +211,14 @@ fn nearly_full_node_takes_a_large_snapshot_only_after_space_is_freed() {
     assert_eq!(cluster.get_status(1).applied_index, 0);
     cluster.set_disk_condition(1, DiskCondition::default());
     cluster.wait_for_catch_up(1);
+}
+
+#[test]
+fn unreadable_sector_of_the_log_is_reported_as_corruption_at_start() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.write_rows(0..40);
+    cluster.kill_node(1);
+    cluster.hosts[1].directory.disk.break_sector(&format_file_name(1, "raft"), 2000);
+    cluster.start_node(1);
+    assert!(CorruptionError::is_cause_of(cluster.hosts[1].failure.as_ref().unwrap()));
 }

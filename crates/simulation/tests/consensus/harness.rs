@@ -32,6 +32,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 pub const SHORT_LOG: NodeOptions = NodeOptions {
     max_log_file_bytes: 16 << 10,
     retained_log_file_count: 2,
+    max_absence: Duration::ZERO,
     max_log_age: Duration::from_secs(3600),
     disk_timeout: Duration::from_secs(30),
     apply_worker_count: 2,

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod disk_faults;
+mod elections;
 mod failover;
 mod harness;
 mod log;

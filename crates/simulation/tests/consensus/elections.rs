@@ -1,0 +1,112 @@
+//! How fast idle and busy groups replace a leader, and when they must not.
+
+use std::time::Duration;
+
+use groupstore_consensus::{NodeOptions, RaftGroupId};
+
+use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, SHORT_LOG};
+use crate::table::write_row;
+
+const GROUP_COUNT: u16 = 15;
+
+impl Cluster {
+    /// Writes to every group at once, and returns how long the slowest write takes.
+    fn measure_writes(&mut self) -> Duration {
+        let writes = (0..GROUP_COUNT)
+            .map(|id| write_row(self.client.clone(), RaftGroupId(id), 0, String::new()));
+        let writes = futures::future::try_join_all(writes);
+        self.run_task(async move {
+            let start = tokio::time::Instant::now();
+            writes.await.unwrap();
+            start.elapsed()
+        })
+    }
+
+    fn list_terms(&mut self, host: usize) -> Vec<u64> {
+        self.list_replicas(host).iter().map(|status| status.term).collect()
+    }
+}
+
+/// The simulated disks take up to 20 ms for each of the four syncs in a failover.
+#[test]
+fn closed_connection_starts_elections_at_once_and_silence_after_a_timeout() {
+    for (voter_count, is_silent) in [(3, false), (3, true), (5, false), (5, true)] {
+        let mut cluster = Cluster::start(voter_count, voter_count, GROUP_COUNT, LONG_LOG);
+        cluster.measure_writes();
+        cluster.run_for(2 * SECOND);
+        let old_terms = cluster.list_terms(1);
+        match is_silent {
+            true => cluster.hosts[0].is_paused = true,
+            false => cluster.kill_node(0),
+        }
+        let latency = cluster.measure_writes();
+        let limit = Duration::from_millis(if is_silent { 400 } else { 150 });
+        assert!(latency <= limit, "voter_count={voter_count}: {latency:?} exceeds {limit:?}");
+        let election_count =
+            cluster.list_terms(1).iter().sum::<u64>() - old_terms.iter().sum::<u64>();
+        assert_eq!(election_count, u64::from(GROUP_COUNT) / voter_count as u64);
+    }
+}
+
+#[test]
+fn follower_that_loses_its_connections_causes_no_election() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    let (old_terms, load) = (cluster.list_terms(0), cluster.start_load(GROUP_ID, 1000));
+    for _ in 0..8 {
+        cluster.run_for(SECOND / 2);
+        cluster.fabric.lock().reset_connections(1);
+    }
+    cluster.join_task(load);
+    assert_eq!(cluster.list_terms(0), old_terms);
+}
+
+/// A lost packet holds back its connection until TCP retransmits it, after about 200 ms.
+#[test]
+fn retransmission_delays_cause_no_election() {
+    let mut cluster = Cluster::start(3, 3, GROUP_COUNT, LONG_LOG);
+    cluster.run_for(2 * SECOND);
+    let old_terms = cluster.list_terms(0);
+    for step in 0..100 {
+        let (source, destination) = (step % 3, (step + 1 + step / 3 % 2) % 3);
+        cluster.fabric.lock().delay_packets((source, destination), SECOND * 21 / 100);
+        cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(cluster.list_terms(0), old_terms);
+}
+
+#[test]
+fn idle_leader_that_cannot_hear_its_followers_is_replaced() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.run_for(2 * SECOND);
+    cluster.fabric.lock().blocked_links = [(1, 0), (2, 0)].into();
+    cluster.run_for(2 * SECOND);
+    assert!(matches!(cluster.find_leader(GROUP_ID), Some(1 | 2)));
+}
+
+#[test]
+fn idle_followers_apply_the_last_write() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.run_for(2 * SECOND);
+    cluster.write_rows(0..1);
+    cluster.run_for(SECOND / 2);
+    let last_index = cluster.get_status(0).last_index;
+    assert_eq!([1, 2].map(|host| cluster.get_status(host).applied_index), [last_index; 2]);
+}
+
+#[test]
+fn node_that_reboots_in_time_catches_up_from_the_log() {
+    for (max_absence, needs_snapshot) in [(60 * SECOND, false), (SECOND, true)] {
+        let mut cluster = Cluster::start(3, 3, 1, NodeOptions { max_absence, ..SHORT_LOG });
+        cluster.kill_node(0);
+        cluster.join_task(cluster.start_load(GROUP_ID, 1000));
+        // The next leader must have kept the log too.
+        let follower = 3 - cluster.find_leader(GROUP_ID).unwrap();
+        cluster.transfer_leadership(follower);
+        cluster.start_node(0);
+        cluster.wait_until(|cluster| cluster.get_status(0).last_index > 10);
+        assert_eq!(cluster.get_status(0).first_index > 10, needs_snapshot);
+        cluster.wait_for_catch_up(0);
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.get_status(follower).first_index > 500, "the log is still retained");
+    }
+}
