@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::HealthReport;
 use crate::peers::Epoch;
+use crate::rejoin::handover::HandoverMessage;
 use crate::rejoin::{RejoinAnswer, RejoinRequest};
 use crate::wire::{EntryId, WireEntry};
 
@@ -27,6 +28,7 @@ pub enum GroupMessage {
     },
     /// Answers [`Self::Leading`].
     Health(HealthReport),
+    Handover(HandoverMessage),
     RejoinRequest(RejoinRequest),
     RejoinAnswer(Box<RejoinAnswer>),
 }

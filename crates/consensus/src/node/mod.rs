@@ -42,6 +42,8 @@ use crate::transport::{Deliver, Transport};
 use crate::{MAX_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector, TICK_INTERVAL};
 
 const HAND_OFF_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// What a call is charged besides its input.
 const CALL_OVERHEAD_BYTES: usize = 256;
 
@@ -320,9 +322,28 @@ impl ConsensusNode {
             .is_some()
     }
 
-    /// Prepares for a shutdown: transfers every leadership that another node can take, and never
-    /// campaigns again. Returns within two seconds.
+    /// Prepares for a shutdown, which must follow: transfers the leaderships, and leaves each
+    /// replica's floor with a peer. Returns within three seconds.
     pub async fn hand_off_leadership(&self) {
+        self.transfer_leaderships().await;
+        let continue_handovers = |driver: &mut Driver| {
+            let replicas = driver.replicas.activate_all();
+            replicas
+                .map(|replica| usize::from(replica.continue_handover(&mut driver.context)))
+                .sum::<usize>()
+        };
+        let hand_over = async {
+            while self.driver.run_task(continue_handovers).await > 0 {
+                sleep(HANDOVER_POLL_INTERVAL).await;
+            }
+        };
+        if timeout(HANDOVER_TIMEOUT, hand_over).await.is_err() {
+            tracing::warn!("after its restart, this node needs all other replicas of some shards");
+        }
+    }
+
+    /// Transfers every leadership that another node can take, and never campaigns again.
+    async fn transfer_leaderships(&self) {
         let request_hand_off = |driver: &mut Driver| {
             driver.context.is_epoch_outdated |=
                 !std::mem::replace(&mut driver.context.is_stopping, true);

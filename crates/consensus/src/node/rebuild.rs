@@ -89,7 +89,7 @@ impl ConsensusNode {
             let Some(error) = find_fatal_error(self.get_condition().await) else { continue };
             self.is_leaving.store(true, SeqCst);
             if self.can_leave().await {
-                self.hand_off_leadership().await;
+                self.transfer_leaderships().await;
                 return self.events.send(Event::Failed(error));
             }
             self.is_leaving.store(false, SeqCst);

@@ -9,6 +9,7 @@
 //! A log counts toward a floor exactly if its replica may campaign, so after a restart of all
 //! replicas the most advanced one can win. The `model` module checks the rule exhaustively.
 
+pub mod handover;
 #[cfg(test)]
 mod model;
 
@@ -47,6 +48,8 @@ pub struct RejoinAnswer {
     /// An entry that the sender appended as leader after it received the nonce, and then
     /// committed. The silent replica was therefore no part of that quorum.
     pub barrier: Option<EntryId>,
+    /// What the replica left with the sender when it stopped. See [`handover`].
+    pub handed_floor: Option<Floor>,
     pub memberships: KnownMemberships,
 }
 
@@ -137,10 +140,10 @@ impl Rejoin {
         self.memberships.merge(answer.memberships);
         self.answered.insert(sender_id);
         self.current_round = self.current_round.merge(answer.state);
-        let floor = match answer.barrier {
-            Some(barrier) => Floor { term: barrier.term, last_entry: barrier },
-            None => self.complete_round()?,
-        };
+        let barrier = answer.barrier.map(|entry| Floor { term: entry.term, last_entry: entry });
+        // The custodian repeats its floor, which must not keep the rounds from lowering it.
+        let handed_floor = answer.handed_floor.filter(|_| self.floor.is_none());
+        let floor = barrier.or(handed_floor).or_else(|| self.complete_round())?;
         let is_lower = self.floor.is_none_or(|old| floor.last_entry < old.last_entry);
         is_lower.then(|| *self.floor.insert(floor))
     }

@@ -18,6 +18,9 @@ impl Replica {
         message: GroupMessage,
     ) {
         match message {
+            GroupMessage::Handover(message) => {
+                self.receive_handover_message(context, sender_id, message)
+            }
             GroupMessage::RejoinRequest(request) => {
                 self.answer_rejoin_request(context, sender_id, request)
             }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod elections;
+mod handover;
 mod leadership;
 mod membership;
 mod messages;
@@ -21,6 +22,7 @@ use slog::Drain;
 use tokio::time::Instant;
 
 use self::elections::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
+use self::handover::Handover;
 use self::steady::SteadyState;
 use self::writes::PendingWrite;
 use crate::context::Context;
@@ -29,6 +31,7 @@ use crate::health::HealthTracker;
 use crate::proposals::ProposalQueue;
 use crate::reads::ReadQueue;
 use crate::rejoin::Rejoin;
+use crate::rejoin::handover::Custodian;
 use crate::replica_log::ReplicaLog;
 use crate::snapshot::ChunkId;
 use crate::throttle::ThrottleState;
@@ -54,6 +57,8 @@ pub struct Replica {
     rejoin: Option<Rejoin>,
     /// For each rejoining peer, its nonce and the entry that this leader appended for it.
     barriers: BTreeMap<NodeId, ([u8; 16], EntryId)>,
+    handover: Option<Handover>,
+    custodian: Custodian,
     durable_term: u64,
     /// The membership that this replica would know as committed after a power loss.
     durable_membership: Membership,
@@ -115,6 +120,8 @@ impl Replica {
             steady: SteadyState::default(),
             health: HealthTracker::default(),
             barriers: BTreeMap::new(),
+            handover: None,
+            custodian: Custodian::default(),
             pending_writes: VecDeque::new(),
             apply_probe: (0, Instant::now()),
             next_snapshot_chunk: None,

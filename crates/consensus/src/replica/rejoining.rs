@@ -12,6 +12,7 @@ impl Replica {
     /// A silent replica is part of no vote, commit or ReadIndex quorum.
     pub(super) fn is_silent(&self) -> bool {
         self.rejoin.as_ref().is_some_and(|rejoin| rejoin.floor().is_none())
+            || self.handover.as_ref().is_some_and(|handover| handover.is_silent)
     }
 
     pub fn is_rejoining(&self) -> bool {
@@ -83,6 +84,7 @@ impl Replica {
         sender_id: NodeId,
         request: RejoinRequest,
     ) {
+        let handed_floor = self.custodian.claim_floor(sender_id, request.nonce);
         // An empty replica may replace a destroyed one that knew a later membership.
         if self.log().is_empty() || self.is_installing_snapshot {
             return;
@@ -92,7 +94,7 @@ impl Replica {
         let state = Floor { term: self.node.raft.term, last_entry };
         let barrier = self.advance_barrier(sender_id, request.nonce);
         let memberships = self.log().list_memberships().commit_up_to(self.log().hard_state.commit);
-        let answer = RejoinAnswer { request, state, barrier, memberships };
+        let answer = RejoinAnswer { request, state, barrier, handed_floor, memberships };
         context.transport.queue_message(
             self.group_id,
             sender_id,

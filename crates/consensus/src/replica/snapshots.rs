@@ -34,6 +34,7 @@ impl Replica {
         self.next_snapshot_chunk = Some(chunk.id.get_next());
         self.snapshot_chunk_time = Instant::now();
         if let Some(message) = chunk.to_raft_message() {
+            self.custodian.discard_floors();
             self.step_message(message);
             self.is_installing_snapshot = self.node.snap().is_some();
         }

@@ -43,7 +43,13 @@ impl Replica {
         if let Some(hard_state) = ready.hs() {
             self.log_mut().hard_state = hard_state.clone();
         }
-        ready.entries().iter().for_each(|entry| self.log_mut().append_entry(entry.clone()));
+        for entry in ready.entries() {
+            // Only barriers, memberships and a leader's first entry have no commands.
+            if entry.data.is_empty() {
+                self.custodian.discard_floors();
+            }
+            self.log_mut().append_entry(entry.clone());
+        }
         let memberships = self.scan_committed_entries();
         if self.leader_term.is_some()
             || !memberships.is_empty()

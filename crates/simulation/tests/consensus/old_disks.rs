@@ -11,6 +11,11 @@ impl Cluster {
         self.hosts[host].directory.take_snapshot()
     }
 
+    fn stop_cleanly(&mut self, host: usize) {
+        self.run_on_node(host, async |node| node.hand_off_leadership().await);
+        self.kill_node(host);
+    }
+
     fn restart_on_directory(&mut self, host: usize, directory: Directory) {
         self.kill_node(host);
         self.hosts[host].directory = directory;
@@ -143,4 +148,65 @@ fn replica_below_its_floor_reports_the_loss_of_its_leader() {
     let status = cluster.get_status(1);
     assert_eq!(status.leader_id, None);
     assert!(matches!(status.waiting_for, Some(WaitReason::PeerAnswers { .. })), "{status:?}");
+}
+
+#[test]
+fn clean_restarts_keep_a_group_available_while_its_third_voter_is_down() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.kill_node(2);
+    for (key, host) in (0..).zip([0, 1, 1, 0]) {
+        cluster.write_rows(key..key + 1);
+        cluster.run_for(SECOND);
+        cluster.stop_cleanly(host);
+        cluster.run_for(SECOND * key);
+        cluster.restart_after_power_loss(&[host]);
+    }
+    cluster.assert_rows(0..4);
+}
+
+#[test]
+fn disk_that_is_rolled_back_after_a_handover_does_not_elect_a_lagging_custodian() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.isolate_nodes(&[2]);
+    cluster.run_for(6 * SECOND);
+    let old_directory = cluster.copy_directory(1);
+    cluster.write_rows(0..3);
+    cluster.kill_node(0);
+    // Host 1 campaigns no more, so host 2 gets no entries before it takes the floor.
+    cluster.run_on_node(1, async |node| node.hand_off_leadership().await);
+    cluster.fabric.lock().blocked_links = [(0, 2), (2, 0)].into();
+    cluster.run_for(3 * SECOND);
+    cluster.stop_cleanly(1);
+    cluster.restart_on_directory(1, old_directory);
+    cluster.assert_unavailable(cluster.client.clone(), 0);
+    assert_eq!(cluster.get_status(1).leader_id, None);
+    cluster.isolate_nodes(&[]);
+    cluster.start_node(0);
+    cluster.assert_rows(0..3);
+}
+
+#[test]
+fn floor_is_discarded_when_its_replica_rejoins_through_a_barrier() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.run_for(SECOND);
+    // The leader, host 0, becomes the custodian, and does not hear from host 1 again.
+    cluster.stop_cleanly(1);
+    let old_directory = cluster.copy_directory(1);
+    cluster.transfer_leadership(2);
+    cluster.fabric.lock().blocked_links = [(0, 1), (1, 0)].into();
+    cluster.start_node(1);
+    cluster.wait_for_catch_up(1);
+    cluster.isolate_nodes(&[0]);
+    cluster.run_for(6 * SECOND);
+    cluster.write_rows(0..3);
+    cluster.kill_node(2);
+    cluster.kill_node(1);
+    cluster.run_for(6 * SECOND);
+    cluster.fabric.lock().blocked_links = [(0, 2), (2, 0)].into();
+    cluster.restart_on_directory(1, old_directory);
+    cluster.run_for(3 * SECOND);
+    cluster.assert_unavailable(cluster.client.clone(), 0);
+    cluster.isolate_nodes(&[]);
+    cluster.start_node(2);
+    cluster.assert_rows(0..3);
 }

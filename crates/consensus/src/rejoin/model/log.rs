@@ -23,6 +23,8 @@ pub struct Entry {
     pub term: u8,
     /// A nonzero index into [`super::Model::memberships`] makes this a membership entry.
     pub membership_id: u8,
+    /// Set only in models with handovers, to keep the others small.
+    pub is_barrier: bool,
 }
 
 /// Padded with entries of term 0.

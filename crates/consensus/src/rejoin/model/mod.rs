@@ -1,8 +1,10 @@
-//! An exhaustive search of a small model of Raft with membership changes and the rejoin rule.
+//! An exhaustive search of a small model of Raft with membership changes, snapshots, and the
+//! rejoin and handover rules.
 //!
 //! It checks safety in every state, and that a power loss of all nodes in any state without a
 //! rollback is followed by an election.
 
+mod handover;
 mod log;
 mod state;
 
@@ -26,6 +28,13 @@ enum Rule {
     UnsyncedRemoval,
     /// The controller removes one of three voters only if that one can never run again.
     RunningThirdVoterRemoved,
+    NoChallenge,
+    NonceKeepsFloor,
+    BarrierKeepsFloor,
+    ActiveAfterHandover,
+    HandoverBelowFloor,
+    HandoverAmongFive,
+    TwoCustodians,
 }
 
 #[derive(Debug, PartialEq)]
@@ -48,6 +57,8 @@ struct Model {
     max_restart_count: u8,
     /// Turns those restarts into rollbacks to the initial disk.
     is_restart_a_rollback: bool,
+    /// Clean restarts of node 0. A model with any also has snapshots.
+    max_handover_count: u8,
 }
 
 impl<const N: usize> State<N> {
@@ -119,6 +130,8 @@ fn explore_states<const N: usize>(model: Model) -> Result<usize, Violation> {
         roles: [State::FOLLOWER; N],
         backup: Some(Disk::default()),
         restart_count: 0,
+        custodies: [Default::default(); N],
+        handover_count: 0,
         committed: Log::default(),
         terms_with_leader: 0,
     };
@@ -157,6 +170,7 @@ const TWO_TERMS: Model = Model {
     max_log_length: 2,
     max_restart_count: 0,
     is_restart_a_rollback: false,
+    max_handover_count: 0,
 };
 const FIVE_VOTERS: Model =
     Model { candidates: &[&[1], &[0]], memberships: &[create_membership(0b11111, 0)], ..TWO_TERMS };
@@ -191,6 +205,39 @@ const MOVE_TO_ROLLED_BACK_NODE: Model = Model {
 };
 const MOVE_WITH_TWO_LEADERS: Model = Model { candidates: &[&[1], &[2]], max_log_length: 1, ..MOVE };
 const MOVES: [Model; 3] = [MOVE, MOVE_FROM_ROLLED_BACK_NODE, MOVE_TO_ROLLED_BACK_NODE];
+const HANDOVER: Model = Model { candidates: &[&[2], &[0, 1]], max_handover_count: 1, ..TWO_TERMS };
+const HANDOVER_DURING_MOVE: Model = Model { max_handover_count: 1, ..MOVE };
+
+#[test]
+fn rule_holds_with_handovers_and_snapshots() {
+    check_model::<3>(HANDOVER);
+    check_model::<3>(Model { max_handover_count: 2, max_log_length: 1, ..HANDOVER });
+    check_model::<3>(Model { max_handover_count: 1, max_log_length: 1, ..TWO_TERMS });
+    check_model::<3>(Model { candidates: &[&[1], &[0]], max_handover_count: 1, ..THIRD_VOTER });
+}
+
+#[test]
+fn safety_needs_these_parts_of_the_handover() {
+    for rule in [
+        Rule::NoChallenge,
+        Rule::NonceKeepsFloor,
+        Rule::BarrierKeepsFloor,
+        Rule::ActiveAfterHandover,
+        Rule::HandoverBelowFloor,
+        Rule::TwoCustodians,
+    ] {
+        let violation = explore_states::<3>(Model { rule, ..HANDOVER }).unwrap_err();
+        assert_ne!(violation, Violation::NoLeaderAfterPowerLoss, "{rule:?}");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes and several gigabytes"]
+fn handover_holds_during_a_move_and_fails_among_five_voters() {
+    check_model::<4>(HANDOVER_DURING_MOVE);
+    let model = Model { rule: Rule::HandoverAmongFive, max_handover_count: 1, ..FIVE_VOTERS };
+    assert_eq!(explore_states::<5>(model), Err(Violation::TwoLeadersInOneTerm));
+}
 
 #[test]
 fn rule_holds_with_a_fixed_membership() {

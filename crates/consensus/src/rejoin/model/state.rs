@@ -6,6 +6,7 @@
 
 use std::cmp::Ordering;
 
+use super::handover::Custody;
 use super::log::{Disk, Entry, EntryId, Log};
 use super::{Model, Rule};
 
@@ -23,9 +24,19 @@ pub struct Rejoin {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Role<const N: usize> {
     Silent(Rejoin),
-    Follower { floor_entry: EntryId },
-    Candidate { votes: u8 },
-    Leader { match_indexes: [u8; N], commit_index: u8, synced_membership_index: u8 },
+    Follower {
+        floor_entry: EntryId,
+    },
+    Candidate {
+        votes: u8,
+    },
+    Leader {
+        match_indexes: [u8; N],
+        commit_index: u8,
+        synced_membership_index: u8,
+    },
+    /// Has handed over its floor.
+    Stopped,
     Destroyed,
 }
 
@@ -36,6 +47,8 @@ pub struct State<const N: usize> {
     /// A copy of node 0's disk, until it is restored.
     pub backup: Option<Disk>,
     pub restart_count: u8,
+    pub custodies: [Custody; N],
+    pub handover_count: u8,
     pub committed: Log,
     pub terms_with_leader: u8,
 }
@@ -63,7 +76,7 @@ impl<const N: usize> State<N> {
     /// Returns `None` if `node` ignores a message from `sender`.
     pub fn receive_term(mut self, node: usize, sender: usize) -> Option<Self> {
         let term = self.disks[sender].term;
-        if matches!(self.roles[node], Role::Silent(_) | Role::Destroyed)
+        if matches!(self.roles[node], Role::Silent(_) | Role::Stopped | Role::Destroyed)
             || self.disks[node].term > term
         {
             return None;
@@ -93,11 +106,12 @@ impl<const N: usize> State<N> {
         Some(next)
     }
 
-    fn append_entry(mut self, leader: usize, membership_id: u8, model: &Model) -> Option<Self> {
+    fn append_entry(mut self, leader: usize, entry: Entry, model: &Model) -> Option<Self> {
         let Role::Leader { .. } = self.roles[leader] else { return None };
         let Disk { term, log, .. } = &mut self.disks[leader];
         let length = log.len();
-        *log.0[..model.max_log_length].get_mut(length)? = Entry { term: *term, membership_id };
+        *log.0[..model.max_log_length].get_mut(length)? = Entry { term: *term, ..entry };
+        self.observe_entry(leader, entry, model);
         Some(self)
     }
 
@@ -114,7 +128,16 @@ impl<const N: usize> State<N> {
             && new.voters & 1 << leader != 0
             && (new.voters.count_ones() >= old.voters.count_ones().min(3)
                 || model.rule == Rule::RunningThirdVoterRemoved);
-        self.append_entry(leader, membership_id, model).filter(|_| is_allowed)
+        self.append_entry(leader, Entry { membership_id, ..Entry::default() }, model)
+            .filter(|_| is_allowed)
+    }
+
+    /// Makes `node` a follower, which forgets its floor once its log has reached it.
+    pub fn follow_log(&mut self, node: usize) {
+        let last_entry = self.disks[node].log.get_last_entry();
+        if !matches!(self.roles[node], Role::Follower { floor_entry } if last_entry < floor_entry) {
+            self.roles[node] = Self::FOLLOWER;
+        }
     }
 
     /// Makes the leader's log and commit index durable on `node`, which may be the leader itself.
@@ -127,13 +150,13 @@ impl<const N: usize> State<N> {
         let mut next = self.receive_term(node, leader)?;
         let Disk { term, log, membership_index, .. } = next.disks[leader];
         if !next.disks[node].log.starts_with(log) {
-            next.disks[node].log = log;
+            let old_log = std::mem::replace(&mut next.disks[node].log, log);
+            for (_, entry) in old_log.0.into_iter().zip(log.0).skip_while(|(old, new)| old == new) {
+                next.observe_entry(node, entry, model);
+            }
         }
         next.disks[node].membership_index = next.disks[node].membership_index.max(membership_index);
-        if !matches!(next.roles[node], Role::Follower { floor_entry } if log.get_last_entry() < floor_entry)
-        {
-            next.roles[node] = Self::FOLLOWER;
-        }
+        next.follow_log(node);
         if node == leader {
             synced_membership_index = membership_index;
         }
@@ -177,7 +200,7 @@ impl<const N: usize> State<N> {
     }
 
     pub fn restart_node(mut self, node: usize, disk: Disk, model: &Model) -> Self {
-        self.disks[node] = disk;
+        (self.disks[node], self.custodies[node]) = (disk, Custody::Empty);
         self.roles[node] = match model.rule {
             Rule::Off => Self::FOLLOWER,
             _ => Role::Silent(Rejoin {
@@ -201,7 +224,7 @@ impl<const N: usize> State<N> {
         .then(|| self.restart_node(node, disk, model))
     }
 
-    fn adopt_floor(mut self, node: usize, term: u8, floor_entry: EntryId, rule: Rule) -> Self {
+    pub fn adopt_floor(mut self, node: usize, term: u8, floor_entry: EntryId, rule: Rule) -> Self {
         let disk = &mut self.disks[node];
         disk.has_voted = rule != Rule::NoAssumedVote || (disk.has_voted && disk.term >= term);
         disk.term = disk.term.max(term);
@@ -213,6 +236,9 @@ impl<const N: usize> State<N> {
     pub fn answer_round(mut self, peer: usize, node: usize, model: &Model) -> Option<Self> {
         let Role::Silent(mut rejoin) = self.roles[node] else { return None };
         let disk = (self.roles[peer] != Role::Destroyed).then_some(self.disks[peer])?;
+        if node == 0 {
+            self.observe_nonce(peer, model);
+        }
         let possible_voters = disk.list_possible_voters(model.memberships);
         match disk.membership_index.cmp(&rejoin.membership_index) {
             _ if model.rule == Rule::LocalMembership => {}
@@ -250,14 +276,18 @@ impl<const N: usize> State<N> {
         let Role::Silent(Rejoin { barrier, .. }) = &mut self.roles[node] else { return None };
         let Some(entry) = barrier.filter(|entry| entry.0 == term) else {
             *barrier = Some((term, log.len() as u8 + 1));
-            return self.append_entry(leader, 0, model);
+            let is_barrier = model.max_handover_count > 0;
+            return self.append_entry(leader, Entry { is_barrier, ..Entry::default() }, model);
         };
         (entry.1 <= commit_index || model.rule == Rule::UncommittedBarrier)
             .then(|| self.adopt_floor(node, term, entry, model.rule))
     }
 
     pub fn list_successors(self, model: &Model) -> Vec<Self> {
-        let mut successors = Vec::new();
+        let mut successors = match model.max_handover_count {
+            0 => Vec::new(),
+            _ => self.list_handover_successors(model),
+        };
         if let Some(backup) = self.backup.filter(|_| self.roles[0] != Role::Destroyed) {
             successors.push(Self { backup: Some(self.disks[0]), ..self });
             successors.push(Self { backup: None, ..self }.restart_node(0, backup, model));
@@ -267,7 +297,7 @@ impl<const N: usize> State<N> {
             if candidates.is_some_and(|nodes| nodes.contains(&node)) {
                 successors.extend(self.start_campaign(node, model));
             }
-            successors.extend(self.append_entry(node, 0, model));
+            successors.extend(self.append_entry(node, Entry::default(), model));
             for membership_id in 1..model.memberships.len() as u8 {
                 successors.extend(self.change_membership(node, membership_id, model));
             }
