@@ -89,3 +89,23 @@ def test_reclaim_names_an_index_node_that_it_cannot_erase(tmp_path):
         result = cluster.run_admin("reclaim")
         assert result.returncode == 1
         assert node["name"] in result.stderr
+
+
+def test_fsck_resumes_from_its_state_file_and_refuses_another_file(tmp_path):
+    state_file = tmp_path / "fsck.json"
+    arguments = ["fsck", "--json", f"--state-file={state_file}"]
+    with PopulatedCluster(tmp_path / "cluster", 3) as cluster:
+        expected = json.loads(cluster.check_admin(*arguments))
+        assert not state_file.exists()
+
+        cluster.kill_nodes(cluster.list_nodes("storage"))
+        assert "cannot check shard_id=" in cluster.run_admin(*arguments).stderr
+        assert "another --read-data" in cluster.run_admin(*arguments, "--read-data").stderr
+        # As if every shard had been checked before the nodes failed.
+        state = json.loads(state_file.read_text()) | {"cursors": [None] * 4, "report": expected}
+        state_file.write_text(json.dumps(state))
+        assert json.loads(cluster.check_admin(*arguments)) == expected
+
+        state_file.write_text("notes")
+        assert "another kind of file" in cluster.run_admin(*arguments).stderr
+        assert state_file.read_text() == "notes"

@@ -42,7 +42,7 @@ impl Context {
     pub fn new(
         controller: &ControllerClient,
         maps: MapWatch,
-        index_id: Option<IndexId>,
+        index_id: IndexId,
         options: MaintenanceOptions,
     ) -> Self {
         let client = controller.create_index_client(&maps.borrow());
@@ -51,7 +51,7 @@ impl Context {
             (map.disks.len() / map.list_nodes(Role::Storage).count().max(1)).max(1);
         Self {
             scrub_pacer: Pacer::new(options.scrub_bytes_per_second * disks_per_node as u64),
-            index: MaintenanceIndex { client, expected_id: index_id },
+            index: MaintenanceIndex { client, expected_id: Some(index_id) },
             blobs: BlobClient::start(controller.rpc_client().clone(), maps.clone()),
             controller: controller.clone(),
             maps,

@@ -48,6 +48,8 @@ pub enum MaintenanceError {
         index_id.0
     )]
     ForeignDirectory { directory_index_id: IndexId, index_id: IndexId },
+    #[error("cannot check shard_id={shard_id}: {reason}")]
+    CheckFailed { shard_id: ShardId, reason: String },
     #[error("shard_id={0} is not initialized, or belongs to another index than this node")]
     ForeignShard(ShardId),
     #[error(

@@ -1,24 +1,74 @@
 //! Confirms that every fragment that the index references exists.
 //!
-//! It repairs nothing, and records the unreadable chunks in their shards, where `status` finds them.
+//! The storage nodes do the work, a few pages of one shard per request, so it scales with them. It
+//! repairs nothing, and records the unreadable chunks in their shards, where `status` finds them.
 
-use futures::future::try_join_all;
-use groupstore_controller::{ClusterMap, ControllerClient};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{TryStreamExt, stream};
+use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
+use groupstore_rpc::{Lane, Method};
 use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ObjectKey, ShardId};
 use parking_lot::Mutex;
-use serde::Serialize;
-use tokio::sync::Semaphore;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 
-use crate::MaintenanceOptions;
-use crate::context::Context;
-use crate::error::Result;
+use crate::context::{Context, start_deadline};
+use crate::error::{MaintenanceError, Result};
+use crate::status::list_up_storage_nodes;
 use crate::verify::{Defect, Readability};
 
-const MAX_CONCURRENT_SHARDS: usize = 8;
+/// A larger cluster checks one shard per storage node.
+const MIN_CONCURRENT_SHARDS: usize = 8;
 const MAX_LISTED_OBJECTS: usize = 1000;
+/// A request starts no further page after this time.
+const STEP_DURATION: Duration = Duration::from_secs(1);
+/// Covers a last page that waits for disks that do not answer.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Debug, Default, Clone, Serialize)]
+/// Checks the chunks of a shard from `cursor` on, for about [`STEP_DURATION`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckChunks {
+    shard_id: ShardId,
+    cursor: Vec<u8>,
+    mode: ScanMode,
+    /// The node first waits for this map, so that it knows every node that the caller does.
+    map_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckedChunks {
+    report: FsckReport,
+    /// `None` at the end of the shard.
+    next_cursor: Option<Vec<u8>>,
+}
+
+impl Method for CheckChunks {
+    const ID: u16 = 0x0505;
+    const LANE: Lane = Lane::Background;
+    type Response = Result<CheckedChunks, String>;
+}
+
+/// All that is needed to resume a check.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FsckState {
+    /// [`ScanMode::Payloads`] also verifies every CRC and digest.
+    pub mode: ScanMode,
+    /// Indexed by shard ID, and `None` for a finished shard.
+    pub cursors: Vec<Option<Vec<u8>>>,
+    pub report: FsckReport,
+}
+
+impl FsckState {
+    pub fn new(map: &ClusterMap, mode: ScanMode) -> Self {
+        let cursors = vec![Some(Vec::new()); map.settings.shard_count.into()];
+        Self { mode, cursors, report: FsckReport::default() }
+    }
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FsckReport {
     pub finished_shard_count: u64,
     pub chunk_count: u64,
@@ -60,6 +110,23 @@ impl FsckReport {
 
     fn add_unreadable(&mut self, object: &ObjectKey) {
         self.unreadable_chunk_count += 1;
+        self.list_object(object);
+    }
+
+    fn add_report(&mut self, other: &Self) {
+        self.finished_shard_count += other.finished_shard_count;
+        self.chunk_count += other.chunk_count;
+        self.fragment_count += other.fragment_count;
+        self.fragment_bytes += other.fragment_bytes;
+        self.missing_fragment_count += other.missing_fragment_count;
+        self.corrupt_fragment_count += other.corrupt_fragment_count;
+        self.unreachable_fragment_count += other.unreachable_fragment_count;
+        self.degraded_chunk_count += other.degraded_chunk_count;
+        self.unreadable_chunk_count += other.unreadable_chunk_count;
+        other.unreadable_objects.iter().for_each(|object| self.list_object(object));
+    }
+
+    fn list_object(&mut self, object: &ObjectKey) {
         if self.unreadable_objects.len() < MAX_LISTED_OBJECTS
             && !self.unreadable_objects.contains(object)
         {
@@ -68,45 +135,109 @@ impl FsckReport {
     }
 }
 
-/// [`ScanMode::Payloads`] also verifies every CRC. Fails if a shard does not answer.
+impl Context {
+    pub(crate) async fn check_chunks(&self, request: CheckChunks) -> Result<CheckedChunks> {
+        let CheckChunks { shard_id, mut cursor, mode, map_version } = request;
+        let mut maps = self.maps.clone();
+        let has_map = async { maps.wait_for(|map| map.version >= map_version).await.is_ok() };
+        timeout_at(start_deadline(), has_map).await.map_err(std::io::Error::from)?;
+        let (mut report, end) = (FsckReport::default(), Instant::now() + STEP_DURATION);
+        loop {
+            let page = self.index.scan_page(shard_id, cursor, None).await?;
+            let mut defects = self.find_defects(&page.chunks, mode, |_| true).await?;
+            if mode == ScanMode::Payloads {
+                self.add_wrong_fragments(&page.chunks, &mut defects, None).await?;
+            }
+            let (map, mut unreadable_owners) = (self.get_map(), Vec::new());
+            for (owner, chunk) in &page.chunks {
+                let found = chunk.locations.iter().filter_map(|location| defects.get(location));
+                report.add_chunk(&owner.object, chunk, &found.copied().collect::<Vec<_>>());
+                if Readability::from_defects(chunk, &defects, &map) == Readability::Unreadable {
+                    unreadable_owners.push(owner.clone());
+                }
+            }
+            self.index.set_unreadable(unreadable_owners, true).await?;
+            page.incomplete_objects.iter().for_each(|object| report.add_unreadable(object));
+            match page.next_cursor {
+                Some(next_cursor) if Instant::now() < end => cursor = next_cursor,
+                next_cursor => {
+                    report.finished_shard_count = next_cursor.is_none().into();
+                    return Ok(CheckedChunks { report, next_cursor });
+                }
+            }
+        }
+    }
+}
+
+/// Tries each storage node that is up once, starting at `node_index`, and leaves that at the one
+/// that answered.
+async fn request_step(
+    controller: &ControllerClient,
+    mut maps: MapWatch,
+    request: &CheckChunks,
+    node_index: &mut usize,
+) -> Result<CheckedChunks> {
+    let map = maps.borrow().clone();
+    let nodes = Vec::from_iter(list_up_storage_nodes(&map));
+    let mut reason = "no storage node is up".to_string();
+    for _ in &nodes {
+        let ((node_id, node), deadline) =
+            (nodes[*node_index % nodes.len()], Instant::now() + STEP_TIMEOUT);
+        let is_down =
+            |map: &Arc<ClusterMap>| !map.nodes.get(node_id).is_some_and(|node| node.is_up);
+        let result = tokio::select! {
+            biased;
+            result = controller.rpc_client().call(&node.address, request, deadline) => {
+                result.map_err(|error| error.to_string()).flatten()
+            }
+            _ = maps.wait_for(is_down) => Err("the node is down".into()),
+        };
+        match result {
+            Ok(checked) => return Ok(checked),
+            Err(error) => reason = format!("{}: {error}", node.name),
+        }
+        *node_index += 1;
+    }
+    Err(MaintenanceError::CheckFailed { shard_id: request.shard_id, reason })
+}
+
+/// Checks all shards from the start.
 pub async fn run_fsck(
     controller: &ControllerClient,
     map: ClusterMap,
     mode: ScanMode,
-    report_progress: impl Fn(&FsckReport),
+    report_progress: impl Fn(&FsckState),
 ) -> Result<FsckReport> {
-    let context =
-        &Context::new(controller, controller.watch_map(map), None, MaintenanceOptions::default());
-    let (report, permits) =
-        (&Mutex::new(FsckReport::default()), &Semaphore::new(MAX_CONCURRENT_SHARDS));
-    let report_progress = &report_progress;
-    let check_shard = |shard_id: ShardId| async move {
-        let _permit = permits.acquire().await;
-        let mut next_cursor = Some(Vec::new());
+    let state = FsckState::new(&map, mode);
+    resume_fsck(controller, map, state, report_progress).await
+}
+
+/// Fails if a shard does not answer. Each state passed to `report_progress` can be resumed.
+pub async fn resume_fsck(
+    controller: &ControllerClient,
+    map: ClusterMap,
+    state: FsckState,
+    report_progress: impl Fn(&FsckState),
+) -> Result<FsckReport> {
+    let concurrency = MIN_CONCURRENT_SHARDS.max(list_up_storage_nodes(&map).count());
+    let (mode, cursors) = (state.mode, state.cursors.clone());
+    let (maps, state, report_progress) =
+        (&controller.watch_map(map), &Mutex::new(state), &report_progress);
+    let check_shard = |(shard_id, mut next_cursor): (ShardId, Option<Vec<u8>>)| async move {
+        let mut node_index = shard_id.0.into();
         while let Some(cursor) = next_cursor {
-            let page = context.index.scan_page(shard_id, cursor, None).await?;
-            let mut defects = context.find_defects(&page.chunks, mode, |_| true).await?;
-            if mode == ScanMode::Payloads {
-                context.add_wrong_fragments(&page.chunks, &mut defects, None).await?;
-            }
-            let map = context.get_map();
-            let unreadable = page.chunks.iter().filter(|(_, chunk)| {
-                Readability::from_defects(chunk, &defects, &map) == Readability::Unreadable
-            });
-            let owners = unreadable.map(|(owner, _)| owner.clone()).collect();
-            context.index.set_unreadable(owners, true).await?;
-            next_cursor = page.next_cursor;
-            let mut report = report.lock();
-            for (owner, chunk) in &page.chunks {
-                let defects = chunk.locations.iter().filter_map(|location| defects.get(location));
-                report.add_chunk(&owner.object, chunk, &defects.copied().collect::<Vec<_>>());
-            }
-            page.incomplete_objects.iter().for_each(|object| report.add_unreadable(object));
-            report.finished_shard_count += u64::from(next_cursor.is_none());
-            report_progress(&report);
+            let request =
+                CheckChunks { shard_id, cursor, mode, map_version: maps.borrow().version };
+            let checked = request_step(controller, maps.clone(), &request, &mut node_index).await?;
+            next_cursor = checked.next_cursor;
+            let mut state = state.lock();
+            state.report.add_report(&checked.report);
+            state.cursors[usize::from(shard_id.0)].clone_from(&next_cursor);
+            report_progress(&state);
         }
         Result::<()>::Ok(())
     };
-    try_join_all(context.index.client.list_shards().map(check_shard)).await?;
-    Ok(report.lock().clone())
+    let shards = stream::iter((0..).map(ShardId).zip(cursors).map(Ok));
+    shards.try_for_each_concurrent(concurrency, check_shard).await?;
+    Ok(state.lock().report.clone())
 }

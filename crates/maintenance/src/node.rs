@@ -22,6 +22,7 @@ use crate::MaintenanceOptions;
 use crate::context::Context;
 use crate::disk::DiskWorker;
 use crate::error::{MaintenanceError, Result};
+use crate::fsck::CheckChunks;
 use crate::index_passes::request_periodic_passes;
 use crate::protocol::{GetProgress, NodeProgress, ReportDamage, ReportReleases, RequestPass};
 use crate::registration::{DiskRegistration, bind_directory};
@@ -142,7 +143,7 @@ pub async fn start_storage_node(
             .collect()
     };
     let maps = controller.start_heartbeats(node_id, map, report_disks);
-    let context = Arc::new(Context::new(controller, maps, Some(index_id), options));
+    let context = Arc::new(Context::new(controller, maps, index_id, options));
     for worker in workers.values() {
         tokio::spawn(worker.clone().report_restart(context.clone()));
         tokio::spawn(worker.clone().run(context.clone()));
@@ -194,6 +195,9 @@ fn add_maintenance_handlers(router: &mut Router, state: &(Arc<Context>, Workers)
         progress.errors.extend(context.last_repair_error.lock().clone());
         progress.is_repair_out_of_space = context.is_repair_out_of_space();
         progress
+    });
+    router.add_async_handler(state, |(context, _), request: Request<CheckChunks>| async move {
+        context.check_chunks(request.message).await.map_err(|error| error.to_string())
     });
     router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {
         if let Err(error) = context.repair_damage(request.message).await {

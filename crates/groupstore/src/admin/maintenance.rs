@@ -1,6 +1,8 @@
 //! Checks and reclaims stored fragments.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::catalog::{self, BucketSummary};
 use groupstore_controller::protocol::Query;
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
-use groupstore_maintenance::fsck::{FsckReport, run_fsck};
+use groupstore_maintenance::fsck::{FsckReport, FsckState, resume_fsck};
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, MaintenanceStatus, StorePassProgress, fetch_status,
     request_pass, run_store_passes,
@@ -22,8 +24,10 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::ClusterOptions;
+use crate::secret_file::{read_or_create_secret_file, write_secret_file};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A pass that has been failing for this long ends the command.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,6 +54,9 @@ pub struct FsckOptions {
     /// Also fail if an object is readable but below full redundancy
     #[arg(long)]
     strict: bool,
+    /// Save the progress in this file, and resume from it if it exists; a finished check removes it
+    #[arg(long, value_name = "FILE")]
+    state_file: Option<PathBuf>,
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -89,17 +96,50 @@ struct NamedObject<'a> {
 }
 
 impl FsckOptions {
-    async fn run(self) -> anyhow::Result<()> {
-        let (controller, map) = self.cluster.connect().await?;
+    fn load_state(&self, map: &ClusterMap) -> anyhow::Result<FsckState> {
         let mode = if self.read_data { ScanMode::Payloads } else { ScanMode::Headers };
+        let initial_state = FsckState::new(map, mode);
+        let Some(path) = &self.state_file else { return Ok(initial_state) };
+        // It holds object keys, so only its owner may read it.
+        let state = read_or_create_secret_file(path, || initial_state.clone())?;
+        anyhow::ensure!(
+            state.mode == mode && state.cursors.len() == initial_state.cursors.len(),
+            "{} is from a check of another cluster or with another --read-data; remove it",
+            path.display()
+        );
+        Ok(state)
+    }
+
+    async fn check_shards(
+        &self,
+        controller: &ControllerClient,
+        map: ClusterMap,
+    ) -> anyhow::Result<FsckReport> {
         let progress = create_progress_bar(map.settings.shard_count.into(), "shards")?;
-        let report = run_fsck(&controller, map, mode, |report| {
-            progress.set_position(report.finished_shard_count);
-            progress.set_message(format!("{} chunks", report.chunk_count));
+        let (state, save_at) = (self.load_state(&map)?, Cell::new(Instant::now()));
+        let report = resume_fsck(controller, map, state, |state| {
+            progress.set_position(state.report.finished_shard_count);
+            progress.set_message(format!("{} chunks", state.report.chunk_count));
+            if let Some(path) = self.state_file.as_ref().filter(|_| save_at.get() <= Instant::now())
+            {
+                save_at.set(Instant::now() + SAVE_INTERVAL);
+                if let Err(error) = write_secret_file(path, state) {
+                    eprintln!("The progress is not saved: {error:#}");
+                }
+            }
         })
         .await?;
         progress.finish_and_clear();
+        if let Some(path) = &self.state_file {
+            std::fs::remove_file(path)
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(report)
+    }
 
+    async fn run(self) -> anyhow::Result<()> {
+        let (controller, map) = self.cluster.connect().await?;
+        let report = self.check_shards(&controller, map).await?;
         let query = Query::Catalog(catalog::Query::ListBuckets);
         let buckets: Vec<BucketSummary> =
             controller.run_query(&query, Instant::now() + REQUEST_TIMEOUT).await?;

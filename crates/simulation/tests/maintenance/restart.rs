@@ -98,9 +98,14 @@ fn restart_scans_the_index_unless_the_disk_is_as_a_clean_shutdown_left_it() {
     }
     cluster.assert_intact(&bodies);
 
-    bodies.extend(cluster.put_objects(20, 1000));
+    let (disk_id, mut newer) = (cluster.find_disk_id(2), cluster.put_objects(20, 1000));
+    bodies.extend(newer.clone());
+    newer.retain(|body| body.chunk.locations.iter().any(|location| location.disk_id == disk_id));
+    assert!(!newer.is_empty());
     cluster.hosts.shut_down_node(2);
     restart_with_disk(&mut cluster, snapshot);
-    cluster.wait_until(|| cluster.run_fsck().missing_fragment_count > 0);
-    cluster.wait_until(|| cluster.run_fsck().is_clean());
+    for body in newer {
+        cluster.wait_until(|| cluster.hosts.run(cluster.find_chunk(&body.owner)) != body.chunk);
+    }
+    cluster.assert_intact(&bodies);
 }

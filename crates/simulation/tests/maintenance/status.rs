@@ -1,8 +1,12 @@
 //! What is unknown or lost is never reported as good.
 
+use std::time::Duration;
+
 use groupstore_commit_log::Disk;
-use groupstore_simulation::disk::SimulatedDisk;
+use groupstore_maintenance::fsck::{FsckState, resume_fsck, run_fsck};
+use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
+use parking_lot::Mutex;
 
 use crate::harness::Cluster;
 
@@ -66,4 +70,26 @@ fn silent_or_unverified_node_counts_as_failed() {
     assert_eq!(cluster.fetch_status().count_tolerated_failures(&map), 1);
     cluster.wait_until(|| cluster.fetch_status().count_tolerated_failures(&map) == 2);
     assert!(cluster.fetch_status().list_problems(&map).is_empty());
+}
+
+#[test]
+fn fsck_resumes_from_any_state_that_it_reported() {
+    let cluster = Cluster::start_replicated(3, 4);
+    cluster.put_objects(1200, 100);
+    // A slow disk makes each shard take several requests.
+    let extra_latency = Duration::from_millis(4);
+    cluster.hosts.disks[1].set_condition(DiskCondition { extra_latency, ..Default::default() });
+    cluster.hosts.cut_power(0);
+    let (map, states) = (cluster.fetch_map(), Mutex::new(Vec::new()));
+    let save_state = |state: &FsckState| states.lock().push(state.clone());
+    let check = run_fsck(&cluster.controller, map.clone(), ScanMode::Headers, save_state);
+    let expected = cluster.hosts.run(check).unwrap();
+    assert!(expected.chunk_count == 1200 && expected.degraded_chunk_count > 0, "{expected:?}");
+    let states = states.into_inner();
+    assert!(states[0].report.finished_shard_count == 0 && states[0].report.chunk_count > 0);
+    for state in states {
+        let report =
+            cluster.hosts.run(resume_fsck(&cluster.controller, map.clone(), state, |_| {}));
+        assert_eq!(report.unwrap(), expected);
+    }
 }
