@@ -11,19 +11,22 @@ use std::time::Duration;
 
 use groupstore_consensus::store::Store;
 use groupstore_controller::Role;
+use groupstore_controller::catalog::DAY_MS;
 
 use crate::disk::DiskCondition;
 use crate::network::{Link, NetworkCondition};
 use crate::production::Operator;
 use crate::random::Random;
-use crate::world::{Directory, World};
+use crate::world::{Directory, Host, INITIAL_UNIX_TIME_MS, World};
 
 /// Enough for a new leader to be elected and to acknowledge writes.
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
 const COLLECTION_TIME: Duration = Duration::from_secs(2);
 /// Enough for the controller to start and finish the move of a replica.
 const MOVE_TIME: Duration = Duration::from_millis(500);
-const MAX_CLOCK_JUMP_MS: u64 = 3 * 24 * 3_600_000;
+const MAX_CLOCK_JUMP_MS: u64 = 3 * DAY_MS;
+/// The age at which the workload's objects expire. No sum of clock jumps reaches it.
+pub const EXPIRATION_DAYS: u32 = 1000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Fault {
@@ -53,12 +56,24 @@ pub enum Fault {
     IoErrors,
     FullDisk,
     SlowDisk,
+    /// No I/O of a disk returns, for longer or shorter than the disk timeout.
+    HungDisk,
+    /// An index node's disk is nearly or completely full.
+    FullIndexDisk,
     BitRot,
+    /// One sector returns EIO until it is overwritten or freed.
+    BadSector,
+    /// A row of an index node's store becomes unreadable.
+    CorruptStore,
     Rollback,
     /// Rolls an index node back while only it and an isolated node hold the latest entries.
     RollbackOfLastCopy,
     Wipe,
     ClockJump,
+    /// One host's clock is off by more than the age at which a lifecycle rule expires objects.
+    WrongClock,
+    /// After the load, the index is wiped and initialized again, and later its directories return.
+    Reinitialization,
     /// The index store flushes by itself, and so gets ahead of the Raft log.
     StoreFlush,
     /// The operator starts to move a node's replicas or fragments away, and then cancels.
@@ -75,6 +90,8 @@ pub struct FaultInjector {
     pub fault_counts: BTreeMap<Fault, u64>,
     /// False after a fault that the late-commit rule does not cover.
     pub forbids_late_commits: bool,
+    /// The promises cover one wrong clock at a time.
+    wrong_clock_host: Option<usize>,
 }
 
 impl FaultInjector {
@@ -85,7 +102,14 @@ impl FaultInjector {
         enabled_faults.extend(faults.iter().filter(|_| random.draw_bool(probability)));
         enabled_faults.retain(|fault| !excluded_faults.contains(fault));
         let (pending_actions, fault_counts) = Default::default();
-        Self { random, enabled_faults, pending_actions, fault_counts, forbids_late_commits: true }
+        Self {
+            random,
+            enabled_faults,
+            pending_actions,
+            fault_counts,
+            forbids_late_commits: true,
+            wrong_clock_host: None,
+        }
     }
 
     /// Injects faults for `duration`, and returns when the last one has ended.
@@ -214,6 +238,9 @@ impl FaultInjector {
                 true
             }
             Fault::RollbackOfLastCopy => self.roll_back_last_copy(world),
+            Fault::WrongClock => self.set_wrong_clock(world, duration),
+            // The scenario runs it, because no client can be served meanwhile.
+            Fault::Reinitialization => true,
             _ => {
                 let inject = |&index: &usize| self.inject_host_fault(world, fault, index, duration);
                 hosts.into_iter().filter(inject).count() > 0
@@ -230,7 +257,14 @@ impl FaultInjector {
         host_index: usize,
         duration: Duration,
     ) -> bool {
-        let loses_data = matches!(fault, Fault::BitRot | Fault::Rollback | Fault::Wipe);
+        let loses_data = matches!(
+            fault,
+            Fault::BitRot | Fault::BadSector | Fault::CorruptStore | Fault::Rollback | Fault::Wipe
+        );
+        let needs_index = matches!(fault, Fault::FullIndexDisk | Fault::CorruptStore);
+        if needs_index && world.hosts[host_index].role != Some(Role::Index) {
+            return false;
+        }
         if loses_data && !reserve_damage(world, host_index) {
             return false;
         }
@@ -253,10 +287,20 @@ impl FaultInjector {
                 world.pause_process(host_index, 2 * duration, true);
             }
             Fault::ConnectionReset => world.fabric.lock().reset_connections(host_index),
-            Fault::IoErrors | Fault::FullDisk | Fault::SlowDisk => {
+            Fault::IoErrors
+            | Fault::FullDisk
+            | Fault::SlowDisk
+            | Fault::HungDisk
+            | Fault::FullIndexDisk => {
                 let mut condition = DiskCondition::default();
                 match fault {
                     Fault::FullDisk => condition.is_full = true,
+                    Fault::HungDisk => condition.hangs_io = true,
+                    Fault::FullIndexDisk => {
+                        let free_fraction = self.random.choose_value(&[0.2, 0.1, 0.02, 0.0]);
+                        condition.free_fraction = Some(free_fraction);
+                        condition.is_full = free_fraction == 0.0;
+                    }
                     Fault::SlowDisk => {
                         condition.extra_latency = self.random.draw_duration(16..1024)
                     }
@@ -268,6 +312,13 @@ impl FaultInjector {
             Fault::BitRot => {
                 host.has_bit_rot = true;
                 (0..self.random.draw_number(1..8)).for_each(|_| disk.flip_random_bit());
+            }
+            Fault::BadSector => {
+                host.has_bit_rot = true;
+                disk.break_random_sector();
+            }
+            Fault::CorruptStore => {
+                return host.directory.store.corrupt_row(self.random.draw_number(0..u64::MAX));
             }
             Fault::Rollback => self.schedule_rollback(world, host_index, end),
             Fault::Wipe => {
@@ -289,6 +340,25 @@ impl FaultInjector {
             Fault::StoreFlush => host.directory.store.flush().expect("a MemoryStore cannot fail"),
             _ => unreachable!("fault={fault:?} is not a fault of one host"),
         }
+        true
+    }
+
+    fn set_wrong_clock(&mut self, world: &World, duration: Duration) -> bool {
+        let host_index = *(self.wrong_clock_host)
+            .get_or_insert_with(|| self.random.draw_number(1..world.hosts.len()));
+        let error_ms = 2 * u64::from(EXPIRATION_DAYS) * DAY_MS;
+        let offset_ms = self.random.choose_value(&[error_ms, error_ms.wrapping_neg()]);
+        let Host { name, system, .. } = &world.hosts[host_index];
+        if system.unix_time_ms.load(Ordering::Relaxed).abs_diff(INITIAL_UNIX_TIME_MS) > error_ms / 2
+        {
+            return false;
+        }
+        tracing::warn!(host = name, offset_ms = offset_ms as i64, "setting a wrong clock");
+        let system = system.clone();
+        system.unix_time_ms.fetch_add(offset_ms, Ordering::Relaxed);
+        self.schedule_action(world.now + duration, move |_| {
+            system.unix_time_ms.fetch_sub(offset_ms, Ordering::Relaxed);
+        });
         true
     }
 

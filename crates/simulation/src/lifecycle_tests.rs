@@ -7,7 +7,7 @@ use groupstore_controller::Role;
 use groupstore_controller::catalog::{BucketChange, DAY_MS, LifecycleRule};
 use groupstore_index::protocol::ListQuery;
 use groupstore_index::rows::UploadSummary;
-use groupstore_object_store::operations::WriteRequest;
+use groupstore_object_store::WriteRequest;
 use groupstore_types::{ObjectKey, RequestId};
 
 use crate::parameters::Parameters;

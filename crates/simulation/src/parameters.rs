@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use crate::random::Random;
 
+pub const ERASURE_PERIOD: Duration = Duration::from_secs(10);
+/// Within the range of fault durations, and above the longest I/O of a slow disk.
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Debug, Clone, Copy)]
 pub struct Parameters {
     pub gateway_count: usize,

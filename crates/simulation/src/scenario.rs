@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::faults::{Fault, FaultInjector};
-use crate::parameters::Parameters;
+use crate::parameters::{ERASURE_PERIOD, Parameters};
 use crate::production::{Operator, list_event_counts};
 use crate::random::Random;
 use crate::workload::Workload;
-use crate::world::World;
+use crate::world::{Directory, World};
 
 const FAULT_ROUND_COUNT: usize = 2;
 const FAULT_ROUND_DURATION: Duration = Duration::from_secs(5);
@@ -67,6 +67,9 @@ impl Scenario {
     fn run_phases(&mut self) -> anyhow::Result<()> {
         let initialize = Operator(self.world.create_node(0)).initialize_cluster();
         self.run_with_timeout(initialize).flatten().context("cannot initialize the cluster")?;
+        self.wait_until("cannot create the bucket", |scenario| {
+            Operator(scenario.world.create_node(0)).create_expiring_bucket()
+        })?;
         self.wait_for_service()?;
         for _ in 0..FAULT_ROUND_COUNT {
             let load = self.world.spawn_client_task(self.workload.clone().run_load());
@@ -76,6 +79,9 @@ impl Scenario {
             self.world.run_client_task(load)??;
             self.wait_for_redundancy()?;
         }
+        if self.injector.fault_counts.contains_key(&Fault::Reinitialization) {
+            self.reinitialize_index()?;
+        }
         tracing::warn!("cutting the power of all hosts");
         for host_index in 1..self.world.hosts.len() {
             self.world.cut_power(host_index, Duration::ZERO);
@@ -83,6 +89,27 @@ impl Scenario {
         self.wait_for_service()?;
         self.wait_until("a key is unreadable", |scenario| scenario.workload.clone().sweep_keys())?;
         self.wait_for_redundancy()
+    }
+
+    /// Lets the running storage nodes meet an empty index with the cluster's secret, for longer
+    /// than an erasure period. The final sweep then needs every byte that they had.
+    fn reinitialize_index(&mut self) -> anyhow::Result<()> {
+        tracing::warn!("wiping the index and initializing it again");
+        let hosts = self.world.list_hosts(Role::Index);
+        let mut directories =
+            Vec::from_iter(hosts.iter().map(|_| Directory::new(&self.world.random)));
+        let mut swap_directories = |world: &mut World| {
+            for (&host_index, directory) in hosts.iter().zip(&mut directories) {
+                world.cut_power(host_index, Duration::ZERO);
+                std::mem::swap(&mut world.hosts[host_index].directory, directory);
+            }
+        };
+        swap_directories(&mut self.world);
+        let initialize = Operator(self.world.create_node(0)).initialize_cluster();
+        self.run_with_timeout(initialize).flatten().context("cannot initialize the index again")?;
+        self.world.run_for(ERASURE_PERIOD + ERASURE_PERIOD / 2)?;
+        swap_directories(&mut self.world);
+        Ok(())
     }
 
     /// Waits until every group has all its replicas and every gateway serves requests.
@@ -104,6 +131,14 @@ impl Scenario {
 
     /// Renews the failure budget, once nothing remains of the damage.
     fn wait_for_redundancy(&mut self) -> anyhow::Result<()> {
+        // No read needs to reach a corrupt row, so this waits for the periodic verification.
+        if self.world.hosts.iter().any(|host| host.directory.store.is_corrupt()) {
+            self.wait_until("a corrupt index store was not replaced", |Self { world, .. }| {
+                let host = world.hosts.iter().find(|host| host.directory.store.is_corrupt());
+                std::future::ready(host.map_or(Ok(()), |host| bail!("on {}", host.name)))
+            })?;
+            self.wait_for_service()?;
+        }
         // Only a restart finds bit rot in an identity file or an old part of a Raft log.
         for host_index in 0..self.world.hosts.len() {
             if std::mem::take(&mut self.world.hosts[host_index].has_bit_rot) {

@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use groupstore_checker::history::{
     History, Interval, Observation, Outcome, Read, ReadMethod, State, Version, WriteId,
 };
-use groupstore_object_store::objects::share_timeout;
+use groupstore_object_store::share_timeout;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

@@ -22,7 +22,7 @@ use crate::production::{GatewaySlot, Node, needs_empty_directory};
 use crate::random::Random;
 
 const STEP_DURATION: Duration = Duration::from_millis(4);
-const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+pub const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 
 thread_local! {
     /// The simulated time, for log lines and histories.
@@ -167,8 +167,8 @@ impl World {
         let Some(result) = process.run_for(STEP_DURATION) else { return Ok(()) };
         tracing::info!(error = result.as_ref().err().map(|error| format!("{error:#}")), "exited");
         self.kill_process(host_index, self.random.draw_duration(50..500));
-        if result.as_ref().is_err_and(needs_empty_directory) {
-            let host = &mut self.hosts[host_index];
+        let host = &mut self.hosts[host_index];
+        if result.as_ref().is_err_and(|error| needs_empty_directory(error, &host.directory)) {
             if !host.is_damaged {
                 return result.context(format!("{} rejected its undamaged disk", host.name));
             }

@@ -4,8 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_consensus::protocol::Peer;
+use groupstore_consensus::store::passes::StorePasses;
 use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions, NodeResources};
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
@@ -15,7 +17,7 @@ use groupstore_controller::{
 use groupstore_maintenance::{MaintenanceError, MaintenanceOptions, start_storage_node};
 use groupstore_object_store::Catalog;
 use groupstore_object_store::Housekeeper;
-use groupstore_object_store::objects::{ObjectStore, StoreOptions};
+use groupstore_object_store::{ObjectStore, StoreOptions};
 use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
 use groupstore_types::NodeId;
@@ -23,7 +25,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use super::{Gateway, GatewaySlot};
-use crate::parameters::Parameters;
+use crate::parameters::{DISK_TIMEOUT, ERASURE_PERIOD, Parameters};
 use crate::world::Directory;
 
 const IDENTITY_FILE_NAME: &str = "identity";
@@ -38,12 +40,21 @@ pub struct Node {
     pub parameters: Parameters,
 }
 
+/// The operator replaces a disk on which a bad sector keeps a node from starting. An index node
+/// must handle one in its log by itself.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the disk")]
+struct UnusableDisk;
+
 /// Whether a node that exited with `error` must start again from an empty directory.
-pub fn needs_empty_directory(error: &anyhow::Error) -> bool {
+pub fn needs_empty_directory(error: &anyhow::Error, directory: &Directory) -> bool {
     let is_corrupt = |error: &io::Error| {
         CorruptionError::is_cause_of(error) || error.kind() == io::ErrorKind::InvalidData
     };
     error.downcast_ref().is_some_and(is_corrupt)
+        || error.is::<UnusableDisk>()
+            && matches!(error.downcast_ref(), None | Some(MaintenanceError::Io(_)))
+            && directory.disk.count_broken_sectors() > 0
         || matches!(error.downcast_ref(), Some(Rejection::NodeRemoved(_)))
         || matches!(
             error.downcast_ref(),
@@ -90,7 +101,7 @@ impl Node {
         controller: ControllerClient,
         descriptor: NodeDescriptor,
     ) -> anyhow::Result<()> {
-        let node_id = self.load_node_id().await?;
+        let node_id = self.load_node_id().await.context(UnusableDisk)?;
         let resources = NodeResources {
             client: self.client.clone(),
             local: Peer { node_id, address: self.name.clone() },
@@ -101,14 +112,17 @@ impl Node {
         let options = NodeOptions {
             max_log_file_bytes: self.parameters.max_log_file_bytes,
             retained_log_file_count: self.parameters.retained_log_file_count,
+            disk_timeout: DISK_TIMEOUT,
             ..NodeOptions::default()
         };
         let (consensus, failure) = ConsensusNode::start(resources, options).await?;
         let Parameters { down_timeout, repair_delay, .. } = self.parameters;
         let options = ServiceOptions { down_timeout, repair_delay, replace_delay: repair_delay };
+        let mut router = Router::default();
+        let (store, groups) = (self.directory.store.clone(), controller.group_client().clone());
+        StorePasses::start(node_id, consensus.clone(), store, groups, None, &mut router)?;
         let service =
             ControllerService::new(controller, consensus.clone(), node_id, descriptor, options);
-        let mut router = Router::default();
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
         add_space_handler(&mut router, Arc::new(self.directory.disk.clone()));
@@ -130,14 +144,18 @@ impl Node {
         controller: ControllerClient,
         descriptor: NodeDescriptor,
     ) -> anyhow::Result<()> {
-        let node_id = self.load_node_id().await?;
+        let node_id = self.load_node_id().await.context(UnusableDisk)?;
         let Parameters { max_group_bytes, max_cached_bytes, grace_period, .. } = self.parameters;
-        let volume_options =
-            VolumeOptions { max_group_bytes, max_cached_bytes, ..VolumeOptions::default() };
+        let volume_options = VolumeOptions {
+            max_group_bytes,
+            max_cached_bytes,
+            io_timeout: DISK_TIMEOUT,
+            ..VolumeOptions::default()
+        };
         let options = MaintenanceOptions {
             poll_interval: Duration::from_millis(100),
             fence_delay: grace_period,
-            erasure_period: Duration::from_secs(10),
+            erasure_period: ERASURE_PERIOD,
             scrub_period: Duration::from_secs(15),
             ..MaintenanceOptions::default()
         };
@@ -152,7 +170,8 @@ impl Node {
             options,
             &mut router,
         )
-        .await?;
+        .await
+        .context(UnusableDisk)?;
         self.start_server(router).await?;
         tokio::select! {
             biased;
@@ -174,14 +193,14 @@ impl Node {
         let options =
             StoreOptions { chunk_length: self.parameters.chunk_length, ..StoreOptions::default() };
         let objects = ObjectStore::start(&controller, maps.clone(), options);
-        let housekeeper = Housekeeper {
+        let cleanup_worker = Housekeeper {
             objects: objects.clone(),
             catalog: Catalog::new(controller.clone()),
             interval: Duration::from_millis(500),
             upload_timeout: Duration::from_secs(5),
             download_grace: self.parameters.grace_period,
         };
-        tokio::spawn(housekeeper.run_when_first(node_id, maps));
+        tokio::spawn(cleanup_worker.run_when_first(node_id, maps));
         self.start_server(Router::default()).await?;
         self.gateway.lock().running = Some((
             Handle::current(),

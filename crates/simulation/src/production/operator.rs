@@ -7,18 +7,21 @@ use futures::future::try_join_all;
 use groupstore_consensus::protocol::{
     DeclareIntact, GetStatus, NodeStatus, ReplicaStatus, WaitReason,
 };
-use groupstore_controller::catalog::Credential;
+use groupstore_controller::catalog::{Bucket, BucketChange, Credential, Expiration, LifecycleRule};
 use groupstore_controller::{
     ClusterSettings, ControllerClient, DiskState, MapChange, find_leaders, initialize_cluster,
     retry_until_available,
 };
 use groupstore_maintenance::fsck::run_fsck;
 use groupstore_maintenance::request_pass;
+use groupstore_object_store::Catalog;
 use groupstore_storage::ScanMode;
 use groupstore_types::NodeId;
 use tokio::time::Instant;
 
 use super::Node;
+use super::requests::BUCKET_ID;
+use crate::faults::EXPIRATION_DAYS;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -70,6 +73,18 @@ impl Operator {
         };
         let credential = Credential::generate(client.environment());
         Ok(initialize_cluster(&client, &index_addresses, settings, credential).await?)
+    }
+
+    /// Creates the workload's bucket, with a rule that only a wrong clock could trigger.
+    pub async fn create_expiring_bucket(self) -> anyhow::Result<()> {
+        let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
+        let catalog = Catalog::new(controller);
+        let Bucket { id, name, .. } = catalog.create_bucket("photos".into()).await?;
+        ensure!(id == BUCKET_ID, "the first bucket has id={id:?}");
+        let expiration = Some(Expiration::Days(EXPIRATION_DAYS));
+        let rule = LifecycleRule { is_enabled: true, expiration, ..Default::default() };
+        let change = BucketChange::SetLifecycleRules(vec![rule]);
+        catalog.change_bucket(&name, id, change).await?.map(drop).context("the bucket is gone")
     }
 
     /// Drains a node for `duration`, and then cancels the drain.

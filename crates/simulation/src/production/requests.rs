@@ -18,7 +18,8 @@ use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-const BUCKET_ID: BucketId = BucketId(u32::MAX);
+/// The first bucket that a cluster creates.
+pub const BUCKET_ID: BucketId = BucketId(1);
 /// A bucket that is deleted and created again. It holds the keys that start with its name.
 pub const EPHEMERAL_BUCKET: &str = "ephemeral";
 
