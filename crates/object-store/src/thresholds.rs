@@ -27,9 +27,10 @@ pub const LATENCY_PER_EXTRA_SLOT: Duration = Duration::from_millis(15);
 pub const INITIAL_LIMIT: usize = 1024;
 /// The latency at this load or less counts as unloaded.
 pub const MIN_LIMIT: usize = 32;
-/// Queues may add the unloaded latency once more, and at least this much, because group commit needs
-/// a queue. Reads and deletions tolerate more, so uploads are shed first.
-pub const MIN_UPLOAD_QUEUE_DELAY: Duration = Duration::from_millis(25);
+/// Queues may add this fraction of the unloaded latency.
+pub const QUEUE_DELAY_FRACTION: f64 = 0.75;
+/// They may always add this much, because group commit needs a queue. Reads and deletions tolerate more, so uploads are shed first.
+pub const MIN_UPLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 pub const MIN_READ_QUEUE_DELAY: Duration = Duration::from_millis(75);
 pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].

@@ -1,6 +1,6 @@
 //! Finds the concurrency that keeps the cluster busy and its queues short. Performs no I/O.
 //!
-//! The target is twice the unloaded latency. After each window, the limit moves toward
+//! The target is the unloaded latency plus a queue delay. After each window, the limit moves toward
 //! `load * target / latency + 2 * sqrt(load)`. The first term is Little's law. The second makes
 //! gateways with slightly different targets share the cluster, instead of starving one another.
 //!
@@ -15,15 +15,17 @@ use tokio::time::Instant;
 
 use crate::thresholds::{
     INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_WINDOW_DURATION,
-    MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS,
+    MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION,
 };
 
 /// The weights of one sample and of one window in the estimate of the unloaded latency.
 const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
 const MAX_WINDOW_WEIGHT: f64 = 0.25;
-/// A probe raises the estimate only if it exceeds this fraction of the target, and only to this
-/// fraction of its result.
-const PROBE_CONFIDENCE_FACTOR: f64 = 0.8;
+/// A probe has few samples, so it changes the estimate only if they differ by this factor.
+const PROBE_TOLERANCE_FACTOR: f64 = 1.25;
+/// While shedding, the limit grows by this part of its distance to the desired one per window.
+/// Read-backs and deletions add their load up to a second after the upload.
+const SHEDDING_GROWTH_GAIN: f64 = 0.2;
 /// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
 /// gains share from the others.
 const SLOT_WAIT_DIVISOR: u32 = 12;
@@ -105,7 +107,10 @@ impl AdaptiveLimit {
 
     pub fn get_target_latency(&self) -> Duration {
         let unloaded_latency = self.unloaded_latency.unwrap_or_default();
-        MAX_TARGET_LATENCY.min(unloaded_latency + unloaded_latency.max(self.min_queue_delay))
+        MAX_TARGET_LATENCY.min(
+            unloaded_latency
+                + unloaded_latency.mul_f64(QUEUE_DELAY_FRACTION).max(self.min_queue_delay),
+        )
     }
 
     /// Returns whether the window is complete, so that [`Self::finish_window`] must be called.
@@ -165,13 +170,16 @@ impl AdaptiveLimit {
         self.window_start = now;
     }
 
-    /// Only a clear difference counts: a probe has few samples, and refusals take CPU time during it.
+    /// Refusals, read-backs and reclamation still compete for CPUs during a probe. They delay the
+    /// median much more than the fastest request, so only that one can raise the estimate.
     fn finish_probe(&mut self, latency: Duration, now: Instant) {
         let estimate = self.unloaded_latency.unwrap_or(latency);
-        if latency < estimate.mul_f64(PROBE_CONFIDENCE_FACTOR) {
+        let min_latency = self.latencies.iter().copied().min().unwrap_or(latency);
+        if latency.mul_f64(PROBE_TOLERANCE_FACTOR) < estimate {
             self.unloaded_latency = Some(latency);
-        } else if latency > self.get_target_latency().mul_f64(PROBE_CONFIDENCE_FACTOR) {
-            self.unloaded_latency = Some(estimate.max(latency.mul_f64(PROBE_CONFIDENCE_FACTOR)));
+        } else if min_latency > estimate.mul_f64(PROBE_TOLERANCE_FACTOR) {
+            // The further the fastest request exceeds the estimate, the more credible the median is.
+            self.unloaded_latency = Some(latency.min(2 * min_latency - estimate));
         }
         (self.probe, self.min_sample_start) = (ProbeState::Idle, now + latency);
     }
@@ -194,15 +202,15 @@ impl AdaptiveLimit {
         let target_latency = self.get_target_latency() + mean_slot_wait / SLOT_WAIT_DIVISOR;
         let ratio = target_latency.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
         let desired_limit = peak_load * ratio + 2.0 * peak_load.sqrt();
-        let new_limit = if ratio < 1.0 {
+        let new_limit = if ratio < 1.0 && desired_limit < limit {
             // One slightly slow window may be noise.
             desired_limit + (limit - desired_limit) * ratio.min(0.5)
         } else if load.is_shedding {
             // The effect of admitting more shows only after their bodies have arrived.
             let gain =
                 self.window_duration.div_duration_f64(self.window_duration + mean_client_wait);
-            limit + (desired_limit - limit).max(0.0) * gain / 2.0
-        } else if load.peak_load < self.limit {
+            limit + (desired_limit - limit).max(0.0) * gain * SHEDDING_GROWTH_GAIN
+        } else if ratio >= 1.0 && load.peak_load < self.limit {
             limit.max((HEADROOM_FACTOR * load.peak_load) as f64)
         } else {
             desired_limit
