@@ -65,7 +65,7 @@ def create_key(system: RunningSystem) -> dict[str, Any]:
     """The peers have only their one key."""
     if system.cluster is None:
         return {}
-    arguments = "create-key", "fast", "--admin", "--json", f"--cluster={system.cluster.directory}"
+    arguments = "create-key", "fast", "--admin", f"--cluster={system.cluster.directory}"
     key: dict[str, Any] = json.loads(system.cluster.run_admin(*arguments).stdout)
     return key
 
@@ -88,6 +88,10 @@ def measure_load(setup: Setup, name: str, options: argparse.Namespace) -> dict[s
             time.sleep(1)
             with start_bench(system, setup, fast_target, [*FAST_CLIENT_ARGUMENTS, *times]) as fast:
                 summaries = {"clients": read_summary(slow), "fast_client": read_summary(fast)}
+        metrics = system.cluster.sum_metrics("gateway") if system.cluster else {}
+        summaries["reasons"] = {
+            name: count for name, count in metrics.items() if "refusals_total" in name and count
+        }
         pids = system.pids_by_role.get("gateway") or next(iter(system.pids_by_role.values()))
         peak_memory_mib = max(map(read_peak_memory_mib, pids))
     return {"load": name, "client_count": client_count, "peak_mib": peak_memory_mib} | summaries

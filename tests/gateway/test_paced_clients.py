@@ -5,7 +5,7 @@ import resource
 from pathlib import Path
 
 import pytest
-from paced_clients import count_statuses, download_slowly, encode_put, upload_slowly
+from paced_clients import count_statuses, download_slowly, encode_form, encode_put, upload_slowly
 
 from local_cluster import LocalCluster
 from s3_clients import create_client, read_object
@@ -33,7 +33,7 @@ def client(small_cluster):
     assert int(status.split("VmHWM:")[1].split()[0]) // 1024 <= MEMORY_BUDGET_MIB
 
 
-@pytest.mark.parametrize("encode_request", [encode_put], ids=["put"])
+@pytest.mark.parametrize("encode_request", [encode_put, encode_form], ids=["put", "form"])
 def test_thousands_of_phones_upload_photos(client, encode_request):
     requests = [encode_request(client, f"photo-{index}", PHOTO) for index in range(100)]
     uploads = [upload_slowly(client, request, 50_000) for request in requests * 20]

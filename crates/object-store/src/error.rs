@@ -9,8 +9,6 @@ use groupstore_runtime::{TraceId, warn_rate_limited};
 /// Messages may name internal addresses, so they are for the log. Clients get the [`ErrorClass`].
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
-    #[error("the cluster is overloaded; retry with backoff")]
-    Overloaded,
     #[error(transparent)]
     Refused(#[from] RefusalReason),
     #[error("the object was overwritten or deleted during the download")]
@@ -107,7 +105,6 @@ pub enum CustomerKeyError {
 impl GatewayError {
     pub fn classify(&self) -> ErrorClass {
         match self {
-            Self::Overloaded => ErrorClass::Refused(RefusalReason::OutOfMemory),
             Self::Refused(reason) => ErrorClass::Refused(*reason),
             Self::ObjectReplaced => ErrorClass::Refused(RefusalReason::Conflict),
             Self::EtagMismatch => ErrorClass::DataLost,

@@ -9,7 +9,6 @@ mod error;
 mod housekeeper;
 pub mod objects;
 pub mod operations;
-pub mod s3_errors;
 mod store;
 mod thresholds;
 mod transfer;

@@ -1,7 +1,6 @@
 //! The clients, pools and gates that all requests of a gateway share.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_controller::{ControllerClient, MapWatch};
@@ -20,8 +19,6 @@ use crate::{AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClas
 pub struct StoreOptions {
     /// The memory for the bodies of all uploads and downloads, and for their fragments.
     pub body_memory_bytes: usize,
-    /// Unused.
-    pub target_latency: Duration,
     /// The length of the longest chunk.
     pub chunk_length: u32,
     pub key_limits: Vec<KeyLimit>,
@@ -29,12 +26,7 @@ pub struct StoreOptions {
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self {
-            body_memory_bytes: 1 << 30,
-            target_latency: Duration::from_millis(70),
-            chunk_length: 4 << 20,
-            key_limits: Vec::new(),
-        }
+        Self { body_memory_bytes: 1 << 30, chunk_length: 4 << 20, key_limits: Vec::new() }
     }
 }
 
@@ -47,7 +39,6 @@ pub struct ObjectStore {
     pub(crate) memory: BodyMemory,
     pub(crate) losses: LossMonitor,
     pub(crate) chunk_length: u32,
-    pub buffer_memory: crate::objects::MemoryPool,
 }
 
 impl ObjectStore {
@@ -73,7 +64,6 @@ impl ObjectStore {
             memory,
             losses: LossMonitor::default(),
             chunk_length: options.chunk_length,
-            buffer_memory: crate::objects::MemoryPool::new(options.body_memory_bytes / 8),
         })
     }
 

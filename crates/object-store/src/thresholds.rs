@@ -73,7 +73,11 @@ pub const MAX_PARTIAL_CHUNK_SIXTEENTHS: usize = 8;
 /// fragments of chunks, so that the bytes in the pool can always leave it.
 pub const NEW_TRANSFER_SIXTEENTHS: usize = 11;
 pub const RUNNING_TRANSFER_SIXTEENTHS: usize = 13;
-/// When memory is not abundant, a download reads the pool's free bytes divided by this at a time.
-pub const DOWNLOAD_WINDOW_DIVISOR: usize = 512;
+/// When memory is not abundant, a download's window is the memory that is left for new transfers,
+/// divided by this.
+pub const DOWNLOAD_WINDOW_DIVISOR: usize = 2048;
+/// Up to this level, a window holds at least a typical photo, which then takes one read.
+pub const PHOTO_WINDOW_SIXTEENTHS: usize = 7;
+pub const PHOTO_WINDOW_LENGTH: usize = 256 << 10;
 pub const MIN_DOWNLOAD_WINDOW_LENGTH: usize = 16 << 10;
 pub const MAX_DOWNLOAD_WINDOW_LENGTH: usize = 1 << 20;

@@ -119,10 +119,6 @@ impl Drop for ClientWait {
     }
 }
 
-pub fn is_admitted() -> bool {
-    access_ticket(|_| ()).is_some()
-}
-
 fn release_slot() {
     drop(access_ticket(|ticket| ticket.slot.take()));
 }

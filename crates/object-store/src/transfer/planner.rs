@@ -16,7 +16,8 @@ use super::memory::MemoryPool;
 use super::window::{Window, get_read_unit, wait_for_retry};
 use crate::thresholds::{
     ABUNDANT_SIXTEENTHS, DOWNLOAD_RETRY_TIMEOUT, DOWNLOAD_WINDOW_DIVISOR,
-    MAX_DOWNLOAD_WINDOW_LENGTH, MIN_DOWNLOAD_WINDOW_LENGTH, REQUEST_TIMEOUT,
+    MAX_DOWNLOAD_WINDOW_LENGTH, MIN_DOWNLOAD_WINDOW_LENGTH, NEW_TRANSFER_SIXTEENTHS,
+    PHOTO_WINDOW_LENGTH, PHOTO_WINDOW_SIXTEENTHS, REQUEST_TIMEOUT,
 };
 use crate::{GatewayError, ObjectStore};
 
@@ -48,8 +49,7 @@ pub struct WindowPlanner {
 impl WindowPlanner {
     pub fn new(DownloadRequest { object, value, range, customer_key }: DownloadRequest) -> Self {
         let (is_inline, digest) = (matches!(value.content, Content::Inline { .. }), value.digest);
-        let md5 = (is_inline && digest.size > 0 && digest.etag.part_count == 0)
-            .then_some(digest.etag.md5);
+        let md5 = (is_inline && digest.etag.part_count == 0).then_some(digest.etag.md5);
         let (mut blob_ranges, chunks) = match value.content {
             Content::Empty => Default::default(),
             Content::Inline { blob_id, chunk } => (
@@ -131,11 +131,16 @@ impl WindowPlanner {
 
 /// `start` and the result are offsets in a chunk.
 fn choose_window_end(pool: &MemoryPool, start: usize, read_unit: usize) -> usize {
-    let length = match is_abundant(pool, MAX_DOWNLOAD_WINDOW_LENGTH) {
-        true => MAX_DOWNLOAD_WINDOW_LENGTH,
-        false => (pool.get_free_bytes() / DOWNLOAD_WINDOW_DIVISOR)
-            .clamp(MIN_DOWNLOAD_WINDOW_LENGTH, MAX_DOWNLOAD_WINDOW_LENGTH),
+    let get_headroom = |count| pool.get_sixteenths(count).saturating_sub(pool.get_used_bytes());
+    let min_length = if is_abundant(pool, MAX_DOWNLOAD_WINDOW_LENGTH) {
+        MAX_DOWNLOAD_WINDOW_LENGTH
+    } else if get_headroom(PHOTO_WINDOW_SIXTEENTHS) >= PHOTO_WINDOW_LENGTH {
+        PHOTO_WINDOW_LENGTH
+    } else {
+        MIN_DOWNLOAD_WINDOW_LENGTH
     };
+    let length = (get_headroom(NEW_TRANSFER_SIXTEENTHS) / DOWNLOAD_WINDOW_DIVISOR)
+        .clamp(min_length, MAX_DOWNLOAD_WINDOW_LENGTH);
     let end = start + length;
     if length >= read_unit { end - end % read_unit } else { end }
 }

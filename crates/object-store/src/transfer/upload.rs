@@ -46,12 +46,6 @@ impl ObjectStore {
         body: &mut impl ReadBody<Error = E>,
     ) -> Result<StoredBody, E> {
         let object = &request.object;
-        if !crate::admission::scope::is_admitted() {
-            let (class, object_key) = (crate::RequestClass::Upload, Some(&*object.key));
-            let request =
-                crate::AdmissionRequest { class, access_key: "", object_key, is_retry: false };
-            self.admit_request(request).await?;
-        }
         let mut reader = ChunkReader::new(body, size, &self.memory.uploads, self.chunk_length);
         let ReceivedChunk { data, is_last } = reader.read_chunk().await?;
         let blob_id = BlobId(self.environment().generate_bytes());
