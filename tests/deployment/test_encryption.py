@@ -2,7 +2,9 @@
 
 import json
 import random
+import re
 import shutil
+import struct
 import subprocess
 from pathlib import Path
 
@@ -14,6 +16,8 @@ from s3_clients import create_client, list_keys, read_object
 
 BUCKET = "photos"
 FORMAT_2_ARCHIVE = Path(__file__).parents[1] / "fixtures/format-2.tar.gz"
+# The tag, head CRC, header length, payload length and payload CRC of a format 2 record.
+RECORD_PREFIX = struct.Struct("<2sIHII")
 
 
 def generate_body(key):
@@ -186,3 +190,50 @@ def test_objects_of_format_2_are_encrypted_online(old_directory):
         run_local_admin(cluster, "fsck", "--read-data", "--strict")
         cluster.kill_nodes(cluster.list_nodes("storage")[:2])
         assert describe_objects() == expected
+
+
+def compute_crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def find_records(directory, key):
+    """Maps each fragment index of the object's first chunk to a path and an offset."""
+    header = rb"R\x01.{15}" + re.escape(bytes([len(key)]) + key.encode()) + rb".{16}\x00(.)"
+    return {
+        match[1][0]: (path, match.start())
+        for path in directory.glob("storage-*/*.group")
+        for match in re.finditer(header, path.read_bytes(), re.S)
+    }
+
+
+def flip_bit_before_crc(path, offset):
+    contents = bytearray(path.read_bytes())
+    tag, _, header_length, payload_length, _ = RECORD_PREFIX.unpack_from(contents, offset)
+    start = offset + RECORD_PREFIX.size + header_length
+    contents[start] ^= 1
+    fields = header_length, payload_length, compute_crc32c(contents[start:][:payload_length])
+    RECORD_PREFIX.pack_into(contents, offset, tag, 0, *fields)
+    head_crc = compute_crc32c(contents[offset + 6 : start]) ^ compute_crc32c(
+        struct.pack("<Q", offset)
+    )
+    RECORD_PREFIX.pack_into(contents, offset, tag, head_crc, *fields)
+    path.write_bytes(contents)
+
+
+@pytest.mark.parametrize("parity_index", [4, 5])
+def test_wrong_parity_of_format_2_never_reaches_a_client(old_directory, parity_index):
+    key = "erasure-coded"
+    records = find_records(old_directory, key)
+    flip_bit_before_crc(*records[parity_index])
+    with LocalCluster(old_directory) as cluster:
+        client = create_client(cluster)
+        expected = read_object(client, BUCKET, key)
+        name = records[0][0].parent.name
+        cluster.kill_nodes([node for node in cluster.list_nodes() if node["name"] == name])
+        assert read_object(client, BUCKET, key, Range="bytes=0-9") == expected[:10]
+        assert read_object(client, BUCKET, key) == expected
