@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use futures::future::{join_all, try_join_all};
-use groupstore_blob::BlobErrorKind;
+use groupstore_blob::{BlobErrorKind, FragmentError};
 use groupstore_controller::{ClusterMap, DiskEntry};
+use groupstore_rpc::{RECONNECT_DELAY, RpcError};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
 use groupstore_storage::protocol::{MAX_VERIFY_COUNT, ReadFragment, StorageError};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
+use tokio::time::sleep;
 
 use crate::context::{Context, MAX_REBUILD_BYTES_IN_PROGRESS, find_up_address, start_deadline};
 use crate::error::Result;
@@ -181,6 +183,26 @@ impl Context {
         Ok(vec![(chunk.locations[0], Defect::Unreachable)])
     }
 
+    /// A connection may have failed before its node restarted, so that failure is retried once.
+    async fn request_verification(
+        &self,
+        disk_id: DiskId,
+        fragments: &[ReadFragment],
+        mode: ScanMode,
+    ) -> Result<Vec<Result<(), StorageError>>, FragmentError> {
+        let call =
+            || self.blobs.verify_fragments(disk_id, fragments.into(), mode, start_deadline());
+        match call().await {
+            Err(FragmentError::Rpc(
+                RpcError::Unreachable { .. } | RpcError::Disconnected { .. },
+            )) => {
+                sleep(RECONNECT_DELAY).await;
+                call().await
+            }
+            result => result,
+        }
+    }
+
     async fn verify_disk(
         &self,
         disk_id: DiskId,
@@ -196,9 +218,7 @@ impl Context {
         for batch in fragments.chunks(batch_length) {
             let mut results = Vec::new();
             if is_reachable {
-                let call =
-                    self.blobs.verify_fragments(disk_id, batch.into(), mode, start_deadline());
-                match call.await {
+                match self.request_verification(disk_id, batch, mode).await {
                     Ok(answers) => results = answers,
                     Err(error) => self.record_verification_error(disk_id, error),
                 }

@@ -407,11 +407,12 @@ impl Cluster {
 
     /// The space that a node's groups and their record lists take.
     pub fn count_group_bytes(&self, node_index: usize) -> u64 {
-        let (disk, mut byte_count) = (self.hosts.disks[node_index].take_snapshot(), 0);
+        let (disk, mut byte_count) = (&self.hosts.disks[node_index], 0);
         self.hosts.run(async {
             for name in disk.list_files().await.unwrap() {
-                if name.contains(".group") || name.contains(".list") {
-                    let file = disk.open_file(&name).await.unwrap();
+                if (name.contains(".group") || name.contains(".list"))
+                    && let Ok(file) = disk.open_file(&name).await
+                {
                     byte_count += file.get_allocated_bytes().await.unwrap();
                 }
             }

@@ -132,7 +132,8 @@ fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones(
             interrupted_count += usize::from(cluster.has_remains(&deleted));
             (0..3).for_each(|index| cluster.hosts.start_node(index));
             cluster.wait_until(|| cluster.fetch_status().disks.len() == 3);
-            assert!(cluster.run_fsck().is_clean(), "length={length} delay_ms={delay_ms}");
+            let report = cluster.run_fsck();
+            assert!(report.is_clean(), "length={length} delay_ms={delay_ms} {report:?}");
             cluster.collect_all_groups();
             assert!(!cluster.has_remains(&deleted), "length={length} delay_ms={delay_ms}");
             cluster.assert_intact(&live);
