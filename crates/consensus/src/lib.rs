@@ -38,7 +38,7 @@ use std::io;
 use std::time::Duration;
 
 pub use client::{ExecuteError, GroupClient};
-pub use keyspace::{Reader, RowPrefix, Transaction};
+pub use keyspace::{GroupMeta, Reader, RowPrefix, Transaction};
 pub use node::{ConsensusNode, NodeCondition, NodeOptions, NodeResources};
 pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
-use groupstore_consensus::store::{Mutation, RocksStore, Store, StoreReader};
+use groupstore_consensus::store::{Mutation, ReadLimit, RocksStore, Store, StoreReader};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -25,7 +25,7 @@ fn evicted_filters_and_indexes_never_hide_a_row_or_a_deletion() {
         }
         store.write(mutations).unwrap();
         store.flush().unwrap();
-        let snapshot = store.create_nonblocking_snapshot();
+        let snapshot = store.create_query_snapshot(ReadLimit::NonBlocking);
         for lookup_index in 0..2000 {
             if lookup_index % 100 == 0 {
                 store.set_memory_limit(0);
