@@ -1,17 +1,16 @@
 //! Routes index operations to their shards.
 
-use std::ops::Range;
-
 use futures::future::try_join_all;
 use groupstore_consensus::protocol::Operation;
 use groupstore_consensus::{ExecuteError, GroupClient};
-use groupstore_types::{BlobId, Chunk, ObjectKey, ShardId};
+use groupstore_types::{ObjectKey, ShardId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::get_shard_group_id;
 use crate::listing::{Listable, compute_shard_page_size, merge_pages};
 use crate::protocol::{Command, ListPage, ListQuery, Outcome, Query, Rejection};
+use crate::queries::GetObject;
 use crate::rows::ObjectRow;
 
 /// All reads are linearizable.
@@ -67,25 +66,7 @@ impl IndexClient {
         object: &ObjectKey,
         deadline: Instant,
     ) -> Result<Option<ObjectRow>, ExecuteError> {
-        let query = Query::GetObject(object.clone());
-        let row: Result<_, Rejection> =
-            self.run_query(self.find_shard(object), &query, deadline).await?;
-        Ok(row.ok())
-    }
-
-    pub async fn get_chunks(
-        &self,
-        object: &ObjectKey,
-        blob_id: BlobId,
-        chunk_indexes: Range<u32>,
-        deadline: Instant,
-    ) -> Result<Vec<Chunk>, ExecuteError> {
-        self.run_query(
-            self.find_shard(object),
-            &Query::GetChunks { blob_id, chunk_indexes },
-            deadline,
-        )
-        .await
+        Ok(self.query(self.find_shard(object), GetObject(object.clone()), deadline).await?.ok())
     }
 
     /// Lists objects or uploads across all shards, and fails if any of them does not answer.

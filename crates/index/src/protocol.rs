@@ -1,7 +1,5 @@
 //! The commands and queries of a shard.
 
-use std::ops::Range;
-
 pub use groupstore_types::object::Condition;
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DataKey, DataKeyId, ObjectKey};
 use serde::{Deserialize, Serialize};
@@ -170,8 +168,6 @@ pub enum Rejection {
 pub enum Query {
     /// Returns `Result<ObjectRow, Rejection>`.
     GetObject(ObjectKey),
-    /// Returns `Vec<Chunk>`, which is short or empty if the blob was removed.
-    GetChunks { blob_id: BlobId, chunk_indexes: Range<u32> },
     /// Returns `Result<ListPage<ObjectSummary>, Rejection>`.
     ListObjects(ListQuery),
     /// Returns `Result<ListPage<UploadSummary>, Rejection>`.

@@ -6,7 +6,7 @@ use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, BucketId, Chunk, DataKey, codec};
+use groupstore_types::{BlobId, BucketId, DataKey, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -32,11 +32,6 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             Some(row) => [codec::encode(&Ok::<(), Rejection>(())), row].concat(),
             None => encode_response::<()>(reader, object.bucket_id, Err(Rejection::NoSuchKey))?,
         },
-        Query::GetChunks { blob_id, chunk_indexes } => {
-            let bounds = [chunk_indexes.start, chunk_indexes.end];
-            let bounds = bounds.map(|chunk_index| encode_chunk_key(blob_id, chunk_index));
-            codec::encode(&collect_rows::<Chunk>(reader, bounds, chunk_indexes.len())?)
-        }
         Query::ListObjects(query) => {
             let page = list_shard::<ObjectSummary>(reader, &query)?;
             encode_response(reader, query.bucket_id, Ok(page))?
@@ -107,7 +102,10 @@ fn find_chunks(
     max_count: usize,
 ) -> io::Result<Vec<IndexedChunk>> {
     let mut chunks = Vec::new();
-    let start = encode_chunk_key(blob_id, unit_index.saturating_sub(MAX_UNITS_PER_CHUNK - 1));
+    let mut start = encode_chunk_key(blob_id, unit_index);
+    if reader.get_bytes(&start)?.is_none() {
+        start = encode_chunk_key(blob_id, unit_index.saturating_sub(MAX_UNITS_PER_CHUNK - 1));
+    }
     reader.scan(&start, &encode_chunk_key(blob_id, u32::MAX), &mut |key, value| {
         let chunk_index = decode_chunk_index(key)?;
         if chunk_index <= unit_index {

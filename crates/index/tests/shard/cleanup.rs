@@ -133,8 +133,11 @@ fn completion_keeps_exactly_the_current_blobs_of_its_parts() {
         Err(Rejection::NoSuchUpload)
     );
     shard.run_cleanup(3, MIN_AGE_MS);
-    let chunks: Vec<Chunk> =
-        shard.run_query(Query::GetChunks { blob_id: BlobId([3; 16]), chunk_indexes: 0..2 });
+    let chunks: Vec<IndexedChunk> = shard.run_query(Query::FindChunks {
+        blob_id: BlobId([3; 16]),
+        unit_index: 0,
+        max_count: 2,
+    });
     assert_eq!((chunks.len(), shard.count_rows(BLOB_ROW_TAGS)), (2, 3));
 }
 
