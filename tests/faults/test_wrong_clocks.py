@@ -1,0 +1,84 @@
+"""One machine's wrong wall clock makes no lifecycle rule delete early."""
+
+import datetime
+import subprocess
+
+import pytest
+
+from cluster_health import wait_until_healthy
+from local_cluster import wait_until
+from operations.operated_cluster import OperatedCluster
+from s3_clients import create_client, list_keys
+
+KEYS = [f"photos/{number:02}" for number in range(40)]
+
+
+def restart_with_clock(cluster, node, offset):
+    """`offset` is in the syntax of `faketime`, such as `-60d`."""
+    preload = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True)
+    variables = [f"LD_PRELOAD={preload.strip()}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"]
+    cluster.stop_node(node)
+    command = node.setdefault("original_command", node["command"])
+    node["command"] = ["env", *variables, *command]
+    cluster.start_node(node)
+
+
+def create_objects(client):
+    for key in [*KEYS, "sentinel"]:
+        client.put_object(Bucket="bucket", Key=key, Body=b"new")
+    client.create_multipart_upload(Bucket="bucket", Key="photos/video")
+
+
+def check_lifecycle_pass(client):
+    """Rules run in order, so the sentinel's deletion ends a pass over the photos."""
+    photo_rule = {
+        "Filter": {"Prefix": "photos/"},
+        "Expiration": {"Days": 30},
+        "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 30},
+    }
+    past = datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC)
+    sentinel_rule = {"Filter": {"Prefix": "sentinel"}, "Expiration": {"Date": past}}
+    rules = [rule | {"Status": "Enabled"} for rule in (photo_rule, sentinel_rule)]
+    client.put_bucket_lifecycle_configuration(
+        Bucket="bucket", LifecycleConfiguration={"Rules": rules}
+    )
+    wait_until(lambda: "sentinel" not in list_keys(client, "bucket"), 30)
+    assert list_keys(client, "bucket") == KEYS
+    assert len(client.list_multipart_uploads(Bucket="bucket")["Uploads"]) == 1
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_index_clock_is_slow_at_write_time(tmp_path, node_count):
+    arguments = f"--index-nodes={node_count}", f"--index-replicas={node_count}"
+    with OperatedCluster(tmp_path, *arguments) as cluster:
+        client, node = create_client(cluster), cluster.get_node("index-0")
+        client.create_bucket(Bucket="bucket")
+        restart_with_clock(cluster, node, "-60d")
+        wait_until(
+            lambda: "index-0" in [group["leader"] for group in cluster.get_status()["groups"][1:]]
+        )
+        create_objects(client)
+        restart_with_clock(cluster, node, "+0")
+        wait_until_healthy(cluster)
+        check_lifecycle_pass(client)
+
+
+def test_machine_with_a_gateway_and_an_index_node_is_fast_at_expiry_time(tmp_path):
+    with OperatedCluster(tmp_path, "--gateways=2") as cluster:
+        create_client(cluster).create_bucket(Bucket="bucket")
+        create_objects(create_client(cluster))
+        restart_with_clock(cluster, cluster.get_node("index-0"), "+60d")
+        gateways = cluster.list_nodes("gateway")
+
+        def list_live_gateway_ids():
+            nodes = cluster.get_status()["nodes"]
+            live = (node for node in nodes if node["role"] == "gateway" and node["state"] == "up")
+            return {node["name"]: node["node_id"] for node in live}
+
+        # The live gateway with the lowest ID applies the rules, and each start draws a new ID.
+        restart_with_clock(cluster, gateways[0], "+60d")
+        restart_with_clock(cluster, gateways[1], "+0")
+        while min(ids := list_live_gateway_ids(), key=ids.get) != gateways[0]["name"]:
+            restart_with_clock(cluster, gateways[1], "+0")
+            restart_with_clock(cluster, gateways[0], "+60d")
+        check_lifecycle_pass(create_client(cluster, 1))
