@@ -108,7 +108,11 @@ impl Options {
             store: store.clone(),
             select_state_machine: groupstore_controller::select_state_machine,
         };
-        let options = ConsensusOptions { pool_bytes: budget.pool_bytes, ..Default::default() };
+        let options = ConsensusOptions {
+            pool_bytes: budget.pool_bytes,
+            max_absence: *self.replace_delay * 2,
+            ..Default::default()
+        };
         let (consensus, failure) = ConsensusNode::start(resources, options).await?;
         let service = ControllerService::new(
             node.controller.clone(),
@@ -146,8 +150,7 @@ impl Options {
             let mut ready_at = None;
             loop {
                 report_condition(consensus.get_condition().await);
-                let replicas = consensus.get_status().await.replicas;
-                let is_voting = replicas.iter().all(|replica| replica.waiting_for.is_none());
+                let is_voting = !consensus.has_waiting_replica().await;
                 if is_voting && node.controller.get_cached_map().is_some() {
                     ready_at = Some(Instant::now());
                 }
