@@ -74,18 +74,6 @@ impl BlobClient {
         }
         Ok(data)
     }
-
-    /// Like [`Self::read_chunk`] with the default options.
-    pub async fn read_range(
-        &self,
-        owner: &ChunkOwner,
-        chunk: &Chunk,
-        range: Range<usize>,
-        deadline: Instant,
-    ) -> Result<Payload, BlobError> {
-        let data = self.read_chunk(owner, chunk, range, ReadOptions::default(), deadline).await?;
-        Ok(data.bytes.into())
-    }
 }
 
 impl<'a> ChunkRead<'a> {

@@ -83,8 +83,8 @@ impl BlobClient {
         self.store_bytes(owner, sealed.0, Priority::Foreground, deadline).await
     }
 
-    /// Stores plaintext, as formats 1 and 2 did.
-    pub async fn write_chunk(
+    /// Stores plaintext, as formats 1 and 2 did, for tests of the chunks that they left.
+    pub async fn write_unsealed_chunk(
         &self,
         owner: &ChunkOwner,
         data: Payload,

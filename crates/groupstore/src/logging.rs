@@ -11,8 +11,7 @@ pub enum LogFormat {
 }
 
 pub fn initialize_logging(format: LogFormat) {
-    let filter =
-        EnvFilter::try_from_env("GROUPSTORE_LOG").unwrap_or_else(|_| "info,s3s=off".into());
+    let filter = EnvFilter::try_from_env("GROUPSTORE_LOG").unwrap_or_else(|_| "info".into());
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
     match format {
         LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),

@@ -17,9 +17,7 @@ use std::sync::Arc;
 
 pub use lazy_stream::{StreamResult, defer_handshake, unwrap_tcp_stream};
 pub use logging::TraceId;
-pub use network::{
-    ClusterNetwork, FileRange, Listener, Network, Stream, StreamWrapper, TcpNetwork,
-};
+pub use network::{ClusterNetwork, FileRange, Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
 pub use worker::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
 

@@ -16,9 +16,6 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Stream for T {}
 
-/// Adds TLS to an accepted stream.
-pub type StreamWrapper = Box<dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync>;
-
 /// Bytes in the page cache, which a socket can send without a copy.
 pub struct FileRange {
     pub file: Arc<File>,

@@ -120,8 +120,11 @@ impl Gateway {
             let blob_id = BlobId(self.store.environment().generate_bytes());
             for (chunk_index, bytes) in (0..).zip(part.chunks(CHUNK_LENGTH)) {
                 let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index };
-                let write =
-                    self.cluster.blobs.write_chunk(&owner, bytes.to_vec().into(), start_deadline());
+                let write = self.cluster.blobs.write_unsealed_chunk(
+                    &owner,
+                    bytes.to_vec().into(),
+                    start_deadline(),
+                );
                 let chunk = write.await.unwrap();
                 let command = Command::AppendChunk { owner: owner.clone(), chunk: chunk.clone() };
                 self.cluster.run_command(&object, command).await.unwrap();

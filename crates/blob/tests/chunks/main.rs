@@ -40,7 +40,10 @@ async fn write_chunk(blobs: &BlobClient, length: usize) -> Result<Chunk, BlobErr
 }
 
 async fn write_unsealed_chunk(blobs: &BlobClient, length: usize) -> Chunk {
-    blobs.write_chunk(&OWNER, generate_bytes(0..length).into(), start_deadline()).await.unwrap()
+    blobs
+        .write_unsealed_chunk(&OWNER, generate_bytes(0..length).into(), start_deadline())
+        .await
+        .unwrap()
 }
 
 async fn read_range(

@@ -323,7 +323,8 @@ impl Cluster {
             };
             let mut bytes = vec![0; length];
             environment.system.fill_random(&mut bytes);
-            let write = self.blobs.write_chunk(&owner, bytes.clone().into(), start_deadline());
+            let write =
+                self.blobs.write_unsealed_chunk(&owner, bytes.clone().into(), start_deadline());
             Body { chunk: write.await.unwrap(), owner, bytes }
         })))
     }
@@ -386,8 +387,11 @@ impl Cluster {
         assert!(report.is_clean() && report.chunk_count == bodies.len() as u64, "{report:?}");
         self.hosts.run(join_all(bodies.iter().map(|Body { owner, bytes, .. }| async move {
             let chunk = self.find_chunk(owner).await;
-            let data = self.blobs.read_range(owner, &chunk, 0..bytes.len(), start_deadline()).await;
-            assert!(data.unwrap().segments().concat() == *bytes, "wrong bytes for {owner:?}");
+            let data = self
+                .blobs
+                .read_chunk(owner, &chunk, 0..bytes.len(), Default::default(), start_deadline())
+                .await;
+            assert!(data.unwrap().bytes == *bytes, "wrong bytes for {owner:?}");
         })));
     }
 
