@@ -137,8 +137,9 @@ impl Scenario {
                 let host = world.hosts.iter().find(|host| host.directory.store.is_corrupt());
                 std::future::ready(host.map_or(Ok(()), |host| bail!("on {}", host.name)))
             })?;
-            self.wait_for_service()?;
         }
+        // A node may have replaced its store since service returned.
+        self.wait_for_service()?;
         // Only a restart finds bit rot in an identity file or an old part of a Raft log.
         for host_index in 0..self.world.hosts.len() {
             if std::mem::take(&mut self.world.hosts[host_index].has_bit_rot) {
