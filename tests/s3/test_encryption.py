@@ -96,6 +96,8 @@ def test_every_part_needs_the_key_of_its_upload(client):
     second = client.upload_part_copy(**upload, PartNumber=2, **source, **OTHER_KEY)
     etags = [first["ETag"], second["CopyPartResult"]["ETag"]]
     parts = [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, 1)]
+    with expect_error("InvalidRequest"):
+        client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, **KEY)
     client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
     assert read_object(client, "photos", "video", **OTHER_KEY) == body + b"234"
     assert read_object(client, "photos", "video", PartNumber=2, **OTHER_KEY) == b"234"

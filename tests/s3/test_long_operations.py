@@ -15,9 +15,9 @@ def test_copy_outlasts_the_read_timeout(tmp_path):
         client.create_bucket(Bucket="videos")
         body = random.Random(0).randbytes(1 << 20) * 256
         client.put_object(Bucket="videos", Key="source", Body=body)
-        cluster.run_admin(
-            "set-sync-latency", "150", f"--cluster={cluster.manifest_file}"
-        ).check_returncode()
+        for node in cluster.list_nodes("storage") + cluster.list_nodes("index"):
+            arguments = f"--node={node['rpc_address']}", "150"
+            cluster.run_admin("set-sync-latency", *arguments).check_returncode()
         options = {"read_timeout": READ_TIMEOUT_SECONDS, "retries": {"total_max_attempts": 1}}
         start = time.monotonic()
         create_client(cluster, **options).copy_object(

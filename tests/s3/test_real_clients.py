@@ -41,12 +41,13 @@ def test_forked_pyarrow_workers_repeat_invocation_ids(cluster, writer, bucket, c
 
 
 @pytest.mark.parametrize("size", [0, 30 << 20])
-def test_crt_client_uploads_and_downloads(cluster, bucket, tmp_path, size):
+def test_crt_client_uploads_and_downloads(cluster, reader, bucket, tmp_path, size):
     source, copy = tmp_path / "source", tmp_path / "copy"
     source.write_bytes(random.Random(0).randbytes(size))
     with start_client(cluster, "crt_transfer.py", f"/{bucket}/video", source, copy) as process:
         assert process.wait() == 0
     assert copy.read_bytes() == source.read_bytes()
+    assert ("-" in reader.head_object(Bucket=bucket, Key="video")["ETag"]) == (size > 0)
 
 
 def test_old_botocore_continues_after_an_empty_put(cluster, writer, bucket):

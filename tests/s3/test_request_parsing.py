@@ -152,3 +152,17 @@ def test_absent_key_meets_a_size_condition_of_a_deletion(writer, bucket):
 def test_unsupported_feature_is_named(writer, bucket):
     with pytest.raises(ClientError, match="Versioning is not supported"):
         writer.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+
+
+def test_completion_must_name_the_checksum_type_of_its_upload(writer, bucket):
+    upload = {"Bucket": bucket, "Key": "video"}
+    created = writer.create_multipart_upload(**upload, ChecksumAlgorithm="CRC32")
+    upload["UploadId"] = created["UploadId"]
+    parts = {
+        "Parts": [{"PartNumber": 1, "ETag": writer.upload_part(**upload, PartNumber=1)["ETag"]}]
+    }
+    with expect_error("BadDigest"):
+        writer.complete_multipart_upload(
+            **upload, MultipartUpload=parts, ChecksumType="FULL_OBJECT"
+        )
+    writer.complete_multipart_upload(**upload, MultipartUpload=parts, ChecksumType="COMPOSITE")

@@ -123,7 +123,8 @@ impl AwsChunkDecoder {
             [] => start + "0\r\n".len() - self.framing.len(),
             [.., b'\n'] => 0,
             [.., b'\r'] => 1,
-            line if line.ends_with(SIGNATURE_EXTENSION.as_bytes()) => 64,
+            // A shorter signature fails its verification.
+            line if self.verifier.is_some() && line.ends_with(SIGNATURE_EXTENSION.as_bytes()) => 64,
             _ => 1,
         }
     }

@@ -74,6 +74,16 @@ pub fn parse_scheme(headers: &HeaderMap) -> S3Result<Option<ChecksumScheme>> {
     Ok(algorithm.map(|algorithm| ChecksumScheme { algorithm, is_composite }))
 }
 
+/// A completion may repeat the type of its upload's checksum.
+pub fn check_type_header(headers: &HeaderMap, scheme: Option<ChecksumScheme>) -> S3Result {
+    match get_text(headers, TYPE_HEADER).zip(scheme.map(get_type_name)) {
+        Some((actual, expected)) if actual != expected => {
+            Err(s3_error!(BadDigest, "The upload's checksum type is {expected}, not {actual}."))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub fn insert_scheme(headers: &mut HeaderMap, scheme: ChecksumScheme) {
     headers
         .insert(ALGORITHM_HEADER, HeaderValue::from_static(get_algorithm_name(scheme.algorithm)));

@@ -24,17 +24,15 @@ const fn refuse_except(
     UnsupportedHeader { prefix, harmless_values }
 }
 
-const UNSUPPORTED_HEADERS: [UnsupportedHeader; 13] = [
+const UNSUPPORTED_HEADERS: [UnsupportedHeader; 11] = [
     refuse_except("bucket-namespace", &["global"]),
     refuse_except("bucket-object-lock-enabled", &["false"]),
-    refuse_except("expected-bucket-owner", &[OWNER_ID]),
     refuse_except("grant-", &[]),
     refuse_except("if-match-initiated-time", &[]),
     refuse_except("mfa", &[]),
     refuse_except("object-lock-", &[]),
     refuse_except("object-ownership", &["BucketOwnerEnforced"]),
     refuse_except("rename-source", &[]),
-    refuse_except("source-expected-bucket-owner", &[OWNER_ID]),
     refuse_except("storage-class", &["STANDARD", "REDUCED_REDUNDANCY"]),
     refuse_except("website-redirect-location", &[]),
     refuse_except("write-offset-bytes", &[]),
@@ -107,6 +105,11 @@ fn check_amz_header(operation: Operation, suffix: &str, value: &[u8]) -> S3Resul
         return Err(s3_error!(NotImplemented, "x-amz-{suffix}: {value} is not supported."));
     }
     let is_applicable = match suffix {
+        "expected-bucket-owner" | "source-expected-bucket-owner"
+            if value != OWNER_ID.as_bytes() =>
+        {
+            return Err(s3_error!(AccessDenied, "The owner of every bucket is {OWNER_ID}."));
+        }
         "copy-source-range" => operation == Operation::UploadPartCopy,
         "if-match-last-modified-time" | "if-match-size" => operation == Operation::DeleteObject,
         "server-side-encryption" => !operation.is_read(),

@@ -16,6 +16,8 @@ client = s3.S3Client(
     tls_mode=s3.S3RequestTlsMode.DISABLED,
     credential_provider=credentials,
     throughput_target_gbps=1,
+    part_size=8 << 20,
+    multipart_upload_threshold=8 << 20,
 )
 
 

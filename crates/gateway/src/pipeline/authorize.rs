@@ -118,7 +118,7 @@ impl Service {
             PreflightRequest => Authority::Grant,
             _ => self.check_access(request, operation, bucket, &request.head.key)?,
         };
-        self.check_options(request)
+        Ok(())
     }
 
     /// Decides whether the caller of `request` may run `operation`, which may be a part of it.
@@ -181,10 +181,10 @@ impl Service {
         }
     }
 
-    /// Checks what a permitted request asks for beside its operation.
-    fn check_options(&self, request: &Request) -> RequestResult {
+    /// Checks the options that need a permission of their own.
+    pub(super) fn authorize_options(&self, request: &Request) -> RequestResult {
         let Request { operation, head, .. } = request;
-        let bucket = request.get_bucket();
+        let Some(bucket) = &request.bucket else { return Ok(()) };
         if *operation == GetObjectAttributes {
             self.evaluate_policy(request, "s3:GetObjectAttributes", bucket, Some(&head.key))?;
         }

@@ -111,6 +111,7 @@ impl Service {
         let mut request = self.parse_and_authenticate(head, body, record).await?;
         let result = async {
             self.authorize_request(&mut request).await?;
+            self.check_options(&mut request)?;
             self.admit_request(&request).await?;
             request.read_document(&self.objects).await?;
             match dispatch_request(self, &mut request).await {
@@ -137,12 +138,18 @@ impl Service {
         record.key = (!head.key.is_empty()).then(|| head.key.to_string());
         let (operation, caller, body) = authentication?;
         record.access_key = caller.key.as_ref().map(|key| key.credential.access_key[..].into());
-        if operation != Operation::PreflightRequest {
-            check_version_id(head.query.find_text("versionId")?)?;
-            check_headers(operation, &head)?;
+        Ok(Request::new(head, operation, caller, body, record))
+    }
+
+    /// Checks what an authorized request asks for beside its operation.
+    fn check_options(&self, request: &mut Request) -> RequestResult {
+        if request.operation == Operation::PreflightRequest {
+            return Ok(());
         }
-        let encryption = EncryptionRequest::parse(&head.headers, record.is_https)?;
-        Ok(Request::new(head, operation, caller, encryption, body, record))
+        check_version_id(request.head.query.find_text("versionId")?)?;
+        check_headers(request.operation, &request.head)?;
+        request.encryption = EncryptionRequest::parse(&request.head.headers, request.is_https)?;
+        self.authorize_options(request)
     }
 
     async fn admit_request(&self, request: &Request<'_>) -> RequestResult {
@@ -176,6 +183,7 @@ impl Service {
             return Err(S3Error::create_refusal("conflict", message).into());
         }
         self.authorize_request(request).await?;
+        self.check_options(request)?;
         dispatch_request(self, request).await
     }
 }

@@ -87,7 +87,6 @@ impl<'a> Request<'a> {
         head: Head<'a>,
         operation: Operation,
         caller: Caller,
-        encryption: EncryptionRequest,
         body: Body<'a>,
         record: &RequestRecord,
     ) -> Self {
@@ -95,7 +94,7 @@ impl<'a> Request<'a> {
             head,
             operation,
             caller,
-            encryption,
+            encryption: EncryptionRequest::default(),
             is_https: record.is_https,
             request_id: record.request_id,
             client_address: record.client_address,

@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use quick_xml::Reader;
+use quick_xml::escape::EscapeError::InvalidCharRef;
+use quick_xml::escape::ParseCharRefError::IllegalCharacter;
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesDecl, BytesRef, BytesStart, Event};
 
@@ -49,7 +51,12 @@ fn check_declaration(declaration: &BytesDecl, document: &str) -> S3Result {
 
 fn append_reference(text: &mut String, reference: &BytesRef) -> S3Result {
     let name = reference.decode().map_err(create_error)?;
-    match (reference.resolve_char_ref().map_err(create_error)?, resolve_xml_entity(&name)) {
+    let character = match reference.resolve_char_ref() {
+        // A key may contain NUL, like any other control character.
+        Err(quick_xml::Error::Escape(InvalidCharRef(IllegalCharacter(0)))) => Some('\0'),
+        result => result.map_err(create_error)?,
+    };
+    match (character, resolve_xml_entity(&name)) {
         (Some(character), _) => text.push(character),
         (None, Some(replacement)) => text.push_str(replacement),
         (None, None) => return Err(create_error(format_args!("&{name}; is undefined"))),

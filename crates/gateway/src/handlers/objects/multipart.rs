@@ -1,10 +1,13 @@
 //! Creating, listing, completing and aborting a multipart upload.
 
 use groupstore_http1::Response;
+use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::UploadId;
-use groupstore_object_store::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
+use groupstore_object_store::{
+    CompletedPart, CompletionRequest, GatewayError, MAX_PART_NUMBER, PartTarget, check_customer_key,
+};
 use groupstore_s3_protocol::checksums::{
-    ExpectedDigest, insert_scheme, parse_scheme, take_checksum, write_checksum,
+    ExpectedDigest, check_type_header, insert_scheme, parse_scheme, take_checksum, write_checksum,
     write_object_checksum,
 };
 use groupstore_s3_protocol::conditions::parse_write_conditions;
@@ -82,6 +85,26 @@ fn parse_completed_parts(xml: &[u8]) -> S3Result<Vec<CompletedPart>> {
     Ok(parts)
 }
 
+/// Checks the customer key and the checksum type that a completion may repeat from its upload.
+/// Returns whether the request's headers describe the upload's encryption.
+async fn check_upload(
+    service: &Service,
+    request: &Request<'_>,
+    upload_id: UploadId,
+) -> RequestResult<bool> {
+    let upload = match service.objects.list_parts(&request.get_object(), upload_id, 0, 0).await {
+        Ok(stored) => stored.upload.summary,
+        // The request may be the retry of a completion.
+        Err(GatewayError::Rejected(Rejection::NoSuchUpload)) => return Ok(false),
+        Err(error) => return Err(error.into()),
+    };
+    check_type_header(&request.head.headers, upload.checksum_scheme)?;
+    let key_check = upload.customer_key_check.as_ref();
+    let Some(key) = &request.encryption.customer_key else { return Ok(key_check.is_none()) };
+    check_customer_key(key_check, Some(key)).map_err(GatewayError::from)?;
+    Ok(true)
+}
+
 pub async fn complete_multipart_upload(
     service: &Service,
     request: &mut Request<'_>,
@@ -96,6 +119,7 @@ pub async fn complete_multipart_upload(
     };
     let mut write = request.create_write(service)?;
     write.conditions = parse_write_conditions(&head.headers)?;
+    let is_encryption_known = check_upload(service, request, completion.upload_id).await?;
     let objects = service.objects.clone();
     let location = head.format_object_url(request.is_https);
     let (bucket_name, key) = (head.bucket.to_string(), head.key.to_string());
@@ -109,7 +133,11 @@ pub async fn complete_multipart_upload(
             write_object_checksum(xml, &digest);
         }))
     };
-    answer_with_keep_alive(request.request_id, complete).await
+    let mut response = answer_with_keep_alive(request.request_id, complete).await?;
+    if is_encryption_known {
+        request.encryption.insert_headers(response.headers_mut());
+    }
+    Ok(response)
 }
 
 pub async fn abort_multipart_upload(

@@ -1,0 +1,6 @@
+mod bodies;
+mod policies;
+mod routing;
+mod signatures;
+mod support;
+mod xml;

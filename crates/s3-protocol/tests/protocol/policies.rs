@@ -1,0 +1,101 @@
+use groupstore_s3_protocol::policy::{Effect, Policy, Requester};
+use groupstore_s3_protocol::{ErrorCode, Head};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::{create_domains, create_parts};
+
+const PUBLIC_READ: &str =
+    r#""Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "*""#;
+
+fn parse_statement(members: &str) -> Result<Policy, ErrorCode> {
+    let json = format!(r#"{{"Statement": {{{members}}}}}"#);
+    Policy::parse(&json, "photos").map_err(|error| error.code())
+}
+
+fn is_read_allowed(policy: &Policy, key: &str, address: &str) -> bool {
+    let mut parts = create_parts("GET", "/photos/key", &[]);
+    let head = Head::parse(&mut parts, &create_domains()).unwrap();
+    let address = address.parse().unwrap();
+    let requester = Requester { identity: None, address, is_https: true, head: &head };
+    let effect = policy.evaluate(requester, "s3:GetObject", Some(&format!("photos/{key}")), false);
+    effect == Some(Effect::Allow)
+}
+
+fn matches_by_definition(pattern: &[char], text: &[char]) -> bool {
+    match (pattern, text) {
+        (['*', rest @ ..], _) => (0..=text.len()).any(|x| matches_by_definition(rest, &text[x..])),
+        ([expected, rest @ ..], [actual, tail @ ..]) => {
+            (expected == actual || *expected == '?') && matches_by_definition(rest, tail)
+        }
+        _ => pattern.is_empty() && text.is_empty(),
+    }
+}
+
+#[test]
+fn wildcards_match_by_their_definition() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut generate_text = || -> Vec<char> {
+        let length = rng.random_range(0..7);
+        (0..length).map(|_| *['*', '?', 'a', 'a', 'é'].choose(&mut rng).unwrap()).collect()
+    };
+    for _ in 0..500 {
+        let pattern = generate_text();
+        let resource =
+            format!(r#""Resource": "arn:aws:s3:::photos/{}""#, String::from_iter(&pattern));
+        let policy =
+            parse_statement(&PUBLIC_READ.replace(r#""Resource": "*""#, &resource)).unwrap();
+        for key in (0..20).map(|_| generate_text()) {
+            let actual = is_read_allowed(&policy, &String::from_iter(&key), "::1");
+            assert_eq!(actual, matches_by_definition(&pattern, &key), "{pattern:?} {key:?}");
+        }
+    }
+}
+
+#[test]
+fn element_that_is_not_understood_is_refused() {
+    let add_member = |member: &str| format!("{PUBLIC_READ}, {member}");
+    for members in [
+        add_member(r#""Conditions": {}"#),
+        add_member(r#""Effect": "Deny""#),
+        add_member(r#""NotAction": "s3:PutObject""#),
+        add_member(r#""Condition": {"DateLessThan": {"aws:CurrentTime": "2030-01-01"}}"#),
+        add_member(r#""Condition": {"ForAnyValue:StringLike": {"s3:prefix": "a"}}"#),
+        add_member(r#""Condition": {"StringLike": {"s3:prefix": "${aws:username}/*"}}"#),
+        add_member(r#""Condition": {"StringNotLike": {"s3:prefix": []}}"#),
+        add_member(r#""Condition": {"IpAddress": {"aws:SourceIp": "10.0.0.0/33"}}"#),
+        add_member(r#""Condition": {"Bool": {"aws:SecureTransport": "yes"}}"#),
+        PUBLIC_READ.replace("GetObject", "GetObjects"),
+        PUBLIC_READ.replace("Allow", "allow"),
+        PUBLIC_READ.replace("Principal", "NotPrincipal"),
+        PUBLIC_READ.replacen(r#""*""#, r#"{"AWS": "arn:aws:iam::123456789012:root"}"#, 1),
+        PUBLIC_READ.replacen(r#""*""#, r#"{"AWS": "*", "Service": "cloudfront"}"#, 1),
+        PUBLIC_READ.replace(r#""Resource": "*""#, r#""Resource": "arn:aws:s3:::videos/*""#),
+    ] {
+        assert_eq!(parse_statement(&members).err(), Some(ErrorCode::MalformedPolicy), "{members}");
+    }
+}
+
+#[test]
+fn repeated_operator_keeps_both_conditions() {
+    let condition = r#""IpAddress": {"aws:SourceIp": "10.1.0.0/16"},
+        "IpAddress": {"aws:SourceIp": "10.0.0.0/8"}"#;
+    let policy =
+        parse_statement(&format!(r#"{PUBLIC_READ}, "Condition": {{{condition}}}"#)).unwrap();
+    assert!(is_read_allowed(&policy, "key", "::ffff:10.1.2.3"));
+    assert!(!is_read_allowed(&policy, "key", "10.2.2.3"));
+}
+
+#[test]
+fn only_a_narrow_address_range_makes_a_policy_private() {
+    for (condition, expected) in [
+        (r#""IpAddress": {"aws:SourceIp": "192.0.2.0/24"}"#, false),
+        (r#""IpAddress": {"aws:SourceIp": ["192.0.2.0/24", "0.0.0.0/1"]}"#, true),
+        (r#""NotIpAddress": {"aws:SourceIp": "192.0.2.0/24"}"#, true),
+        (r#""StringLike": {"aws:Referer": "https://example.com/*"}"#, true),
+    ] {
+        let policy = parse_statement(&format!(r#"{PUBLIC_READ}, "Condition": {{{condition}}}"#));
+        assert_eq!(policy.unwrap().is_public(), expected, "{condition}");
+    }
+}
