@@ -34,7 +34,7 @@ pub fn create_configurations(
     roots.add(authority.der().clone())?;
     let roots = Arc::new(roots);
 
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
     let certificate = CertificateParams::new([NODE_NAME.into()])?.signed_by(&key, &authority)?;
     let (chain, key) = (vec![certificate.into()], PrivatePkcs8KeyDer::from(key.serialize_der()));
 
