@@ -1,16 +1,17 @@
-"""The access log, and the client's address behind a load balancer."""
+"""The access log, request metrics, and the client's address behind a load balancer."""
 
 import contextlib
 import json
 import os
 import socket
 import struct
+import time
 
 import pytest
 from raw_http import format_head, open_connection, receive_response
 
 from local_cluster import LocalCluster, wait_until
-from s3_clients import create_client
+from s3_clients import create_client, expect_error
 
 V2_PREFIX = b"\r\n\r\n\0\r\nQUIT\n"
 V2_ADDRESSES = socket.inet_aton("192.0.2.2") + socket.inet_aton("10.0.0.1") + b"\x04\x00\x01\xbb"
@@ -53,14 +54,47 @@ def connect_from(client, source_address):
 def test_line_describes_the_request_also_after_a_rotation(logged_cluster):
     client = create_client(logged_cluster)
     logged_cluster.log_file.rename(logged_cluster.log_file.with_suffix(".1"))
-    put = client.put_object(Bucket="photos", Key="key", Body=b"body")
-    get = client.get_object(Bucket="photos", Key="key")
+    key = 'a"\n{"status":500}\x1b/é'
+    put = client.put_object(Bucket="photos", Key=key, Body=b"body")
+    get = client.get_object(Bucket="photos", Key=key)
     for response, method, received_bytes, sent_bytes in [(put, "PUT", 4, 0), (get, "GET", 0, 4)]:
         line = find_line(logged_cluster, response["ResponseMetadata"]["RequestId"])
         expected = {"client_address": "127.0.0.1", "method": method, "status": 200}
+        expected |= {"access_key": logged_cluster.manifest["access_key"], "bucket": "photos"}
+        expected |= {"operation": f"{method.title()}Object", "key": key}
         expected |= {"received_bytes": received_bytes, "sent_bytes": sent_bytes}
         assert {name: line[name] for name in expected} == expected
         assert line["is_complete"] and line["duration_us"] > 0 and line["time"].endswith("Z")
+
+
+def test_only_real_keys_and_buckets_become_labels(logged_cluster):
+    client, access_key = create_client(logged_cluster), logged_cluster.manifest["access_key"]
+    client.create_bucket(Bucket="counted")
+    client.put_object(Bucket="counted", Key="key", Body=b"body")
+    with expect_error("NoSuchBucket"):
+        client.get_object(Bucket="invented", Key="key")
+    stranger = create_client(logged_cluster, key={"access_key": "invented", "secret_key": "x"})
+    with expect_error("InvalidAccessKeyId"):
+        stranger.list_buckets()
+    metrics = logged_cluster.sum_metrics("gateway")
+    assert metrics['groupstore_bucket_bytes_total{bucket="counted",direction="received"}'] == 4
+    labels = f'access_key="{access_key}",result="client_error"'
+    assert metrics[f"groupstore_access_key_requests_total{{{labels}}}"] >= 1
+    assert [name for name in metrics if "invented" in name] == []
+
+
+def test_request_latency_excludes_a_slow_client(logged_cluster):
+    def sum_seconds():
+        name = 'groupstore_request_seconds_sum{operation="PutObject"}'
+        return logged_cluster.sum_metrics("gateway")[name]
+
+    client, previous_seconds = create_client(logged_cluster), sum_seconds()
+    with open_connection(client) as connection:
+        connection.sendall(format_head(client, "PUT", "key", 1))
+        time.sleep(3)
+        connection.sendall(b"x")
+        assert receive_response(connection).status == 200
+    assert 0 < sum_seconds() - previous_seconds < 2
 
 
 @pytest.mark.parametrize(

@@ -149,3 +149,25 @@ def test_shutdown_timeout_ends_a_running_upload(tmp_path):
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: not is_running(pid), timeout_seconds=10)
         assert list_keys(create_client(cluster, 1), "photos") == ["video"]
+
+
+def test_running_uploads_keep_their_slots_and_new_clients_learn_the_reason(tmp_path):
+    with (
+        start_cluster(tmp_path, "--memory-budget 128MiB") as (cluster, client),
+        contextlib.ExitStack() as stack,
+    ):
+        client.close()
+        limit = int(cluster.sum_metrics("gateway")['groupstore_state{name="max_connections"}']) // 2
+        connections = [stack.enter_context(open_connection(client)) for _ in range(limit)]
+        head = format_head(client, "PUT", "key", 2)
+        for connection in connections:
+            connection.sendall(head + b"x")
+        with open_connection(client) as connection:
+            connection.sendall(head + b"xx")
+            response = receive_response(connection)
+            assert response.status == 503 and b"connection limit" in response.read()
+        for connection in connections:
+            connection.sendall(b"x")
+            assert receive_response(connection).status == 200
+        refusals = cluster.sum_metrics("gateway")['groupstore_refusals_total{reason="connections"}']
+        assert refusals == 1

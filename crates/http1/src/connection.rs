@@ -9,6 +9,7 @@ use std::time::Duration;
 use http::Method;
 use http::request::Parts;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::chunked::poll_required;
 use super::head::{MAX_HEAD_LENGTH, parse_head};
@@ -39,6 +40,9 @@ struct State {
     is_http_11: bool,
     is_persistent: bool,
     lengths: BodyLengths,
+    /// Since when the reader of the body has been waiting for the client.
+    body_wait_start: Option<Instant>,
+    body_wait_duration: Duration,
 }
 
 /// How much of the current exchange's bodies was transferred, without transfer encodings.
@@ -61,6 +65,8 @@ impl Connection {
             is_http_11: false,
             is_persistent: false,
             lengths: BodyLengths::default(),
+            body_wait_start: None,
+            body_wait_duration: Duration::ZERO,
         }))
     }
 
@@ -74,7 +80,7 @@ impl Connection {
     pub async fn read_head(&mut self) -> Result<Option<Parts>, HeadError> {
         let state = self.0.get_mut();
         (state.method, state.is_persistent) = (Method::GET, false);
-        state.lengths = BodyLengths::default();
+        (state.lengths, state.body_wait_start, state.body_wait_duration) = Default::default();
         loop {
             if let Some((head, framing)) = parse_head(state.input.get_buffered())? {
                 state.input.consume_head(framing.head_length);
@@ -102,6 +108,11 @@ impl Connection {
 
     pub fn get_body_lengths(&mut self) -> BodyLengths {
         self.0.get_mut().lengths
+    }
+
+    /// Returns how long reads of the current request's body have waited for the client.
+    pub fn get_body_wait_duration(&mut self) -> Duration {
+        self.0.get_mut().body_wait_duration
     }
 
     /// Runs `handler` unless the client disconnects after its request. That is checked first, so
@@ -315,7 +326,13 @@ impl ReadBody for RequestBody<'_> {
         max_length: usize,
     ) -> Poll<io::Result<usize>> {
         let mut state = self.0.0.lock();
-        let result = ready!(state.poll_body(context, buffer, max_length));
+        let Poll::Ready(result) = state.poll_body(context, buffer, max_length) else {
+            state.body_wait_start.get_or_insert_with(Instant::now);
+            return Poll::Pending;
+        };
+        if let Some(start) = state.body_wait_start.take() {
+            state.body_wait_duration += start.elapsed();
+        }
         match result {
             Ok(length) => state.lengths.received += length as u64,
             Err(_) => state.unread_body = UnreadBody::Failed,

@@ -167,8 +167,15 @@ impl Server {
             Err(error) => Some(self.handler.refuse_head(error, record)),
         };
         drop(head);
-        if response.as_ref().map(Response::status) == Some(StatusCode::SERVICE_UNAVAILABLE) {
-            connection.discard_body_during(sleep_until(*start + MIN_REFUSAL_LATENCY)).await;
+        match response.as_ref().map(Response::status) {
+            Some(StatusCode::SERVICE_UNAVAILABLE) => {
+                connection.discard_body_during(sleep_until(*start + MIN_REFUSAL_LATENCY)).await;
+            }
+            Some(status) if !status.is_server_error() => {
+                let latency = start.elapsed().saturating_sub(connection.get_body_wait_duration());
+                self.handler.metrics.record_latency(record.operation, latency);
+            }
+            _ => {}
         }
         let should_close = self.limits.should_close_connections();
         self.finish_exchange(connection, &exchange, response, should_close).await

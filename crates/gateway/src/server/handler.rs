@@ -59,18 +59,12 @@ impl Handler {
         let request_id = record.request_id;
         tracing::debug!(%request_id, method = %head.method, path = head.uri.path(), "request started");
 
-        let result = {
+        let answer = async |record: &mut RequestRecord| {
             let call = pin!(self.service.answer_request(head, body, record));
-            let call = share_timeout_since(start, isolate_panic(call));
-            TraceId::enter_scope(Some(request_id), call).await
+            TraceId::enter_scope(Some(request_id), share_timeout_since(start, call)).await
         };
-        let response = result.unwrap_or_else(|_| create_panic_response(record));
-
-        let status = response.status();
-        tracing::debug!(%request_id, status = status.as_u16(), "request answered");
-        if !status.is_server_error() {
-            self.metrics.record_latency(record.operation, start.elapsed());
-        }
+        let response = answer_or_report_panic(record, answer).await;
+        tracing::debug!(%request_id, status = response.status().as_u16(), "request answered");
         self.finish_response(response, request_id)
     }
 
@@ -106,8 +100,29 @@ impl Handler {
     }
 }
 
-fn create_panic_response(record: &mut RequestRecord) -> Response {
+async fn answer_or_report_panic(
+    record: &mut RequestRecord,
+    answer: impl AsyncFnOnce(&mut RequestRecord) -> Response,
+) -> Response {
+    if let Ok(response) = isolate_panic(pin!(answer(record))).await {
+        return response;
+    }
     tracing::error!(request_id = %record.request_id, record.operation, "a request panicked");
     let message = "The gateway failed to process the request. Its log has the cause.";
     create_error_response(s3_error!(InternalError, "{message}"), record)
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn panic_fails_its_request_with_an_internal_error() {
+    let origin = Origin { address: [127, 0, 0, 1].into(), is_https: false };
+    let mut record = RequestRecord::new(TraceId(NonZeroU64::MIN), origin);
+    let response = answer_or_report_panic(&mut record, async |record| {
+        record.operation = "PutObject";
+        tokio::task::yield_now().await;
+        panic!("a defect in a handler");
+    })
+    .await;
+    assert_eq!(response.status(), StatusCode::INTERNAL_SERVER_ERROR);
+    assert_eq!((record.operation, record.error_code), ("PutObject", Some("InternalError")));
 }

@@ -170,7 +170,7 @@ impl RequestMetrics {
         }
     }
 
-    /// `latency` ends when the response is ready to be sent.
+    /// `latency` excludes the waits for the client: for its body, and to read the response.
     pub fn record_latency(&self, operation: &'static str, latency: Duration) {
         thread_local! {
             static HISTOGRAMS: RefCell<FxHashMap<&'static str, Histogram>> = RefCell::default();
