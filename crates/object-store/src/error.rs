@@ -125,10 +125,9 @@ impl GatewayError {
             Self::Index(error) | Self::Controller(ControllerError::Execute(error)) => {
                 classify_execute_error(error)
             }
-            Self::Controller(ControllerError::Rejected(protocol::Rejection::Catalog(
-                catalog::Rejection::TooManyBuckets { .. },
-            ))) => ErrorClass::TooManyBuckets,
-            Self::Controller(ControllerError::Rejected(_)) => ErrorClass::Internal,
+            Self::Controller(ControllerError::Rejected(rejection)) => {
+                classify_controller_rejection(rejection)
+            }
         }
     }
 
@@ -153,6 +152,20 @@ fn classify_execute_error(error: &ExecuteError) -> ErrorClass {
             ErrorClass::Refused(RefusalReason::IndexUnavailable)
         }
         ExecuteError::QueryFailed { .. } | ExecuteError::Decode(_) => ErrorClass::Internal,
+    }
+}
+
+fn classify_controller_rejection(rejection: &protocol::Rejection) -> ErrorClass {
+    use protocol::Rejection::*;
+    match rejection {
+        Catalog(catalog::Rejection::TooManyBuckets { .. }) => ErrorClass::TooManyBuckets,
+        StorageNotStarted => ErrorClass::Refused(RefusalReason::StorageUnavailable),
+        NotInitialized | StaleMap => ErrorClass::Refused(RefusalReason::IndexUnavailable),
+        Catalog(catalog::Rejection::UnknownKey { .. })
+        | AlreadyInitialized
+        | NotEmpty
+        | IdentifiersExhausted
+        | NodeRemoved(_) => ErrorClass::Internal,
     }
 }
 

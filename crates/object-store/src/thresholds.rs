@@ -42,6 +42,9 @@ pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
 /// At each multiple of this Unix time, a saturated gateway measures the latency at a lower limit.
 pub const PROBE_PERIOD_MS: u64 = 4000;
 pub const PROBE_LIMIT_DIVISOR: usize = 4;
+/// A probe lasts about three latencies, so a cluster with a target of at least this has fewer.
+pub const MIN_SLOW_TARGET_LATENCY: Duration = Duration::from_millis(250);
+pub const SLOW_PROBE_PERIOD_MS: u64 = 4 * PROBE_PERIOD_MS;
 
 // Shedding
 

@@ -14,8 +14,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_WINDOW_DURATION,
-    MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION,
+    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_SLOW_TARGET_LATENCY,
+    MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS,
+    QUEUE_DELAY_FRACTION, SLOW_PROBE_PERIOD_MS,
 };
 
 /// The weights of one sample and of one window in the estimate of the unloaded latency.
@@ -23,9 +24,9 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
 const MAX_WINDOW_WEIGHT: f64 = 0.25;
 /// A probe has few samples, so it changes the estimate only if they differ by this factor.
 const PROBE_TOLERANCE_FACTOR: f64 = 1.25;
-/// While shedding, the limit grows by this part of its distance to the desired one per window.
-/// Read-backs and deletions add their load up to a second after the upload.
-const SHEDDING_GROWTH_GAIN: f64 = 0.2;
+/// While shedding, the limit grows with this time constant, plus a multiple of the time that clients take to send
+/// a body. Read-backs and deletions add their load only some time after an upload.
+const SHEDDING_GROWTH_DURATION: Duration = Duration::from_millis(250);
 /// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
 /// gains share from the others.
 const SLOT_WAIT_DIVISOR: u32 = 12;
@@ -127,6 +128,12 @@ impl AdaptiveLimit {
         if sample.start < self.min_sample_start {
             return false;
         }
+        if self.unloaded_latency.is_none() && self.latencies.is_empty() {
+            // The first requests to finish are the fastest, and would give too low an estimate.
+            self.window_start = now;
+            self.window_duration =
+                (sample.latency / 2).clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
+        }
         let min_latency = sample.latency.min(self.unloaded_latency.unwrap_or(Duration::MAX));
         self.latencies.push(sample.latency.saturating_sub(sample.size_allowance).max(min_latency));
         self.total_waits.client += sample.waits.client;
@@ -153,15 +160,34 @@ impl AdaptiveLimit {
             self.update_unloaded_latency(latency, load);
             self.update_limit(latency, load);
             self.window_duration = latency.clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
-            let delay = Duration::from_millis(PROBE_PERIOD_MS - unix_time_ms % PROBE_PERIOD_MS);
-            let is_limiting = load.is_saturated
-                || latency > self.get_target_latency() && 2 * load.peak_load >= self.limit;
-            self.probe = match is_limiting {
-                true => ProbeState::Scheduled { start: now + delay },
-                false => ProbeState::Idle,
-            };
+            self.probe = self.schedule_probe(latency, load, now, unix_time_ms);
         }
         self.start_window(now);
+    }
+
+    /// A probe is needed only while the target is what holds the limit down.
+    fn schedule_probe(
+        &self,
+        latency: Duration,
+        load: WindowLoad,
+        now: Instant,
+        unix_time_ms: u64,
+    ) -> ProbeState {
+        let target_latency = self.get_target_latency();
+        let is_limiting = match load.is_saturated {
+            true => latency.mul_f64(PROBE_TOLERANCE_FACTOR) > target_latency,
+            false => latency > target_latency && 2 * load.peak_load >= self.limit,
+        };
+        if !is_limiting {
+            return ProbeState::Idle;
+        }
+        let period_ms = match target_latency < MIN_SLOW_TARGET_LATENCY {
+            true => PROBE_PERIOD_MS,
+            false => SLOW_PROBE_PERIOD_MS,
+        };
+        ProbeState::Scheduled {
+            start: now + Duration::from_millis(period_ms - unix_time_ms % period_ms),
+        }
     }
 
     fn start_window(&mut self, now: Instant) {
@@ -202,18 +228,24 @@ impl AdaptiveLimit {
         let target_latency = self.get_target_latency() + mean_slot_wait / SLOT_WAIT_DIVISOR;
         let ratio = target_latency.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
         let desired_limit = peak_load * ratio + 2.0 * peak_load.sqrt();
-        let new_limit = if ratio < 1.0 && desired_limit < limit {
+        let is_reached = load.peak_load >= self.limit;
+        let new_limit = if ratio < 1.0 && !is_reached {
+            // A stall must not cut the limit below a load that the cluster was handling.
+            limit.min((limit * ratio).max(1.25 * peak_load))
+        } else if ratio < 1.0 && desired_limit < limit {
             // One slightly slow window may be noise.
             desired_limit + (limit - desired_limit) * ratio.min(0.5)
         } else if load.is_shedding {
-            // The effect of admitting more shows only after their bodies have arrived.
-            let gain =
-                self.window_duration.div_duration_f64(self.window_duration + mean_client_wait);
-            limit + (desired_limit - limit).max(0.0) * gain * SHEDDING_GROWTH_GAIN
-        } else if ratio >= 1.0 && load.peak_load < self.limit {
-            limit.max((HEADROOM_FACTOR * load.peak_load) as f64)
-        } else {
+            // Unless bodies are waiting, a higher limit adds load only after new ones have arrived.
+            let client_lag =
+                if mean_slot_wait < latency { 4 * mean_client_wait } else { Duration::ZERO };
+            let lag = self.window_duration + SHEDDING_GROWTH_DURATION + client_lag;
+            limit + (desired_limit - limit).max(0.0) * self.window_duration.div_duration_f64(lag)
+        } else if is_reached {
             desired_limit
+        } else {
+            let idle_limit = (limit * ratio).min(INITIAL_LIMIT as f64);
+            limit.max(idle_limit).max((HEADROOM_FACTOR * load.peak_load) as f64)
         };
         self.limit = MIN_LIMIT.max(new_limit.round() as usize);
     }

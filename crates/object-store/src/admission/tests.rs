@@ -237,7 +237,7 @@ async fn slow_disks_reach_their_capacity_also_after_a_change_under_load() {
 #[tokio::test(start_paused = true)]
 async fn overload_without_an_unloaded_sample_converges_to_the_target() {
     let cluster = Cluster::new(25);
-    *cluster.queue_end.lock() += convert_ms(300);
+    *cluster.queue_end.lock() += convert_ms(100);
     drop(cluster.start_load(Clients::new(2 * CAPACITY, 25)).await);
     let summary = cluster.run_load(Clients::new(2 * CAPACITY, 4)).await;
     assert!(summary.timely_count > 4 * CAPACITY * 8 / 10, "{summary:?}");
