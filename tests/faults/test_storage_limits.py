@@ -79,8 +79,9 @@ def test_repair_leaves_the_compaction_reserve(tmp_path):
         stopped, *running = cluster.list_nodes("storage")
         cluster.kill_nodes([stopped])
         directories = [Path(f"/proc/{n['pid']}/root{n['data_directory']}") for n in running]
+        wait_until(lambda: "lost" in [d["state"] for d in cluster.get_map()["disks"].values()])
         wait_until(lambda: all(shutil.disk_usage(path).free < 2 << 20 for path in directories))
-        for _ in range(50):
+        for _ in range(80):
             for path in directories:
                 usage = shutil.disk_usage(path)
                 assert usage.free >= usage.total * 0.018
