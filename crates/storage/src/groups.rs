@@ -72,17 +72,6 @@ impl Volume {
         Ok(None)
     }
 
-    pub async fn list_groups(&self) -> io::Result<Vec<GroupStatus>> {
-        let mut groups = Vec::new();
-        for group_id in self.list_group_ids().await? {
-            match self.get_group_status(group_id).await {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => groups.push(result?),
-            }
-        }
-        Ok(groups)
-    }
-
     /// Reads the group's file, apart from its holes.
     pub async fn scan_group(&self, group_id: GroupId, mode: ScanMode) -> io::Result<GroupScanner> {
         let file = self.open_sealed_group(group_id, FileUse::Scan).await?;
@@ -149,12 +138,7 @@ impl Volume {
     }
 
     /// Like [`Self::erase_records`], by replacing the group's file with a packed one.
-    /// Returns the old file, whose blocks are freed when it is dropped.
-    pub async fn pack_group(
-        &self,
-        group_id: GroupId,
-        extents: &[Range<u64>],
-    ) -> io::Result<Arc<dyn DiskFile>> {
+    pub async fn pack_group(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
         let source = self.open_sealed_group(group_id, FileUse::Change).await?;
         let (holes, copy_name) = (source.list_holes().await?, format_copy_name(group_id));
         let replace = async {
@@ -169,7 +153,7 @@ impl Volume {
         self.unreadable.remove_group(group_id);
         self.disk.sync_directory().await?;
         let is_erased = |extent: &_| is_covered(extents, extent) || is_covered(&holes, extent);
-        self.lists.erase_entries(group_id, is_erased).await.map(|()| source)
+        self.lists.erase_entries(group_id, is_erased).await
     }
 
     /// Durably removes what an interrupted [`Self::pack_group`] left, if anything.

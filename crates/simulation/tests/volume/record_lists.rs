@@ -103,7 +103,7 @@ async fn erasing_and_packing_remove_the_keys_of_freed_records() {
         let extents = find_extents(&[6, 5]).await;
         test.disk.set_condition(DiskCondition { is_full, ..Default::default() });
         match is_packed {
-            true => drop(test.volume.pack_group(FIRST_GROUP_ID, &extents).await.unwrap()),
+            true => test.volume.pack_group(FIRST_GROUP_ID, &extents).await.unwrap(),
             false => test.volume.erase_records(FIRST_GROUP_ID, &extents).await.unwrap(),
         }
         assert_eq!(test.check_first_group().await.len(), MIXED_LENGTHS.len() - 3);
