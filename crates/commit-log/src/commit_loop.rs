@@ -28,7 +28,7 @@ use crate::{
 
 /// During a sync, queued bytes are written once there are this many. A lower value costs more
 /// thread wakeups, and a higher one leaves a longer write between two syncs.
-const OVERLAPPED_WRITE_BYTES: usize = 256 << 10;
+const OVERLAPPED_WRITE_BYTES: usize = 1 << 20;
 /// Bounds how long one write delays the next sync, on a disk whose bandwidth is the bottleneck.
 const MAX_FOREGROUND_BYTES_PER_WRITE: usize = 4 << 20;
 /// Bounds the latency that background appends add to one batch.

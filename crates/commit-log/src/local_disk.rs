@@ -23,7 +23,8 @@ use crate::{Disk, DiskFile, DiskSpace};
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const MAX_INLINE_READ_LENGTH: usize = 512 << 10;
-const MAX_INLINE_WRITE_LENGTH: usize = 4 << 20;
+/// A longer write shows that the calling thread is behind.
+const MAX_INLINE_WRITE_LENGTH: usize = 2 << 20;
 
 pub struct LocalDisk {
     is_in_memory: bool,

@@ -130,7 +130,9 @@ async fn run_cycle(
         let read =
             ReadFragment { location, blob_id, chunk_index: 0, fragment_index, length, range: None };
         let response = call_node(&client, &address, read, Bytes::new(), Transport::Unauthenticated);
-        anyhow::ensure!(response.await?.1 == payload, "the read of {location:?} failed");
+        let (result, bytes) = response.await?;
+        result?;
+        anyhow::ensure!(bytes == payload, "the read of {location:?} returned wrong bytes");
     }
     Ok(latency)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_commit_log::compute_buffer_size;
+use groupstore_types::{GroupId, Location};
 use tokio::time::Instant;
 
 use crate::Fragment;
@@ -31,7 +32,9 @@ impl Entry {
 }
 
 pub struct RecentFragments {
-    /// Ordered by location, which is the order in which appends complete.
+    /// Ascending, because appends complete in this order. Apart from the entries, so that a search
+    /// touches few cache lines.
+    positions: VecDeque<(GroupId, u64)>,
     entries: VecDeque<Entry>,
     byte_count: usize,
     max_bytes: usize,
@@ -39,11 +42,12 @@ pub struct RecentFragments {
 
 impl RecentFragments {
     pub fn new(max_bytes: usize) -> Self {
-        Self { entries: VecDeque::new(), byte_count: 0, max_bytes }
+        Self { positions: VecDeque::new(), entries: VecDeque::new(), byte_count: 0, max_bytes }
     }
 
     pub fn insert_fragment(&mut self, fragment: ReadFragment, payload: Bytes, payload_crc: u32) {
         let now = Instant::now();
+        self.positions.push_back((fragment.location.group_id, fragment.location.offset));
         let entry = Entry { fragment, payload, payload_crc, expires_at: now + ENTRY_LIFETIME };
         self.byte_count += entry.count_bytes();
         self.entries.push_back(entry);
@@ -55,13 +59,14 @@ impl RecentFragments {
             .entries
             .pop_front_if(|oldest| self.byte_count > self.max_bytes || oldest.expires_at <= now)
         {
+            self.positions.pop_front();
             self.byte_count -= evicted.count_bytes();
         }
     }
 
     pub fn find_fragment(&self, fragment: &ReadFragment) -> Option<Fragment> {
-        let index =
-            self.entries.binary_search_by_key(&fragment.location, |entry| entry.fragment.location);
+        let Location { group_id, offset, .. } = fragment.location;
+        let index = self.positions.binary_search(&(group_id, offset));
         let entry = &self.entries[index.ok()?];
         (entry.fragment == ReadFragment { range: None, ..*fragment }).then(|| Fragment {
             payload: entry.payload.slice(fragment.get_payload_range()),

@@ -69,11 +69,12 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 }
 
 impl Options {
-    /// The number of network threads.
+    /// The number of network threads. A second one for a disk costs 15% more CPU, in wakeups.
     pub fn get_thread_count(&self) -> NonZeroUsize {
         let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        let one_more_than_disks = NonZeroUsize::MIN.saturating_add(self.data_directories.len());
-        self.node.threads.unwrap_or(one_more_than_disks.min(core_count))
+        let disk_count =
+            NonZeroUsize::new(self.data_directories.len()).unwrap_or(NonZeroUsize::MIN);
+        self.node.threads.unwrap_or(disk_count.min(core_count))
     }
 
     pub fn check_options(&self) -> anyhow::Result<()> {
