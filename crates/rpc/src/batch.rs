@@ -11,30 +11,24 @@ use crate::tls::TlsSession;
 
 /// Copying a shorter segment costs less than its own element of a vectored write.
 const MIN_SHARED_LENGTH: usize = 1024;
-/// Copying a shorter segment costs less than the system calls of a zero-copy send.
-pub const MIN_ZERO_COPY_LENGTH: usize = 24 << 10;
 /// Bounds the buffer that a connection keeps after a burst.
 const MAX_RETAINED_CAPACITY: usize = 64 << 10;
 
 pub enum FramePayload {
-    Copied(Payload),
-    /// Must travel on a TCP socket and outside TLS. The sender keeps the payload allocated until
-    /// the peer has read it.
-    ZeroCopy(Payload),
+    Bytes(Payload),
     /// Must travel on a TCP socket and outside TLS, without a MAC.
     File(FileRange),
 }
 
 impl Default for FramePayload {
     fn default() -> Self {
-        Self::Copied(Payload::default())
+        Self::Bytes(Payload::default())
     }
 }
 
 enum Segment {
     Stream(Bytes),
     Detached(Bytes),
-    ZeroCopy(Bytes),
     File(FileRange),
 }
 
@@ -44,14 +38,13 @@ pub enum Part<'a> {
     /// Inside TLS, if the connection has it. All other parts are outside.
     Stream(&'a [u8]),
     Detached(&'a [u8]),
-    ZeroCopy(&'a [u8]),
     File(&'a FileRange),
 }
 
 impl Part<'_> {
     pub fn len(&self) -> usize {
         match self {
-            Self::Stream(bytes) | Self::Detached(bytes) | Self::ZeroCopy(bytes) => bytes.len(),
+            Self::Stream(bytes) | Self::Detached(bytes) => bytes.len(),
             Self::File(range) => range.length,
         }
     }
@@ -75,7 +68,7 @@ impl Batch {
         session: Option<&TlsSession>,
     ) -> usize {
         let length = match &payload {
-            FramePayload::Copied(payload) | FramePayload::ZeroCopy(payload) => payload.len(),
+            FramePayload::Bytes(payload) => payload.len(),
             FramePayload::File(range) => range.length,
         };
         let start = self.inline_bytes.len();
@@ -85,32 +78,26 @@ impl Batch {
             && is_detached
             && envelope.transport == Transport::Authenticated
         {
-            let (FramePayload::Copied(payload) | FramePayload::ZeroCopy(payload)) = &payload else {
+            let FramePayload::Bytes(payload) = &payload else {
                 panic!("call_id={} needs a MAC, which a file cannot have", envelope.call_id);
             };
             self.inline_bytes.extend(session.compute_mac(envelope.call_id, &payload.to_bytes()));
         }
         let head_end = self.inline_bytes.len();
-        let is_copied = matches!(payload, FramePayload::Copied(_));
-        assert!(
-            is_copied || is_detached || session.is_none(),
-            "the payload of call_id={} must stay inside TLS",
-            envelope.call_id
-        );
         match payload {
-            FramePayload::File(range) => self.segments.push((head_end, Segment::File(range))),
-            FramePayload::ZeroCopy(payload) => {
-                let segments = payload.into_segments().map(|bytes| match bytes.len() {
-                    MIN_ZERO_COPY_LENGTH.. => (head_end, Segment::ZeroCopy(bytes)),
-                    _ => (head_end, Segment::Detached(bytes)),
-                });
-                self.segments.extend(segments);
+            FramePayload::File(range) => {
+                assert!(
+                    is_detached || session.is_none(),
+                    "the payload of call_id={} must stay inside TLS",
+                    envelope.call_id
+                );
+                self.segments.push((head_end, Segment::File(range)));
             }
-            FramePayload::Copied(payload) if is_detached => {
+            FramePayload::Bytes(payload) if is_detached => {
                 let segments = payload.into_segments();
                 self.segments.extend(segments.map(|bytes| (head_end, Segment::Detached(bytes))));
             }
-            FramePayload::Copied(payload) => {
+            FramePayload::Bytes(payload) => {
                 payload.into_segments().for_each(|bytes| self.push_stream_bytes(bytes))
             }
         }
@@ -133,7 +120,6 @@ impl Batch {
             parts.push(match segment {
                 Segment::Stream(bytes) => Part::Stream(bytes),
                 Segment::Detached(bytes) => Part::Detached(bytes),
-                Segment::ZeroCopy(bytes) => Part::ZeroCopy(bytes),
                 Segment::File(range) => Part::File(range),
             });
             start = *offset;

@@ -1,10 +1,8 @@
 //! The client side of one connection. It is never reopened: the client replaces it.
 //!
 //! Invariant: every call is resolved by its response, its deadline or the connection's failure.
-//! One timer serves the deadlines of all calls. A payload that the socket may reference stays
-//! allocated until the server has answered it or a later call, or the socket is closed.
+//! One timer serves the deadlines of all calls.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +13,21 @@ use groupstore_types::{Payload, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::batch::FramePayload;
 use crate::frame::{CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Delivery, Outbox};
-use crate::socket::{Link, SocketReader, split_stream};
+use crate::socket::{SocketReader, split_stream};
+use crate::tls::TlsSession;
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PINGS: u32 = 3;
+/// Of the calls that wait for their responses, and of those that wait for the handshake.
+const MAX_CALL_COUNT: usize = 1 << 16;
 /// For this long after a failure, calls fail at once instead of reconnecting.
 pub const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
@@ -35,6 +36,7 @@ pub struct Connection {
     outbox: Outbox,
     /// Set when the handshake has succeeded or the connection has failed.
     settled: SetOnce<()>,
+    handshake_waiters: Semaphore,
     state: Mutex<State>,
     /// Signals that `State::next_expiry` has decreased.
     expiry_advanced: Notify,
@@ -55,7 +57,6 @@ pub type CallResult<M> = Result<(<M as Method>::Response, Bytes), RpcError>;
 struct Waiter {
     completion: Completion,
     deadline: Instant,
-    zero_copy_payload: Option<Box<Payload>>,
 }
 
 struct State {
@@ -68,10 +69,8 @@ struct State {
     server_time_us: u64,
     received_at: Instant,
     unanswered_ping_count: u32,
-    /// Set once the connection is established.
-    link: Option<Link>,
-    /// The zero-copy payloads of expired calls, each with the `last_call_id` at its expiry.
-    expired_payloads: VecDeque<(u64, Box<Payload>)>,
+    /// Set once the connection is established, if it has TLS.
+    session: Option<Arc<TlsSession>>,
 }
 
 fn decode_response<M: Method>(address: &str, frame: Frame) -> CallResult<M> {
@@ -92,6 +91,7 @@ impl Connection {
             address: address.to_owned(),
             outbox: Outbox::default(),
             settled: SetOnce::new(),
+            handshake_waiters: Semaphore::new(MAX_CALL_COUNT),
             expiry_advanced: Notify::new(),
             state: Mutex::new(State {
                 last_call_id: ONE_WAY_CALL_ID,
@@ -101,8 +101,7 @@ impl Connection {
                 server_time_us: 0,
                 received_at: Instant::now(),
                 unanswered_ping_count: 0,
-                link: None,
-                expired_payloads: VecDeque::new(),
+                session: None,
             }),
         });
         let owner = connection.clone();
@@ -134,6 +133,9 @@ impl Connection {
     }
 
     pub async fn wait_until_settled(&self, deadline: Instant) -> Result<(), RpcError> {
+        let Ok(_permit) = self.handshake_waiters.try_acquire() else {
+            return Err(RpcError::QueueFull { address: self.address.clone() });
+        };
         timeout_at(deadline, self.settled.wait()).await.copied().map_err(|error| {
             RpcError::Unreachable { address: self.address.clone(), reason: error.to_string() }
         })
@@ -159,13 +161,7 @@ impl Connection {
         });
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        let link = state.link.as_ref().expect("a settled connection without a failure has a link");
-        // Pages that are reused after a failure must not leave a connection that has TLS.
-        let allows_zero_copy = M::HAS_PAYLOAD_CRC
-            && link.session.is_none()
-            && link.permits_zero_copy(transport, payload.len());
-        let zero_copy_payload = allows_zero_copy.then(|| Box::new(payload.clone()));
-        state.waiters.insert(call_id, Waiter { completion, deadline, zero_copy_payload });
+        state.waiters.insert(call_id, Waiter { completion, deadline });
         if deadline < state.next_expiry {
             state.next_expiry = deadline;
             self.expiry_advanced.notify_one();
@@ -174,14 +170,9 @@ impl Connection {
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
         let delivery =
             if M::LANE == Lane::Data { Delivery::Coalesced } else { Delivery::Immediate };
-        let payload = match allows_zero_copy {
-            true => FramePayload::ZeroCopy(payload),
-            false => FramePayload::Copied(payload),
-        };
         let trace_id = TraceId::get_current();
         let envelope = Envelope { code: M::ID, call_id, server_time_us, trace_id, transport };
-        let session = state.link.as_ref().and_then(|link| link.session.as_deref());
-        // Under the lock, so that frames are sent in the order of their IDs.
+        let (payload, session) = (FramePayload::Bytes(payload), state.session.as_deref());
         self.outbox.push_frame(envelope, header, payload, delivery, session);
     }
 
@@ -196,7 +187,7 @@ impl Connection {
         self.outbox.push_frame(
             envelope,
             header,
-            FramePayload::Copied(payload),
+            FramePayload::Bytes(payload),
             Delivery::Immediate,
             None,
         );
@@ -206,7 +197,7 @@ impl Connection {
     fn check_writable(&self, state: &State) -> Result<(), RpcError> {
         if let Some((_, reason)) = &state.failure {
             Err(RpcError::Unreachable { address: self.address.clone(), reason: reason.clone() })
-        } else if self.outbox.is_full() {
+        } else if self.outbox.is_full() || state.waiters.len() >= MAX_CALL_COUNT {
             Err(RpcError::QueueFull { address: self.address.clone() })
         } else {
             Ok(())
@@ -222,7 +213,7 @@ impl Connection {
         let (reader, writer, link) = split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??)?;
         {
             let mut state = self.state.lock();
-            (state.received_at, state.link) = (Instant::now(), Some(link));
+            (state.received_at, state.session) = (Instant::now(), link.session);
         }
         self.settled.set(()).expect("a connection is established once");
         tokio::select! {
@@ -249,9 +240,6 @@ impl Connection {
                 state.received_at = now;
             }
             state.unanswered_ping_count = 0;
-            while state.expired_payloads.pop_front_if(|(last_id, _)| *last_id <= call_id).is_some()
-            {
-            }
             let waiter = state.waiters.remove(&call_id);
             drop(state);
             if let Some(waiter) = waiter {
@@ -276,11 +264,6 @@ impl Connection {
         let mut expired_waiters = Vec::new();
         if state.next_expiry <= now {
             expired_waiters.extend(state.waiters.extract_if(|_, waiter| waiter.deadline <= now));
-            let last_call_id = state.last_call_id;
-            for (_, waiter) in &mut expired_waiters {
-                let payload = waiter.zero_copy_payload.take();
-                state.expired_payloads.extend(payload.map(|payload| (last_call_id, payload)));
-            }
             let deadlines = state.waiters.values().map(|waiter| waiter.deadline);
             state.next_expiry = deadlines.fold(now + PING_INTERVAL, Instant::min);
         }
@@ -300,7 +283,7 @@ impl Connection {
         }
     }
 
-    /// Detects a peer that vanished without closing the connection.
+    /// Detects a peer that vanished without closing the connection, and lets the peer detect that too.
     async fn send_pings(&self) -> io::Result<()> {
         loop {
             sleep(PING_INTERVAL).await;
@@ -325,7 +308,6 @@ impl Connection {
         tracing::debug!(address = self.address, reason, "connection closed");
         let mut state = self.state.lock();
         state.failure = Some((Instant::now(), reason));
-        state.expired_payloads.clear();
         let waiters = std::mem::take(&mut state.waiters);
         drop(state);
         self.fail_waiters(waiters, |address| RpcError::Disconnected { address });

@@ -102,14 +102,12 @@ impl<M: Method> Responder<M> {
         if let Some(error) = M::find_failure(response) {
             self.0.log_failure(error);
         }
-        self.0.send(CODE_OK, response, FramePayload::Copied(payload));
+        self.0.send(CODE_OK, response, FramePayload::Bytes(payload));
     }
 
     /// Whether [`Self::respond_with_file`] is possible, and cheaper than a copy of `length` bytes.
     pub fn prefers_file(&self, length: usize) -> bool {
-        let Reply { session, transport, .. } = &self.0;
-        let needs_mac = session.link.session.is_some() && *transport == Transport::Authenticated;
-        session.link.permits_zero_copy(*transport, length) && !needs_mac
+        self.0.session.link.prefers_file(self.0.transport, length)
     }
 
     /// The payload is whatever `range` holds when it is transmitted, so the caller must verify it.

@@ -1,34 +1,26 @@
-//! The two directions of a connection, and zero-copy sends on TCP (`journal/zero-copy.md`).
-//!
-//! A zero-copy send gives the socket references to the caller's pages. The peer receives whatever
-//! they hold when they are transmitted, so the caller keeps them until the peer has read them.
+//! The two directions of an established connection.
 
-use std::cell::Cell;
-use std::io::{self, IoSlice, PipeReader, PipeWriter};
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 
-use groupstore_runtime::{Stream, unwrap_tcp_stream};
+use groupstore_runtime::Stream;
 use rustix::fs::sendfile;
-use rustix::net::{SendFlags, send, sendmsg};
-use rustix::pipe::{IoSliceRaw, SpliceFlags, splice, vmsplice};
+use rustix::net::{SendFlags, sendmsg};
 use tokio::io::{AsyncRead, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 
 use crate::Transport;
-use crate::batch::{Batch, MIN_ZERO_COPY_LENGTH, Part};
+use crate::batch::{Batch, Part};
 use crate::reader::FrameReader;
 use crate::tls::{InternalTlsStream, TlsSession};
 
 /// Linux's `IOV_MAX`.
 const MAX_SLICE_COUNT: usize = 1024;
+/// Copying a shorter payload costs less than its own system call.
+const MIN_FILE_LENGTH: usize = 24 << 10;
 /// Bounds the buffers that a section needs on both ends.
 const MAX_SECTION_PLAINTEXT_LENGTH: usize = 128 << 10;
-
-thread_local! {
-    /// Always empty: a pipe that a full socket did not drain is dropped.
-    static SPARE_PIPE: Cell<Option<(PipeReader, PipeWriter)>> = const { Cell::new(None) };
-}
 
 pub type SocketReader = FrameReader<Box<dyn AsyncRead + Send + Unpin>>;
 
@@ -40,10 +32,10 @@ pub struct Link {
 }
 
 impl Link {
-    /// Whether such a payload goes to a TCP socket as it is, and is long enough to avoid its copy.
-    pub fn permits_zero_copy(&self, transport: Transport, length: usize) -> bool {
-        let is_outside_tls = self.session.is_none() || transport.is_detached(length);
-        self.is_tcp && is_outside_tls && length >= MIN_ZERO_COPY_LENGTH
+    /// Whether such a payload goes to a TCP socket unread, and is long enough for `sendfile`.
+    pub fn prefers_file(&self, transport: Transport, length: usize) -> bool {
+        let is_unread = self.session.is_none() || transport == Transport::Unauthenticated;
+        self.is_tcp && is_unread && length >= MIN_FILE_LENGTH
     }
 }
 
@@ -54,7 +46,7 @@ pub struct SocketWriter {
 }
 
 enum Socket {
-    Tcp { writer: OwnedWriteHalf, discards_on_close: bool },
+    Tcp(OwnedWriteHalf),
     Simulated(WriteHalf<Box<dyn Stream>>),
 }
 
@@ -68,13 +60,11 @@ pub fn split_stream(stream: Box<dyn Stream>) -> io::Result<(SocketReader, Socket
         Err(stream) => (None, stream),
     };
     let (reader, socket): (Box<dyn AsyncRead + Send + Unpin>, _) =
-        match unwrap_tcp_stream(stream).map(TcpStream::into_split).map_err(tokio::io::split) {
-            Ok((reader, writer)) => {
-                (Box::new(reader), Socket::Tcp { writer, discards_on_close: false })
-            }
+        match stream.downcast_established().map(TcpStream::into_split).map_err(tokio::io::split) {
+            Ok((reader, writer)) => (Box::new(reader), Socket::Tcp(writer)),
             Err((reader, writer)) => (Box::new(reader), Socket::Simulated(writer)),
         };
-    let link = Link { session: session.clone(), is_tcp: matches!(socket, Socket::Tcp { .. }) };
+    let link = Link { session: session.clone(), is_tcp: matches!(socket, Socket::Tcp(_)) };
     let reader = FrameReader::new(reader, session.clone());
     Ok((reader, SocketWriter { socket, session, section: Vec::new() }, link))
 }
@@ -157,35 +147,27 @@ impl Socket {
                 let length = check_progress(self.send_slices(slices, !parts.is_empty()).await?)?;
                 IoSlice::advance_slices(&mut slices, length);
             }
-            match parts.split_off_first().copied() {
-                Some(Part::ZeroCopy(mut bytes)) => {
-                    let socket = self.prepare_zero_copy()?;
-                    while !bytes.is_empty() {
-                        let send = || splice_bytes(socket, bytes, !parts.is_empty());
-                        let length = socket.async_io(Interest::WRITABLE, send).await?;
-                        bytes = &bytes[check_progress(length)?..];
-                    }
+            if let Some(Part::File(range)) = parts.split_off_first() {
+                let Self::Tcp(writer) = self else {
+                    return Err(io::Error::other("sending a file requires TCP"));
+                };
+                let socket: &TcpStream = (*writer).as_ref();
+                let (mut offset, mut length) = (range.offset, range.length);
+                while length > 0 {
+                    let send = || Ok(sendfile(socket, &range.file, Some(&mut offset), length)?);
+                    length -= check_progress(socket.async_io(Interest::WRITABLE, send).await?)?;
                 }
-                Some(Part::File(range)) => {
-                    let socket = self.prepare_zero_copy()?;
-                    let (mut offset, mut length) = (range.offset, range.length);
-                    while length > 0 {
-                        let send = || Ok(sendfile(socket, &range.file, Some(&mut offset), length)?);
-                        length -= check_progress(socket.async_io(Interest::WRITABLE, send).await?)?;
-                    }
-                }
-                Some(Part::Stream(_) | Part::Detached(_)) | None => {}
             }
         }
         match self {
-            Self::Tcp { .. } => Ok(()),
+            Self::Tcp(_) => Ok(()),
             Self::Simulated(writer) => writer.flush().await,
         }
     }
 
     async fn send_slices(&mut self, slices: &[IoSlice<'_>], has_more: bool) -> io::Result<usize> {
         let socket: &TcpStream = match self {
-            Self::Tcp { writer, .. } => (*writer).as_ref(),
+            Self::Tcp(writer) => (*writer).as_ref(),
             Self::Simulated(writer) => return writer.write_vectored(slices).await,
         };
         let slices = &slices[..slices.len().min(MAX_SLICE_COUNT)];
@@ -194,35 +176,4 @@ impl Socket {
         let send = || Ok(sendmsg(socket, slices, &mut Default::default(), flags)?);
         socket.async_io(Interest::WRITABLE, send).await
     }
-
-    /// Makes closing the socket discard its unsent bytes, whose pages may then be reused.
-    fn prepare_zero_copy(&mut self) -> io::Result<&TcpStream> {
-        let Self::Tcp { writer, discards_on_close } = self else {
-            return Err(io::Error::other("a zero-copy send requires TCP"));
-        };
-        let socket: &TcpStream = (*writer).as_ref();
-        if !std::mem::replace(discards_on_close, true) {
-            socket.set_zero_linger()?;
-        }
-        Ok(socket)
-    }
-}
-
-fn splice_bytes(socket: &TcpStream, bytes: &[u8], has_more: bool) -> io::Result<usize> {
-    let fill_pipe = || {
-        let pipe = SPARE_PIPE.take().map_or_else(io::pipe, Ok)?;
-        // SAFETY: `vmsplice` only reads the slice, because the descriptor is a pipe's write end.
-        let length =
-            unsafe { vmsplice(&pipe.1, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK) }?;
-        io::Result::Ok((pipe, length))
-    };
-    // The process may be out of descriptors, and some container runtimes forbid `vmsplice`.
-    let Ok((pipe, length)) = fill_pipe() else {
-        return Ok(send(socket, bytes, SendFlags::NOSIGNAL)?);
-    };
-    let mut flags = SpliceFlags::NONBLOCK;
-    flags.set(SpliceFlags::MORE, has_more || length < bytes.len());
-    let sent_length = splice(&pipe.0, None, socket, None, length, flags)?;
-    SPARE_PIPE.set((sent_length == length).then_some(pipe));
-    Ok(sent_length)
 }

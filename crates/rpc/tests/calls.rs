@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use bytes::Bytes;
 use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Request, Router, RpcError};
 use groupstore_runtime::Environment;
+use groupstore_types::Payload;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -16,7 +16,6 @@ enum Probe {
 impl Method for Probe {
     const ID: u16 = 1;
     const LANE: Lane = Lane::Data;
-    const HAS_PAYLOAD_CRC: bool = true;
     type Response = usize;
 }
 
@@ -93,35 +92,14 @@ async fn unanswered_calls_time_out_at_their_own_deadlines() {
     }
 }
 
-/// Returns the zero-copy payload of a call that has timed out.
-async fn expire_call(client: &Client, address: &str) -> Bytes {
-    client.call(address, &Probe::Echo(0), get_deadline()).await.unwrap();
-    let payload = Bytes::from(vec![1; 100_000]);
-    let deadline = Instant::now() + Duration::from_millis(10);
-    let result =
-        client.call_with_payload(address, &Probe::Ignore, payload.clone().into(), deadline).await;
-    assert!(matches!(result, Err(RpcError::Timeout { .. })), "{result:?}");
-    payload
-}
-
 #[tokio::test]
-async fn expired_payload_is_kept_until_a_later_call_is_answered() {
+async fn calls_beyond_the_limit_of_a_connection_are_refused() {
+    const MAX_CALL_COUNT: usize = 1 << 16;
     let (client, address) = start_server().await;
-    let start = Instant::now();
-    let payload = expire_call(&client, &address).await;
-    let was_ping_sent = start.elapsed() >= Duration::from_secs(1);
-    assert!(was_ping_sent || !payload.is_unique());
     client.call(&address, &Probe::Echo(0), get_deadline()).await.unwrap();
-    assert!(payload.is_unique());
-}
-
-#[tokio::test]
-async fn expired_payload_is_freed_when_the_connection_fails() {
-    let server_runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let (client, address) = server_runtime.spawn(start_server()).await.unwrap();
-    let payload = expire_call(&client, &address).await;
-    server_runtime.shutdown_background();
-    client.call(&address, &Probe::Ignore, get_deadline()).await.unwrap_err();
-    assert!(payload.is_unique());
+    for _ in 0..MAX_CALL_COUNT {
+        client.start_call(&address, Probe::Ignore, Payload::default(), get_deadline(), drop);
+    }
+    let result = client.call(&address, &Probe::Echo(0), get_deadline()).await;
+    assert!(matches!(result, Err(RpcError::QueueFull { .. })), "{result:?}");
 }

@@ -31,7 +31,6 @@ struct Echo(String);
 impl Method for Echo {
     const ID: u16 = 1;
     const LANE: Lane = Lane::Data;
-    const HAS_PAYLOAD_CRC: bool = true;
     type Response = String;
 }
 
