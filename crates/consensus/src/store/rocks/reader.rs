@@ -128,6 +128,10 @@ impl StoreReader for RocksReader<'_> {
                 false => Err(io::ErrorKind::WouldBlock.into()),
             };
         }
+        // A long-lived snapshot also skips the rows that are newer, which no compaction drops.
+        if self.limit.is_none() && self.snapshot.is_some() {
+            return self.try_scan(&mut position, end, 0, visit).map(drop);
+        }
         if self.try_scan(&mut position, end, COMPACTION_SKIP_COUNT, visit)? {
             return Ok(());
         }

@@ -1,6 +1,8 @@
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::*;
@@ -180,4 +182,48 @@ fn erasure_waits_for_older_snapshots_and_leaves_no_deleted_key_or_value_in_any_f
     run_task(&store, StoreTask::Erase).unwrap();
     assert!(!is_stored(b"secret"));
     assert_eq!(store.get(b"kept").unwrap().unwrap(), b"new-value");
+}
+
+#[test]
+fn short_scans_return_the_current_rows_or_fail_while_blocks_are_evicted() {
+    let (_directory, store) = create_store();
+    let (mut random, mut model) = (StdRng::seed_from_u64(0), BTreeMap::new());
+    let mut draw_key = || random.random_range(0..50_000_u32).to_be_bytes().to_vec();
+    let (mut answered_count, mut blocked_count) = (0, 0);
+    for version in 0..12 {
+        let mut mutations = Vec::new();
+        for _ in 0..5000 {
+            let (deleted_key, key) = (draw_key(), draw_key());
+            model.remove(&deleted_key);
+            model.insert(key.clone(), version);
+            mutations
+                .extend([Mutation::Delete(deleted_key), Mutation::Put(key, vec![version; 400])]);
+        }
+        store.write(mutations).unwrap();
+        store.flush().unwrap();
+        for scan_index in 0..500 {
+            if scan_index % 250 == 0 {
+                store.set_memory_limit(0);
+                store.set_memory_limit(MEMORY_BYTES);
+            }
+            let start = draw_key();
+            let scan_rows = |limit| {
+                let mut rows = Vec::new();
+                store.create_query_snapshot(limit).scan(&start, &[1], &mut |key, value| {
+                    rows.push((key.to_vec(), value[0]));
+                    Ok(if rows.len() < 20 { ScanStep::Next } else { ScanStep::Stop })
+                })?;
+                io::Result::Ok(rows)
+            };
+            let rows = scan_rows(ReadLimit::NonBlocking).inspect(|_| answered_count += 1);
+            let rows = rows.unwrap_or_else(|error| {
+                assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+                blocked_count += 1;
+                scan_rows(ReadLimit::Short).unwrap()
+            });
+            let expected = model.range(start..).take(20).map(|(key, value)| (key.clone(), *value));
+            assert_eq!(rows, Vec::from_iter(expected));
+        }
+    }
+    assert!(answered_count > 100 && blocked_count > 100, "{answered_count} and {blocked_count}");
 }
