@@ -1,89 +1,278 @@
-//! Fills one node's store through the object state machine, without Raft or a network, and prints
-//! the cost of an insert as the store grows.
+//! Ages one node's store through the object state machine, without Raft or a network, and prints
+//! the CPU time of an insert, a deletion and a lifecycle cycle.
+//!
+//! The rows depend only on the options. So running this on the `store` directory of every index
+//! node of a cleanly stopped cluster ages that cluster. Its objects then have no bytes.
 
 mod common;
 
+use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use groupstore_consensus::store::{RocksStore, Store};
-use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowCache, StateMachine, Transaction};
-use groupstore_index::ShardStateMachine;
-use groupstore_types::{BucketId, ObjectKey, codec};
-use parking_lot::Mutex;
+use groupstore_consensus::store::{ReadLimit, RocksStore, Store, StoreTask};
+use groupstore_consensus::{
+    GroupMeta, LogTime, RaftGroupId, Reader, RowCache, StateMachine, Transaction,
+};
+use groupstore_index::protocol::{Command, ListQuery, Mutation, Query};
+use groupstore_index::rows::{Attempt, Content};
+use groupstore_index::{ShardStateMachine, get_shard_group_id};
+use groupstore_types::{BucketId, ObjectKey, ShardId, codec};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use rustix::time::ClockId;
 
 use self::common::{generate_put, generate_request, read_clock};
 
-const SHARD_COUNT: u16 = 24;
-const COMMANDS_PER_WRITE: u64 = 64;
+const BUCKET_ID: BucketId = BucketId(1);
+const ENTRIES_PER_WRITE: usize = 16;
+/// The longest time for which a request record is kept by default.
+const AGING_DURATION_MS: u64 = 30 * 3_600_000 - 1;
+const UNIX_TIME_MS: u64 = 1 << 40;
 
 #[derive(Parser)]
 struct Options {
-    /// An existing store is extended
+    /// A new directory, or the store of a stopped index node
     directory: PathBuf,
+    /// Objects to insert first
     #[arg(long, default_value_t = 20_000_000)]
-    entry_count: u64,
-    /// Entries per line of output
+    object_count: u64,
+    /// Deletions of absent keys, spread over 30 hours. Each leaves a request record
+    #[arg(long, default_value_t = 0)]
+    record_count: u64,
+    /// Cycles of a PUT, its GET and the DELETE of a uniformly chosen object
+    #[arg(long, default_value_t = 0)]
+    cycle_count: u64,
+    /// Delete every object after the cycles
+    #[arg(long)]
+    delete_all: bool,
+    /// LISTs of one key to time at the end
+    #[arg(long, default_value_t = 0)]
+    list_count: u32,
+    /// Operations per line of output
     #[arg(long, default_value_t = 10_000_000)]
     report_interval: u64,
-    #[arg(long, default_value_t = 628)]
+    #[arg(long, default_value_t = 32)]
+    shard_count: u16,
+    #[arg(long, default_value_t = 1152)]
     memory_mebibytes: usize,
     #[arg(long, default_value_t = 4)]
-    threads: usize,
+    thread_count: usize,
 }
 
-/// Returns the duration of the slowest write, including its lookups.
-fn insert_entries(
-    store: &RocksStore,
-    caches: &[Mutex<RowCache>],
-    remaining_count: &AtomicU64,
-) -> std::io::Result<Duration> {
-    let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 1 << 40 };
-    let generate_command = |_| {
-        let key = format!("photos/00000000/{:016x}.jpg", rand::random::<u64>());
-        codec::encode(&generate_put(ObjectKey { bucket_id: BucketId(1), key }, generate_request()))
-    };
-    let mut max_duration = Duration::ZERO;
-    let subtract_write = |count: u64| count.checked_sub(COMMANDS_PER_WRITE);
-    while remaining_count.fetch_update(Relaxed, Relaxed, subtract_write).is_ok() {
-        let commands: Vec<_> = (0..COMMANDS_PER_WRITE).map(generate_command).collect();
-        let commands: Vec<_> = commands.iter().map(Vec::as_slice).collect();
-        let (start, group_id) = (Instant::now(), RaftGroupId(rand::random_range(0..SHARD_COUNT)));
-        let mut cache = caches[usize::from(group_id.0)].lock();
-        let reader = Reader::new(store, group_id, 0);
-        let mut transaction = Transaction::with_cache(reader, std::mem::take(&mut cache));
-        ShardStateMachine.apply(&mut transaction, time, &commands)?;
-        *cache = transaction.take_cache();
-        store.write(transaction.into_mutations().collect())?;
-        max_duration = max_duration.max(start.elapsed());
+struct Shard {
+    shard_id: ShardId,
+    shard_count: u16,
+    meta: GroupMeta,
+    /// Whether the store belongs to a cluster, which would look for the objects' fragments.
+    is_in_cluster: bool,
+    cache: RowCache,
+    random: SmallRng,
+    live_numbers: Vec<u64>,
+}
+
+fn create_object_key(number: u64) -> ObjectKey {
+    ObjectKey { bucket_id: BUCKET_ID, key: format!("photos/00000000/{number:016x}.jpg") }
+}
+
+impl Shard {
+    fn get_group_id(&self) -> RaftGroupId {
+        get_shard_group_id(self.shard_id)
     }
-    Ok(max_duration)
+
+    fn generate_number(&mut self) -> u64 {
+        loop {
+            let number = self.random.random();
+            let is_local =
+                || create_object_key(number).compute_shard(self.shard_count) == self.shard_id;
+            if !self.is_in_cluster || is_local() {
+                return number;
+            }
+        }
+    }
+
+    /// A first attempt of an SDK. `mutation` defaults to the PUT of a photo.
+    fn create_command(&mut self, number: u64, mutation: Option<Mutation>) -> Vec<u8> {
+        let mut command = generate_put(create_object_key(number), generate_request());
+        let Command::Mutate { request, mutation: put, .. } = &mut command else { unreachable!() };
+        let signed_unix_seconds = (UNIX_TIME_MS / 1000) as u32;
+        let attempt =
+            Attempt::First { signed_unix_seconds, signature_digest: self.random.random() };
+        (request.id.0, request.fingerprint) = self.random.random();
+        *request = request.with_scope(mutation.is_some().into(), attempt);
+        if let Mutation::Put(value) = put
+            && self.is_in_cluster
+        {
+            let padding: [u8; 64] = self.random.random();
+            (value.content, value.digest) = (Content::Empty, Default::default());
+            let padding = padding.map(|byte| b'0' + byte % 64).to_vec();
+            value.attributes.headers.push(("x-amz-meta-a".into(), padding));
+        }
+        mutation.into_iter().for_each(|mutation| *put = mutation);
+        codec::encode(&command)
+    }
+
+    fn create_put(&mut self) -> Vec<u8> {
+        let number = self.generate_number();
+        self.live_numbers.push(number);
+        self.create_command(number, None)
+    }
+
+    fn create_delete(&mut self) -> Vec<u8> {
+        let index = self.random.random_range(0..self.live_numbers.len());
+        let number = self.live_numbers.swap_remove(index);
+        self.create_command(number, Some(Mutation::Delete))
+    }
+
+    /// Applies each command as an entry of its own, `interval_ms` after the previous one.
+    fn apply_commands(
+        &mut self,
+        store: &RocksStore,
+        interval_ms: u64,
+        mut create_command: impl FnMut(&mut Self) -> Vec<u8>,
+    ) -> io::Result<()> {
+        let reader = Reader::new(store, self.get_group_id(), self.meta.generation);
+        let mut transaction = Transaction::with_cache(reader, std::mem::take(&mut self.cache));
+        let mut previous_elapsed_ms = self.meta.elapsed_ms;
+        self.meta.elapsed_ms += interval_ms;
+        for _ in 0..ENTRIES_PER_WRITE {
+            let elapsed_ms = self.meta.elapsed_ms;
+            let time = LogTime { elapsed_ms, previous_elapsed_ms, unix_time_ms: UNIX_TIME_MS };
+            ShardStateMachine.apply(&mut transaction, time, &[&create_command(self)])?;
+            previous_elapsed_ms = elapsed_ms;
+        }
+        self.cache = transaction.take_cache();
+        let meta = self.meta.to_mutation(self.get_group_id());
+        store.write(transaction.into_mutations().chain([meta]).collect())
+    }
+
+    fn run_query(&self, store: &RocksStore, query: &Query) -> io::Result<Vec<u8>> {
+        let snapshot = store.create_query_snapshot(ReadLimit::Long);
+        let reader = Reader::new(&*snapshot, self.get_group_id(), self.meta.generation);
+        ShardStateMachine.query(&reader, &codec::encode(query))
+    }
+
+    fn run_cycles(&mut self, store: &RocksStore) -> io::Result<()> {
+        self.apply_commands(store, 1, Self::create_put)?;
+        for number in self.live_numbers.iter().rev().take(ENTRIES_PER_WRITE) {
+            self.run_query(store, &Query::GetObject(create_object_key(*number)))?;
+        }
+        self.apply_commands(store, 1, Self::create_delete)
+    }
+}
+
+struct Load {
+    options: Options,
+    store: RocksStore,
+    shards: Vec<Shard>,
+}
+
+impl Load {
+    fn open(options: Options) -> io::Result<Self> {
+        let store = RocksStore::open(&options.directory, options.memory_mebibytes << 20)?;
+        let metas = GroupMeta::load_all(&store)?;
+        let create_shard = |shard_id: ShardId| {
+            let meta = metas.get(&get_shard_group_id(shard_id)).cloned();
+            Some(Shard {
+                shard_id,
+                shard_count: options.shard_count,
+                is_in_cluster: !metas.is_empty(),
+                meta: if metas.is_empty() { GroupMeta::default() } else { meta? },
+                cache: RowCache::default(),
+                random: SmallRng::seed_from_u64(shard_id.0.into()),
+                live_numbers: Vec::new(),
+            })
+        };
+        let shards = (0..options.shard_count).map(ShardId).filter_map(create_shard).collect();
+        Ok(Self { options, store, shards })
+    }
+
+    /// The number of writes per shard that make `operation_count` operations.
+    fn count_writes(&self, operation_count: u64) -> u64 {
+        operation_count / u64::from(self.options.shard_count) / ENTRIES_PER_WRITE as u64
+    }
+
+    /// `run_batch` performs [`ENTRIES_PER_WRITE`] operations, and is told the number of its batch.
+    fn run_phase(
+        &mut self,
+        name: &str,
+        operation_count: u64,
+        run_batch: impl Fn(&mut Shard, &RocksStore, u64) -> io::Result<()> + Sync,
+    ) {
+        let batch_count = self.count_writes(operation_count);
+        let interval = self.count_writes(self.options.report_interval).max(1);
+        let shards_per_thread = self.shards.len().div_ceil(self.options.thread_count);
+        for first_batch in (0..batch_count).step_by(interval as usize) {
+            let (start, start_cpu_time) = (Instant::now(), read_clock(ClockId::ProcessCPUTime));
+            let batches = first_batch..batch_count.min(first_batch + interval);
+            let max_duration_us = AtomicU64::new(0);
+            let run_thread = |shards: &mut [Shard], batches: Range<u64>| {
+                for batch in batches {
+                    for shard in &mut *shards {
+                        let start = Instant::now();
+                        run_batch(shard, &self.store, batch).expect("the store works");
+                        max_duration_us.fetch_max(start.elapsed().as_micros() as u64, Relaxed);
+                    }
+                }
+            };
+            std::thread::scope(|scope| {
+                for shards in self.shards.chunks_mut(shards_per_thread) {
+                    scope.spawn(|| run_thread(shards, batches.clone()));
+                }
+            });
+            let operations_per_batch = (self.shards.len() * ENTRIES_PER_WRITE) as u64;
+            let count = ((batches.end - batches.start) * operations_per_batch) as f64;
+            let cpu_time = read_clock(ClockId::ProcessCPUTime) - start_cpu_time;
+            println!(
+                "{name} count={} per_second={:.0} cpu_us={:.1} slowest_batch={:.0?}",
+                batches.end * operations_per_batch,
+                count / start.elapsed().as_secs_f64(),
+                cpu_time.as_secs_f64() * 1e6 / count,
+                Duration::from_micros(max_duration_us.into_inner()),
+            );
+        }
+    }
+
+    /// Between LISTs, runs the compactions that a node runs in the background.
+    fn time_lists(&self) -> io::Result<()> {
+        let query = Query::ListObjects(ListQuery::new(BUCKET_ID, "", 1));
+        for _ in 0..self.options.list_count {
+            let start = Instant::now();
+            self.shards
+                .iter()
+                .try_for_each(|shard| shard.run_query(&self.store, &query).map(drop))?;
+            let list_duration = start.elapsed();
+            self.store.plan_task(StoreTask::Compact)?.iter().try_for_each(|step| (step.run)())?;
+            println!("list={list_duration:.2?} compaction={:.2?}", start.elapsed() - list_duration);
+        }
+        Ok(())
+    }
 }
 
 fn main() -> anyhow::Result<()> {
-    let options = Options::parse();
-    let store = RocksStore::open(&options.directory, options.memory_mebibytes << 20)?;
-    let caches: Vec<_> = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
-    for interval_number in 1..=options.entry_count / options.report_interval {
-        let (start, start_cpu_time) = (Instant::now(), read_clock(ClockId::ProcessCPUTime));
-        let remaining_count = AtomicU64::new(options.report_interval);
-        let durations: std::io::Result<Vec<_>> = std::thread::scope(|scope| {
-            let start_thread =
-                |_| scope.spawn(|| insert_entries(&store, &caches, &remaining_count));
-            let threads: Vec<_> = (0..options.threads).map(start_thread).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a writer panicked")).collect()
+    let mut load = Load::open(Options::parse())?;
+    let Options { object_count, record_count, cycle_count, .. } = load.options;
+    load.run_phase("insert", object_count, |shard, store, _| {
+        shard.apply_commands(store, 0, Shard::create_put)
+    });
+    let batch_count = load.count_writes(record_count);
+    load.run_phase("record", record_count, |shard, store, batch| {
+        let [start_ms, end_ms] =
+            [batch, batch + 1].map(|batch| batch * AGING_DURATION_MS / batch_count);
+        shard.apply_commands(store, end_ms - start_ms, |shard| {
+            let number = shard.random.random();
+            shard.create_command(number, Some(Mutation::Delete))
+        })
+    });
+    load.run_phase("cycle", cycle_count, |shard, store, _| shard.run_cycles(store));
+    if load.options.delete_all {
+        load.run_phase("delete", object_count, |shard, store, _| {
+            shard.apply_commands(store, 0, Shard::create_delete)
         });
-        let cpu_time = read_clock(ClockId::ProcessCPUTime) - start_cpu_time;
-        println!(
-            "entry_count={} per_second={:.0} cpu_per_insert={:.1?} slowest_write={:.0?}",
-            interval_number * options.report_interval,
-            options.report_interval as f64 / start.elapsed().as_secs_f64(),
-            cpu_time.div_f64(options.report_interval as f64),
-            durations?.into_iter().max().unwrap_or_default()
-        );
     }
-    Ok(())
+    load.time_lists()?;
+    Ok(load.store.flush()?)
 }

@@ -83,10 +83,6 @@ pub trait Store: StoreReader {
 
     fn create_query_snapshot(&self, limit: ReadLimit) -> Box<dyn StoreReader + '_>;
 
-    fn create_nonblocking_snapshot(&self) -> Box<dyn StoreReader + '_> {
-        self.create_query_snapshot(ReadLimit::NonBlocking)
-    }
-
     /// The steps must run in order.
     fn plan_task(&self, task: StoreTask) -> io::Result<Vec<TaskStep>>;
 }
