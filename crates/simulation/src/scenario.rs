@@ -114,6 +114,13 @@ impl Scenario {
 
     /// Waits until every group has all its replicas and every gateway serves requests.
     fn wait_for_service(&mut self) -> anyhow::Result<()> {
+        self.wait_for_replicas()?;
+        self.wait_until("requests still fail", |scenario| {
+            scenario.workload.clone().probe_gateways()
+        })
+    }
+
+    fn wait_for_replicas(&mut self) -> anyhow::Result<()> {
         let intervention_time = self.world.now + OPERATOR_DELAY;
         self.wait_until("the index did not recover", |Self { world, .. }| {
             let hosts = world.hosts.iter().filter(|host| host.role == Some(Role::Index));
@@ -123,9 +130,6 @@ impl Scenario {
                 world.spawn_client_task(operator.resolve_double_faults(addresses.collect()));
             }
             Operator(world.create_node(0)).check_replicas()
-        })?;
-        self.wait_until("requests still fail", |scenario| {
-            scenario.workload.clone().probe_gateways()
         })
     }
 
@@ -139,7 +143,7 @@ impl Scenario {
             })?;
         }
         // A node may have replaced its store since service returned.
-        self.wait_for_service()?;
+        self.wait_for_replicas()?;
         // Only a restart finds bit rot in an identity file or an old part of a Raft log.
         for host_index in 0..self.world.hosts.len() {
             if std::mem::take(&mut self.world.hosts[host_index].has_bit_rot) {

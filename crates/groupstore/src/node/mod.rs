@@ -60,7 +60,7 @@ pub struct NodeOptions {
     /// Accept an empty --data-dir on the root file system [default: only below /var/lib/groupstore, or on loopback]
     #[arg(long)]
     allow_root_filesystem: bool,
-    /// Network and protocol threads [default: gateway one per core, storage one per disk plus one, index 1]
+    /// Network and protocol threads [default: gateway one per core, storage one per disk, index 1]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// The format of the log on standard error; GROUPSTORE_LOG sets its level
