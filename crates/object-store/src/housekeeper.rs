@@ -21,17 +21,13 @@ use groupstore_index::rows::{CleanupKind, UploadSummary};
 use groupstore_types::{BucketId, NodeId, ObjectKey, RequestId, ShardId};
 use tokio::time::sleep;
 
-use crate::objects::{ObjectStore, get_deadline};
-use crate::operations::WriteRequest;
-use crate::{Catalog, GatewayError};
+use crate::{Catalog, GatewayError, ObjectStore, WriteRequest, get_deadline};
 
 /// Longer than the slowest accepted client needs for one chunk.
 const OPEN_BLOB_TIMEOUT: Duration = Duration::from_hours(6);
 
 /// The day and the rules of each bucket's latest complete lifecycle pass.
 type LifecyclePasses = BTreeMap<BucketId, (u64, Vec<LifecycleRule>)>;
-
-pub type Housekeeper = CleanupWorker;
 
 pub struct CleanupWorker {
     pub objects: Arc<ObjectStore>,

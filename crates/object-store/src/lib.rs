@@ -7,8 +7,7 @@ mod admission;
 mod catalog;
 mod error;
 mod housekeeper;
-pub mod objects;
-pub mod operations;
+mod operations;
 mod store;
 mod thresholds;
 mod transfer;
@@ -19,7 +18,7 @@ pub use admission::scope::{
 pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
 pub use catalog::Catalog;
 pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
-pub use housekeeper::{CleanupWorker, Housekeeper};
+pub use housekeeper::CleanupWorker;
 pub use operations::*;
 pub use store::{ObjectStore, StoreOptions};
 pub use transfer::{ByteStream, DownloadRequest};

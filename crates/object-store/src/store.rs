@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use groupstore_blob::{BlobClient, ClusterKeys};
+use groupstore_blob::{BlobClient, ClusterKeys, DamageReport};
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::{IndexClient, get_shard_group_id};
-use groupstore_maintenance::create_damage_handler;
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::Instant;
@@ -42,10 +41,12 @@ pub struct ObjectStore {
 }
 
 impl ObjectStore {
+    /// Reads call `damage_handler`, which must not block, for each missing or corrupt fragment.
     pub fn start(
         controller: &ControllerClient,
         maps: MapWatch,
         options: StoreOptions,
+        damage_handler: impl Fn(DamageReport) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (client, memory) =
             (controller.rpc_client(), BodyMemory::new(options.body_memory_bytes));
@@ -53,10 +54,10 @@ impl ObjectStore {
         let index = controller.create_index_client(&maps.borrow());
         let shard_count = index.list_shards().count();
         Arc::new(Self {
-            blobs: BlobClient::start(client.clone(), maps.clone())
+            blobs: BlobClient::start(client.clone(), maps)
                 .with_key_source(ClusterKeys::start(controller.clone(), index.clone()))
                 .with_chunk_cache(memory.lend_free_memory())
-                .with_damage_handler(create_damage_handler(client.clone(), maps)),
+                .with_damage_handler(damage_handler),
             md5_batcher: Md5Batcher::new(environment.clone()),
             admission: Admission::new(shard_count, &options.key_limits, &environment.system),
             environment,

@@ -75,7 +75,8 @@ impl Gateway {
         let (controller, map) = (&cluster.controller, cluster.fetch_map());
         let chunk_length = CHUNK_LENGTH as u32;
         let options = StoreOptions { body_memory_bytes, chunk_length, ..StoreOptions::default() };
-        let start = async { ObjectStore::start(controller, controller.watch_map(map), options) };
+        let start =
+            async { ObjectStore::start(controller, controller.watch_map(map), options, |_| {}) };
         Self { store: cluster.hosts.run(start), cluster }
     }
 

@@ -76,7 +76,7 @@ impl ReadBody for BodyReader<'_> {
 
 /// The data of an object or a part.
 pub struct Upload<'a> {
-    pub source: BodySource<BodyReader<'a>, Option<u64>>,
+    pub source: BodySource<BodyReader<'a>>,
     pub expected_digest: ExpectedDigest,
     /// Empty unless the request is a form.
     pub form_fields: FormFields,

@@ -10,7 +10,8 @@ use groupstore_controller::Role;
 use groupstore_gateway::{
     Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, Service, Settings, serve_s3,
 };
-use groupstore_object_store::{Catalog, Housekeeper, KeyLimit, ObjectStore, StoreOptions};
+use groupstore_maintenance::create_damage_handler;
+use groupstore_object_store::{Catalog, CleanupWorker, KeyLimit, ObjectStore, StoreOptions};
 use groupstore_rpc::Router;
 use groupstore_runtime::TcpNetwork;
 use groupstore_tls::S3TlsOptions;
@@ -143,15 +144,16 @@ impl Options {
             node.controller.register_node(node_id, node.descriptor.clone(), Vec::new()).await?;
         let region = map.settings.region.clone();
         let maps = node.controller.start_heartbeats(node_id, map, Vec::new);
-        let objects = ObjectStore::start(&node.controller, maps.clone(), options);
-        let housekeeper = Housekeeper {
+        let damage_handler = create_damage_handler(node.client().clone(), maps.clone());
+        let objects = ObjectStore::start(&node.controller, maps.clone(), options, damage_handler);
+        let cleanup_worker = CleanupWorker {
             objects: objects.clone(),
             catalog: Catalog::new(node.controller.clone()),
             interval: HOUSEKEEPING_INTERVAL,
             upload_timeout: *self.upload_timeout,
             download_grace: *self.download_grace,
         };
-        tokio::spawn(housekeeper.run_when_first(node_id, maps));
+        tokio::spawn(cleanup_worker.run_when_first(node_id, maps));
         let catalog = Catalog::new(node.controller.clone());
         let settings = Settings {
             region,

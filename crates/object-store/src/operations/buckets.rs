@@ -2,7 +2,7 @@
 //!
 //! A deletion fences every shard, checks that all are empty, and lets the controller decide.
 //! Invariant: a name is freed only after every shard has the old ID's tombstone, so a gateway
-//! with a stale ID never reports absence. The housekeeper resumes an interrupted deletion.
+//! with a stale ID never reports absence. The cleanup worker resumes an interrupted deletion.
 
 use futures::future::{join_all, try_join_all};
 use groupstore_controller::catalog::{Bucket, BucketChange, Deletion};

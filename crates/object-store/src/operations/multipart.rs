@@ -110,7 +110,7 @@ impl ObjectStore {
         &self,
         request: WriteRequest,
         part: PartTarget,
-        mut source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
+        mut source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<ObjectSummary, E> {
         let object = &request.object;

@@ -14,15 +14,15 @@ use crate::transfer::StoredBody;
 use crate::transfer::checksum::Hasher;
 use crate::{GatewayError, ObjectStore};
 
-pub struct BodySource<R, S = u64> {
-    /// Must fail unless it yields exactly `size` bytes.
+pub struct BodySource<R> {
+    /// Must fail unless it yields exactly `size` bytes, if that is known.
     pub reader: R,
     /// `None` if the body does not declare it.
-    pub size: S,
+    pub size: Option<u64>,
     pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
-impl<R> BodySource<R, Option<u64>> {
+impl<R> BodySource<R> {
     pub fn new(
         reader: R,
         size: Option<u64>,
@@ -34,7 +34,7 @@ impl<R> BodySource<R, Option<u64>> {
 
 impl BodySource<()> {
     pub fn from_bytes(body: Bytes) -> BodySource<impl ReadBody<Error = GatewayError>> {
-        let size = body.len() as u64;
+        let size = Some(body.len() as u64);
         let reader = StreamReader::new(futures::stream::iter([Ok(body)]));
         BodySource { reader, size, checksum_algorithm: None }
     }
@@ -66,11 +66,11 @@ impl ObjectStore {
     pub(super) async fn store_source<E: From<GatewayError>>(
         &self,
         request: &WriteRequest,
-        source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
+        source: BodySource<impl ReadBody<Error = E>>,
     ) -> Result<(StoredBody, BodyDigest), E> {
         let BodySource { reader, size, checksum_algorithm } = source;
         let mut reader = HashingReader { reader, hasher: checksum_algorithm.map(Hasher::new) };
-        let body = self.store_body(request, size.into(), &mut reader).await?;
+        let body = self.store_body(request, size, &mut reader).await?;
         let (size, etag) = (body.size, ETag { md5: body.md5, part_count: 0 });
         Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
     }
@@ -80,7 +80,7 @@ impl ObjectStore {
         &self,
         request: WriteRequest,
         attributes: Attributes,
-        source: BodySource<impl ReadBody<Error = E>, impl Into<Option<u64>>>,
+        source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<BodyDigest, E> {
         let (body, digest) = self.store_source(&request, source).await?;

@@ -174,7 +174,7 @@ impl Drop for OpenBlob {
             (self.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
         tokio::spawn(async move {
             if let Err(error) = index.run_command(shard_id, &command, get_deadline()).await {
-                warn_rate_limited!(%error, "cannot abort an upload; the housekeeper will");
+                warn_rate_limited!(%error, "cannot abort an upload; the cleanup worker will");
             }
         });
     }

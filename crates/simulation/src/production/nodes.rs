@@ -14,9 +14,11 @@ use groupstore_controller::{
     ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
     add_space_handler, select_state_machine,
 };
-use groupstore_maintenance::{MaintenanceError, MaintenanceOptions, start_storage_node};
+use groupstore_maintenance::{
+    MaintenanceError, MaintenanceOptions, create_damage_handler, start_storage_node,
+};
 use groupstore_object_store::Catalog;
-use groupstore_object_store::Housekeeper;
+use groupstore_object_store::CleanupWorker;
 use groupstore_object_store::{ObjectStore, StoreOptions};
 use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
@@ -192,8 +194,9 @@ impl Node {
         let maps = controller.start_heartbeats(node_id, map, Vec::new);
         let options =
             StoreOptions { chunk_length: self.parameters.chunk_length, ..StoreOptions::default() };
-        let objects = ObjectStore::start(&controller, maps.clone(), options);
-        let cleanup_worker = Housekeeper {
+        let damage_handler = create_damage_handler(self.client.clone(), maps.clone());
+        let objects = ObjectStore::start(&controller, maps.clone(), options, damage_handler);
+        let cleanup_worker = CleanupWorker {
             objects: objects.clone(),
             catalog: Catalog::new(controller.clone()),
             interval: Duration::from_millis(500),
