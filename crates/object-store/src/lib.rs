@@ -5,8 +5,8 @@
 
 mod admission;
 mod catalog;
+mod cleanup_worker;
 mod error;
-mod housekeeper;
 mod operations;
 mod store;
 mod thresholds;
@@ -17,8 +17,8 @@ pub use admission::scope::{
 };
 pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
 pub use catalog::Catalog;
+pub use cleanup_worker::CleanupWorker;
 pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
-pub use housekeeper::CleanupWorker;
 pub use operations::*;
 pub use store::{ObjectStore, StoreOptions};
 pub use transfer::{ByteStream, DownloadRequest};

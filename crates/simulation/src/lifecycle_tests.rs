@@ -15,7 +15,7 @@ use crate::production::{Gateway, Operator};
 use crate::random::Random;
 use crate::world::World;
 
-/// Covers several housekeeping passes. Three of these are shorter than the upload timeout.
+/// Covers several cleanup passes. Three of these are shorter than the upload timeout.
 const SCAN_DURATION: Duration = Duration::from_millis(1200);
 
 fn call_gateway<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + Send + 'static>(

@@ -23,7 +23,7 @@ use super::NodeOptions;
 use super::identity::generate_node_id;
 use super::lifecycle::is_stopping;
 
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(5);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
 const MAX_DEFAULT_MEMORY_BUDGET: ByteSize = ByteSize::gib(16);
 /// For code, stacks, metrics and connections to the cluster, if an eighth of the budget is less.
@@ -149,7 +149,7 @@ impl Options {
         let cleanup_worker = CleanupWorker {
             objects: objects.clone(),
             catalog: Catalog::new(node.controller.clone()),
-            interval: HOUSEKEEPING_INTERVAL,
+            interval: CLEANUP_INTERVAL,
             upload_timeout: *self.upload_timeout,
             download_grace: *self.download_grace,
         };
