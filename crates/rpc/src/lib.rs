@@ -1,7 +1,7 @@
 //! Typed requests over authenticated, multiplexed connections.
 //!
-//! A message is a small encoded header plus an opaque payload, which is never copied on the way
-//! out. All frames queued for one peer leave in one vectored write, so batching grows with load.
+//! A message is a small encoded header plus an opaque payload, which only the kernel copies
+//! unless TLS has to encrypt it. All frames queued for one peer leave in one vectored write, so batching grows with load.
 //! Each request is answered separately, in any order.
 
 mod batch;
@@ -44,9 +44,6 @@ impl Lane {
 pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ID: u16;
     const LANE: Lane;
-    /// Whether the handler verifies the request payload against a CRC in the message. Only then
-    /// may it be sent without a copy, because its pages can be reused after a connection fails.
-    const HAS_PAYLOAD_CRC: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 
     /// The error in `response` that the server logs with the ID of the S3 request, if any.
