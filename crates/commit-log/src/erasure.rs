@@ -6,6 +6,10 @@ use std::sync::Arc;
 
 use crate::{BLOCK_LENGTH, DiskFile, ReadError, ScanMode, SparseScanner, is_media_error};
 
+pub fn is_block_aligned(extent: &Range<u64>) -> bool {
+    extent.start.is_multiple_of(BLOCK_LENGTH) && extent.end.is_multiple_of(BLOCK_LENGTH)
+}
+
 fn merge_neighbours(extents: &[Range<u64>]) -> Vec<Range<u64>> {
     let runs = extents.chunk_by(|left, right| left.end == right.start);
     runs.map(|run| run[0].start..run[run.len() - 1].end).collect()
@@ -16,9 +20,8 @@ fn merge_neighbours(extents: &[Range<u64>]) -> Vec<Range<u64>> {
 /// Each run of extents that consist of whole blocks costs one punch and no read. Any other extent
 /// makes the filesystem rewrite the blocks that it shares, and the call syncs twice.
 pub async fn free_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> io::Result<()> {
-    let (aligned, unaligned): (Vec<_>, Vec<_>) = extents.iter().cloned().partition(|extent| {
-        extent.start.is_multiple_of(BLOCK_LENGTH) && extent.end.is_multiple_of(BLOCK_LENGTH)
-    });
+    let (aligned, unaligned): (Vec<_>, Vec<_>) =
+        extents.iter().cloned().partition(is_block_aligned);
     if !aligned.is_empty() {
         file.punch_holes(merge_neighbours(&aligned)).await?;
     }

@@ -21,7 +21,7 @@ pub use disk::{
     BLOCK_LENGTH, Disk, DiskFile, DiskSpace, FORMAT_VERSION, is_media_error, read_state_file,
     read_with_retries, write_state_file,
 };
-pub use erasure::free_records;
+pub use erasure::{free_records, is_block_aligned};
 pub use format::{
     MIN_ALIGNED_LENGTH, Record, WrittenRecord, allocate_aligned, compute_buffer_size,
     find_head_length, format_file_name,

@@ -8,12 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use groupstore_commit_log::{
-    Disk, DiskFile, ReadError, ScanMode, SparseScanner, free_records, list_file_ids,
+    Disk, DiskFile, ReadError, ScanMode, SparseScanner, free_records, is_block_aligned,
+    list_file_ids,
 };
 use groupstore_types::GroupId;
 
 use crate::list_store::remove_if_present;
-use crate::packed::open_any_format;
+use crate::packed::{is_packed, open_any_format};
 use crate::packing::write_packed_file;
 use crate::record_list::RecordList;
 use crate::scanner::is_covered;
@@ -121,9 +122,18 @@ impl Volume {
     }
 
     /// Frees the space of the records at the ascending `extents`, which come from this volume. An
-    /// aligned record costs no read and no sync, so a power loss may bring it back.
+    /// aligned record of a plain file costs no read and no sync, so a power loss may bring it back.
     pub async fn free_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
-        free_records(self.open_sealed_group(group_id, FileUse::Change).await?, extents).await
+        let file = self.open_sealed_group(group_id, FileUse::Change).await?;
+        let is_packed =
+            is_packed(&*self.disk.open_file(&format_group_name(group_id)).await?).await?;
+        // Only a hole tells a later erasure to drop a record from the list, and these leave none.
+        if (is_packed || !extents.iter().all(is_block_aligned))
+            && self.lists.read_table(group_id).await?.is_some()
+        {
+            return self.erase_records(group_id, extents).await;
+        }
+        free_records(file, extents).await
     }
 
     /// Like [`Self::free_records`], and then no trace remains of these records, or of any that

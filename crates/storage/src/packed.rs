@@ -40,13 +40,22 @@ fn strip_crc(bytes: &[u8], seed: u64) -> Option<&[u8]> {
     (compute_crc(body) ^ seed as u32 == u32::from_le_bytes(*crc)).then_some(body)
 }
 
+/// Returns the length of the group, if `file` starts with an intact header of a packed file.
+async fn read_header(file: &dyn DiskFile) -> io::Result<Option<u64>> {
+    let header = read_with_retries(file, 0, HEADER_LENGTH).await?;
+    let length_bytes =
+        strip_crc(&header, 0).and_then(|body| body.strip_prefix(TAG)?.try_into().ok());
+    Ok(length_bytes.map(u64::from_le_bytes))
+}
+
+pub async fn is_packed(file: &dyn DiskFile) -> io::Result<bool> {
+    Ok(read_header(file).await?.is_some())
+}
+
 /// Returns the group that `file` stores, whether or not it is packed. A packed file with a corrupt
 /// header is returned as it is, and its records then count as damage.
 pub async fn open_any_format(file: Arc<dyn DiskFile>) -> io::Result<Arc<dyn DiskFile>> {
-    let header = read_with_retries(&*file, 0, HEADER_LENGTH).await?;
-    let length_bytes =
-        strip_crc(&header, 0).and_then(|body| body.strip_prefix(TAG)?.try_into().ok());
-    let Some(length) = length_bytes.map(u64::from_le_bytes) else { return Ok(file) };
+    let Some(length) = read_header(&*file).await? else { return Ok(file) };
     let map_length = length.div_ceil(PAGE_SPAN) * PAGE_LENGTH as u64;
     Ok(match file.get_length().await?.checked_sub(map_length) {
         Some(map_offset) => Arc::new(PackedFile { file, length, map_offset }),

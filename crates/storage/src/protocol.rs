@@ -61,7 +61,6 @@ pub struct AppendFragment {
 impl Method for AppendFragment {
     const ID: u16 = 0x0101;
     const LANE: Lane = Lane::Data;
-    const HAS_PAYLOAD_CRC: bool = true;
     type Response = Result<AppendReceipt, StorageError>;
 
     fn find_failure(response: &Self::Response) -> Option<&dyn Display> {
@@ -126,7 +125,6 @@ pub struct Background<M>(pub M);
 impl<M: Method> Method for Background<M> {
     const ID: u16 = M::ID | 0x80;
     const LANE: Lane = Lane::Background;
-    const HAS_PAYLOAD_CRC: bool = M::HAS_PAYLOAD_CRC;
     type Response = M::Response;
 }
 

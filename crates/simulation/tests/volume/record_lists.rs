@@ -115,6 +115,22 @@ async fn erasing_and_packing_remove_the_keys_of_freed_records() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn key_of_a_record_that_left_no_hole_is_erased_too() {
+    for (is_packed, index) in [(true, 1), (true, 5), (false, 5)] {
+        let test = TestVolume::start().await;
+        let offset = test.create_sealed_group(&MIXED_LENGTHS).await[index].location.offset;
+        if is_packed {
+            test.volume.pack_group(FIRST_GROUP_ID, &[]).await.unwrap();
+        }
+        let extents = test.volume.find_extents(FIRST_GROUP_ID, &[offset]).await.unwrap();
+        test.volume.free_records(FIRST_GROUP_ID, &extents).await.unwrap();
+        test.volume.erase_records(FIRST_GROUP_ID, &[]).await.unwrap();
+        let key = format_key(index as u8 + 1);
+        assert!(!test.has_remains(&key).await, "is_packed={is_packed} key={key}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_or_unreadable_list_is_replaced_by_a_scan() {
     let test = TestVolume::start().await;
     test.create_sealed_group(&MIXED_LENGTHS).await;
