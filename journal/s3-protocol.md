@@ -1,5 +1,7 @@
 # What to take from `s3s`, and what to add around it
 
+This describes 0.1.0 and 0.2.0. [The request pipeline](request-pipeline.md) has since replaced `s3s`, and streams forms.
+
 `s3s` 0.14.1 parses, authenticates and serializes S3. Reading its request path and running
 ceph/s3-tests showed these gaps. They were first closed around the library. Since object transfers
 [bypass it](gateway-cpu.md), `signing/` verifies every signature, and `s3s` only routes the other

@@ -147,3 +147,28 @@ def test_cached_policy_of_a_deleted_bucket_opens_nothing_in_its_successor(cluste
         writer.put_object(Bucket=bucket, Key="photo")
         assert get_anonymous_status(cluster, f"{bucket}/photo", gateway_index=1) == 403
         writer.delete_object(Bucket=bucket, Key="photo")
+
+
+def test_absence_of_a_key_is_shown_only_to_those_who_may_list(cluster, writer, bucket):
+    key = create_key(cluster, "prober", f"--read={bucket}/own/")
+    client, principal = create_client(cluster, key=key), {"AWS": key["access_key"]}
+    reading = create_statement("Allow", principal, "s3:GetObject", f"{bucket}/*")
+    listing = create_statement("Allow", principal, "s3:ListBucket", bucket)
+    for statements, code in [([reading], "AccessDenied"), ([reading, listing], "NoSuchKey")]:
+        put_policy(writer, bucket, *statements)
+        with expect_error(code):
+            client.get_object(Bucket=bucket, Key="absent")
+
+
+def test_required_header_is_checked_when_an_upload_is_created(writer, bucket):
+    condition = {"StringNotEquals": {"s3:x-amz-server-side-encryption": "AES256"}}
+    statement = create_statement("Deny", "*", "s3:PutObject", f"{bucket}/*", Condition=condition)
+    put_policy(writer, bucket, statement)
+    upload = {"Bucket": bucket, "Key": "video"}
+    for operation in (writer.put_object, writer.create_multipart_upload):
+        with expect_error("AccessDenied"):
+            operation(**upload)
+    created = writer.create_multipart_upload(**upload, ServerSideEncryption="AES256")
+    upload["UploadId"] = created["UploadId"]
+    part = {"PartNumber": 1, "ETag": writer.upload_part(**upload, PartNumber=1)["ETag"]}
+    writer.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})

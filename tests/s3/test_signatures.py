@@ -160,3 +160,14 @@ def test_signed_chunks_are_stored_only_unchanged(
     assert list_keys(reader, bucket) == []
     assert send_request(create_chunked_put(cluster, bucket, has_trailer)).status == 200
     assert read_object(reader, bucket, "photo") == b"".join(CHUNKS)
+
+
+def test_idempotency_key_added_after_signing_does_not_block_the_signer(cluster, reader, bucket):
+    request = create_put(cluster, bucket, {})
+    sign_request(cluster, S3SigV4Auth, request)
+    request.headers.add_header("Idempotency-Key", "remove-avatar")
+    assert send_request(request).status == 200
+    deletion = AWSRequest("DELETE", request.url, {"Idempotency-Key": "remove-avatar"})
+    sign_request(cluster, S3SigV4Auth, deletion)
+    assert send_request(deletion).status == 204
+    assert list_keys(reader, bucket) == []

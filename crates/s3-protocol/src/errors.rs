@@ -6,6 +6,9 @@ use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 
 use crate::xml::Document;
 
+/// A message may quote a value of the request, which can have megabytes.
+const MAX_MESSAGE_LENGTH: usize = 1 << 10;
+
 pub type S3Result<T = ()> = Result<T, S3Error>;
 
 /// Creates an [`S3Error`] from the name of an [`ErrorCode`] and the arguments of `format!`.
@@ -83,9 +86,11 @@ struct Detail {
 impl S3Error {
     #[cold]
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        let mut message = message.into();
+        message.truncate(message.floor_char_boundary(MAX_MESSAGE_LENGTH));
         Self(Box::new(ErrorFields {
             code,
-            message: message.into(),
+            message,
             details: Vec::new(),
             headers: HeaderMap::new(),
             refusal_reason: None,

@@ -201,15 +201,11 @@ impl Service {
         }
         let acl = parse_acl(&head.headers)?;
         self.check_new_acl(Some(bucket), acl)?;
-        let needs_own_permission = |implied_operation| {
-            let result = self.check_access(request, implied_operation, bucket, &head.key);
-            if request.authority == Authority::BucketAcl { Ok(()) } else { result.map(drop) }
-        };
         if acl != CannedAcl::Private {
-            needs_own_permission(PutObjectAcl)?;
+            self.authorize_implied(request, PutObjectAcl)?;
         }
         if get_text(&head.headers, "x-amz-tagging").is_some() {
-            needs_own_permission(PutObjectTagging)?;
+            self.authorize_implied(request, PutObjectTagging)?;
         }
         if request.encryption.customer_key.is_some()
             && bucket.settings.encryption.blocks_customer_keys
@@ -217,6 +213,29 @@ impl Service {
             Err(s3_error!(AccessDenied, "The bucket's encryption settings block SSE-C."))?;
         }
         Ok(())
+    }
+
+    /// Checks `operation`, whose effect an upload includes. A bucket's ACL permits the whole upload.
+    pub(crate) fn authorize_implied(
+        &self,
+        request: &Request,
+        operation: Operation,
+    ) -> RequestResult {
+        match request.authority {
+            Authority::BucketAcl => Ok(()),
+            _ => self
+                .check_access(request, operation, request.get_bucket(), &request.head.key)
+                .map(drop),
+        }
+    }
+
+    /// Whether the bucket's policy or its ACL lets the caller list every key.
+    pub(crate) fn is_bucket_listable(&self, request: &Request) -> bool {
+        let bucket = request.get_bucket();
+        self.evaluate_policy(request, "s3:ListBucket", bucket, Some("")).is_ok_and(|effect| {
+            effect == Some(Effect::Allow)
+                || self.is_acl_effective(bucket) && request.is_permitted_to_read(bucket.acl)
+        })
     }
 
     /// `bucket` is `None` if the request creates it.

@@ -126,6 +126,7 @@ impl<'a> Request<'a> {
             identity,
             address: self.client_address,
             is_https: self.is_https,
+            operation: self.operation,
             head: &self.head,
         }
     }

@@ -98,3 +98,26 @@ pub fn write_owner(xml: &mut XmlWriter) {
     xml.write_text("ID", OWNER_ID);
     xml.write_text("DisplayName", OWNER_ID);
 }
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn only_a_late_failure_follows_a_200() {
+    use futures::TryStreamExt;
+    use groupstore_s3_protocol::xml::Element;
+
+    let answer_after = |seconds| {
+        let operation = async move {
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            Err(S3Error::create_refusal("test", "Retry.").into())
+        };
+        let request_id = TraceId(std::num::NonZeroU64::MIN);
+        groupstore_object_store::share_timeout(answer_with_keep_alive(request_id, operation))
+    };
+    assert!(answer_after(1).await.is_err());
+    let ResponseBody::Chunked(chunks) = answer_after(5).await.unwrap().into_body() else {
+        panic!("a late response has no length");
+    };
+    let chunks: Vec<_> = chunks.try_collect().await.unwrap();
+    assert_eq!(chunks.iter().filter(|chunk| *chunk == " ").count(), 6);
+    assert!(Element::parse(&chunks.concat(), &["Error"]).is_ok());
+}

@@ -6,8 +6,8 @@
 #[path = "../../tests/protocol/support.rs"]
 mod support;
 
-use groupstore_s3_protocol::Head;
 use groupstore_s3_protocol::policy::{Effect, Policy, Requester};
+use groupstore_s3_protocol::{Head, Operation};
 
 libfuzzer_sys::fuzz_target!(|input: &str| {
     let statement = r#""Effect":"Allow","Principal":"*","Action":"s3:*","Resource":"*""#;
@@ -21,7 +21,13 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
         let Ok(policy) = Policy::parse(&json, "photos") else { continue };
         let is_open = (0..=255).all(|octet| {
             let address = [octet, 1, 2, 3].into();
-            let requester = Requester { identity: None, address, is_https: true, head: &head };
+            let requester = Requester {
+                identity: None,
+                address,
+                is_https: true,
+                operation: Operation::ListObjects,
+                head: &head,
+            };
             let mut effects = ["s3:GetObject", "s3:ListBucket"]
                 .into_iter()
                 .map(|action| policy.evaluate(requester, action, Some("photos/a"), false));

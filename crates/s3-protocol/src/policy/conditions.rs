@@ -7,6 +7,7 @@ use ipnet::IpNet;
 
 use super::document::{create_error, refuse_variables};
 use super::{Requester, matches_pattern};
+use crate::Operation::{CompleteMultipartUpload, UploadPart, UploadPartCopy};
 use crate::S3Result;
 
 /// The headers that a key `s3:NAME` can test.
@@ -59,13 +60,12 @@ impl Key {
         })
     }
 
-    fn find_text<'a>(&self, requester: Requester<'a>, action: &str) -> Option<Cow<'a, str>> {
+    fn find_text<'a>(&self, requester: Requester<'a>) -> Option<Cow<'a, str>> {
         match *self {
             Self::SourceAddress => Some(requester.address.to_canonical().to_string().into()),
             Self::SecureTransport => Some(if requester.is_https { "true" } else { "false" }.into()),
             // Any other operation ignores the parameter, so its sender could choose it freely.
-            Self::ListParameter(_) if !action.starts_with("s3:ListBucket") => None,
-            Self::ListParameter(_) if !requester.head.key.is_empty() => None,
+            Self::ListParameter(_) if !requester.operation.is_listing() => None,
             Self::ListParameter(name) => requester.head.query.find_text(name).ok()?.map(Cow::from),
             Self::Header(name) => {
                 let value = requester.head.headers.get(name).filter(|value| !value.is_empty())?;
@@ -129,8 +129,16 @@ impl Condition {
         })
     }
 
-    pub fn is_met(&self, requester: Requester, action: &str) -> bool {
-        let Some(text) = self.key.find_text(requester, action) else {
+    /// Whether the condition tests a header that the request's multipart upload got when it was
+    /// created. The later requests of an upload do not repeat it.
+    pub fn was_decided_for_upload(&self, requester: Requester) -> bool {
+        matches!(requester.operation, UploadPart | UploadPartCopy | CompleteMultipartUpload)
+            && matches!(self.key, Key::Header(name)
+                if HEADER_KEYS.contains(&name) && name != "x-amz-content-sha256")
+    }
+
+    pub fn is_met(&self, requester: Requester) -> bool {
+        let Some(text) = self.key.find_text(requester) else {
             return self.is_met_if_absent;
         };
         let is_match = match &self.test {

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 
 use conditions::Condition;
 
-use crate::Head;
+use crate::{Head, Operation};
 
 pub struct Policy {
     statements: Vec<Statement>,
@@ -59,6 +59,7 @@ pub struct Requester<'a> {
     pub identity: Option<Identity<'a>>,
     pub address: IpAddr,
     pub is_https: bool,
+    pub operation: Operation,
     pub head: &'a Head<'a>,
 }
 
@@ -77,9 +78,13 @@ impl Statement {
             (Principal::KeyName(name), Some(identity)) => name == identity.name,
             (_, None) => false,
         };
+        let is_met = |condition: &Condition| match condition.was_decided_for_upload(requester) {
+            true => self.effect == Effect::Allow,
+            false => condition.is_met(requester),
+        };
         self.actions.is_selected(|other| *other == action)
             && self.principals.is_selected(is_requester)
-            && self.conditions.iter().all(|condition| condition.is_met(requester, action))
+            && self.conditions.iter().all(is_met)
     }
 
     /// Whether it allows anyone, from more than a fixed range of addresses.

@@ -1,5 +1,5 @@
 use groupstore_s3_protocol::policy::{Effect, Policy, Requester};
-use groupstore_s3_protocol::{ErrorCode, Head};
+use groupstore_s3_protocol::{ErrorCode, Head, Operation};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -18,7 +18,13 @@ fn is_read_allowed(policy: &Policy, key: &str, address: &str) -> bool {
     let mut parts = create_parts("GET", "/photos/key", &[]);
     let head = Head::parse(&mut parts, &create_domains()).unwrap();
     let address = address.parse().unwrap();
-    let requester = Requester { identity: None, address, is_https: true, head: &head };
+    let requester = Requester {
+        identity: None,
+        address,
+        is_https: true,
+        operation: Operation::GetObject,
+        head: &head,
+    };
     let effect = policy.evaluate(requester, "s3:GetObject", Some(&format!("photos/{key}")), false);
     effect == Some(Effect::Allow)
 }

@@ -11,11 +11,11 @@ pub mod upload;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{Attributes, ObjectRow};
 use groupstore_object_store::{GatewayError, ReadConditions, check_customer_key, get_deadline};
+use groupstore_s3_protocol::S3Result;
 use groupstore_s3_protocol::attributes::{extract_stored_headers, parse_acl, parse_tagging_header};
 use groupstore_s3_protocol::conditions::{
     ConditionHeaders, ConditionSubject, parse_read_conditions,
 };
-use groupstore_s3_protocol::{Operation, S3Result};
 use http::HeaderMap;
 
 use crate::pipeline::{Authority, Request, RequestResult, Service, create_denial};
@@ -32,9 +32,10 @@ pub async fn fetch_row(service: &Service, request: &Request<'_>) -> RequestResul
             return Err(create_denial().into());
         }
         // Only a caller who may list the bucket learns which keys are absent.
-        Err(GatewayError::Rejected(Rejection::NoSuchKey)) => {
-            (service.check_access(request, Operation::HeadBucket, request.get_bucket(), ""))
-                .map_err(|_| create_denial())?;
+        Err(GatewayError::Rejected(Rejection::NoSuchKey))
+            if !service.is_bucket_listable(request) =>
+        {
+            return Err(create_denial().into());
         }
         _ => {}
     }

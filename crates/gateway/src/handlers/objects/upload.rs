@@ -4,10 +4,10 @@ use groupstore_http1::Response;
 use groupstore_s3_protocol::attributes::{MAX_OBJECT_TAG_COUNT, parse_tagging_document};
 use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::parse_write_conditions;
-use groupstore_s3_protocol::encode_key;
 use groupstore_s3_protocol::form::FormFields;
 use groupstore_s3_protocol::headers::insert_header;
 use groupstore_s3_protocol::xml::Document;
+use groupstore_s3_protocol::{Operation, encode_key};
 use groupstore_types::object::BodyDigest;
 use http::{HeaderMap, StatusCode, Uri};
 
@@ -52,6 +52,7 @@ pub async fn post_object(service: &Service, request: &mut Request<'_>) -> Reques
     write.conditions = parse_write_conditions(&request.head.headers)?;
     let mut attributes = extract_attributes(&request.head.headers)?;
     if let Some(xml) = form_fields.find_field("tagging") {
+        service.authorize_implied(request, Operation::PutObjectTagging)?;
         attributes.tags = parse_tagging_document(xml.as_bytes(), MAX_OBJECT_TAG_COUNT)?;
     }
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
