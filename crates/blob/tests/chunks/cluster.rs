@@ -14,19 +14,22 @@ use groupstore_runtime::{Environment, Listener, Network, Stream, System};
 use groupstore_storage::protocol::{
     AppendFragment, AppendReceipt, Background, ReadFragment, StorageError,
 };
+use groupstore_tls::{InternalNetwork, InternalTlsMode};
 use groupstore_types::{
     DataKey, DataKeyId, DiskId, GroupId, Location, NodeId, ObjectKey, compute_crc,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::io::DuplexStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 struct TestHost {
     refuses_until: Mutex<Instant>,
     random: Mutex<StdRng>,
+    /// Everything that crosses the network, if it is recorded.
+    traffic: Option<Arc<Mutex<Vec<u8>>>>,
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<DuplexStream>>>,
 }
 
@@ -46,13 +49,33 @@ impl System for TestHost {
     }
 }
 
+async fn record_bytes(
+    mut reader: ReadHalf<DuplexStream>,
+    mut writer: WriteHalf<DuplexStream>,
+    traffic: Arc<Mutex<Vec<u8>>>,
+) {
+    let mut buffer = vec![0; 1 << 20];
+    while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+        traffic.lock().extend_from_slice(&buffer[..length]);
+        writer.write_all(&buffer[..length]).await.unwrap();
+    }
+}
+
 #[async_trait]
 impl Network for TestHost {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         if Instant::now() < *self.refuses_until.lock() {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
-        let (client, server) = tokio::io::duplex(1 << 20);
+        let (client, mut server) = tokio::io::duplex(1 << 20);
+        if let Some(traffic) = &self.traffic {
+            let (relay, relayed_server) = tokio::io::duplex(1 << 20);
+            let (request_reader, response_writer) = tokio::io::split(server);
+            let (response_reader, request_writer) = tokio::io::split(relay);
+            tokio::spawn(record_bytes(request_reader, request_writer, traffic.clone()));
+            tokio::spawn(record_bytes(response_reader, response_writer, traffic.clone()));
+            server = relayed_server;
+        }
         self.listeners.lock()[address].send(server).unwrap();
         Ok(Box::new(client))
     }
@@ -166,13 +189,27 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub async fn start(node_count: usize) -> Self {
+        Self::start_nodes(node_count, false).await
+    }
+
+    /// Also records the traffic.
+    pub async fn start_with_tls(node_count: usize) -> Self {
+        Self::start_nodes(node_count, true).await
+    }
+
+    async fn start_nodes(node_count: usize, has_tls: bool) -> Self {
         let random = Mutex::new(StdRng::seed_from_u64(1));
         let host = Arc::new(TestHost {
             refuses_until: Instant::now().into(),
             random,
+            traffic: has_tls.then(Arc::default),
             listeners: Mutex::default(),
         });
-        let environment = Environment { network: host.clone(), system: host.clone() };
+        let mut environment = Environment { network: host.clone(), system: host.clone() };
+        if has_tls {
+            let network = InternalNetwork::new(host.clone(), InternalTlsMode::Always, &[1; 32]);
+            environment.network = Arc::new(network.unwrap());
+        }
         let client = Client::new(environment.clone(), ClusterSecret::generate(&environment));
         let (maps, receiver) = watch::channel(Arc::new(ClusterMap::new(ClusterSettings {
             region: String::new(),
@@ -220,6 +257,11 @@ impl TestCluster {
     pub async fn update_map(&self, update: impl FnOnce(&mut ClusterMap)) {
         self.maps.send_modify(|map| update(Arc::make_mut(map)));
         tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+
+    pub fn count_transmissions(&self, bytes: &[u8]) -> usize {
+        let traffic = self.host.traffic.as_ref().expect("the cluster has TLS").lock();
+        traffic.windows(bytes.len()).filter(|window| *window == bytes).count()
     }
 
     pub fn refuse_connections(&self, duration: Duration) {

@@ -314,6 +314,24 @@ async fn short_replicas_share_disks_within_a_period_and_spread_over_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn short_replicas_share_disks_at_a_moderate_rate_but_not_at_a_low_one() {
+    for (interval_ms, expected_repeat_count) in [(4, 560..590), (40, 0..10)] {
+        let (cluster, mut writes) = (TestCluster::start(30).await, Vec::new());
+        run_load(&cluster.blobs, 200).await;
+        for _ in 0..600 {
+            let blobs = cluster.blobs.clone();
+            writes.push(tokio::spawn(async move {
+                list_disks(&write_chunk(&blobs, REPLICATED_LENGTH).await.unwrap())
+            }));
+            sleep(Duration::from_millis(interval_ms)).await;
+        }
+        let disk_sets = futures::future::try_join_all(writes).await.unwrap();
+        let repeat_count = disk_sets.windows(2).filter(|pair| pair[0] == pair[1]).count();
+        assert!(expected_repeat_count.contains(&repeat_count), "repeat_count={repeat_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_without_enough_connections_reconnects_once() {
     for (outage_ms, should_succeed) in [(10, true), (200, false)] {
         let cluster = TestCluster::start(3).await;

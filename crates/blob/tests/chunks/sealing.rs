@@ -97,3 +97,20 @@ async fn resealing_encrypts_a_chunk_and_then_changes_its_salt() {
         assert_readable(&cluster.blobs, &second, 0..length).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_sealed_fragments_travel_beside_tls() {
+    const LENGTH: usize = 100_000;
+    let cluster = TestCluster::start_with_tls(8).await;
+    let unsealed = write_unsealed_chunk(&cluster.blobs, LENGTH).await;
+    let sealed = cluster.blobs.reseal_chunk(&OWNER, &unsealed, start_deadline()).await.unwrap();
+    // The first fragment is appended, read by a gateway, read by a repair and appended again.
+    for (chunk, expected_count) in [(unsealed, 0), (sealed, 4)] {
+        assert_readable(&cluster.blobs, &chunk, 0..LENGTH).await;
+        let blobs = &cluster.repair_blobs;
+        blobs.relocate_fragments(&OWNER, &chunk, &[0], &[], start_deadline()).await.unwrap();
+        let location = chunk.locations[0];
+        let fragment = cluster.lock_node(location).fragments[location.offset as usize].clone();
+        assert_eq!(cluster.count_transmissions(&fragment[..32]), expected_count);
+    }
+}
