@@ -3,6 +3,7 @@
 //! Data fragment `i` is the `i`th contiguous part of the chunk, so encoding copies no data and a
 //! ranged read needs only the fragments that it covers (`journal/erasure-coding.md`).
 
+use std::cell::RefCell;
 use std::sync::Once;
 
 use bytes::Bytes;
@@ -14,10 +15,22 @@ use crate::PerFragment;
 /// A layout pads a chunk by less than its `data_count`.
 const PADDING_LENGTH: usize = u8::MAX as usize;
 
-fn create_coder(layout: Layout) -> Coder {
-    Matrix::cauchy(layout.data_count.into(), layout.parity_count.into())
-        .and_then(rusty_erasure::coder)
-        .expect("an erasure-coded layout has parity and at most 255 fragments")
+thread_local! {
+    /// Building a coder allocates and inverts field elements, and the layout rarely changes.
+    static LAST_CODER: RefCell<Option<(Layout, Coder)>> = const { RefCell::new(None) };
+}
+
+fn with_coder<T>(layout: Layout, work: impl FnOnce(&Coder) -> T) -> T {
+    LAST_CODER.with_borrow_mut(|last| {
+        last.take_if(|(last_layout, _)| *last_layout != layout);
+        let (_, coder) = last.get_or_insert_with(|| {
+            let coder = Matrix::cauchy(layout.data_count.into(), layout.parity_count.into())
+                .and_then(rusty_erasure::coder)
+                .expect("an erasure-coded layout has parity and at most 255 fragments");
+            (layout, coder)
+        });
+        work(coder)
+    })
 }
 
 /// A chunk's stored bytes, followed by enough zeros to divide them for any layout.
@@ -91,7 +104,8 @@ pub fn encode_chunk(data: &PaddedBytes, layout: Layout) -> PerFragment<Fragment>
     {
         let inputs: PerFragment<&[u8]> = sources.iter().map(|source| &source[..]).collect();
         let mut outputs: PerFragment<_> = parity.chunks_mut(length).collect();
-        create_coder(layout).encode(&inputs, &mut outputs).expect("the slices match the layout");
+        with_coder(layout, |coder| coder.encode(&inputs, &mut outputs))
+            .expect("the slices match the layout");
     }
     let fragments = sources.into_iter().chain(split(&parity.into(), layout.parity_count));
     indexes.zip(fragments).map(|(index, bytes)| Fragment::new(index, bytes)).collect()
@@ -141,8 +155,7 @@ pub fn reconstruct_fragments(
     let mut rebuilt = vec![vec![0; present.len()]; absent_indexes.len()];
     let inputs: Vec<_> = fragments.iter().map(Option::as_deref).collect();
     let mut outputs: Vec<_> = rebuilt.iter_mut().map(Vec::as_mut_slice).collect();
-    create_coder(layout)
-        .recover(&inputs, &absent_indexes, &mut outputs)
+    with_coder(layout, |coder| coder.recover(&inputs, &absent_indexes, &mut outputs))
         .expect("data_count fragments of equal length are present");
     for (index, bytes) in absent_indexes.into_iter().zip(rebuilt) {
         fragments[index] = Some(bytes.into());

@@ -14,6 +14,9 @@ const MIN_SHARED_LENGTH: usize = 1024;
 /// Bounds the buffer that a connection keeps after a burst.
 const MAX_RETAINED_CAPACITY: usize = 64 << 10;
 
+/// Needs no allocation for a write of a few frames.
+pub type PerWrite<T> = smallvec::SmallVec<[T; 8]>;
+
 pub enum FramePayload {
     Bytes(Payload),
     /// Must travel on a TCP socket and outside TLS, without a MAC.
@@ -113,8 +116,8 @@ impl Batch {
     }
 
     /// No part is empty.
-    pub fn list_parts(&self) -> Vec<Part<'_>> {
-        let (mut parts, mut start) = (Vec::with_capacity(2 * self.segments.len() + 1), 0);
+    pub fn list_parts(&self) -> PerWrite<Part<'_>> {
+        let (mut parts, mut start) = (PerWrite::with_capacity(2 * self.segments.len() + 1), 0);
         for (offset, segment) in &self.segments {
             parts.push(Part::Stream(&self.inline_bytes[start..*offset]));
             parts.push(match segment {

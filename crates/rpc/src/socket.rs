@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 
 use crate::Transport;
-use crate::batch::{Batch, Part};
+use crate::batch::{Batch, Part, PerWrite};
 use crate::reader::FrameReader;
 use crate::tls::{InternalTlsStream, TlsSession};
 
@@ -82,10 +82,11 @@ impl SocketWriter {
         };
         let mut unsent_parts = &mut parts[..];
         while !unsent_parts.is_empty() {
-            let mut section = Section::take_from(&mut unsent_parts);
+            let section = Section::take_from(&mut unsent_parts);
             session.encrypt_section(&section.plaintext, &mut self.section)?;
-            section.detached_parts.insert(0, Part::Detached(&self.section));
-            self.socket.send_parts(&section.detached_parts, |_| ()).await?;
+            let mut wire_parts = PerWrite::from_slice(&[Part::Detached(&self.section)]);
+            wire_parts.extend_from_slice(&section.detached_parts);
+            self.socket.send_parts(&wire_parts, |_| ()).await?;
             record_progress(section.byte_count);
         }
         Ok(())
@@ -95,8 +96,8 @@ impl SocketWriter {
 /// The parts that one TLS section carries, and those that follow it.
 #[derive(Default)]
 struct Section<'a> {
-    plaintext: Vec<IoSlice<'a>>,
-    detached_parts: Vec<Part<'a>>,
+    plaintext: PerWrite<IoSlice<'a>>,
+    detached_parts: PerWrite<Part<'a>>,
     byte_count: usize,
 }
 
@@ -137,7 +138,7 @@ impl Socket {
             if length == 0 { Err(io::Error::from(io::ErrorKind::WriteZero)) } else { Ok(length) }
         };
         while !parts.is_empty() {
-            let mut slices = Vec::with_capacity(parts.len());
+            let mut slices = PerWrite::with_capacity(parts.len());
             while let [Part::Stream(bytes) | Part::Detached(bytes), rest @ ..] = parts {
                 slices.push(IoSlice::new(bytes));
                 parts = rest;
