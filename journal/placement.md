@@ -35,3 +35,24 @@ windows, so old chunks add combinations over time.
 
 Sets do not bound connections: a gateway draws from all windows. Pinning gateways to windows would leave nodes idle when
 gateways are few, and reads reach every node anyway.
+
+## Runs of short chunks
+
+**Problem.** A gateway worker in a large cluster sends a few hundred small objects per second to dozens of nodes, so no two
+messages share a system call. Shared random choices (`wakeups.md`) began only at 2,000 chunks per second and worker.
+
+A worker now keeps the disks of a short replicated chunk for at least 32 chunks and 8 ms. A run ends early if a disk becomes
+suspect, or after 16 ms without a chunk, so an idle worker places independently. Each run starts with an ordinary choice, which
+adds no combination of disks that three failures could hit.
+
+CPU per cycle of 8 KiB objects against independent placement, in microseconds, by the method of `encryption.md`:
+
+| Storage nodes, cycles/s | Gateway | Storage | Index |
+|---|--:|--:|--:|
+| 30, 1,500 | +20 +- 6 of 1,080 | **-352 +- 15** of 2,196 | +99 +- 10 of 1,187 |
+| 30, 3,000, near saturation | +68 +- 8 of 559 | **-213 +- 11** of 1,216 | +77 +- 10 of 620 |
+| 8, 8,000 | -2 +- 5 of 319 | +3 +- 8 of 310 | +3 +- 6 of 310 |
+
+The net gain is 3 to 5% with 30 nodes and nothing with 8. Part of it is probably fewer syncs, which a busy cluster would not save.
+I do not know why the other roles rose; all shared the same 8 cores. Erasure-coded chunks do not join runs: their bytes cost more than
+their messages, and 32 photos would be a burst of 1.6 MB per disk.

@@ -1,5 +1,7 @@
 # Zero-copy sends between nodes
 
+`vmsplice` has since been removed, and `sendfile` also works beside TLS (`encryption.md`).
+
 **Problem.** `writev` was 54% of a storage node's CPU for photo GETs. Half of that was not the copy: the kernel
 zeroes each page that it allocates for a socket. A gateway paid the same for every append.
 
