@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,6 +21,19 @@ def count_nodes_storing(nodes, pattern):
     return sum(
         any(map(contains_pattern, Path(node["data_directory"]).rglob("*"))) for node in nodes
     )
+
+
+def count_nodes_by_blob(nodes, key):
+    """Bodies are encrypted, but each record's head has its key, followed by its blob ID."""
+    pattern = re.escape(bytes([len(key)]) + key.encode()) + b"(.{16})"
+    node_counts = Counter()
+    for node in nodes:
+        blob_ids = set()
+        for path in Path(node["data_directory"]).glob("*.group"):
+            with contextlib.suppress(FileNotFoundError):
+                blob_ids.update(re.findall(pattern, path.read_bytes(), re.DOTALL))
+        node_counts.update(blob_ids)
+    return node_counts
 
 
 def test_lost_insert_and_lost_reply(tmp_path):
@@ -43,9 +58,12 @@ def test_lost_insert_and_lost_reply(tmp_path):
 
         # The data is synced, and the insert is lost with the socket buffers of the index nodes.
         assert put_and_read(initial, gateway_index=0) == initial
+        earlier_blob_ids = set(count_nodes_by_blob(cluster.list_nodes("storage"), "photo"))
         with pause_nodes(index_nodes):
             assert put_version(uninserted, gateway_index=0) == 503
-            assert count_nodes_storing(cluster.list_nodes("storage"), uninserted) >= 3
+            node_counts = count_nodes_by_blob(cluster.list_nodes("storage"), "photo")
+            (blob_id,) = set(node_counts) - earlier_blob_ids
+            assert node_counts[blob_id] >= 3
             with cluster.crash_nodes(index_nodes):
                 assert count_nodes_storing(index_nodes, uninserted) == 0
         cluster.wait_until_ready()
