@@ -25,14 +25,16 @@ pub const BYTES_PER_SLOT: usize = 256 << 10;
 /// Each slot after its first may add this much to the latency of a chunk.
 pub const LATENCY_PER_EXTRA_SLOT: Duration = Duration::from_millis(15);
 pub const INITIAL_LIMIT: usize = 1024;
-/// The latency at this load or less counts as unloaded.
-pub const MIN_LIMIT: usize = 32;
+pub const MIN_LIMIT: usize = 16;
+/// The latency below this load counts as unloaded.
+pub const MIN_SIGNIFICANT_LOAD: usize = 32;
 /// Queues may add this fraction of the unloaded latency.
 pub const QUEUE_DELAY_FRACTION: f64 = 0.75;
-/// They may always add this much, because group commit needs a queue. Reads and deletions tolerate more, so uploads are shed first.
+/// They may always add this much, because group commit needs a queue. Reads and deletions tolerate
+/// more, so uploads are shed first.
 pub const MIN_UPLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
-pub const MIN_READ_QUEUE_DELAY: Duration = Duration::from_millis(75);
-pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub const MIN_READ_QUEUE_DELAY: Duration = Duration::from_millis(250);
+pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 /// The limit changes once per window. A window lasts one median latency, within these bounds.
@@ -42,8 +44,9 @@ pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
 /// At each multiple of this Unix time, a saturated gateway measures the latency at a lower limit.
 pub const PROBE_PERIOD_MS: u64 = 4000;
 pub const PROBE_LIMIT_DIVISOR: usize = 4;
+pub const MIN_PROBE_SAMPLE_COUNT: usize = 32;
 /// A probe lasts about three latencies, so a cluster with a target of at least this has fewer.
-pub const MIN_SLOW_TARGET_LATENCY: Duration = Duration::from_millis(250);
+pub const MIN_SLOW_TARGET_LATENCY: Duration = Duration::from_millis(200);
 pub const SLOW_PROBE_PERIOD_MS: u64 = 4 * PROBE_PERIOD_MS;
 
 // Shedding

@@ -14,9 +14,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_SLOW_TARGET_LATENCY,
-    MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS,
-    QUEUE_DELAY_FRACTION, SLOW_PROBE_PERIOD_MS,
+    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_PROBE_SAMPLE_COUNT,
+    MIN_SIGNIFICANT_LOAD, MIN_SLOW_TARGET_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT,
+    PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION, SLOW_PROBE_PERIOD_MS,
 };
 
 /// The weights of one sample and of one window in the estimate of the unloaded latency.
@@ -142,7 +142,7 @@ impl AdaptiveLimit {
         self.latencies.len() >= MIN_WINDOW_SAMPLE_COUNT
             && match self.probe {
                 ProbeState::Running => {
-                    self.latencies.len() >= self.get_limit().max(MIN_LIMIT)
+                    self.latencies.len() >= self.get_limit().max(MIN_PROBE_SAMPLE_COUNT)
                         || has_elapsed(3 * self.window_duration)
                 }
                 ProbeState::Idle | ProbeState::Scheduled { .. } => {
@@ -212,7 +212,7 @@ impl AdaptiveLimit {
 
     fn update_unloaded_latency(&mut self, latency: Duration, load: WindowLoad) {
         // A window's requests started during the previous one, so both must be unloaded.
-        let is_unloaded = load.peak_load < MIN_LIMIT && !load.is_saturated;
+        let is_unloaded = load.peak_load < MIN_SIGNIFICANT_LOAD && !load.is_saturated;
         let is_unloaded = std::mem::replace(&mut self.was_unloaded, is_unloaded) && is_unloaded;
         let estimate = self.unloaded_latency.get_or_insert(latency);
         if is_unloaded || latency < *estimate {
