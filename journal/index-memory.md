@@ -45,6 +45,13 @@ allocator pages were populated whole. Without huge pages the same runs peaked at
 after 35 s. That costs 2-7% more CPU (65, 65, 69 µs per PUT against 61, 64, 66). A node first turned them off only
 within 1 GiB of its budget, and now always does (`huge-pages.md`). The table predates this.
 
+## Under the lifecycle load
+
+One run of `scripts/lifecycle.py --load small --rate 2000` with a budget of 384 MiB, on an overloaded host, wrote
+870,000 cycles in eight minutes. The largest node's resident size, every 40 s, was 146, 186, 230, 247, 252, 263, 273, 280,
+283, 295, 286 and 288 MiB. It levels off where the feedback starts, at three quarters of the budget. The default budget
+was not run for long enough to reach that point.
+
 ## Limits
 
 The limit is not a hard one. A shrinking cache stops growth, but returns little memory, and RPC connections

@@ -114,3 +114,35 @@ cluster that is limited by index CPU would lose about a third.
 | HEAD of a random key, one client, round trips of 2 ms | p50 6.7 ms, p99 22 ms; beside 67,000 PUT/s, 6.4 and 21 ms |
 | SIGKILL until `/readyz` succeeds | 1.6, 1.7, 3.8, 3.9 s |
 | Moving a shard of 6.9 million entries, two at a time | 22, 32, 43 s |
+
+## Memtables under the lifecycle load
+
+A profile of an index node under small-object cycles had 24-31% of its samples in two searches of the memtable's skip
+list. Nearly every step of them misses the CPU's caches. These are single runs on eight shared cores, at 4,300 to 5,800 cycles/s.
+
+| Memtables per flushed file | Skip list searches | All of RocksDB |
+|---|--:|--:|
+| 1 of 64 MiB | 23.6% | 38.8% |
+| 4 of 8 MiB | 11.3% | 31.1% |
+| **8 of 4 MiB** | 8.8% | 27.8% |
+
+`store_load` hides this gain, because its tight loop keeps the skip list cached. It shows the cost instead, which is
+smaller files in level 0. The rows of each column ran at the same time on a busy host.
+
+| CPU µs per cycle and replica | 400,000 objects | 4 million objects |
+|---|--:|--:|
+| 1 of 64 MiB | 44.9 | 56.2 |
+| The same without concurrent inserts | 46.7 | |
+| 1 of 16 MiB; 1 of 8 MiB, each with a first level of four files | 53.7; 64.2 | |
+| 8 of 4 MiB | 47.1 | 60.9, with a first level of 128 MiB |
+| **8 of 4 MiB, and level 0 compacted at 8 files** | | 55.8 |
+
+A scan seeks in every memtable, so a LIST pays for the smaller ones. One run each through the S3 API, with 200
+closed-loop clients on an overloaded host and far below saturation, gave these server CPU times in µs.
+
+| | PUT of 4 KiB | DELETE | LIST of 5 keys, 32 shards |
+|---|--:|--:|--:|
+| 780b24a | 523 | 654 | 1,385 |
+| With the small memtables and the new request table | 679 | 611 | 1,759 |
+
+The host's load changed between the rows, so only the ratios within a row mean anything. A LIST still makes one query per shard.

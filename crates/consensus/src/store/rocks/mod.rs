@@ -210,10 +210,7 @@ impl Store for RocksStore {
     fn plan_task(&self, task: StoreTask) -> io::Result<Vec<TaskStep>> {
         let database = self.database();
         match task {
-            StoreTask::Verify => {
-                database.rotate_manifest()?;
-                database.plan_verification()
-            }
+            StoreTask::Verify => database.plan_verification(),
             StoreTask::Erase => database.plan_erasure(),
             StoreTask::Compact => database.plan_compaction(),
         }

@@ -12,7 +12,7 @@ use super::verification::enable_file_checksums;
 const MAX_MEMTABLE_BYTES: usize = 4 << 20;
 const MEMTABLES_PER_FLUSH: usize = 8;
 const MAX_MEMTABLE_COUNT: usize = 4 * MEMTABLES_PER_FLUSH;
-const LEVEL_ZERO_FILE_COUNT: u64 = 4;
+const LEVEL_ZERO_FILE_COUNT: i32 = 8;
 /// Equal for data, filters and indexes, so that any block can reuse an evicted block's memory.
 const BLOCK_BYTES: usize = 8 << 10;
 
@@ -59,9 +59,9 @@ pub fn create_options(
     options.set_write_buffer_size(memtable_bytes);
     options.set_max_write_buffer_number(MAX_MEMTABLE_COUNT as i32);
     options.set_min_write_buffer_number_to_merge(MEMTABLES_PER_FLUSH as i32);
-    options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT as i32);
+    options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_FILE_COUNT);
     options.set_target_file_size_base(max_temporary_bytes / 8);
-    options.set_max_bytes_for_level_base(max_temporary_bytes / 4);
+    options.set_max_bytes_for_level_base(max_temporary_bytes / 2);
     options.set_max_compaction_bytes(max_temporary_bytes);
     // Without a limit of its own, the manager only charges memtables to the cache.
     let manager = WriteBufferManager::new_write_buffer_manager_with_cache(0, false, cache.clone());

@@ -116,8 +116,10 @@ fn verification_finds_a_flipped_bit_anywhere_in_a_cached_file_and_a_missing_file
     put_rows(&store, 1000, b"value");
     generate_keys(1000).for_each(|key| drop(store.get(&key).unwrap()));
     let path = find_table_file(&directory);
+    store.write(vec![Mutation::Put("unflushed".into(), Vec::new())]).unwrap();
     let steps = store.plan_task(StoreTask::Verify).unwrap();
-    let verify = || steps.iter().try_for_each(|step| (step.run)());
+    assert_eq!(store.database().list_live_files().unwrap().len(), 1);
+    let verify = || (steps[0].run)();
     for offset in (0..fs::metadata(&path).unwrap().len()).step_by(499) {
         verify().unwrap();
         flip_bit(&path, offset);

@@ -62,6 +62,7 @@ fn list_table_files(rocks: &DB) -> io::Result<Vec<TableFile>> {
     unsafe {
         let options = ffi::rocksdb_livefiles_storage_info_options_create();
         ffi::rocksdb_livefiles_storage_info_options_set_include_checksum_info(options, 1);
+        ffi::rocksdb_livefiles_storage_info_options_set_wal_size_for_flush(options, u64::MAX);
         let result = call_with_status(|status| {
             ffi::rocksdb_get_livefiles_storage_info(rocks.as_raw_ptr(), options, status)
         });
@@ -99,6 +100,7 @@ fn compute_file_crc(mut file: File) -> io::Result<u32> {
 
 impl Database {
     /// One step per file. A file that compaction removes meanwhile was verified by that compaction.
+    /// Only the last step flushes, because a flush can start a compaction of a damaged file.
     pub fn plan_verification(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {
         let (mut steps, mut has_old_files) = (Vec::new(), false);
         for TableFile { name, byte_count, crc } in list_table_files(&self.rocks)? {
@@ -116,6 +118,8 @@ impl Database {
             };
             steps.push(TaskStep::new(0, move || call_with_status(&verify_blocks)));
         }
+        let database = self.clone();
+        steps.push(TaskStep::new(0, move || database.rotate_manifest()));
         Ok(steps)
     }
 
