@@ -1,5 +1,7 @@
 # Direct I/O and the cache of recent writes
 
+The cache size and the copy described here were replaced in format 3: see `storage-cpu.md`.
+
 **Problem.** A buffered append allocates page cache for bytes that are mostly never read. A direct one leaves
 nothing in memory, and an upload is often read back within a second.
 

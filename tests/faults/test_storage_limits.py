@@ -98,7 +98,9 @@ def test_disk_whose_io_does_not_return_is_failed_and_repaired(tmp_path):
             client.put_object(Bucket="photos", Key=key, Body=key.encode() * 30_000)
         # Opening a file blocks in the kernel while another process holds a lease on it.
         previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
-        with list_group_files(cluster.list_nodes("storage")[0])[0].open() as file:
+        # Placement may leave a node out, and the file must be a sealed one with a fragment.
+        paths = max(map(list_group_files, cluster.list_nodes("storage")), key=len)
+        with paths[0].open() as file:
             wait_until(lambda: try_lease(file))
             with ThreadPoolExecutor(1) as pool:
                 pool.submit(cluster.run, "admin", "fsck")
