@@ -88,3 +88,14 @@ Holding frames longer saved 1 to 2% at this low rate, and adds to every request'
 In a gateway's profile at 2,500 cycles/s, sockets are 32%, of which wakeups are 6%, AES for S3 and for sealing 8%, the GMAC 1.7%,
 CRCs 1.2% and parity 0.7%. No function of the RPC layer or the blob client is above 0.7%. Keeping a write's slice lists on the stack and reusing the
 erasure coder remove four allocations per write and the coder's per chunk; their gain was not measured. A photo still takes 10 requests to storage nodes.
+
+## Review
+
+A model that wrote none of the construction read the sealing, the key source, the sections beside TLS and the session tickets.
+It found no repeated nonce: a chunk key covers one byte string, a MAC key one direction of one connection, and a ticket key one ticket.
+The GMAC travels inside TLS, so even a repeated call ID would not expose the authentication key. A range of an unauthenticated read
+cannot be moved or truncated, because the key binds the chunk's length and the nonce its position.
+
+Two observations were left. The ETag of an SSE-C object is the MD5 of its plaintext, so whoever may list a bucket can confirm a guess
+of such an object's contents. And a gateway that cannot reach the controller keeps sealing with the previous key, so after a leak
+`encrypt-objects --rekey` is complete only once every gateway has seen the rotation.

@@ -7,7 +7,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::Stream;
@@ -28,11 +27,6 @@ pub fn defer_handshake(
 ) -> Box<dyn Stream> {
     let handshake = async { timeout(HANDSHAKE_TIMEOUT, handshake).await? };
     Box::new(LazyStream::Handshaking(Box::pin(handshake)))
-}
-
-/// Returns the socket if `stream` is established plain TCP, and otherwise an equivalent stream.
-pub fn unwrap_tcp_stream(stream: Box<dyn Stream>) -> Result<TcpStream, Box<dyn Stream>> {
-    stream.downcast_established()
 }
 
 impl dyn Stream {

@@ -15,7 +15,7 @@ mod worker;
 
 use std::sync::Arc;
 
-pub use lazy_stream::{StreamResult, defer_handshake, unwrap_tcp_stream};
+pub use lazy_stream::{StreamResult, defer_handshake};
 pub use logging::TraceId;
 pub use network::{ClusterNetwork, FileRange, Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
