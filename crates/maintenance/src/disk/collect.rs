@@ -17,7 +17,7 @@ use super::DiskWorker;
 use super::job::{Job, Purpose};
 use super::liveness::RecordLiveness;
 use super::reader::BatchReader;
-use super::scan_result::{Extent, GroupScanResult, ReclaimMethod};
+use super::scan_result::{Extent, GroupScanResult, ReclaimMethod, merge_overlapping};
 use super::table::compute_fence;
 use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
@@ -189,7 +189,9 @@ impl Collection<'_> {
         let mut reader = self.open_reader(mode, &[]).await?;
         let max_batch_bytes = if mode == ScanMode::Payloads { MAX_BATCH_BYTES } else { u64::MAX };
         let mut scan = GroupScanResult::new(reader.scanner.group_length);
+        let mut scanned_offsets = Vec::new();
         while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
+            scanned_offsets.extend(batch.iter().map(|record| record.extent.start));
             for RecordLiveness { record, chunk } in self.classify_records(batch).await? {
                 let extent = record.extent.clone();
                 match chunk {
@@ -216,12 +218,35 @@ impl Collection<'_> {
         match self.check_damage_unreferenced(&reader.damage).await {
             Ok(()) => {
                 scan.has_dead_damage = !reader.damage.is_empty();
-                scan.dead_extents.extend(reader.damage);
+                let mut remains = reader.damage;
+                if matches!(self.purpose, Purpose::Audit(_)) {
+                    remains.extend(self.find_stale_list_entries(&scanned_offsets).await?);
+                }
+                scan.dead_extents.extend(merge_overlapping(remains));
                 scan.dead_extents.sort_by_key(|extent| extent.start);
             }
             Err(error) => scan.damage_error = scan.damage_error.or(Some(error)),
         }
         Ok(scan)
+    }
+
+    /// Returns the dead records that only the record list still names. A crash between the freeing
+    /// of a record and the update of the list leaves them.
+    async fn find_stale_list_entries(&self, scanned_offsets: &[u64]) -> Result<Vec<Extent>> {
+        let scanner = self.worker.volume.list_records(self.group_id).await?;
+        let mut reader =
+            BatchReader { scanner, skipped_extents: &[], pacer: None, damage: Vec::new() };
+        let mut extents = Vec::new();
+        while let Some(mut batch) = reader.read_batch(u64::MAX).await? {
+            batch.retain(|record| scanned_offsets.binary_search(&record.extent.start).is_err());
+            let classified = self.classify_records(batch).await?.into_iter();
+            extents.extend(
+                classified
+                    .filter(|liveness| liveness.chunk.is_none())
+                    .map(|liveness| liveness.record.extent),
+            );
+        }
+        Ok(extents)
     }
 
     pub async fn open_reader<'a>(

@@ -68,6 +68,9 @@ pub enum Queue {
     Copy,
     /// The groups that are at least half dead, by their last release.
     MostlyDead,
+    /// The groups that have lost half their bytes and were never looked up, by their last release.
+    /// Those that have lost seven eighths are first. The rest may be records of failed PUTs and hedges.
+    Depleted,
     Erasure,
     Scrub,
     Requested,
@@ -78,10 +81,11 @@ pub enum Queue {
 }
 
 impl Queue {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Punch,
         Self::Copy,
         Self::MostlyDead,
+        Self::Depleted,
         Self::Erasure,
         Self::Scrub,
         Self::Requested,
@@ -108,6 +112,11 @@ impl Group {
 
     pub fn get_dead_fraction(&self) -> f64 {
         self.get_dead_bytes() as f64 / self.allocated_bytes.max(1) as f64
+    }
+
+    /// Whether the bytes that are not known to be dead are under `1 / divisor` of the group's length.
+    pub fn is_depleted_below(&self, divisor: u64) -> bool {
+        self.allocated_bytes - self.get_dead_bytes() < self.max_length / divisor
     }
 
     /// The bytes that punching frees, per million that it costs.
@@ -139,6 +148,10 @@ impl Group {
             Queue::Requested => saved.requested_mode.map(|_| saved.collected_unix_ms),
             _ if !is_sealed => None,
             Queue::Uncollected => (!saved.was_collected).then_some(0),
+            Queue::Depleted if saved.was_collected || !self.is_depleted_below(2) => None,
+            Queue::Depleted => Some(
+                self.released_at.filter(|_| !self.is_depleted_below(8)).map_or(0, rank_instant),
+            ),
             Queue::Punch => Some(self.compute_punch_benefit()).filter(|benefit| *benefit > 0),
             Queue::Copy => Some(self.compute_copy_benefit()).filter(|benefit| *benefit > 0),
             Queue::MostlyDead => {

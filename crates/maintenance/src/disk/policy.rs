@@ -17,6 +17,11 @@ use crate::MaintenanceOptions;
 /// A group with no new release for this many poll intervals is reclaimed once half of it is dead.
 /// While releases keep coming, waiting may let the whole file be deleted.
 const SETTLED_POLL_COUNT: u32 = 2;
+/// Reclamation starts at this share of the limit of dead bytes. The rest is for the releases that
+/// have not arrived yet, and for the groups that are being collected.
+const START_SHARE_OF_LIMIT: f64 = 0.8;
+/// A half-empty group is searched for records of failed PUTs once it has had no release for this long.
+const QUIET_POLL_COUNT: u32 = 40;
 /// How many of the best groups are checked for having enough dead bytes to be worth a copy.
 const MAX_COPY_CANDIDATES: usize = 8;
 /// After this many failures, a collection no longer relies on the group's record list.
@@ -63,7 +68,17 @@ impl GroupTable {
     pub fn find_reclaimable(&self, circumstances: &Circumstances) -> Option<(GroupId, Purpose)> {
         let &Circumstances { options, is_nearly_full, .. } = circumstances;
         let groups = &self.groups;
-        let max_dead_fraction = options.max_dead_fraction / if is_nearly_full { 8.0 } else { 1.0 };
+        if let Some((group_id, group)) = groups.iter_queue(Queue::Depleted).next()
+            && circumstances.can_start_copy
+            && (group.is_depleted_below(8)
+                || group
+                    .released_at
+                    .is_none_or(|time| time.elapsed() >= options.poll_interval * QUIET_POLL_COUNT))
+        {
+            return Some((group_id, Purpose::Scan));
+        }
+        let max_dead_fraction = START_SHARE_OF_LIMIT * options.max_dead_fraction
+            / if is_nearly_full { 8.0 } else { 1.0 };
         let is_over_limit = groups.get_total(Total::IdleDeadBytes) as f64
             > groups.get_total(Total::AllocatedBytes) as f64 * max_dead_fraction;
         let is_list_long = groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;

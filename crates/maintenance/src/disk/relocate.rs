@@ -9,7 +9,7 @@ use super::collect::{Collection, MAX_BATCH_BYTES};
 use super::job::Purpose;
 use super::liveness::RecordLiveness;
 use super::rebalance;
-use super::scan_result::GroupScanResult;
+use super::scan_result::{Extent, GroupScanResult};
 use crate::context::start_deadline;
 use crate::error::{MaintenanceError, Result};
 
@@ -32,7 +32,10 @@ impl Collection<'_> {
                 self.erase_extents(&extents).await?;
             }
         }
-        match reader.damage.iter().all(|range| scan.dead_extents.contains(range)) {
+        let is_dead = |range: &Extent| {
+            scan.dead_extents.iter().any(|dead| dead.start <= range.start && range.end <= dead.end)
+        };
+        match reader.damage.iter().all(is_dead) {
             true => self.delete_group().await,
             false => Err(MaintenanceError::DamageNotVerified),
         }

@@ -11,6 +11,17 @@ pub const BLOCK_LENGTH: u64 = 4096;
 
 pub type Extent = Range<u64>;
 
+/// Returns ascending, disjoint extents with the same bytes.
+pub fn merge_overlapping(mut extents: Vec<Extent>) -> Vec<Extent> {
+    extents.sort_by_key(|extent| extent.start);
+    extents.dedup_by(|next, merged| {
+        let overlaps = next.start < merged.end;
+        merged.end = if overlaps { merged.end.max(next.end) } else { merged.end };
+        overlaps
+    });
+    extents
+}
+
 /// In order of cost. See `journal/reclamation-method.md`.
 #[derive(PartialEq, Eq)]
 pub enum ReclaimMethod {

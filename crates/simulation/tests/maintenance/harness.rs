@@ -34,6 +34,7 @@ use groupstore_simulation::random::Random;
 use groupstore_storage::{ScanMode, VolumeOptions};
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, NodeId, ObjectKey, RequestId};
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -395,10 +396,7 @@ impl Cluster {
         })));
     }
 
-    /// Counts the `bodies` whose ends the synced contents of `disk` include.
-    pub fn count_remains(&self, disk: &SimulatedDisk, bodies: &[Body]) -> usize {
-        let mut suffixes: rustc_hash::FxHashSet<&[u8; 8]> =
-            bodies.iter().filter_map(|body| body.bytes.last_chunk()).collect();
+    fn read_synced_files(&self, disk: &SimulatedDisk) -> Vec<u8> {
         let (disk, mut contents) = (disk.take_snapshot(), Vec::new());
         self.hosts.run(async {
             for name in disk.list_files().await.unwrap() {
@@ -406,7 +404,28 @@ impl Cluster {
                 contents.extend_from_slice(&file.read_at(0, 1 << 30).await.unwrap());
             }
         });
-        contents.array_windows::<8>().filter(|window| suffixes.remove(window)).count()
+        contents
+    }
+
+    /// Counts the `bodies` whose ends the synced contents of `disk` include.
+    pub fn count_remains(&self, disk: &SimulatedDisk, bodies: &[Body]) -> usize {
+        let mut suffixes: FxHashSet<&[u8; 8]> =
+            bodies.iter().filter_map(|body| body.bytes.last_chunk()).collect();
+        self.read_synced_files(disk)
+            .array_windows::<8>()
+            .filter(|window| suffixes.remove(window))
+            .count()
+    }
+
+    /// Whether the synced contents of any disk include the key of any of `bodies`.
+    pub fn has_keys(&self, bodies: &[Body]) -> bool {
+        let keys = bodies.iter().map(|body| body.owner.object.key.as_bytes());
+        let suffixes: FxHashSet<&[u8; 16]> = keys.filter_map(<[u8]>::last_chunk).collect();
+        self.hosts.disks.iter().any(|disk| {
+            self.read_synced_files(disk)
+                .array_windows::<16>()
+                .any(|window| suffixes.contains(window))
+        })
     }
 
     /// The space that a node's groups and their record lists take.

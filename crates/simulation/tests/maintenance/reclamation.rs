@@ -136,6 +136,7 @@ fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones(
             assert!(report.is_clean(), "length={length} delay_ms={delay_ms} {report:?}");
             cluster.collect_all_groups();
             assert!(!cluster.has_remains(&deleted), "length={length} delay_ms={delay_ms}");
+            assert!(!cluster.has_keys(&deleted), "length={length} delay_ms={delay_ms}");
             cluster.assert_intact(&live);
         }
         assert!(

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::join_all;
 use groupstore_controller::MapChange;
 use groupstore_maintenance::MaintenanceOptions;
 
@@ -51,7 +53,7 @@ fn single_deletion_after_the_first_audit_is_erased_within_the_period() {
         let deleted = [live.remove(7)];
         cluster.delete_objects(&deleted);
         cluster.hosts.advance_time(ERASURE_PERIOD_MS);
-        assert!(!cluster.has_remains(&deleted), "length={length}");
+        assert!(!cluster.has_remains(&deleted) && !cluster.has_keys(&deleted), "length={length}");
         cluster.assert_intact(&live);
     }
 }
@@ -94,4 +96,36 @@ fn backlog_is_reported_until_reclamation_catches_up() {
     cluster.wait_until(|| !has_backlog());
     cluster.wait_until(|| cluster.count_group_bytes(0) < 25 * 20_000 * 14 / 10);
     cluster.assert_intact(&live);
+}
+
+#[test]
+fn key_of_a_large_record_that_is_punched_from_a_packed_group_is_erased_within_the_period() {
+    let cluster = start_with_erasure_period(4);
+    let (mut large, small) = (cluster.put_objects(3, 20_000), cluster.put_objects(50, 1000));
+    let (mut live, _) = cluster.keep_every_nth(&small, 10);
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS + 500);
+    let deleted = [large.remove(1)];
+    assert!(cluster.has_keys(&deleted));
+    cluster.delete_objects(&deleted);
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS);
+    assert!(!cluster.has_remains(&deleted) && !cluster.has_keys(&deleted));
+    live.extend(large);
+    cluster.assert_intact(&live);
+}
+
+#[test]
+fn records_of_failed_puts_are_freed_once_deletions_have_depleted_their_group() {
+    let cluster = Cluster::start_replicated(5, 3);
+    let mut live = cluster.write_bodies(60, 20_000);
+    let orphans = Vec::from_iter(live.extract_if(.., |body| body.bytes[0] < 64));
+    cluster
+        .hosts
+        .run(join_all(live.iter().map(|body| cluster.commit_body(body).map(Result::unwrap))));
+    // Each round is too small a share of its group to cause a scan.
+    while !live.is_empty() {
+        cluster.delete_objects(&live.split_off(live.len().saturating_sub(3)));
+        cluster.hosts.advance_time(600);
+    }
+    cluster.hosts.advance_time(3000);
+    assert!(cluster.count_remains(&cluster.hosts.disks[0], &orphans) * 2 < orphans.len());
 }
