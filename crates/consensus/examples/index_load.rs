@@ -134,7 +134,7 @@ async fn insert_object(
     let row = index.get_object(&object, read_start + REQUEST_TIMEOUT).await?;
     let read_latency = read_start.elapsed();
     let row = row.with_context(|| format!("{object:?} is missing"))?;
-    ensure!(!is_unique || row.request == request, "{object:?} has another version");
+    ensure!(!is_unique || row.request.id == request.id, "{object:?} has another version");
     if is_lifecycle {
         sleep(draw_delay()).await;
         let (shard_id, request) = (index.find_shard(&object), generate_request());

@@ -61,6 +61,10 @@ impl ProposalQueue {
         self.queued.push_back(call);
     }
 
+    pub fn has_queued_calls(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queued.is_empty() && self.uncommitted.is_empty()
     }

@@ -73,7 +73,8 @@ pub struct ReplicaLog {
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
-    /// `None` during recovery.
+    charged_bytes: usize,
+    /// `None` until the first entry is cached after recovery.
     memory: Option<Reservation>,
     /// Consecutive applied entries, held only while `raft` retries the read that missed them.
     pub fetched: Vec<Entry>,
@@ -116,7 +117,15 @@ impl ReplicaLog {
     }
 
     pub fn charge_memory(&mut self, pool: &Arc<MemoryPool>) {
-        self.memory.get_or_insert_with(|| pool.create_quota().reserve(0)).resize(self.cached_bytes);
+        if std::mem::replace(&mut self.charged_bytes, self.cached_bytes) != self.cached_bytes {
+            let memory = self.memory.get_or_insert_with(|| pool.create_quota().reserve(0));
+            memory.resize(self.cached_bytes);
+        }
+    }
+
+    /// Whether the cache holds entries that only followers can still need.
+    pub fn has_released_entries(&self) -> bool {
+        self.get_last_index() - (self.cache.len() as u64) < self.released_index
     }
 
     pub fn exceeds_memory_quota(&self) -> bool {

@@ -1,6 +1,6 @@
 //! A node's replicas, and which of them need a tick or have had an event.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tokio::time::Instant;
 
@@ -8,9 +8,30 @@ use crate::RaftGroupId;
 use crate::context::Context;
 use crate::replica::Replica;
 
+/// Indexed by group ID.
+#[derive(Default)]
+struct ReplicaTable(Vec<Option<Box<Replica>>>);
+
+impl ReplicaTable {
+    fn get_mut(&mut self, group_id: RaftGroupId) -> Option<&mut Replica> {
+        self.0.get_mut(usize::from(group_id.0))?.as_deref_mut()
+    }
+
+    fn list_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.0.iter_mut().flatten().map(Box::as_mut)
+    }
+
+    fn set_slot(&mut self, group_id: RaftGroupId, replica: Option<Box<Replica>>) {
+        let index = usize::from(group_id.0);
+        self.0.resize_with(self.0.len().max(index + 1), || None);
+        self.0[index] = replica;
+    }
+}
+
 #[derive(Default)]
 pub struct Replicas {
-    replicas: BTreeMap<RaftGroupId, Box<Replica>>,
+    table: ReplicaTable,
+    replica_count: usize,
     /// The groups that are not quiescent.
     awake_ids: BTreeSet<RaftGroupId>,
     /// The groups that had an event in this iteration, possibly repeated.
@@ -20,36 +41,38 @@ pub struct Replicas {
 
 impl Replicas {
     pub fn insert(&mut self, group_id: RaftGroupId, replica: Replica) {
-        self.replicas.insert(group_id, Box::new(replica));
+        self.table.set_slot(group_id, Some(Box::new(replica)));
+        self.replica_count = self.list_all().count();
         self.awake_ids.insert(group_id);
         self.active_ids.push(group_id);
     }
 
     pub fn remove(&mut self, group_id: RaftGroupId) {
-        self.replicas.remove(&group_id);
+        self.table.set_slot(group_id, None);
+        self.replica_count = self.list_all().count();
         self.awake_ids.remove(&group_id);
     }
 
     pub fn get_count(&self) -> usize {
-        self.replicas.len()
+        self.replica_count
     }
 
     pub fn get(&self, group_id: RaftGroupId) -> Option<&Replica> {
-        self.replicas.get(&group_id).map(Box::as_ref)
+        self.table.0.get(usize::from(group_id.0))?.as_deref()
     }
 
     pub fn list_all(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas.values().map(Box::as_ref)
+        self.table.0.iter().flatten().map(Box::as_ref)
     }
 
     /// Includes every replica that has work, or that waits for something.
     pub fn list_awake(&self) -> impl Iterator<Item = &Replica> {
-        self.awake_ids.iter().map(|group_id| &*self.replicas[group_id])
+        self.awake_ids.iter().filter_map(|group_id| self.get(*group_id))
     }
 
     /// Wakes the replica, and advances it at the end of this iteration.
     pub fn activate(&mut self, group_id: RaftGroupId) -> Option<&mut Replica> {
-        let replica = self.replicas.get_mut(&group_id)?;
+        let replica = self.table.get_mut(group_id)?;
         if replica.wake(self.tick_count) {
             self.awake_ids.insert(group_id);
         }
@@ -60,15 +83,15 @@ impl Replicas {
     /// Like [`Self::activate`] for all replicas.
     pub fn activate_all(&mut self) -> impl Iterator<Item = &mut Replica> {
         self.wake_all();
-        self.active_ids.extend(self.replicas.keys());
-        self.replicas.values_mut().map(Box::as_mut)
+        self.active_ids.extend(&self.awake_ids);
+        self.table.list_mut()
     }
 
     /// Makes every replica check at the next tick whether it is still steady.
     pub fn wake_all(&mut self) {
-        if self.awake_ids.len() < self.replicas.len() {
-            for (group_id, replica) in &mut self.replicas {
-                self.awake_ids.extend(replica.wake(self.tick_count).then_some(*group_id));
+        if self.awake_ids.len() < self.replica_count {
+            for replica in self.table.list_mut() {
+                self.awake_ids.extend(replica.wake(self.tick_count).then_some(replica.group_id));
             }
         }
     }
@@ -77,7 +100,7 @@ impl Replicas {
         self.tick_count = context.tick_count;
         let now = Instant::now();
         self.awake_ids.retain(|group_id| {
-            let replica = self.replicas.get_mut(group_id).expect("an awake replica exists");
+            let replica = self.table.get_mut(*group_id).expect("an awake replica exists");
             let needs_advance = replica.tick(context, now);
             self.active_ids.extend(needs_advance.then_some(*group_id));
             needs_advance || !replica.try_quiesce(self.tick_count)
@@ -87,7 +110,7 @@ impl Replicas {
     /// Follows a tick, and visits the replicas that it found not steady.
     pub fn visit_unsteady(&mut self, mut visit: impl FnMut(&mut Replica)) {
         for group_id in &self.active_ids {
-            self.replicas.entry(*group_id).and_modify(|replica| visit(replica));
+            self.table.get_mut(*group_id).map(&mut visit);
         }
     }
 
@@ -95,7 +118,7 @@ impl Replicas {
         self.active_ids.sort_unstable();
         self.active_ids.dedup();
         for group_id in self.active_ids.drain(..) {
-            if let Some(replica) = self.replicas.get_mut(&group_id) {
+            if let Some(replica) = self.table.get_mut(group_id) {
                 replica.advance(context)?;
             }
         }

@@ -52,7 +52,9 @@ impl Replica {
         }
         self.publish_role(context);
         self.update_log_memory(context);
-        self.advance_reads(context);
+        if !self.reads.is_empty() {
+            self.advance_reads(context);
+        }
         if let Some(request) = self.log().fetch_request.take()
             && !std::mem::replace(&mut self.is_fetching, true)
         {
@@ -62,9 +64,12 @@ impl Replica {
     }
 
     fn update_log_memory(&mut self, context: &Context) {
-        let followers = self.leader_term.iter().flat_map(|_| self.node.raft.prs().iter());
-        let replicated_index = followers.fold(u64::MAX, |index, (_, peer)| index.min(peer.matched));
-        self.log_mut().evict_released_entries(replicated_index, context.max_released_bytes);
+        if self.log().has_released_entries() {
+            let followers = self.leader_term.iter().flat_map(|_| self.node.raft.prs().iter());
+            let replicated_index =
+                followers.fold(u64::MAX, |index, (_, peer)| index.min(peer.matched));
+            self.log_mut().evict_released_entries(replicated_index, context.max_released_bytes);
+        }
         self.log_mut().charge_memory(&context.log_memory);
     }
 
@@ -74,7 +79,8 @@ impl Replica {
     }
 
     fn propose_commands(&mut self, context: &Context) {
-        while self.can_propose()
+        while self.proposals.has_queued_calls()
+            && self.can_propose()
             && !self.is_congested()
             && let Some((data, calls)) = self.proposals.take_batch(|| context.get_unix_time_ms())
         {
