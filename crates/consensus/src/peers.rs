@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// After more ticks without a frame, a peer is late, and its groups send their own heartbeats.
 const MAX_TIMELY_TICKS: u32 = 3;
+/// Longer than an election. A peer that still sends after that is alive, though unreachable.
+const LATE_FRAME_TICKS: u64 = 8;
 
 /// Changes whenever a replica of the node changes its term, leader, membership or ability to lead.
 /// Starts at a random value, so it also changes with a restart.
@@ -33,11 +35,18 @@ pub struct PeerState {
     pub silent_ticks: u32,
     /// The last connection to the peer was refused or closed.
     pub is_disconnected: bool,
+    /// The tick at which `is_disconnected` last became true.
+    pub disconnection_tick: u64,
 }
 
 impl PeerState {
     pub fn is_timely(&self) -> bool {
         self.silent_ticks <= MAX_TIMELY_TICKS && !self.is_disconnected
+    }
+
+    /// Frames that arrive meanwhile were probably sent by a process that has since died.
+    pub fn has_just_disconnected(&self, tick_count: u64) -> bool {
+        self.is_disconnected && tick_count <= self.disconnection_tick + LATE_FRAME_TICKS
     }
 
     pub fn has_epoch(&self, epoch: Epoch) -> bool {

@@ -247,6 +247,7 @@ impl Driver {
         let Some(peer) = self.context.peers.0.get_mut(&node_id) else { return };
         let was_connected = !std::mem::replace(&mut peer.is_disconnected, !is_connected);
         if was_connected && !is_connected {
+            peer.disconnection_tick = self.context.tick_count;
             for replica in self.replicas.activate_all() {
                 replica.handle_disconnection(&self.context, node_id);
             }

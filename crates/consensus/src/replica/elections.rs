@@ -9,6 +9,7 @@ use raft::StateRole;
 
 use super::Replica;
 use crate::context::Context;
+use crate::wire::EntryId;
 
 pub const HEARTBEAT_TICKS: usize = 2;
 /// For this long after a leader's message, a follower ignores candidates. A leader that hears
@@ -28,8 +29,6 @@ pub struct ElectionTimer {
     /// The last term in which this replica knew a leader or could not lead.
     pub stable_term: u64,
     previous_leader_id: Option<NodeId>,
-    /// A candidate with an older log than this replica's has just asked for a vote.
-    pub has_stale_candidate: bool,
 }
 
 impl Replica {
@@ -50,7 +49,7 @@ impl Replica {
             let elapsed_ticks = &mut self.node.raft.election_elapsed;
             *elapsed_ticks = (leader.silent_ticks as usize).min(*elapsed_ticks);
         }
-        // The leader's last frames can arrive after its connection has closed.
+        // The connection may have closed before this replica learned of the leader.
         let leader = self.get_leader_id().and_then(|leader_id| context.peers.get(leader_id));
         if leader.is_some_and(|leader| leader.is_disconnected && leader.silent_ticks > 1) {
             self.forget_leader();
@@ -93,15 +92,33 @@ impl Replica {
         }
     }
 
-    /// A candidate with an older log may lose, so this replica does not wait for its own turn.
-    pub(super) fn replace_stale_candidate(&mut self, context: &Context) {
-        if std::mem::take(&mut self.election_timer.has_stale_candidate)
-            && self.node.raft.state == StateRole::Follower
-            && self.node.raft.election_elapsed >= ELECTION_TICKS
-            // With more voters, several replicas would start at once, and the candidate may win.
-            && self.log().membership.voters.len() <= 3
-            && self.can_lead(context)
-        {
+    /// Follows a request for a vote from `rival`, whose log ends with `last_entry`. If this replica
+    /// has refused it, and the third voter is gone, only this replica's campaign can succeed.
+    pub(super) fn answer_rival(
+        &mut self,
+        context: &Context,
+        rival: NodeId,
+        last_entry: EntryId,
+        term: u64,
+    ) {
+        let (raft, own_entry) = (&self.node.raft, self.get_last_entry());
+        let is_better = match raft.state {
+            StateRole::Follower => {
+                let is_free = raft.leader_id == raft::INVALID_ID && raft.vote == raft::INVALID_ID;
+                last_entry < own_entry && (is_free || raft.election_elapsed >= ELECTION_TICKS)
+            }
+            // Both have voted for themselves, and exactly one starts again.
+            StateRole::Candidate => {
+                let is_absent =
+                    |id: &NodeId| context.peers.get(*id).is_some_and(|peer| !peer.is_timely());
+                term == raft.term
+                    && (last_entry, rival) < (own_entry, context.node_id)
+                    && self.log().membership.voters.iter().any(is_absent)
+            }
+            StateRole::PreCandidate | StateRole::Leader => false,
+        };
+        // With more voters, several replicas would start at once, and the rival may still win.
+        if is_better && self.log().membership.voters.len() <= 3 && self.can_lead(context) {
             self.start_campaign(context);
         }
     }
@@ -117,8 +134,7 @@ impl Replica {
     /// The order differs per group, which spreads the leaders. The previous leader and degraded
     /// nodes come last. Repeated failures double the timeout, for slow disks and links.
     fn compute_election_timeout(&self, context: &Context) -> usize {
-        let ElectionTimer { jitter_ticks, stable_term, previous_leader_id, .. } =
-            self.election_timer;
+        let ElectionTimer { jitter_ticks, stable_term, previous_leader_id } = self.election_timer;
         let voters = &self.log().membership.voters;
         let candidates = || voters.iter().filter(|voter| Some(**voter) != previous_leader_id);
         let candidate_count = candidates().count();

@@ -64,12 +64,23 @@ impl Replica {
 
     fn receive_raft_message(&mut self, context: &mut Context, mut message: Message) {
         let sender_id = NodeId(message.from);
+        let (last_entry, term) =
+            (EntryId { term: message.log_term, index: message.index }, message.term);
+        let is_vote_request = matches!(
+            message.msg_type,
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+        );
+        let sender = context.peers.get(sender_id);
+        let is_sender_gone =
+            sender.is_some_and(|peer| peer.has_just_disconnected(context.tick_count));
         let is_admitted = match message.msg_type {
             MessageType::MsgHeartbeat | MessageType::MsgRequestPreVote if self.is_silent() => {
                 // An old or empty replica may not know the sender from its membership.
                 return self.send_rejoin_requests(context, [sender_id]);
             }
             _ if self.is_silent() => false,
+            // A dead leader's last messages would make this replica ignore the candidates.
+            MessageType::MsgAppend | MessageType::MsgHeartbeat if is_sender_gone => false,
             MessageType::MsgHeartbeat => {
                 message.commit = self.limit_heartbeat_commit(&message);
                 true
@@ -80,12 +91,8 @@ impl Replica {
                 true
             }
             MessageType::MsgHeartbeatResponse => !self.suspend_congested_follower(&message),
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+            _ if is_vote_request => {
                 self.health.forget_epochs(sender_id);
-                let last_entry = EntryId { term: message.log_term, index: message.index };
-                if last_entry < self.get_last_entry() {
-                    self.election_timer.has_stale_candidate = true;
-                }
                 self.is_at_floor(last_entry)
             }
             MessageType::MsgTimeoutNow => self.can_lead(context),
@@ -94,7 +101,9 @@ impl Replica {
         if is_admitted && self.node.snap().is_none() {
             self.step_message(message);
         }
-        self.replace_stale_candidate(context);
+        if is_vote_request {
+            self.answer_rival(context, sender_id, last_entry, term);
+        }
     }
 
     pub(super) fn step_message(&mut self, message: Message) {

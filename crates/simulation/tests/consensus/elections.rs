@@ -110,3 +110,21 @@ fn node_that_reboots_in_time_catches_up_from_the_log() {
         assert!(cluster.get_status(follower).first_index > 500, "the log is still retained");
     }
 }
+
+/// The killed leader's last entries reach one follower only after the election has started.
+#[test]
+fn late_entries_of_a_killed_leader_do_not_make_an_election_wait_for_a_timeout() {
+    for (follower, delay_ms) in (4..40).step_by(2).flat_map(|delay| [(1, delay), (2, delay)]) {
+        let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+        let load = cluster.start_load(GROUP_ID, 150);
+        cluster.run_for(SECOND / 4);
+        cluster.fabric.lock().blocked_links = [(0, 1), (0, 2)].into();
+        cluster.run_for(SECOND / 100);
+        cluster.fabric.lock().delay_packets((0, follower), Duration::from_millis(delay_ms));
+        cluster.fabric.lock().delay_packets((0, 3 - follower), SECOND);
+        cluster.isolate_nodes(&[]);
+        cluster.kill_node(0);
+        let latency = cluster.join_task(load).into_iter().max().unwrap();
+        assert!(latency < SECOND / 4, "follower={follower} delay_ms={delay_ms}: {latency:?}");
+    }
+}
