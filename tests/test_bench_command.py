@@ -147,6 +147,7 @@ def test_cycles_keep_the_live_objects_through_a_spike(cluster, writer):
     assert [report[name]["success_count"] for name in ("put", "get", "delete")] == [90] * 3
     assert report["spike"]["put"]["success_count"] == 50
     assert [window["put"]["success_count"] for window in report["windows"]] == [70, 20]
+    assert report["live_bytes"] >= 29 << 10
     assert writer.list_objects_v2(Bucket="cycles")["KeyCount"] == 30
 
 

@@ -140,6 +140,9 @@ impl Driver {
         if !self.run_request(&route.main, Task::Put { path: &path, body: &body }, start).await {
             return;
         }
+        if let Some(live_objects) = live_objects {
+            live_objects.add_size(body.size());
+        }
         if options.read_back {
             let delay = Duration::from_millis(options.read_back_delay_ms).mul_f64(rand::random());
             let due_time = Instant::now() + delay;

@@ -94,15 +94,21 @@ impl LiveObjects {
         self.total_size.load(Ordering::Relaxed)
     }
 
+    /// Counts an acknowledged object, which may still await its read-back.
+    pub fn add_size(&self, size: usize) {
+        self.total_size.fetch_add(size as u64, Ordering::Relaxed);
+    }
+
     pub fn add_object(&self, object: LiveObject) {
-        self.total_size.fetch_add(object.size as u64, Ordering::Relaxed);
+        self.add_size(object.size);
         self.objects.lock().push_back(object);
     }
 
-    /// Adds `new_object`, and returns the one to delete once there are more than `max_count`.
+    /// Adds `new_object`, whose size is already counted. Returns the one to delete once there are
+    /// more than `max_count`.
     pub fn replace_object(&self, new_object: LiveObject) -> Option<LiveObject> {
-        self.add_object(new_object);
         let mut objects = self.objects.lock();
+        objects.push_back(new_object);
         let object = match (self.order, objects.len()) {
             (_, count) if count <= self.max_count => None,
             (DeleteOrder::Oldest, _) => objects.pop_front(),
