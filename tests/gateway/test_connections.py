@@ -29,6 +29,20 @@ def start_cluster(directory, gateway_arguments=""):
         yield cluster, client
 
 
+def restart_gateway(cluster, client, prefix=(), suffix=()):
+    """Extends the command line of the gateway that `client` uses."""
+
+    def is_listening():
+        with contextlib.suppress(ConnectionError), open_connection(client):
+            return True
+
+    gateway = cluster.list_nodes("gateway")[0]
+    cluster.kill_nodes([gateway])
+    gateway["command"] = [*prefix, *gateway["command"], *suffix]
+    cluster.restart_node(gateway)
+    wait_until(is_listening)
+
+
 @pytest.fixture(scope="module")
 def client(tmp_path_factory):
     with start_cluster(tmp_path_factory.mktemp("cluster"), "--memory-budget 256MiB") as (_, client):
@@ -99,16 +113,7 @@ def test_empty_body_gets_100_continue(client):
 
 def test_gateway_answers_beyond_its_descriptor_limit(tmp_path):
     with start_cluster(tmp_path) as (cluster, client), contextlib.ExitStack() as stack:
-        gateway = cluster.list_nodes("gateway")[0]
-        cluster.kill_nodes([gateway])
-        gateway["command"] = ["prlimit", "--nofile=1024", *gateway["command"]]
-        cluster.restart_node(gateway)
-
-        def is_listening():
-            with contextlib.suppress(ConnectionError), open_connection(client):
-                return True
-
-        wait_until(is_listening)
+        restart_gateway(cluster, client, prefix=["prlimit", "--nofile=1024"])
         for _ in range(1100):
             stack.enter_context(open_connection(client))
         statuses = []
@@ -171,3 +176,17 @@ def test_running_uploads_keep_their_slots_and_new_clients_learn_the_reason(tmp_p
             assert receive_response(connection).status == 200
         refusals = cluster.sum_metrics("gateway")['groupstore_refusals_total{reason="connections"}']
         assert refusals == 1
+
+
+def test_refusals_keep_the_connection_and_are_spaced(tmp_path):
+    with start_cluster(tmp_path) as (cluster, client):
+        limit = f"--key-limit={cluster.manifest['access_key']}:requests=1"
+        restart_gateway(cluster, client, suffix=[limit])
+        with open_connection(client) as connection:
+            start, refusal_count = time.monotonic(), 0
+            while refusal_count < 11:
+                connection.sendall(format_head(client, "PUT", "key", 100_000) + VIDEO[:100_000])
+                response = receive_response(connection)
+                refusal_count += b"SlowDown" in response.read()
+                assert response.status in (200, 503) and not response.will_close
+            assert time.monotonic() - start >= 0.5

@@ -19,9 +19,9 @@ use super::proxy::read_proxy_header;
 use super::record::Outcome;
 use super::{Origin, RequestRecord, Server};
 
-/// A refusal still costs two system calls, and a client may retry at once. Answering no sooner than
-/// this bounds the CPU time that each connection can take from admitted requests.
-const MIN_REFUSAL_LATENCY: Duration = Duration::from_millis(50);
+/// A refusal still costs CPU time, and a client may retry at once. Spacing a connection's refusals
+/// bounds what it can take from admitted requests, and delays no client that backs off.
+const MIN_REFUSAL_INTERVAL: Duration = Duration::from_millis(50);
 
 static FULL_HANDSHAKES: LazyLock<IntCounter> =
     LazyLock::new(|| get_event_counter("tls_handshake_full"));
@@ -42,6 +42,7 @@ struct Client {
     number: usize,
     /// How long the next request has already waited for the gateway.
     queue_delay: Duration,
+    last_refusal_time: Option<Instant>,
 }
 
 /// A connection whose next byte is HTTP.
@@ -94,7 +95,7 @@ impl Server {
                 let queue_delay = slot_delay + queue_delay;
                 self.spawn_client(
                     &Handle::current(),
-                    Client { connection, peer, number, queue_delay },
+                    Client { connection, peer, number, queue_delay, last_refusal_time: None },
                 );
             }
             Ok(Err(error)) => tracing::debug!(%error, "handshake failed"),
@@ -148,7 +149,7 @@ impl Server {
 
     /// Returns whether the connection can take another request.
     async fn serve_request(&self, client: &mut Client) -> io::Result<bool> {
-        let Client { connection, peer, queue_delay, .. } = client;
+        let Client { connection, peer, queue_delay, last_refusal_time, .. } = client;
         let Some(mut head) = connection.read_head().await.transpose() else { return Ok(false) };
         let origin =
             head.as_ref().map_or(*peer, |head| self.proxies.find_origin(*peer, &head.headers));
@@ -169,7 +170,12 @@ impl Server {
         drop(head);
         match response.as_ref().map(Response::status) {
             Some(StatusCode::SERVICE_UNAVAILABLE) => {
-                connection.discard_body_during(sleep_until(*start + MIN_REFUSAL_LATENCY)).await;
+                if let Some(time) =
+                    last_refusal_time.filter(|time| time.elapsed() < MIN_REFUSAL_INTERVAL)
+                {
+                    connection.discard_body_during(sleep_until(time + MIN_REFUSAL_INTERVAL)).await;
+                }
+                *last_refusal_time = Some(Instant::now());
             }
             Some(status) if !status.is_server_error() => {
                 let latency = start.elapsed().saturating_sub(connection.get_body_wait_duration());

@@ -115,8 +115,8 @@ impl Scaler {
 
     fn record_interval(&mut self, duration: Duration, cpu_time: Duration, busy_time: Duration) {
         // A worker that shares its core never reaches `MAX_UTILIZATION`. But counting all waits for
-        // a core would activate every worker, so they can activate only a quarter.
-        let max_busy_cores = self.max_count.div_ceil(4) as f64 * TARGET_UTILIZATION;
+        // a core would activate every worker, so they can activate only a quarter, or two.
+        let max_busy_cores = self.max_count.div_ceil(4).max(2) as f64 * TARGET_UTILIZATION;
         let cpu_time = cpu_time.max(busy_time.min(duration.mul_f64(max_busy_cores)));
         let count_needed = |(duration, cpu_time): (Duration, Duration), utilization: f64| {
             (cpu_time.div_duration_f64(duration) / utilization).ceil() as usize
