@@ -2,7 +2,7 @@
 //!
 //! `rustls` reads 4 KiB per call, and keeps all the ciphertext that a socket does not accept. So
 //! each read fetches about as much as its caller can take, and each write encrypts about as much as
-//! the socket has room for. See `journal/tls.md`.
+//! the socket has room for. See `journal/connections.md`.
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};

@@ -2,8 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-/// The largest head, the buffers of TLS and the request's state. See `journal/connections.md`.
-const MEMORY_BYTES_PER_CONNECTION: usize = 64 << 10;
+/// An HTTPS connection in the middle of an upload, plus the largest head. See
+/// `journal/connections.md`.
+const MEMORY_BYTES_PER_CONNECTION: usize = 44 << 10;
 /// A worker has its own runtime and its own connections to the cluster's nodes.
 const DESCRIPTORS_PER_WORKER: usize = 128;
 const MAX_OVERFLOW_COUNT: usize = 1024;

@@ -46,7 +46,7 @@ pub struct Options {
     /// Accept ACLs such as public-read, and serve the anonymous requests that they permit
     #[arg(long, env = "GROUPSTORE_ALLOW_PUBLIC_ACLS")]
     allow_public_acls: bool,
-    /// The memory for bodies and for connections, of which each GiB allows 4,096 [default: a quarter of the machine's or three quarters of the control group's, at most 16GiB]
+    /// The memory for bodies and for connections, of which each GiB allows about 5,900 [default: a quarter of the machine's or three quarters of the control group's, at most 16GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_budget)]
     memory_budget: Option<ByteSize>,
     /// Disconnect a client that sends and acknowledges no byte of a transfer for this long
