@@ -35,6 +35,8 @@ pub const QUEUE_DELAY_FRACTION: f64 = 0.75;
 pub const MIN_UPLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
 pub const MIN_READ_QUEUE_DELAY: Duration = Duration::from_millis(250);
 pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// The target latency is this many times higher while no backlog has formed at the gateway.
+pub const RELAXED_TARGET_FACTOR: u32 = 2;
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 /// The limit changes once per window. A window lasts one median latency, within these bounds.

@@ -16,7 +16,8 @@ use tokio::time::Instant;
 use crate::thresholds::{
     INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_PROBE_SAMPLE_COUNT,
     MIN_SIGNIFICANT_LOAD, MIN_SLOW_TARGET_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT,
-    PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION, SLOW_PROBE_PERIOD_MS,
+    PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION, RELAXED_TARGET_FACTOR,
+    SLOW_PROBE_PERIOD_MS,
 };
 
 /// The weights of one sample and of one window in the estimate of the unloaded latency.
@@ -158,9 +159,10 @@ impl AdaptiveLimit {
             self.finish_probe(latency, now);
         } else {
             self.update_unloaded_latency(latency, load);
-            self.update_limit(latency, load);
+            let target_latency = self.choose_window_target(latency, load);
+            self.update_limit(latency, target_latency, load);
             self.window_duration = latency.clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
-            self.probe = self.schedule_probe(latency, load, now, unix_time_ms);
+            self.probe = self.schedule_probe(latency, target_latency, load, now, unix_time_ms);
         }
         self.start_window(now);
     }
@@ -169,11 +171,11 @@ impl AdaptiveLimit {
     fn schedule_probe(
         &self,
         latency: Duration,
+        target_latency: Duration,
         load: WindowLoad,
         now: Instant,
         unix_time_ms: u64,
     ) -> ProbeState {
-        let target_latency = self.get_target_latency();
         let is_limiting = match load.is_saturated {
             true => latency.mul_f64(PROBE_TOLERANCE_FACTOR) > target_latency,
             false => latency > target_latency && 2 * load.peak_load >= self.limit,
@@ -181,7 +183,7 @@ impl AdaptiveLimit {
         if !is_limiting {
             return ProbeState::Idle;
         }
-        let period_ms = match target_latency < MIN_SLOW_TARGET_LATENCY {
+        let period_ms = match self.get_target_latency() < MIN_SLOW_TARGET_LATENCY {
             true => PROBE_PERIOD_MS,
             false => SLOW_PROBE_PERIOD_MS,
         };
@@ -221,11 +223,25 @@ impl AdaptiveLimit {
         }
     }
 
-    fn update_limit(&mut self, latency: Duration, load: WindowLoad) {
+    fn compute_mean_waits(&self) -> Waits {
+        let sample_count = self.latencies.len() as u32;
+        Waits {
+            client: self.total_waits.client / sample_count,
+            slot: self.total_waits.slot / sample_count,
+        }
+    }
+
+    /// Until there is a backlog, a queue is better in the cluster, where it makes batches larger.
+    fn choose_window_target(&self, latency: Duration, load: WindowLoad) -> Duration {
+        let has_backlog = load.is_shedding || self.compute_mean_waits().slot > latency / 2;
+        let factor = if has_backlog { 1 } else { RELAXED_TARGET_FACTOR };
+        MAX_TARGET_LATENCY.min(self.get_target_latency() * factor)
+    }
+
+    fn update_limit(&mut self, latency: Duration, target_latency: Duration, load: WindowLoad) {
         let (limit, peak_load) = (self.limit as f64, load.peak_load as f64);
-        let [mean_client_wait, mean_slot_wait] = [self.total_waits.client, self.total_waits.slot]
-            .map(|total| total / self.latencies.len() as u32);
-        let target_latency = self.get_target_latency() + mean_slot_wait / SLOT_WAIT_DIVISOR;
+        let Waits { client: mean_client_wait, slot: mean_slot_wait } = self.compute_mean_waits();
+        let target_latency = target_latency + mean_slot_wait / SLOT_WAIT_DIVISOR;
         let ratio = target_latency.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
         let desired_limit = peak_load * ratio + 2.0 * peak_load.sqrt();
         let is_reached = load.peak_load >= self.limit;
