@@ -19,11 +19,15 @@ impl ThreadLimit {
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
-        tokio::task::spawn_blocking(move || {
+        let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             work()
-        })
-        .await?
+        });
+        match task.await {
+            // Only the runtime's shutdown cancels work, and that also drops the caller.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            result => result?,
+        }
     }
 }
 
