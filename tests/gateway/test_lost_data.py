@@ -2,9 +2,13 @@
 
 import os
 import random
+import shutil
 import subprocess
 
+from botocore.exceptions import ClientError
+
 from local_cluster import BINARY, LocalCluster, wait_until
+from operations.operated_cluster import OperatedCluster
 from s3_clients import create_client, expect_error, read_object
 
 LOST_METRIC = 'groupstore_events_total{event="data_lost"}'
@@ -46,3 +50,33 @@ def test_truncated_group_files_give_internal_errors_and_a_problem_until_deletion
         for size in SIZES:
             client.delete_object(Bucket="photos", Key=str(size))
         wait_until(lambda: cluster.sum_metrics("gateway")[PROBLEM_METRIC] == 0)
+
+
+def test_wiped_disks_give_an_internal_error_but_stopped_nodes_do_not(tmp_path):
+    def get_error_code():
+        try:
+            read_object(client, "photos", "photo")
+        except ClientError as error:
+            return error.response["Error"]["Code"]
+        return None
+
+    with OperatedCluster(
+        tmp_path, "--storage-nodes=3", "--index-args=--repair-delay=1s"
+    ) as cluster:
+        client = create_client(cluster, retries={"total_max_attempts": 1})
+        client.create_bucket(Bucket="photos")
+        client.put_object(Bucket="photos", Key="photo", Body=b"photo")
+        *wiped_nodes, stopped_node = cluster.list_nodes("storage")
+        cluster.kill_nodes(cluster.list_nodes("storage"))
+        for node in wiped_nodes:
+            shutil.rmtree(node["data_directory"])
+            cluster.start_node(node)
+        wait_until(
+            lambda: [d["state"] for d in cluster.get_map()["disks"].values()].count("lost") > 1
+        )
+        assert get_error_code() == "SlowDown"
+
+        shutil.rmtree(stopped_node["data_directory"])
+        cluster.start_node(stopped_node)
+        wait_until(lambda: get_error_code() == "InternalError", timeout_seconds=30)
+        assert cluster.sum_metrics("gateway")[PROBLEM_METRIC] == 1

@@ -32,6 +32,13 @@ pub enum Goal<'a> {
     CountIfAvailable(usize),
 }
 
+/// Whether `error` shows that a lost disk was wiped or taken out of its node, so that no retry can
+/// read it. A lost disk whose node does not answer may still return.
+fn is_disk_removed(topology: &Topology, error: &FragmentError) -> bool {
+    let FragmentError::Storage(StorageError::UnknownDisk(disk_id)) = error else { return false };
+    topology.find_disk(*disk_id).is_some_and(|disk| disk.is_lost)
+}
+
 pub struct FragmentFetch<'a> {
     client: &'a BlobClient,
     owner: &'a ChunkOwner,
@@ -175,6 +182,7 @@ impl<'a> FragmentFetch<'a> {
         let mut is_expected: PerFragment<_> = self.fragments.iter().map(Option::is_some).collect();
         let mut hedge_timer = pin!(sleep_until(start + policy.compute_delay(length)));
         let (mut now, mut last_error, mut received_count) = (start, None, 0);
+        let mut removed_count = 0;
         while !self.is_reached(goal, |index| self.fragments[index].is_some()) {
             while !self.is_reached(goal, |index| is_expected[index])
                 && let Some((index, disk)) = candidates.pop()
@@ -184,7 +192,7 @@ impl<'a> FragmentFetch<'a> {
                 in_flight.start_request(index, disk, message, length, Payload::default(), now);
                 is_expected[index] = true;
             }
-            if self.count_damaged() > self.chunk.layout.parity_count.into() {
+            if self.count_damaged() + removed_count > self.chunk.layout.parity_count.into() {
                 return Err(BlobError::FragmentsMissing);
             }
             if matches!(goal, Goal::CountIfAvailable(_))
@@ -208,7 +216,10 @@ impl<'a> FragmentFetch<'a> {
                             received_count += 1;
                         }
                         Err(error) if error.is_damage() => self.record_damage(index),
-                        Err(error) => last_error = Some(error),
+                        Err(error) => {
+                            removed_count += usize::from(is_disk_removed(&topology, &error));
+                            last_error = Some(error);
+                        }
                     }
                     is_expected[index] = self.fragments[index].is_some();
                 }

@@ -34,6 +34,8 @@ pub struct DiskTarget {
     pub domain_index: usize,
     /// Whether the controller considers the disk reachable.
     pub is_up: bool,
+    /// Whether the controller no longer counts the disk as redundancy.
+    pub is_lost: bool,
     pub observed: Arc<DiskObservations>,
     /// `None` unless the disk is active.
     ring_position: Option<usize>,
@@ -92,7 +94,8 @@ impl Topology {
                 domain_index: *domain_indexes
                     .entry(map.get_failure_domain(disk))
                     .or_insert(next_index),
-                is_up: node.is_up && matches!(disk.state, DiskState::Active | DiskState::Draining),
+                is_up: node.is_up && disk.provides_redundancy(),
+                is_lost: !disk.provides_redundancy(),
                 observed,
                 ring_position: None,
                 node_id: disk.node_id,
