@@ -204,6 +204,12 @@ impl Scenario {
         }
         counters.extend(list_event_counts());
         counters.retain(|_, count| *count > 0);
+        // A read that meets EIO on every fragment cannot tell that the errors will end.
+        let had_io_errors = self.injector.fault_counts.contains_key(&Fault::IoErrors);
+        ensure!(
+            had_io_errors || !counters.contains_key("event data_lost"),
+            "a read reported lost data"
+        );
         let fault_counts = self.injector.fault_counts.iter();
         counters.extend(fault_counts.map(|(fault, count)| (format!("fault {fault:?}"), *count)));
         Ok(Summary { traffic_hash: self.world.fabric.lock().traffic_hash.finish(), counters })
