@@ -36,8 +36,7 @@ pub struct Options {
     /// Every stored byte and index entry is verified once in this time
     #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = parse_period)]
     scrub_period: Duration,
-    /// A disk is reclaimed while more than this share of its used space is deleted data; small
-    /// objects, which must be copied, may reach 1.25 times it
+    /// The largest share of a disk's used space that may be deleted data
     #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=50))]
     max_dead_percent: u8,
