@@ -128,6 +128,23 @@ def test_restore_returns_to_an_online_backup_and_reuses_no_id(cluster, tmp_path)
         assert min(list_incarnations(new_files)) > max(list_incarnations(old_contents))
 
 
+def test_restored_object_whose_bytes_were_reclaimed_is_reported_as_lost(cluster, tmp_path):
+    deleted_key, *kept_keys = INITIAL_KEYS
+    cluster.run_on_index("admin", "backup", tmp_path / "backup", flag="--join")
+    cluster.client.delete_object(Bucket="photos", Key=deleted_key)
+    cluster.run_on_index("admin", "reclaim", flag="--join")
+    cluster.kill_nodes(*cluster.processes)
+    run_command("admin", "prepare-restore", "--secret-file", cluster.secret_file)
+    replace_index_nodes(cluster, *cluster.INDEX_NAMES)
+    cluster.run_on_index("admin", "restore", tmp_path / "backup", "--accept-data-loss")
+    cluster.start_nodes(*cluster.STORAGE_NAMES, "gateway-0")
+
+    assert_objects(cluster, kept_keys)
+    with expect_error("InternalError"):
+        read_object(cluster.client, "photos", deleted_key)
+    wait_until(lambda: "1 object chunks cannot be read" in str(cluster.get_status()["problems"]))
+
+
 def test_node_that_outlives_a_restore_with_its_key_frees_no_bytes(cluster, tmp_path):
     def restore_with_prepared_secret():
         cluster.secret_file.write_bytes(prepared_secret)

@@ -48,3 +48,30 @@ impl Default for DiskThreads {
         }
     }
 }
+
+#[cfg(test)]
+#[test]
+fn cancelled_reads_of_a_hung_disk_block_neither_its_writes_nor_another_disk() {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
+    const POOL_THREAD_COUNT: usize = 64;
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_time().max_blocking_threads(POOL_THREAD_COUNT).build().unwrap();
+    runtime.block_on(async {
+        let (hung_disk, good_disk) = (DiskThreads::default(), DiskThreads::default());
+        // Each read blocks until its sender is dropped.
+        let mut senders = Vec::new();
+        for _ in 0..2 * POOL_THREAD_COUNT {
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            senders.push(sender);
+            let read = hung_disk.reads.run(move || Ok(receiver.recv()));
+            assert!(timeout(Duration::from_millis(1), read).await.is_err());
+        }
+        for limit in [&hung_disk.writes, &good_disk.reads] {
+            let result = timeout(Duration::from_secs(30), limit.run(|| Ok(()))).await;
+            result.expect("the blocking pool has a free thread").unwrap();
+        }
+    });
+}
