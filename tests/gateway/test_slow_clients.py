@@ -108,6 +108,22 @@ def test_refusal_reaches_a_client_that_first_sends_its_whole_body(client, body, 
             assert response.will_close != is_reusable
 
 
+def test_refusal_names_its_reason_its_request_and_a_retry_delay(tmp_path):
+    with LocalCluster(tmp_path, "--gateways=1") as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        cluster.kill_nodes(cluster.list_nodes("storage"))
+        with open_connection(client) as connection:
+            send_head(connection, client, "PUT", "key", 1)
+            connection.sendall(b"x")
+            refusal = receive_response(connection)
+            document = refusal.read().decode()
+    assert (refusal.status, refusal.headers["Retry-After"]) == (503, "1")
+    assert int(refusal.headers["x-amz-retry-after"]) > 0
+    assert "<Code>SlowDown</Code>" in document and "storage nodes" in document
+    assert f"<RequestId>{refusal.headers['x-amz-request-id']}</RequestId>" in document
+
+
 def test_refusal_precedes_100_continue(client):
     with open_connection(client) as connection:
         send_head(connection, client, "PUT", "key", 10, "Expect: 100-continue\r\n", "missing")

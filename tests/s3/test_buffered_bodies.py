@@ -14,6 +14,8 @@ from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, read_object, send_raw_request, send_unsigned_request
 
 MEMORY_BUDGET = 128 << 20
+# Half of the part of the document pool that long documents may fill.
+MAX_XML_SIZE = MEMORY_BUDGET // 16 * 11 // 16 // 2
 DELETE_XML = b"<Delete><Object><Key>photo</Key></Object></Delete>"
 TAGGING_XML = b"<Tagging><TagSet></TagSet></Tagging>"
 
@@ -106,9 +108,9 @@ def test_form_file_may_exceed_the_memory_budget(small_cluster):
 
 
 def test_xml_size_limit_follows_the_memory_budget(cluster, bucket, small_cluster):
-    assert post_xml(small_cluster, MEMORY_BUDGET // 128) == 200
-    assert post_xml(small_cluster, MEMORY_BUDGET // 32) == 400
-    xml = DELETE_XML.ljust(MEMORY_BUDGET // 32)
+    assert post_xml(small_cluster, MAX_XML_SIZE) == 200
+    assert post_xml(small_cluster, MAX_XML_SIZE + 1) == 400
+    xml = DELETE_XML.ljust(MAX_XML_SIZE + 1)
     assert send_raw_request(cluster, "POST", f"/{bucket}?delete", xml)[0] == 200
 
 
@@ -127,6 +129,8 @@ def test_unfinished_documents_share_one_bounded_pool(small_cluster):
         refused, _, _ = select.select(connections, [], [], 20)
         assert {connection.recv(12) for connection in refused} == {b"HTTP/1.1 503"}
         assert post_xml(small_cluster, 100) == 200
+        # The stalled senders lose their memory.
+        wait_until(lambda: post_xml(small_cluster, size) == 200, timeout_seconds=10)
         assert post_file(small_cluster, bytes(size)).status == 204
         client.put_object(Bucket="photos", Key="other", Body=bytes(size))
-    wait_until(lambda: post_xml(small_cluster, size) == 200)
+    wait_until(lambda: post_xml(small_cluster, MAX_XML_SIZE) == 200)

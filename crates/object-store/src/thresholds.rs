@@ -9,10 +9,10 @@ use std::time::Duration;
 /// The time that the cluster has for one request. The rest of the promised 2 s is for the queues of
 /// sockets and threads, which the gateway cannot measure.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The part of it that a new request may wait for admission or for memory. A burst or a failover is
+/// The part of it that a new request may wait for admission. A burst or a failover is
 /// shorter, so a longer wait means overload.
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
-/// Replaces it for an upload whose bytes have arrived, because a refusal would waste them.
+/// Replaces it for an admitted upload, which may wait for memory and for a slot for each chunk.
 pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A download cannot be refused after its head is sent, so it retries each read for this long.
 pub const DOWNLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -75,6 +75,8 @@ pub const MAX_CACHE_SIXTEENTHS: usize = 4;
 pub const ABUNDANT_SIXTEENTHS: usize = 4;
 /// A chunk that has been arriving for this long is slow. Under pressure it frees its memory.
 pub const SLOW_CHUNK_DURATION: Duration = Duration::from_millis(200);
+/// A document that gets no byte for this long is refused, unless memory is abundant.
+pub const DOCUMENT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// While partial chunks fill more of the upload pool, the longest ones are stored as they are.
 pub const MAX_PARTIAL_CHUNK_SIXTEENTHS: usize = 8;
 /// A new transfer, and a running one, may fill a pool up to these levels. The rest is for the

@@ -15,14 +15,19 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::AdmissionRequest;
-use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
+use super::limit::{AdaptiveLimit, ReadLatency, Sample, Waits, WindowLoad};
 use super::policy::{Claim, History, Lane, Load};
+use super::{AdmissionRequest, RequestClass};
 use crate::RefusalReason;
-use crate::thresholds::LATENCY_PER_EXTRA_SLOT;
+use crate::thresholds::{
+    LATENCY_PER_EXTRA_SLOT, MIN_MUTATION_QUEUE_DELAY, MIN_READ_QUEUE_DELAY, MIN_UPLOAD_QUEUE_DELAY,
+};
 
 pub struct Gate {
+    class: RequestClass,
     state: Mutex<State>,
+    /// Shared by the gates of a gateway.
+    read_latency: Arc<Mutex<ReadLatency>>,
     system: Arc<dyn System>,
     limit_gauge: IntGauge,
     target_latency_gauge: IntGauge,
@@ -71,12 +76,19 @@ pub struct Slot {
 
 impl Gate {
     pub fn new(
-        name: &str,
-        min_queue_delay: Duration,
+        class: RequestClass,
+        read_latency: Arc<Mutex<ReadLatency>>,
         shard_count: usize,
         system: Arc<dyn System>,
     ) -> Arc<Self> {
+        let (name, min_queue_delay) = match class {
+            RequestClass::Read => ("read", MIN_READ_QUEUE_DELAY),
+            RequestClass::Upload => ("upload", MIN_UPLOAD_QUEUE_DELAY),
+            RequestClass::Mutation => ("mutation", MIN_MUTATION_QUEUE_DELAY),
+        };
         Arc::new(Self {
+            class,
+            read_latency,
             state: Mutex::new(State {
                 limit: AdaptiveLimit::new(min_queue_delay),
                 load: Load::new(shard_count),
@@ -238,9 +250,19 @@ impl Gate {
         state.history.advance_time(now);
         let is_shedding = state.history.is_shedding();
         let is_saturated = is_shedding || state.window.is_saturated;
-        let load = WindowLoad { is_shedding, is_saturated, ..state.window };
-        state.limit.finish_window(load, now, self.system.get_unix_time_ms());
-        state.window = WindowLoad { peak_load: state.load.main, is_saturated: true, is_shedding };
+        let (is_read, mut read_latency) =
+            (self.class == RequestClass::Read, self.read_latency.lock());
+        let load = WindowLoad {
+            peak_load: state.window.peak_load,
+            is_saturated,
+            is_shedding,
+            read_latency: if is_read { Duration::ZERO } else { read_latency.get_latency(now) },
+        };
+        let latency = state.limit.finish_window(load, now, self.system.get_unix_time_ms());
+        if is_read {
+            read_latency.record_latency(latency, now);
+        }
+        state.window = WindowLoad { peak_load: state.load.main, is_saturated: true, ..load };
         self.limit_gauge.set(state.limit.get_limit() as i64);
         self.target_latency_gauge.set(state.limit.get_target_latency().as_millis() as i64);
     }

@@ -25,6 +25,8 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
 const MAX_WINDOW_WEIGHT: f64 = 0.25;
 /// A probe has few samples, so it changes the estimate only if they differ by this factor.
 const PROBE_TOLERANCE_FACTOR: f64 = 1.25;
+/// A write waits for CPUs up to this many times as long as a read.
+const READ_LATENCY_FACTOR: u32 = 2;
 /// While shedding, the limit grows with this time constant, plus a multiple of the time that clients take to send
 /// a body. Read-backs and deletions add their load only some time after an upload.
 const SHEDDING_GROWTH_DURATION: Duration = Duration::from_millis(250);
@@ -59,6 +61,8 @@ pub struct WindowLoad {
     /// Whether the gate was shedding, or had a queue throughout.
     pub is_saturated: bool,
     pub is_shedding: bool,
+    /// The recent latency of reads, if this window is of writes.
+    pub read_latency: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +70,26 @@ enum ProbeState {
     Idle,
     Scheduled { start: Instant },
     Running,
+}
+
+/// The highest recent median latency of reads. A value halves each second.
+pub struct ReadLatency {
+    latency: Duration,
+    recorded_at: Instant,
+}
+
+impl ReadLatency {
+    pub fn new() -> Self {
+        Self { latency: Duration::ZERO, recorded_at: Instant::now() }
+    }
+
+    pub fn get_latency(&self, now: Instant) -> Duration {
+        self.latency.mul_f64((-(now - self.recorded_at).as_secs_f64()).exp2())
+    }
+
+    pub fn record_latency(&mut self, latency: Duration, now: Instant) {
+        *self = Self { latency: latency.max(self.get_latency(now)), recorded_at: now };
+    }
 }
 
 pub struct AdaptiveLimit {
@@ -152,11 +176,12 @@ impl AdaptiveLimit {
             }
     }
 
-    pub fn finish_window(&mut self, load: WindowLoad, now: Instant, unix_time_ms: u64) {
+    /// Returns the window's median latency.
+    pub fn finish_window(&mut self, load: WindowLoad, now: Instant, unix_time_ms: u64) -> Duration {
         let sample_count = self.latencies.len();
         let latency = *self.latencies.select_nth_unstable(sample_count / 2).1;
         if let ProbeState::Running = self.probe {
-            self.finish_probe(latency, now);
+            self.finish_probe(latency, load, now);
         } else {
             self.update_unloaded_latency(latency, load);
             let target_latency = self.choose_window_target(latency, load);
@@ -165,6 +190,7 @@ impl AdaptiveLimit {
             self.probe = self.schedule_probe(latency, target_latency, load, now, unix_time_ms);
         }
         self.start_window(now);
+        latency
     }
 
     /// A probe is needed only while the target is what holds the limit down.
@@ -199,10 +225,12 @@ impl AdaptiveLimit {
     }
 
     /// Refusals, read-backs and reclamation still compete for CPUs during a probe. They delay the
-    /// median much more than the fastest request, so only that one can raise the estimate.
-    fn finish_probe(&mut self, latency: Duration, now: Instant) {
+    /// median much more than the fastest request, so only that one can raise the estimate. Reads
+    /// wait for the same CPUs but for no sync, so their latency is deducted from it.
+    fn finish_probe(&mut self, latency: Duration, load: WindowLoad, now: Instant) {
         let estimate = self.unloaded_latency.unwrap_or(latency);
         let min_latency = self.latencies.iter().copied().min().unwrap_or(latency);
+        let min_latency = min_latency.saturating_sub(READ_LATENCY_FACTOR * load.read_latency);
         if latency.mul_f64(PROBE_TOLERANCE_FACTOR) < estimate {
             self.unloaded_latency = Some(latency);
         } else if min_latency > estimate.mul_f64(PROBE_TOLERANCE_FACTOR) {
@@ -264,5 +292,23 @@ impl AdaptiveLimit {
             limit.max(idle_limit).max((HEADROOM_FACTOR * load.peak_load) as f64)
         };
         self.limit = MIN_LIMIT.max(new_limit.round() as usize);
+    }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn slow_probe_raises_the_target_only_if_reads_are_fast() {
+    for (read_latency_ms, is_raised) in [(3, true), (90, false)] {
+        let mut limit = AdaptiveLimit::new(Duration::ZERO);
+        limit.unloaded_latency = Some(Duration::from_millis(30));
+        let (initial_target, latency) = (limit.get_target_latency(), Duration::from_millis(200));
+        limit.latencies.push(latency);
+        let read_latency = Duration::from_millis(read_latency_ms);
+        limit.finish_probe(
+            latency,
+            WindowLoad { read_latency, ..Default::default() },
+            Instant::now(),
+        );
+        assert_eq!(limit.get_target_latency() > initial_target, is_raised);
     }
 }

@@ -22,12 +22,12 @@ use groupstore_runtime::System;
 use groupstore_types::ShardId;
 use keys::KeyLimiter;
 pub use keys::{KeyLimit, KeyLimitSyntaxError};
+use limit::ReadLatency;
+use parking_lot::Mutex;
 use scope::{Ticket, get_partial_deadline, set_ticket};
 
 use crate::RefusalReason;
-use crate::thresholds::{
-    ADMISSION_TIMEOUT, MIN_MUTATION_QUEUE_DELAY, MIN_READ_QUEUE_DELAY, MIN_UPLOAD_QUEUE_DELAY,
-};
+use crate::thresholds::ADMISSION_TIMEOUT;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestClass {
@@ -58,13 +58,15 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(shard_count: usize, key_limits: &[KeyLimit], system: &Arc<dyn System>) -> Self {
-        let create_gate = |name, delay| Gate::new(name, delay, shard_count, system.clone());
+        let read_latency = Arc::new(Mutex::new(ReadLatency::new()));
+        let create_gate =
+            |class| Gate::new(class, read_latency.clone(), shard_count, system.clone());
         let create_limiter =
             |limit: &KeyLimit| (limit.access_key.clone(), Arc::new(KeyLimiter::new(limit)));
         Self {
-            reads: create_gate("read", MIN_READ_QUEUE_DELAY),
-            uploads: create_gate("upload", MIN_UPLOAD_QUEUE_DELAY),
-            mutations: create_gate("mutation", MIN_MUTATION_QUEUE_DELAY),
+            reads: create_gate(RequestClass::Read),
+            uploads: create_gate(RequestClass::Upload),
+            mutations: create_gate(RequestClass::Mutation),
             key_limiters: key_limits.iter().map(create_limiter).collect(),
         }
     }

@@ -4,7 +4,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -205,11 +204,21 @@ async fn overload_keeps_goodput_with_marked_and_unmarked_retries_and_ends_within
         assert_eq!(recovered.timely_count, CAPACITY * 8 / 10 * 2);
 
         let (summary, max_count) = (overload.await, 20 * CAPACITY);
-        assert!(summary.success_count > max_count * 97 / 100, "{summary:?}");
-        assert!(summary.timely_count > max_count * 80 / 100, "{summary:?}");
+        assert!(summary.success_count > max_count * 99 / 100, "{summary:?}");
+        assert!(summary.timely_count > max_count * 88 / 100, "{summary:?}");
         assert!(summary.retry_success_count > max_count * 2 / 100, "{summary:?}");
         assert!(summary.late_refusal_count < summary.refusal_count / 50, "{summary:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn established_overload_answers_every_request_within_80_ms() {
+    let cluster = Cluster::new(25);
+    cluster.run_load(Clients::new(CAPACITY / 2, 2)).await;
+    drop(cluster.start_load(Clients::new(3 * CAPACITY, 3)).await);
+    let summary = cluster.run_load(Clients::new(3 * CAPACITY, 8)).await;
+    assert!(summary.success_count >= 8 * CAPACITY * 98 / 100, "{summary:?}");
+    assert!(summary.max_answer_duration <= convert_ms(80), "{summary:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use groupstore_types::ReadBody;
+use tokio::time::timeout;
 
 use super::buffer::ReceiveBuffer;
 use super::memory::Stage;
 use crate::admission::scope::get_partial_deadline;
-use crate::thresholds::{CONTINUATION_TIMEOUT, NEW_TRANSFER_SIXTEENTHS};
-use crate::{GatewayError, ObjectStore};
+use crate::thresholds::{
+    ABUNDANT_SIXTEENTHS, CONTINUATION_TIMEOUT, DOCUMENT_STALL_TIMEOUT, NEW_TRANSFER_SIXTEENTHS,
+};
+use crate::{GatewayError, ObjectStore, RefusalReason};
 
 /// Documents beyond this length leave part of the pool to the shorter ones.
 const MAX_SHORT_DOCUMENT_LENGTH: usize = 64 << 10;
@@ -32,8 +35,14 @@ impl ObjectStore {
                 let reservation = pool.reserve_bytes(buffer.choose_block_length(), stage, deadline);
                 buffer.add_block(reservation.await.map_err(GatewayError::from)?);
             }
-            if buffer.read_more(body).await? == 0 {
-                return Ok(Some(buffer.take_prefix(buffer.get_length())));
+            match timeout(DOCUMENT_STALL_TIMEOUT, buffer.read_more(body)).await {
+                Ok(Ok(0)) => return Ok(Some(buffer.take_prefix(buffer.get_length()))),
+                Ok(result) => drop(result?),
+                // Unlike an upload, a document has no other way to free its memory.
+                Err(_) if pool.get_used_bytes() > pool.get_sixteenths(ABUNDANT_SIXTEENTHS) => {
+                    return Err(GatewayError::from(RefusalReason::OutOfMemory).into());
+                }
+                Err(_) => {}
             }
         }
         Ok(None)

@@ -18,7 +18,7 @@ use super::memory::{MemoryPool, Stage};
 use crate::GatewayError;
 use crate::admission::scope::{charge_bytes, get_partial_deadline, restart_timeout};
 use crate::thresholds::{
-    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
+    ABUNDANT_SIXTEENTHS, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
     NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
 };
 
@@ -124,10 +124,8 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
 
     async fn add_block(&mut self, missing_length: usize) -> Result<(), GatewayError> {
         let is_chunk_empty = self.buffer.get_length() == 0;
-        let (stage, max_wait) = match is_chunk_empty && self.returned_size == 0 {
-            true => (Stage::New, ADMISSION_TIMEOUT),
-            false => (Stage::Running, CONTINUATION_TIMEOUT),
-        };
+        let stage =
+            if is_chunk_empty && self.returned_size == 0 { Stage::New } else { Stage::Running };
         // One block for the whole chunk saves a copy.
         let is_length_likely = self.size.is_some() || self.returned_size > 0;
         let takes_whole_chunk = is_chunk_empty
@@ -140,7 +138,9 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
             Some(reservation) => reservation,
             None => {
                 let length = missing_length.min(self.buffer.choose_block_length());
-                self.pool.reserve_bytes(length, stage, get_partial_deadline(max_wait)).await?
+                self.pool
+                    .reserve_bytes(length, stage, get_partial_deadline(CONTINUATION_TIMEOUT))
+                    .await?
             }
         };
         self.buffer.add_block(reservation);
