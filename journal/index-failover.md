@@ -63,3 +63,34 @@ A review found three faults in the first version. An uncommitted entry of a shar
 the node's whole log; such entries are now copied forward. A read for a lagging follower could race the
 file's removal and stop the node. A snapshot transfer longer than the retention (about 100 s at 40,000
 PUT/s) would have repeated forever; the retention now grows up to 16-fold while a follower catches up.
+
+## Starting on a closed connection
+
+A killed leader's sockets close at once, but its followers still waited for the timeout. Each node now keeps one
+call open to each peer. When it fails, the first surviving voter of each shard asks for pre-votes. The ranks exclude
+the old leader, which had cost 75 ms whenever it was first. With a node heartbeat in every tick, the first timeout
+fell from 350 to 275 ms, and a pause of 200 ms still causes no election. A client's search waits at the replicas
+for the new leader, instead of polling them every 25 ms.
+
+4 KiB PUTs at 20,000/s, `scripts/measure.py --fault leader:...`. No PUT failed or was refused.
+
+| Slowest answer, ms | Before | After |
+|---|---|---|
+| SIGKILL | 530, 528, 534 | 283, 108, 110 |
+| SIGSTOP | 543, 547, 576 | 372, 353, 348 |
+
+The 283 ms is a timeout. A simulation that delays the dead leader's last appends reproduced such a wait. The first
+guess was that the voter refused a candidate whose log had become the shorter one, and then waited for its own turn.
+Letting it campaign at once did not fix the test. The trace showed that the late append had also renewed the voter's
+lease, so it ignored the vote request. Appends from a peer whose connection has just closed are now dropped. The
+table predates that fix.
+
+Packet loss was tested only as retransmission delays of 210 ms in the simulation.
+
+## The log during a reboot
+
+The log was kept only for responsive followers, so a node that rebooted under load needed snapshots of its whole
+store. Every node now suspends truncation while a peer has been absent for less than twice `--replace-delay`, or is
+rejoining. Followers must do so too, because leadership moves. Always keeping ten minutes would have made every
+start replay gigabytes. The limits are a sixteenth of the disk, and one memory pool for the entries' offsets: 8
+million entries by default.

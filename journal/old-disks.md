@@ -94,7 +94,35 @@ cuts all power and requires an election. No state of these models has a violatio
 Shrinking three voters to two is unsafe in the model if the removed one still runs and another is rolled
 back. The controller does that only for a voter that cannot return.
 
+## Handover at a clean stop
+
+With three voters, one down plus a planned restart of another blocked the shard. A stopping replica now falls silent,
+syncs its log, and leaves its term and last entry with one other voter. That *custodian* keeps the floor in memory
+and gives it to the next nonce alone. A marker on the replica's own disk would be rolled back with the disk.
+
+The model got handovers and snapshots. Its ordinary run covers the first four rows, and none has a violation:
+
+| Model | States |
+|---|--:|
+| 3 voters, 2 entries, one handover | 1,096,005 |
+| 1 entry, two handovers | 196,985 |
+| 1 entry, any candidate in both terms | 268,171 |
+| 2 voters grow to 3 | 100,467 |
+| A move among 4 nodes | 2,057,536 |
+
+| Removed | First violation found |
+|---|---|
+| the challenge; discarding on a nonce; discarding on a barrier; falling silent; the single custodian | two leaders in one term |
+| having reached its own floor | lost commit |
+| the limit to three voters, tried with five | two leaders in one term: a barrier commits without the custodian |
+| discarding on a snapshot | none in 1,094,324 states |
+
+The last guard looks redundant, because a barrier cannot commit before the custodian has it. It stays, since it costs
+nothing. Discarding on a membership entry was not tested by removal. The design had barriers name their replica. The
+custodian discards its floors on *any* entry without commands instead, which is stricter and needs no new log format.
+
 ## Price
 
-With three replicas, one down or wiped and another restarted blocks the group until the first returns or
-an operator declares the disks intact. A disk from before a replica's creation counts as wiped.
+With three replicas, one down or wiped and another that crashes blocks the group until the first returns or
+an operator declares the disks intact. So does a clean restart if the custodian restarts too. A disk from before a
+replica's creation counts as wiped.
