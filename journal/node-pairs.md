@@ -70,3 +70,7 @@ The profile of that cost is flat. Only fewer Raft groups than shards would remov
 
 The roofline of 87 us is far off. On separate machines, a fifth of an index node's profile is thread wakeups, a tenth
 is the memtable, and no function of the driver reaches 1%.
+
+Near saturation, reads wait for apply. Limiting a leader's apply batch to 4 KiB, so that more workers run at once,
+showed no gain at 30,000 cycles/s: the median read took 24 ms (one run), against 24 and 18 ms. It was not kept.
+Those runs cost 120-139 us per cycle.
