@@ -1,9 +1,11 @@
 """What phones and browsers send: presigned URLs, forms and CORS requests."""
 
+import base64
 import contextlib
 import datetime
+import hashlib
 from unittest import mock
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import pytest
 
@@ -54,6 +56,14 @@ def test_presigned_url_permits_nothing_unsigned(signer, reader, bucket):
     for parameter in (f"x-amz-copy-source={bucket}/private", "x-amz-meta-a=1", "Idempotency-Key=1"):
         assert send_unsigned_request("PUT", f"{url}&{parameter}").status in (400, 403)
     assert list_keys(reader, bucket) == ["private"]
+
+
+def test_content_md5_in_the_query_is_verified(cluster, bucket):
+    digest = quote(base64.b64encode(hashlib.md5(b"photo").digest()), safe="")
+    path = f"/{bucket}/photo?Content-MD5={digest}"
+    status, document = send_raw_request(cluster, "PUT", path, b"other")
+    assert status == 400 and b"BadDigest" in document
+    assert send_raw_request(cluster, "PUT", path, b"photo")[0] == 200
 
 
 def test_presigned_part(signer, writer, bucket):

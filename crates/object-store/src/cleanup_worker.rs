@@ -18,8 +18,9 @@ use groupstore_index::protocol::{
 };
 use groupstore_index::queries::ListCleanupTasks;
 use groupstore_index::rows::{CleanupKind, UploadSummary};
+use groupstore_runtime::problems::{clear_problem, raise_problem};
 use groupstore_types::{BucketId, NodeId, ObjectKey, RequestId, ShardId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Catalog, GatewayError, ObjectStore, WriteRequest, get_deadline};
 
@@ -40,9 +41,38 @@ pub struct CleanupWorker {
     pub download_grace: Duration,
 }
 
-fn log_failure(task: &str, result: Result<(), GatewayError>) {
-    if let Err(error) = result {
+/// Reports a periodic task as a problem while all its passes fail.
+struct TaskMonitor {
+    task: &'static str,
+    failing_since: Option<Instant>,
+}
+
+impl TaskMonitor {
+    const PROBLEM_NAME: &str = "background_task_failing";
+    /// Longer than a failover or a restart.
+    const PROBLEM_DELAY: Duration = Duration::from_secs(60);
+
+    fn new(task: &'static str) -> Self {
+        Self { task, failing_since: None }
+    }
+
+    fn record_result(&mut self, result: Result<(), GatewayError>) {
+        let task = self.task;
+        let Err(error) = result else {
+            self.failing_since = None;
+            return clear_problem(Self::PROBLEM_NAME, task);
+        };
         tracing::warn!(task, %error, "a background task failed and will be retried");
+        if self.failing_since.get_or_insert_with(Instant::now).elapsed() >= Self::PROBLEM_DELAY {
+            raise_problem(Self::PROBLEM_NAME, task, format!("{task} keeps failing: {error}"));
+        }
+    }
+}
+
+/// Another gateway has taken the task over.
+impl Drop for TaskMonitor {
+    fn drop(&mut self) {
+        clear_problem(Self::PROBLEM_NAME, self.task);
     }
 }
 
@@ -66,24 +96,27 @@ impl CleanupWorker {
     async fn run_forever(&self, maps: &MapWatch) {
         let resume_deletions = async {
             let mut stalled_attempts = Vec::new();
+            let mut monitor = TaskMonitor::new("bucket deletion");
             loop {
                 sleep(self.interval).await;
                 let result = self.objects.resume_deletions(&self.catalog, &stalled_attempts).await;
-                log_failure("bucket deletion", result.map(|attempts| stalled_attempts = attempts));
+                monitor.record_result(result.map(|attempts| stalled_attempts = attempts));
             }
         };
         let clean_shards = async {
+            let mut monitor = TaskMonitor::new("the cleanup of uploads and deleted objects");
             loop {
                 sleep(self.interval).await;
-                log_failure("cleanup", self.visit_shards(|id| self.clean_shard(id)).await);
+                monitor.record_result(self.visit_shards(|id| self.clean_shard(id)).await);
             }
         };
         let apply_lifecycle = async {
             let mut passes = LifecyclePasses::new();
+            let mut monitor = TaskMonitor::new("expiry by lifecycle rules");
             loop {
                 sleep(self.interval).await;
                 let map = maps.borrow().clone();
-                log_failure("lifecycle", self.apply_lifecycle(&map, &mut passes).await);
+                monitor.record_result(self.apply_lifecycle(&map, &mut passes).await);
             }
         };
         join3(resume_deletions, clean_shards, apply_lifecycle).await.0
@@ -140,10 +173,12 @@ impl CleanupWorker {
             tracing::warn!("lifecycle rules wait, because too few index nodes answer");
             return Ok(());
         };
+        // One bucket's failure does not stop the others.
+        let mut result = Ok(());
         for bucket in buckets {
-            log_failure("lifecycle", self.scan_bucket(&bucket.name, now_unix_ms, passes).await);
+            result = result.and(self.scan_bucket(&bucket.name, now_unix_ms, passes).await);
         }
-        Ok(())
+        result
     }
 
     /// A time that has passed even if one machine's clock is fast, and that machine runs both this
@@ -248,5 +283,25 @@ impl RuleScan<'_> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use groupstore_runtime::problems::list_problems;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_task_is_a_problem_from_a_minute_of_failures_until_it_succeeds() {
+        let is_reported = || list_problems().iter().any(|text| text.starts_with("example keeps"));
+        let mut monitor = TaskMonitor::new("example");
+        monitor.record_result(Err(GatewayError::ObjectReplaced));
+        assert!(!is_reported());
+        sleep(TaskMonitor::PROBLEM_DELAY).await;
+        monitor.record_result(Err(GatewayError::ObjectReplaced));
+        assert!(is_reported());
+        monitor.record_result(Ok(()));
+        assert!(!is_reported());
     }
 }

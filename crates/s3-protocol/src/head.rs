@@ -114,9 +114,12 @@ fn slice_text<'a>(text: &Cow<'a, str>, range: std::ops::Range<usize>) -> Cow<'a,
     }
 }
 
-/// SDKs move `x-amz-` headers into the query of a presigned URL.
+/// SDKs move `x-amz-` headers and `Content-MD5` into the query of a presigned URL.
 fn list_header_parameters<'a>(query: &'a Query) -> impl Iterator<Item = &'a Parameter<'a>> {
     query.list_parameters().iter().filter(|Parameter { name, value }| {
+        if name.eq_ignore_ascii_case("content-md5") {
+            return true;
+        }
         let Some((prefix, suffix)) = name.split_at_checked("x-amz-".len()) else { return false };
         // The JavaScript SDK presigns with the CRC32 of an empty body, whatever is sent later.
         let is_placeholder =
