@@ -3,8 +3,10 @@
 import contextlib
 import json
 import random
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from local_cluster import BINARY, LocalCluster
 from s3_clients import create_client, read_object
@@ -79,6 +81,26 @@ class PopulatedCluster(LocalCluster):
                 # A record's head has the key after its length. The payload is encrypted.
                 matches.append((path, path.read_bytes().index(bytes([len(key)]) + key.encode())))
         return matches
+
+    def read_record_patterns(self, key):
+        """Returns the key as heads store it, and 32 ciphertext bytes of each of its records."""
+        head_pattern, patterns = bytes([len(key)]) + key.encode(), []
+        for path in self.directory.rglob("*.group"):
+            with contextlib.suppress(FileNotFoundError):
+                contents = path.read_bytes()
+                for match in re.finditer(re.escape(head_pattern), contents):
+                    # The rest of a head is shorter than 256 bytes.
+                    patterns.append(contents[match.end() + 256 :][:32])
+        assert len(patterns) >= 3 and all(len(set(pattern)) > 16 for pattern in patterns)
+        return [head_pattern, *patterns]
+
+    def is_on_storage_disk(self, pattern):
+        for node in self.list_nodes("storage"):
+            for path in Path(node["data_directory"]).iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    if pattern in path.read_bytes():
+                        return True
+        return False
 
     def corrupt_fragments(self, key, copy_count=1, is_head=False):
         """Starts with the first data fragment, which a GET reads."""

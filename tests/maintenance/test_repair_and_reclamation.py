@@ -130,20 +130,21 @@ def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_pa
 @pytest.mark.parametrize("erasure_period", ["7d", "10s"])
 def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(tmp_path, erasure_period):
     with PopulatedCluster(tmp_path, 5, f"--erasure-period={erasure_period}") as cluster:
-        cluster.bodies["last-object"] = random.Random(0).randbytes(100)
+        cluster.bodies["last-object"] = random.Random(0).randbytes(400)
         cluster.client.put_object(
             Bucket=BUCKET, Key="last-object", Body=cluster.bodies["last-object"]
         )
         is_periodic = erasure_period == "10s"
         keys = ["first/0", "first/1", "first/40", "last-object"]
-        assert all(map(cluster.find_on_disk, keys))
+        patterns = [pattern for key in keys for pattern in cluster.read_record_patterns(key)]
+        assert all(map(cluster.is_on_storage_disk, patterns))
         for key in keys:
             del cluster.bodies[key]
             cluster.client.delete_object(Bucket=BUCKET, Key=key)
         if is_periodic:
-            wait_until(lambda: not any(map(cluster.find_on_disk, keys)))
+            wait_until(lambda: not any(map(cluster.is_on_storage_disk, patterns)))
         else:
             cluster.check_admin("reclaim")
-            assert not any(map(cluster.find_on_disk, keys))
+            assert not any(map(cluster.is_on_storage_disk, patterns))
         assert cluster.is_fully_redundant()
         cluster.verify_objects()

@@ -69,8 +69,9 @@ fn scrub_repairs_a_parity_fragment_that_passes_its_crc_with_wrong_bytes() {
     let cluster = Cluster::start(4, 7, 4, create_options());
     let mut bodies = cluster.write_bodies(1, 8000);
     let Body { owner, chunk, .. } = &mut bodies[0];
+    let payload = vec![7; chunk.get_fragment_length() as usize];
     let location = &mut chunk.locations[5];
-    let (disk_id, payload) = (location.disk_id, vec![7; 2000]);
+    let disk_id = location.disk_id;
     let header = FragmentHeader { owner: owner.clone(), fragment_index: 5, chunk: None };
     let append = AppendFragment { disk_id, header, payload_crc: compute_crc(&payload) };
     let map = cluster.fetch_map();

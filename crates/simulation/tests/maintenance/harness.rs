@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use groupstore_blob::BlobClient;
+use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::MemoryStore;
@@ -31,6 +31,7 @@ use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_simulation::network::{Fabric, SimulatedNetwork};
 use groupstore_simulation::process::{Process, SimulatedSystem, check_for_panic};
 use groupstore_simulation::random::Random;
+use groupstore_storage::protocol::ReadFragment;
 use groupstore_storage::{ScanMode, VolumeOptions};
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, NodeId, ObjectKey, RequestId};
 use parking_lot::Mutex;
@@ -56,6 +57,8 @@ pub struct Body {
     pub owner: ChunkOwner,
     pub chunk: Chunk,
     pub bytes: Vec<u8>,
+    /// The end of the first fragment as disks store it, which is ciphertext if the chunk is sealed.
+    stored_suffix: [u8; 8],
 }
 
 impl Body {
@@ -282,7 +285,8 @@ impl Cluster {
             let map = controller.fetch_map(start_deadline()).await.unwrap();
             let index = controller.create_index_client(&map);
             let blobs =
-                BlobClient::start(controller.rpc_client().clone(), controller.watch_map(map));
+                BlobClient::start(controller.rpc_client().clone(), controller.watch_map(map))
+                    .with_key_source(ClusterKeys::start(controller.clone(), index.clone()));
             (controller, index, blobs)
         });
         Self { hosts, controller, index, blobs }
@@ -311,10 +315,11 @@ impl Cluster {
         });
     }
 
-    /// Syncs random bodies under new keys, without committing them.
+    /// Syncs random bodies under new keys, without committing them. The first and about half of
+    /// the others are sealed, and the rest are as formats 1 and 2 left them.
     pub fn write_bodies(&self, count: usize, length: usize) -> Vec<Body> {
         let environment = self.controller.rpc_client().environment();
-        self.hosts.run(join_all((0..count).map(|_| async {
+        self.hosts.run(join_all((0..count).map(|index| async move {
             let key = environment.generate_in_range(0..u64::MAX).to_string();
             let object = ObjectKey { bucket_id: BucketId(1), key };
             let owner = ChunkOwner {
@@ -324,10 +329,27 @@ impl Cluster {
             };
             let mut bytes = vec![0; length];
             environment.system.fill_random(&mut bytes);
-            let write =
-                self.blobs.write_unsealed_chunk(&owner, bytes.clone().into(), start_deadline());
-            Body { chunk: write.await.unwrap(), owner, bytes }
+            let (payload, deadline) = (bytes.clone().into(), start_deadline());
+            let chunk = if index == 0 || bytes[1].is_multiple_of(2) {
+                let sealed = self.blobs.seal_chunk(&owner, &payload, None, deadline).await.unwrap();
+                self.blobs.write_sealed_chunk(&owner, sealed, deadline).await.unwrap()
+            } else {
+                self.blobs.write_unsealed_chunk(&owner, payload, deadline).await.unwrap()
+            };
+            let stored_suffix = self.read_stored_suffix(&owner, &chunk).await;
+            Body { chunk, owner, bytes, stored_suffix }
         })))
+    }
+
+    async fn read_stored_suffix(&self, owner: &ChunkOwner, chunk: &Chunk) -> [u8; 8] {
+        let map = self.controller.get_cached_map().unwrap();
+        let address = &map.nodes[&map.disks[&chunk.locations[0].disk_id].node_id].address;
+        let (client, request) = (self.controller.rpc_client(), ReadFragment::new(owner, chunk, 0));
+        let call =
+            client.call_with_payload(address, &request, Default::default(), start_deadline());
+        let (result, payload) = call.await.unwrap();
+        result.unwrap();
+        *payload.last_chunk().unwrap()
     }
 
     pub async fn run_command(&self, object: &ObjectKey, command: Command) -> Outcome {
@@ -410,7 +432,7 @@ impl Cluster {
     /// Counts the `bodies` whose ends the synced contents of `disk` include.
     pub fn count_remains(&self, disk: &SimulatedDisk, bodies: &[Body]) -> usize {
         let mut suffixes: FxHashSet<&[u8; 8]> =
-            bodies.iter().filter_map(|body| body.bytes.last_chunk()).collect();
+            bodies.iter().map(|body| &body.stored_suffix).collect();
         self.read_synced_files(disk)
             .array_windows::<8>()
             .filter(|window| suffixes.remove(window))

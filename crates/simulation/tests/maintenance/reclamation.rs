@@ -154,7 +154,8 @@ fn small_records_are_packed_repeatedly_without_changing_their_locations() {
         let deleted;
         (live, deleted) = cluster.keep_every_nth(&live, 2);
         cluster.wait_until(|| !cluster.has_remains(&deleted));
-        let live_bytes = (live.len() * COPIED_LENGTH) as u64;
+        let live_bytes: u64 =
+            live.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
         assert!(cluster.count_group_bytes(0) < live_bytes * 5 / 4);
     }
     for body in &live {

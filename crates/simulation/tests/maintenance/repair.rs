@@ -162,12 +162,15 @@ fn damaged_groups_of_one_disk_share_index_scans() {
 fn scrub_widens_chunks_that_were_written_while_few_domains_existed() {
     let cluster = Cluster::start(6, 3, 4, create_options());
     let bodies = cluster.put_objects(20, 8000);
-    assert_eq!(cluster.run_fsck().fragment_bytes, 20 * 8000 * 3);
+    // A sealed chunk is longer than its body.
+    let stored_bytes: u64 =
+        bodies.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
+    assert_eq!(cluster.run_fsck().fragment_bytes, stored_bytes * 3);
     (3..7).for_each(|index| cluster.hosts.start_node(index));
     cluster.hosts.advance_time(2000);
     cluster.request_pass(ScanMode::Payloads);
     cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
-    assert_eq!(cluster.run_fsck().fragment_bytes, 20 * 8000 * 6 / 4);
+    assert_eq!(cluster.run_fsck().fragment_bytes, stored_bytes * 6 / 4);
     cluster.collect_all_groups();
     cluster.assert_intact(&bodies);
 }
