@@ -1,5 +1,7 @@
 # Reclamation: finding dead bytes, and copying against punching
 
+[reclamation-proofs.md](reclamation-proofs.md) has since replaced the hints and the lookups.
+
 ## Problem
 
 At the target rate a day of PUTs nearly equals the stored bytes, so in steady state there is a DELETE

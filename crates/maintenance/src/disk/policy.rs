@@ -1,6 +1,6 @@
 //! Chooses the group to collect next, and the method. Performs no I/O, and visits only a few groups.
 //!
-//! `journal/reclamation-method.md` has the measurements behind the choices.
+//! `journal/reclamation-proofs.md` has the measurements behind the choices.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const SETTLED_POLL_COUNT: u32 = 2;
 const START_SHARE_OF_LIMIT: f64 = 0.8;
 /// A half-empty group is searched for records of failed PUTs once it has had no release for this long.
 const QUIET_POLL_COUNT: u32 = 40;
+/// This long after a group's fence, its earlier releases are proven. A copy before that needs lookups.
+const PROOF_POLL_COUNT: u32 = 3;
 /// How many of the best groups are checked for having enough dead bytes to be worth a copy.
 const MAX_COPY_CANDIDATES: usize = 8;
 /// After this many failures, a collection no longer relies on the group's record list.
@@ -86,7 +88,11 @@ impl GroupTable {
             let is_settled = (group.released_at)
                 .is_none_or(|time| time.elapsed() >= options.poll_interval * SETTLED_POLL_COUNT);
             let min_fraction = if is_over_limit { max_dead_fraction } else { 0.5 };
-            (is_over_limit || is_settled) && group.get_dead_fraction() >= min_fraction
+            let proof_delay = options.fence_delay + options.poll_interval * PROOF_POLL_COUNT;
+            let awaits_proofs = group.sealed_at.is_some_and(|time| time.elapsed() < proof_delay);
+            !awaits_proofs
+                && (is_over_limit || is_settled)
+                && group.get_dead_fraction() >= min_fraction
         };
         // Sealing for every few deletes would make many small files.
         let min_open_dead_bytes =

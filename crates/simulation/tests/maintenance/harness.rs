@@ -1,5 +1,6 @@
 //! One index node, some storage nodes, and a client that performs the steps of a PUT separately.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
@@ -57,8 +58,6 @@ pub struct Body {
     pub owner: ChunkOwner,
     pub chunk: Chunk,
     pub bytes: Vec<u8>,
-    /// The end of the first fragment as disks store it, which is ciphertext if the chunk is sealed.
-    stored_suffix: [u8; 8],
 }
 
 impl Body {
@@ -257,6 +256,8 @@ pub struct Cluster {
     pub controller: ControllerClient,
     pub index: IndexClient,
     pub blobs: BlobClient,
+    /// The end of each body's first fragment as disks store it, which may be ciphertext.
+    stored_suffixes: Mutex<BTreeMap<BlobId, [u8; 8]>>,
 }
 
 pub fn create_options() -> MaintenanceOptions {
@@ -289,7 +290,7 @@ impl Cluster {
                     .with_key_source(ClusterKeys::start(controller.clone(), index.clone()));
             (controller, index, blobs)
         });
-        Self { hosts, controller, index, blobs }
+        Self { hosts, controller, index, blobs, stored_suffixes: Mutex::default() }
     }
 
     pub fn wait_until(&self, mut condition: impl FnMut() -> bool) {
@@ -337,7 +338,8 @@ impl Cluster {
                 self.blobs.write_unsealed_chunk(&owner, payload, deadline).await.unwrap()
             };
             let stored_suffix = self.read_stored_suffix(&owner, &chunk).await;
-            Body { chunk, owner, bytes, stored_suffix }
+            self.stored_suffixes.lock().insert(owner.blob_id, stored_suffix);
+            Body { chunk, owner, bytes }
         })))
     }
 
@@ -431,11 +433,11 @@ impl Cluster {
 
     /// Counts the `bodies` whose ends the synced contents of `disk` include.
     pub fn count_remains(&self, disk: &SimulatedDisk, bodies: &[Body]) -> usize {
-        let mut suffixes: FxHashSet<&[u8; 8]> =
-            bodies.iter().map(|body| &body.stored_suffix).collect();
+        let mut suffixes: FxHashSet<[u8; 8]> =
+            bodies.iter().map(|body| self.stored_suffixes.lock()[&body.owner.blob_id]).collect();
         self.read_synced_files(disk)
             .array_windows::<8>()
-            .filter(|window| suffixes.remove(window))
+            .filter(|window| suffixes.remove(*window))
             .count()
     }
 

@@ -175,6 +175,8 @@ fn packed_file_with_a_corrupt_header_or_map_is_repaired() {
         let cluster = Cluster::start_replicated(9, 3);
         let (live, _) = cluster.keep_every_nth(&cluster.put_objects(100, COPIED_LENGTH), 2);
         cluster.collect_all_groups();
+        // A late release starts another collection, which would repair chunks before fsck counts them.
+        cluster.hosts.advance_time(3000);
         cluster.hosts.run(async {
             let disk = &cluster.hosts.disks[0];
             let oldest_group = disk.list_files().await.unwrap().into_iter().min().unwrap();
