@@ -94,3 +94,10 @@ store. Every node now suspends truncation while a peer has been absent for less 
 rejoining. Followers must do so too, because leadership moves. Always keeping ten minutes would have made every
 start replay gigabytes. The limits are a sixteenth of the disk, and one memory pool for the entries' offsets: 8
 million entries by default.
+
+## A lost answer voided a handover
+
+The test of clean restarts passed on its fixed seed, and failed on 35 of 60 others. A custodian that still led answered the first nonce
+with the floor and also proposed a barrier, which discards the floor. Its connection to the restarted node was often not open yet, so that
+one answer was lost, and the shard stayed blocked. The model treats a lost answer as safe, and checks no liveness for it. A custodian
+now proposes no barrier while it can repeat the floor. 100 of 100 seeds pass.

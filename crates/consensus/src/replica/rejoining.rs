@@ -92,7 +92,11 @@ impl Replica {
         let last_entry =
             if self.is_possible_voter() { self.get_last_entry() } else { EntryId::default() };
         let state = Floor { term: self.node.raft.term, last_entry };
-        let barrier = self.advance_barrier(sender_id, request.nonce);
+        // A barrier would discard the floor, which must be repeated if this answer is lost.
+        let barrier = match handed_floor {
+            Some(_) => None,
+            None => self.advance_barrier(sender_id, request.nonce),
+        };
         let memberships = self.log().list_memberships().commit_up_to(self.log().hard_state.commit);
         let answer = RejoinAnswer { request, state, barrier, handed_floor, memberships };
         context.transport.queue_message(

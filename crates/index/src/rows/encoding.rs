@@ -52,7 +52,7 @@ impl From<EncodedObjectValue> for ObjectValue {
 }
 
 impl Serialize for ObjectValue {
-    /// A tuple encodes like [`EncodedObjectValue`], and needs no copy of the fields.
+    /// A tuple encodes like `EncodedObjectValue`, and needs no copy of the fields.
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let multipart = OptionWithKeyCheck::new(self.multipart.as_ref(), self.customer_key_check);
         (&self.digest, &self.attributes, multipart, &self.content).serialize(serializer)
