@@ -6,6 +6,10 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
 # Each test worker runs a cluster of its own.
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+# These load the machine's cores or its disk to the limit, so they run alone.
+SATURATING_TESTS := tests/test_bench_command.py tests/test_durability.py \
+	$(addprefix tests/gateway/,test_admission.py test_paced_clients.py test_slow_clients.py) \
+	$(addprefix tests/faults/,test_index_memory.py test_memory_budgets.py test_slow_replica.py test_storage_limits.py)
 
 .PHONY: build run test quick-test lint audit package system-packages test-packages
 
@@ -17,7 +21,8 @@ run: build
 
 test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules
 	cargo test --release --locked --workspace
-	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile
+	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile $(SATURATING_TESTS:%=--ignore %)
+	$(PYTHON_BIN)/pytest $(SATURATING_TESTS)
 
 # The S3 API and the crates' own tests, without faults or the simulation.
 quick-test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules

@@ -54,7 +54,7 @@ received a rotation, while shards on other nodes keep the objects that use it.
 
 Any prefix of a shard's log then has the keys of its rows. A shard can still lose the key while a gateway remembers having stored
 it, so a gateway also gives its current key back to a controller that lacks it. IDs are random, because a counter would repeat
-after a recovery. `tests/deployment/test_encryption.py` has both recoveries.
+after a recovery. `tests/deployment/test_data_keys.py` has both recoveries.
 
 ## Beside TLS
 
