@@ -206,7 +206,32 @@ async fn read_for_replay(scanner: &mut Scanner, file_id: u64) -> io::Result<Opti
             result => return result,
         }
     }
-    Err(create_corruption_error(format!("{} is unreadable", format_file_name(file_id, EXTENSION))))
+    Err(create_unreadable_error(file_id))
+}
+
+fn create_unreadable_error(file_id: u64) -> io::Error {
+    create_corruption_error(format!("{} is unreadable", format_file_name(file_id, EXTENSION)))
+}
+
+/// Examines what follows the last record of `scanner`, and makes the last file's tail durable.
+/// A sector there that keeps failing is damage too.
+async fn finish_replay(
+    disk: &dyn Disk,
+    mut scanner: Scanner,
+    file_id: u64,
+    is_last: bool,
+) -> io::Result<ScanEnd> {
+    for _ in 0..REPLAY_RETRY_COUNT {
+        match if is_last { scanner.recover_tail().await } else { scanner.classify_end().await } {
+            Err(error) if is_media_error(&error) => tokio::time::sleep(REPLAY_RETRY_DELAY).await,
+            result => return result,
+        }
+        // If the whole disk fails, so does this, and the node exits without discarding its files.
+        let file = disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
+        scanner = Scanner::new(file, file_id);
+        while read_for_replay(&mut scanner, file_id).await?.is_some() {}
+    }
+    Err(create_unreadable_error(file_id))
 }
 
 async fn replay_files(
@@ -235,7 +260,7 @@ async fn replay_files(
             }
         }
         let is_last = Some(file_id) == last_file_id;
-        match if is_last { scanner.recover_tail().await? } else { scanner.classify_end().await? } {
+        match finish_replay(disk, scanner, file_id, is_last).await? {
             ScanEnd::EndOfFile => {}
             ScanEnd::TornTail { offset } if is_last => {
                 tracing::info!(file_id, offset, "discarded a torn write")
