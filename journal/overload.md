@@ -1,5 +1,8 @@
 # Overload control in the gateway
 
+[admission.md](admission.md) and [slow-clients.md](slow-clients.md) describe what replaced these rules, and which
+promises of their tests became weaker.
+
 The first gateway refused only when declared body sizes reached 1 GiB. Thumbnails never reached it,
 and 128 stalled uploaders of long bodies did.
 

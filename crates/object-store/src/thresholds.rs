@@ -39,6 +39,8 @@ pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(200);
 pub const RELAXED_TARGET_FACTOR: u32 = 2;
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
+/// Above this median, many requests time out, and the limit falls much faster.
+pub const MIN_COLLAPSED_LATENCY: Duration = Duration::from_millis(1000);
 /// The limit changes once per window. A window lasts one median latency, within these bounds.
 pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(50);
 pub const MAX_WINDOW_DURATION: Duration = Duration::from_millis(500);

@@ -14,10 +14,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_LIMIT, MIN_PROBE_SAMPLE_COUNT,
-    MIN_SIGNIFICANT_LOAD, MIN_SLOW_TARGET_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT,
-    PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION, RELAXED_TARGET_FACTOR,
-    SLOW_PROBE_PERIOD_MS,
+    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_COLLAPSED_LATENCY, MIN_LIMIT,
+    MIN_PROBE_SAMPLE_COUNT, MIN_SIGNIFICANT_LOAD, MIN_SLOW_TARGET_LATENCY, MIN_WINDOW_DURATION,
+    MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION,
+    RELAXED_TARGET_FACTOR, SLOW_PROBE_PERIOD_MS,
 };
 
 /// The weights of one sample and of one window in the estimate of the unloaded latency.
@@ -98,6 +98,7 @@ pub struct AdaptiveLimit {
     /// `None` until the first window ends.
     unloaded_latency: Option<Duration>,
     was_unloaded: bool,
+    was_late: bool,
     probe: ProbeState,
     /// Work that started earlier met a queue from before a probe's start or end.
     min_sample_start: Instant,
@@ -115,6 +116,7 @@ impl AdaptiveLimit {
             min_queue_delay,
             unloaded_latency: None,
             was_unloaded: false,
+            was_late: false,
             probe: ProbeState::Idle,
             min_sample_start: now,
             window_start: now,
@@ -206,7 +208,7 @@ impl AdaptiveLimit {
             true => latency.mul_f64(PROBE_TOLERANCE_FACTOR) > target_latency,
             false => latency > target_latency && 2 * load.peak_load >= self.limit,
         };
-        if !is_limiting {
+        if !is_limiting || latency > MIN_COLLAPSED_LATENCY {
             return ProbeState::Idle;
         }
         let period_ms = match self.get_target_latency() < MIN_SLOW_TARGET_LATENCY {
@@ -273,7 +275,11 @@ impl AdaptiveLimit {
         let ratio = target_latency.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
         let desired_limit = peak_load * ratio + 2.0 * peak_load.sqrt();
         let is_reached = load.peak_load >= self.limit;
-        let new_limit = if ratio < 1.0 && !is_reached {
+        let was_late = std::mem::replace(&mut self.was_late, ratio < 1.0);
+        let new_limit = if was_late && latency > MIN_COLLAPSED_LATENCY {
+            // Timeouts hide how long the queue is, and work that times out is wasted.
+            limit.min(peak_load) * ratio / 2.0
+        } else if ratio < 1.0 && !is_reached {
             // A stall must not cut the limit below a load that the cluster was handling.
             limit.min((limit * ratio).max(1.25 * peak_load))
         } else if ratio < 1.0 && desired_limit < limit {

@@ -268,6 +268,16 @@ async fn thousand_closed_loop_clients_are_not_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn timeouts_cut_a_limit_that_the_load_has_not_reached() {
+    let (cluster, clients) = (Cluster::new(250), Clients::new(CAPACITY, 3));
+    cluster.run_load(clients).await;
+    cluster.unloaded_latency_ms.store(5000, Relaxed);
+    drop(cluster.start_load(Clients { duration_seconds: 5, ..clients }).await);
+    let summary = cluster.run_load(Clients { duration_seconds: 2, ..clients }).await;
+    assert!(summary.late_refusal_count < summary.refusal_count / 10, "{summary:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn quiet_key_is_unaffected_by_a_flood_and_two_floods_share_equally() {
     let cluster = Cluster::new(25);
     cluster.run_load(Clients::new(CAPACITY / 2, 2)).await;

@@ -1,0 +1,81 @@
+# Adaptive admission
+
+This replaces the rule in [overload.md](overload.md), which had a fixed target of 70 ms, a floor of 1,024 clients, and
+separate modes for timeouts, held refusals, memory queues and slow receivers.
+
+**Problem.** At three times goodput, at most 3% of it finished within 100 ms, because 1,024 PUTs are already more than
+100 ms of work. With syncs of 30-100 ms, 70 ms was unreachable, and refusals started at 40% of capacity. One access
+key's flood got half of another's PUTs refused.
+
+**Design.** One controller sets a concurrency limit from the median latency, and runs once per class: uploads, reads
+and other writes. The classes differ only in the queue delay they tolerate, which is what sheds uploads first. Beyond
+the limit, requests wait; after one has waited 500 ms, new ones are refused at once.
+
+## Options, in a model
+
+`admission/tests.rs` runs the production code of several gateways before one queue with a delay of 25 ms. It has no CPU
+cost for refusals, so its figures are upper bounds.
+
+| Question | Tried | Result | Kept |
+|---|---|---|---|
+| When does the unloaded latency rise? | When a gateway is at its minimum limit and still late | A gateway that others had starved adopted their queue as its baseline and starved them in turn. Latency rose from 66 to 400 ms, and 21% of capacity was within 100 ms. | No |
+| | All gateways halve their limits at the same Unix time, for three windows | Their windows were not aligned, and the fast windows afterward made limits overshoot. From an estimate of 320 ms it never recovered. | No |
+| | They quarter their limits, and count only requests that started afterward | 90% within 100 ms | Yes |
+| | Repeat a probe at once if it lowered the estimate | One gateway repeated alone, measured the others' queue, and tripled its estimate. | No |
+| Uploads of 4 s at 3x | Refuse heads while the limit is reached | Bodies arrive 4 s after the decision, so the cluster alternated between a backlog and idling: 71% of capacity. | No |
+| | An arrived body admits one more head, less its wait as a share of its upload time | 96-98%. 6-12 uploads per 100 successes are still refused after their body. | Yes |
+| Fairness | A key under the mean share uses a second lane | A second flood filled that lane, and 12 of a quiet key's 200 PUTs were refused at the onset. | No |
+| | A key may fill it to 1 minus its share of the busiest key's admissions | None refused. Floods of 3x and 1x get 59% and 41%. | Yes |
+| Unmarked retries | Remember the refused object keys while shedding | 93% within 100 ms, as with marked ones. It recognizes only retries that reach the same gateway. | Yes |
+
+A fixed number of clients waits instead of being refused, which replaces the floor: 1,000 clients of a cluster with
+3,000 PUT/s get no refusal. A twelfth of that wait is added to the target, so that a starved gateway regains its share.
+
+## What real clusters changed
+
+Eight shared cores, one run each, so these show directions only.
+
+- **A probe does not drain CPUs.** Refusals, read-backs and reclamation continue. Its median was 38-50 ms against an
+  unloaded 30, so each probe raised the estimate, and the median PUT drifted from 120 to 430 ms in 20 s. Without raises
+  it stayed at 80-90 ms. The fastest request of those probes took 25-32 ms, so now only that can raise the estimate.
+- **Slow disks.** With a latency of 450 ms, a probe took 1.5 s of every 4, and started refusals on an idle cluster. Probes
+  now run only while the target binds, and every 16 s on such a cluster. The first window also held only the fastest
+  requests, which gave too low an estimate.
+- **Stalls.** One stall of 300 ms at a load of 35 cut the limit to 52. Growth was damped by the clients' upload time of
+  12 s, so it stayed near 90 while bodies waited for a second. An unreached limit now stays above the load, and growth is
+  damped only while no body waits.
+- **Saturated CPUs.** At four times goodput on four cores, even a probe's fastest request was slow. The median PUT rose to
+  1.1 s, 53 PUT/s were within 100 ms, and 33,537 read-backs failed. Reads wait for the same CPUs but for no sync, so twice
+  their latency is now deducted from a probe. Without reads, a gateway has no such evidence.
+- **Timeouts.** 2,000 closed-loop clients on disks of 20 MB/s never reached a limit of 2,500, and every PUT timed out. A
+  median above 1 s now cuts the limit to about a quarter or less of the load. Below that, a fixed number of clients that
+  never reaches the limit keeps its queue in the cluster; cutting the limit under such a load failed two model tests.
+- **Reads.** With a tolerance of 75 ms, 1,722 read-backs were refused on four saturated cores. It is now 250 ms, and
+  uploads can fall to 16 slots instead of 32.
+
+## Measurements
+
+`scripts/lifecycle.py --overload-rate`, two retries, one run each on a busy shared machine. Goodput was about 800/s on
+four cores, and was not established on eight, where 1,600/s already missed in that run.
+
+| Cores, syncs, retries | Offered/s, duration | Within 100 ms/s | Successes/s; share of uploads | Refusal p99 | Slowest answer | Slowest read-back; failed | Recovery |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 4, 2-10 ms, marked | 2,400, 40 s | 749 | 1,411; 59% | 268 ms | 1.1 s | 0.85 s; 0 | 1 s |
+| 4, 2-10 ms, unmarked | 2,400, 30 s | 537 | 1,372; 58% | 274 ms | 1.4 s | 0.88 s; 0 | 3 s |
+| 8, 2-10 ms, marked | 5,400, 30 s | 382 | 2,263; 42% | 508 ms | 1.0 s | 1.5 s; 0 | 5 s |
+| 4, 30-100 ms, marked | 4,200, 20 s | | 2,282; 59% | 2.8 s | 3.1 s | 4.0 s; 39,816 | 10 s |
+
+**Only the first row meets the target for goodput, and none meets it for refusals.** Every refused photo is still
+decrypted on the saturated cores. With slow syncs and saturated CPUs, uploads tolerate a longer queue than reads, so
+reads are shed first and answers exceed 2 s. Limiting the uploads' queue delay to 175 ms left 1,750 failed read-backs but
+only 625 successes/s (with 9,000 connections instead of 4,200), and was not kept. Before that overload, the same cluster served
+1,277 of 1,300 cycles/s. A gateway that is not shedding also tolerates twice the latency, and so takes share from one that is.
+
+Beside 3,000 closed-loop uploaders, a quiet key had none of 800 PUTs refused, at a p99 of 309 ms, which misses 100 ms.
+
+## What the tests no longer promise
+
+- The floor let 1,000 closed-loop clients wait up to 1 s. Now they are refused once one waits 500 ms for a slot, which
+  is below about 2,500 PUT/s. The floor is what made overloads slow.
+- An established overload keeps 98% of capacity instead of 99%, because of the probes. Its answers still take at most
+  80 ms. Over 20 s that include the onset, 88% of capacity is within 100 ms.
