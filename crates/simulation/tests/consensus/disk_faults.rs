@@ -222,3 +222,20 @@ fn unreadable_sector_of_the_log_is_reported_as_corruption_at_start() {
     cluster.start_node(1);
     assert!(CorruptionError::is_cause_of(cluster.hosts[1].failure.as_ref().unwrap()));
 }
+
+#[test]
+fn unreadable_sector_in_a_torn_tail_is_reported_as_corruption_at_start() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.write_rows(0..40);
+    cluster.kill_node(1);
+    let disk = cluster.hosts[1].directory.disk.clone();
+    cluster.run_task(async move {
+        let name = format_file_name(1, "raft");
+        let file = disk.open_file(&name).await.unwrap();
+        let valid_length = file.get_length().await.unwrap();
+        file.write_at(valid_length, vec![vec![0xff; 8192].into()]).await.unwrap();
+        disk.break_sector(&name, valid_length + 4096);
+    });
+    cluster.start_node(1);
+    assert!(CorruptionError::is_cause_of(cluster.hosts[1].failure.as_ref().unwrap()));
+}
