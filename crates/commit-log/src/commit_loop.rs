@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::format::{MARKER_LENGTH, Marker};
 use crate::queue::{Completion, QueuedAppend};
-use crate::writer::Shared;
+use crate::writer::{LogKind, Shared};
 use crate::{
     AppendError, BLOCK_LENGTH, Disk, DiskFile, Position, Priority, WrittenRecord, format_file_name,
 };
@@ -142,7 +142,7 @@ impl CommitLoop {
                     self.shared.consecutive_failure_count.fetch_add(1, Ordering::Relaxed);
                 }
                 complete_batch(self.take_batch(), &result);
-                if self.shared.options.stop_after_failure {
+                if self.shared.options.kind == LogKind::Gapless {
                     loop {
                         self.shared.queue.wait_for_work(0).await;
                         self.fail_queued_requests(error);
@@ -292,7 +292,7 @@ impl CommitLoop {
         let previous_count = self.batch.len();
         let mut position = Position { file_id: open.file_id, offset: open.written_length };
         let mut segments = Vec::with_capacity(2 + 2 * appends.len());
-        if self.shared.options.stop_after_failure {
+        if self.shared.options.kind == LogKind::Gapless {
             segments.push(Marker { synced_offset: open.synced_length }.encode(position));
             position.offset += MARKER_LENGTH as u64;
         }
@@ -320,7 +320,7 @@ impl CommitLoop {
         let end_offset = add_padding(&mut segments, position.offset, alignment);
         if let Err(error) = open.file.write_at(open.written_length, segments).await {
             // A gapless log must not go on without these records.
-            if self.shared.options.stop_after_failure
+            if self.shared.options.kind == LogKind::Gapless
                 || !is_resource_error(&error)
                 || open.file.set_length(open.written_length).await.is_err()
             {
@@ -344,9 +344,9 @@ impl CommitLoop {
             let (disk, options) = (self.disk.clone(), self.shared.options.clone());
             tokio::spawn(async move {
                 let name = format_file_name(file_id, options.extension);
-                let file = match options.stop_after_failure {
-                    true => disk.create_file(&name).await?,
-                    false => disk.create_direct_file(&name).await?,
+                let file = match options.kind {
+                    LogKind::Gapless => disk.create_file(&name).await?,
+                    LogKind::Sparse => disk.create_direct_file(&name).await?,
                 };
                 disk.sync_directory().await?;
                 Ok(OpenFile {

@@ -35,4 +35,4 @@ pub use reader::{
 };
 pub use sparse::{ScanMode, ScannedRecord, SparseEntry, SparseScanner};
 pub use sync_latency::{DelayedDisk, SyncLatency};
-pub use writer::{AppendError, LogWriter, Position, WriterOptions};
+pub use writer::{AppendError, LogKind, LogWriter, Position, WriterOptions};

@@ -14,6 +14,17 @@ use crate::{Disk, Priority, Record, WrittenRecord};
 
 const MAX_CONSECUTIVE_FAILURES: u64 = 8;
 
+/// Whether a log's records depend on the records before them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LogKind {
+    /// A [`Scanner`](crate::Scanner) replays all records in order. A failed batch also fails every
+    /// later one, and each write starts with a marker that tells a torn tail from corruption.
+    Gapless,
+    /// Records are independent, and a [`SparseScanner`](crate::SparseScanner) reads them. After a
+    /// failed batch the log continues in a new file. Writes may be direct and padded.
+    Sparse,
+}
+
 #[derive(Debug, Clone)]
 pub struct WriterOptions {
     /// The file name extension, and the prefix of this writer's metric labels.
@@ -26,10 +37,7 @@ pub struct WriterOptions {
     pub max_queued_bytes: usize,
     /// A batch takes no further record once it has this length.
     pub max_batch_bytes: usize,
-    /// Makes the log gapless, for a [`Scanner`](crate::Scanner) to replay: a failed batch also
-    /// fails every later one, and writes carry markers. Otherwise writes may be direct and padded,
-    /// and a [`SparseScanner`](crate::SparseScanner) reads the files.
-    pub stop_after_failure: bool,
+    pub kind: LogKind,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,7 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use groupstore_commit_log::{
-    AppendError, Disk, DiskFile, DiskSpace, LogWriter, Position, Priority, Record, WriterOptions,
+    AppendError, Disk, DiskFile, DiskSpace, LogKind, LogWriter, Position, Priority, Record,
+    WriterOptions,
 };
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -101,14 +102,14 @@ async fn wait_until_idle() {
 }
 
 impl TestLog {
-    async fn start(stop_after_failure: bool) -> Self {
+    async fn start(kind: LogKind) -> Self {
         let options = WriterOptions {
             extension: "log",
             first_file_id: 0,
             max_file_bytes: 1 << 30,
             max_queued_bytes: 64 << 20,
             max_batch_bytes: 32 << 20,
-            stop_after_failure,
+            kind,
         };
         let disk = ScriptedDisk::default();
         Self { writer: LogWriter::start(Arc::new(disk.clone()), options).await.unwrap(), disk }
@@ -136,7 +137,7 @@ fn get_result(append: PendingAppend) -> Result<Position, AppendError> {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_during_a_sync_waits_for_the_next_sync() {
-    let log = TestLog::start(false).await;
+    let log = TestLog::start(LogKind::Sparse).await;
     let first = log.queue_append(10, Priority::Foreground).await;
     let overlapped = log.queue_append(LARGE_LENGTH, Priority::Foreground).await;
     assert!(log.disk.0.lock().written_bytes > LARGE_LENGTH);
@@ -149,7 +150,7 @@ async fn a_write_during_a_sync_waits_for_the_next_sync() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failed_sync_fails_every_written_append_and_retires_the_file() {
-    let log = TestLog::start(false).await;
+    let log = TestLog::start(LogKind::Sparse).await;
     let first = log.queue_append(10, Priority::Foreground).await;
     let overlapped = log.queue_append(LARGE_LENGTH, Priority::Foreground).await;
     let queued = log.queue_append(10, Priority::Foreground).await;
@@ -162,7 +163,7 @@ async fn a_failed_sync_fails_every_written_append_and_retires_the_file() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failed_write_stops_a_gapless_log_after_its_running_sync() {
-    let log = TestLog::start(true).await;
+    let log = TestLog::start(LogKind::Gapless).await;
     let first = log.queue_append(10, Priority::Foreground).await;
     log.disk.0.lock().fails_writes = true;
     let failed = log.queue_append(LARGE_LENGTH, Priority::Foreground).await;
@@ -175,7 +176,7 @@ async fn a_failed_write_stops_a_gapless_log_after_its_running_sync() {
 
 #[tokio::test(start_paused = true)]
 async fn a_foreground_append_overtakes_a_background_backlog() {
-    let log = TestLog::start(false).await;
+    let log = TestLog::start(LogKind::Sparse).await;
     let mut backlog = Vec::new();
     for _ in 0..4 {
         backlog.push(log.queue_append(LARGE_LENGTH, Priority::Background).await);
@@ -192,7 +193,7 @@ async fn a_foreground_append_overtakes_a_background_backlog() {
 
 #[tokio::test(start_paused = true)]
 async fn a_file_is_sealed_only_after_its_written_appends_are_synced() {
-    let log = TestLog::start(false).await;
+    let log = TestLog::start(LogKind::Sparse).await;
     log.writer.seal_file().await;
     let _first = log.queue_append(10, Priority::Foreground).await;
     let overlapped = log.queue_append(LARGE_LENGTH, Priority::Foreground).await;
@@ -207,7 +208,7 @@ async fn a_file_is_sealed_only_after_its_written_appends_are_synced() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backlog_is_written_in_bounded_writes_during_one_sync() {
-    let log = TestLog::start(false).await;
+    let log = TestLog::start(LogKind::Sparse).await;
     for _ in 0..8 {
         log.writer.append(Record::new(&(), vec![0; LARGE_LENGTH].into(), 0), None, drop);
     }

@@ -2,7 +2,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use groupstore_commit_log::{
-    Disk, LocalDisk, LogWriter, Record, ScanEnd, Scanner, WriterOptions, format_file_name,
+    Disk, LocalDisk, LogKind, LogWriter, Record, ScanEnd, Scanner, WriterOptions, format_file_name,
 };
 use groupstore_types::compute_crc;
 
@@ -17,7 +17,7 @@ async fn recover_damaged_log(damaged_index: usize) -> (usize, ScanEnd, u64) {
         max_file_bytes: 1 << 20,
         max_queued_bytes: 1 << 20,
         max_batch_bytes: 1 << 20,
-        stop_after_failure: true,
+        kind: LogKind::Gapless,
     };
     let writer = LogWriter::start(disk.clone(), options).await.unwrap();
     let mut offsets = Vec::new();

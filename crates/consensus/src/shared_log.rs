@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_commit_log::{
-    Disk, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, StoredRecord, WriterOptions,
-    format_file_name, is_media_error, list_file_ids, read_record,
+    Disk, LogKind, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, StoredRecord,
+    WriterOptions, format_file_name, is_media_error, list_file_ids, read_record,
 };
 use groupstore_types::{codec, compute_crc};
 use raft::Storage;
@@ -104,7 +104,7 @@ impl SharedLog {
             // Each replica bounds its own unapplied bytes, and a Raft record cannot be refused.
             max_queued_bytes: usize::MAX,
             max_batch_bytes: MAX_BATCH_BYTES,
-            stop_after_failure: true,
+            kind: LogKind::Gapless,
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
         let mut checkpoints = Vec::new();

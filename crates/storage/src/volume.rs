@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use groupstore_commit_log::{
-    AppendError, Disk, DiskFile, DiskSpace, LogWriter, MonitoredDisk, Priority, ReadError, Record,
-    ScanMode, SparseScanner, WriterOptions, find_cached_record, format_file_name, is_media_error,
-    read_record, read_record_range, write_state_file,
+    AppendError, Disk, DiskFile, DiskSpace, LogKind, LogWriter, MonitoredDisk, Priority, ReadError,
+    Record, ScanMode, SparseScanner, WriterOptions, find_cached_record, format_file_name,
+    is_media_error, read_record, read_record_range, write_state_file,
 };
 use groupstore_runtime::FileRange;
 use groupstore_types::{ChunkOwner, DiskId, GroupId, Location};
@@ -95,7 +95,7 @@ impl Volume {
             max_file_bytes: options.max_group_bytes,
             max_queued_bytes,
             max_batch_bytes: options.max_batch_bytes,
-            stop_after_failure: false,
+            kind: LogKind::Sparse,
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
         tokio::spawn(probe_failed_disk(disk.clone(), writer.clone()));

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use groupstore_commit_log::{
-    Disk, LocalDisk, LogWriter, Record, ScanEnd, ScanMode, Scanner, SparseEntry, SparseScanner,
-    WriterOptions, format_file_name, read_record, read_state_file, write_state_file,
+    Disk, LocalDisk, LogKind, LogWriter, Record, ScanEnd, ScanMode, Scanner, SparseEntry,
+    SparseScanner, WriterOptions, format_file_name, read_record, read_state_file, write_state_file,
 };
 use groupstore_types::{codec, compute_crc};
 use rand::RngExt;
@@ -34,7 +34,7 @@ impl Fixture {
         Self { directory, disk, random: create_generator(), original: vec![], records: vec![] }
     }
 
-    async fn with_log(is_gapless: bool) -> Self {
+    async fn with_log(kind: LogKind) -> Self {
         let mut fixture = Self::new();
         let options = WriterOptions {
             extension: "log",
@@ -42,7 +42,7 @@ impl Fixture {
             max_file_bytes: 1 << 20,
             max_queued_bytes: 1 << 20,
             max_batch_bytes: 1 << 20,
-            stop_after_failure: is_gapless,
+            kind,
         };
         let writer = LogWriter::start(fixture.disk.clone(), options).await.unwrap();
         for number in 0..8_usize {
@@ -83,7 +83,7 @@ impl Fixture {
 
 #[tokio::test]
 async fn log_scan_returns_only_a_prefix_of_the_intact_records() {
-    let mut fixture = Fixture::with_log(true).await;
+    let mut fixture = Fixture::with_log(LogKind::Gapless).await;
     let mut record_count = 0;
     for iteration in 0..scale_count(500) {
         let mut expected = fixture.mutate_log().into_iter();
@@ -103,7 +103,7 @@ async fn log_scan_returns_only_a_prefix_of_the_intact_records() {
 
 #[tokio::test]
 async fn group_file_yields_exactly_the_intact_records() {
-    let mut fixture = Fixture::with_log(false).await;
+    let mut fixture = Fixture::with_log(LogKind::Sparse).await;
     for iteration in 0..scale_count(500) {
         let expected = Vec::from_iter(fixture.mutate_log().into_iter().flatten());
         let file = fixture.disk.open_file(MUTATED_FILE_NAME).await.unwrap();
