@@ -1,5 +1,7 @@
 import json
 
+import pytest
+
 from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
 
@@ -66,6 +68,63 @@ def test_rotation_and_revocation_reach_every_gateway(cluster, writer, bucket):
     listed = [key for key in run_key_command(cluster, "list-keys") if key["name"] == "cdn"]
     del third["secret_key"]
     assert [key for key in listed if key["is_active"]] == [third]
+
+
+def import_key(cluster, directory, key, *scope):
+    path = directory / "key.json"
+    # As an editor on Windows saves it.
+    path.write_text(json.dumps(key, indent=2), encoding="utf-8-sig", newline="\r\n")
+    arguments = ["create-key", "imported", f"--import={path}", *scope]
+    return cluster.run_admin(*arguments, f"--cluster={cluster.manifest_file}")
+
+
+def test_imported_key_validates_urls_that_were_signed_before(cluster, writer, bucket, tmp_path):
+    key = {"access_key": "photo-app@example.org", "secret_key": "old/secret+with=symbols"}
+    target = {"Bucket": bucket, "Key": "photo"}
+    writer.put_object(**target, Body=b"photo")
+    client = create_client(cluster, key=key)
+    url = client.generate_presigned_url("get_object", target)
+    assert send_unsigned_request("GET", url).status == 403
+    for _ in range(2):
+        result = import_key(cluster, tmp_path, key, "--read=*")
+        assert result.returncode == 0, result.stderr
+        assert key["secret_key"] not in result.stdout
+    assert send_unsigned_request("GET", url).data == b"photo"
+    assert read_object(client, bucket, "photo") == b"photo"
+    with expect_error("AccessDenied"):
+        client.delete_object(**target)
+
+
+def test_import_neither_changes_nor_restores_an_existing_key(cluster, tmp_path):
+    def assert_refused(imported_key, scope):
+        result = import_key(cluster, tmp_path, imported_key, scope)
+        assert result.returncode != 0 and "already exists" in result.stderr
+        assert key["secret_key"] not in result.stdout + result.stderr
+
+    key = {"access_key": "existing", "secret_key": "the first secret"}
+    assert import_key(cluster, tmp_path, key, "--read=*").returncode == 0
+    assert_refused(key | {"secret_key": "another secret"}, "--read=*")
+    assert_refused(key, "--admin")
+    assert "Buckets" in create_client(cluster, key=key).list_buckets()
+    run_key_command(cluster, "revoke-key", "existing")
+    assert_refused(key, "--read=*")
+    (listed,) = [k for k in run_key_command(cluster, "list-keys") if k["access_key"] == "existing"]
+    assert not listed["is_active"] and not listed["is_admin"]
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [
+        ("access_key", "a/b"),
+        ("access_key", ""),
+        ("secret_key", ""),
+        ("secret_key", "long enough\n"),
+    ],
+)
+def test_import_names_the_invalid_field(cluster, tmp_path, field, value):
+    key = {"access_key": "invalid", "secret_key": "long enough"} | {field: value}
+    result = import_key(cluster, tmp_path, key, "--admin")
+    assert result.returncode != 0 and f"{field} in {tmp_path}" in result.stderr
 
 
 def test_public_acls_permit_only_what_they_name_and_only_while_enabled(tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
 //! Manages access keys. Every command prints JSON.
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -10,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::ClusterOptions;
+use crate::secret_file::read_secret_file;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_OVERLAP: Duration = Duration::from_hours(365 * 24);
@@ -32,6 +34,9 @@ pub enum Command {
         /// Permit everything, including creating, configuring and deleting buckets
         #[arg(long, group = "scope", conflicts_with_all = ["read", "write"])]
         admin: bool,
+        /// Import the access_key and secret_key in this JSON file instead of generating them
+        #[arg(long, value_name = "FILE")]
+        import: Option<PathBuf>,
         #[command(flatten)]
         cluster: ClusterOptions,
     },
@@ -63,6 +68,25 @@ fn parse_grant(permission: Permission, scope: &str) -> anyhow::Result<Grant> {
     Ok(Grant { permission, bucket: bucket.into(), prefix: prefix.into() })
 }
 
+/// Reads a credential that another store issued.
+fn read_credential(path: &Path) -> anyhow::Result<Credential> {
+    let credential: Credential = read_secret_file(path)?;
+    let Credential { access_key, secret_key } = &credential;
+    // Other punctuation separates the fields of an Authorization header, or is altered in URLs.
+    let is_key_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte);
+    ensure!(
+        (3..=128).contains(&access_key.len()) && access_key.bytes().all(is_key_byte),
+        "access_key in {} must be 3 to 128 ASCII letters, digits or characters of \"-_.@\"",
+        path.display()
+    );
+    ensure!(
+        (8..=128).contains(&secret_key.len()) && secret_key.trim() == secret_key,
+        "secret_key in {} must be 8 to 128 bytes, without white space at either end",
+        path.display()
+    );
+    Ok(credential)
+}
+
 struct KeyClient(ControllerClient);
 
 impl KeyClient {
@@ -91,17 +115,30 @@ impl KeyClient {
         })
     }
 
+    /// Prints the secret only if it is generated here.
     async fn create_key(
         &self,
         name: String,
         is_admin: bool,
         grants: Vec<Grant>,
+        imported: Option<Credential>,
     ) -> anyhow::Result<()> {
-        let credential = Credential::generate(self.0.rpc_client().environment());
+        let is_generated = imported.is_none();
+        let credential =
+            imported.unwrap_or_else(|| Credential::generate(self.0.rpc_client().environment()));
         let key = AccessKey { credential, name, is_admin, grants, expires_unix_ms: None };
-        let key = self.run_command(catalog::Command::CreateKey(key)).await?;
+        // The controller leaves an existing key unchanged, and returns it.
+        let stored_key = self.run_command(catalog::Command::CreateKey(key.clone())).await?;
+        ensure!(
+            stored_key == key,
+            "access_key={:?} already exists with another secret, name or scope, or was rotated or \
+             revoked; it is unchanged",
+            key.credential.access_key
+        );
         let mut description = self.describe_key(&key);
-        description["secret_key"] = key.credential.secret_key.into();
+        if is_generated {
+            description["secret_key"] = key.credential.secret_key.into();
+        }
         println!("{description:#}");
         Ok(())
     }
@@ -115,8 +152,9 @@ impl Command {
         | Self::RevokeKey { cluster, .. }) = &self;
         let client = KeyClient(cluster.connect().await?.0);
         match self {
-            Self::CreateKey { name, read, write, admin, .. } => {
-                client.create_key(name, admin, [read, write].concat()).await?;
+            Self::CreateKey { name, read, write, admin, import, .. } => {
+                let imported = import.as_deref().map(read_credential).transpose()?;
+                client.create_key(name, admin, [read, write].concat(), imported).await?;
             }
             Self::ListKeys(_) => {
                 let keys: Vec<AccessKey> = client.run_query(catalog::Query::ListKeys).await?;
@@ -128,7 +166,7 @@ impl Command {
                     client.run_query(catalog::Query::GetKey(access_key.clone())).await?;
                 let key =
                     key.with_context(|| format!("access_key={access_key:?} does not exist"))?;
-                client.create_key(key.name, key.is_admin, key.grants).await?;
+                client.create_key(key.name, key.is_admin, key.grants, None).await?;
                 let sent_unix_ms = client.0.rpc_client().environment().system.get_unix_time_ms();
                 let delay_ms = overlap.as_millis() as u64;
                 let command =
