@@ -10,7 +10,7 @@ carries about 100,000 packets/s and 250 MB/s per machine.
 | A generator on each of 60 gateways, 2,400 uploaders | 31,564 photos/s | too few uploaders |
 | The same with 6,000 uploaders | 43,585/s, and 47,850/s on a later commit | the storage nodes' links |
 
-The last arrangement is the one in `docs/scaling.md`. It keeps the uploaders' own traffic off the network, except for
+All later runs use the last arrangement. It keeps the uploaders' own traffic off the network, except for
 read-backs.
 
 **Wrong guess.** At 120,000 PUT/s with read-back, an index commit took 40 ms and the index nodes' one network thread
@@ -19,6 +19,105 @@ processes used more than a core on each index node.
 
 **A mistimed fault.** The first run that killed a storage node and an index leader did so two seconds before the
 peak: 4 KiB, no failure, p99 263 ms in the worst second, slowest PUT 684 ms. It was repeated at the peak with 16 KiB.
+
+## Version 0.2.0: PUTs alone
+
+The same 132 machines as below, at commit 59ac901, without HTTPS or DELETEs. Plain TCP carried 16.5 GB/s.
+
+**Photos**, 200 KiB, in a closed loop of 10 s with about 100 uploaders per storage node. Nodes were added to the
+running cluster.
+
+| Storage nodes | PUT/s | Of linear | p99 |
+|--:|--:|--:|--:|
+| 8 | 7,098 | 100% | 167 ms |
+| 16 | 14,347 | 101% | 172 ms |
+| 32 | 28,472 | 100% | 171 ms |
+| 60 | 52,030 | 98% | 186 ms |
+
+At 60 nodes the fragments make 16.0 GB/s, which is 97% of the network's limit.
+
+**A step from 40,000 to 120,000 PUT/s** for 10 s (`--rate 667 --spike-rate 2000 --connections 500
+--duration-seconds 30` per generator). No request failed or was refused, and every read-back matched. 32 KiB is
+the largest power of two whose three copies fit the network. "Kills" are SIGKILL of a storage node and of an index
+leader at the peak.
+
+| Size | Read back | Kills | p99 per second at 40,000/s | At 120,000/s | Slowest PUT, from sending | From its schedule |
+|---|---|---|--:|--:|--:|--:|
+| 32 KiB | no | no | 56-65 ms | 87-113 ms | 0.67 s | 0.86 s |
+| 16 KiB | yes | no | 63-91 ms | 112-159 ms | 0.39 s | 4.0 s |
+| 16 KiB | yes | yes | 74-93 ms; 274 and 136 just after the peak | 129-197 ms; 507 at the kills | 0.78 s | 4.9 s |
+| 4 KiB | yes | yes | 67-90 ms | 84-148 ms; 623 at the kills | 0.85 s | 0.85 s |
+
+With 16 KiB read-backs, the network dropped packets: the median gateway machine had 63-102 TCP retransmission
+timeouts per run, against none with 4 KiB. Single read-backs then took up to 15 s, and PUTs waited for the
+generator's connections. The gateways' histograms show no request over 1.03 s.
+
+**Power loss and partitions.** `groupstore check --clients 128` ran against 14 machines through a power loss of
+one storage node, of one index node and twice of all machines, and through a two-way, a one-way and a partial
+partition. With 183,242 acknowledged PUTs, it found no lost write and no wrong answer, and
+`admin fsck --read-data` was clean. It flagged the 244 requests that got no answer when the gateways lost power.
+Every other answer took at most 1.53 s.
+
+## Version 0.3.0: the whole lifecycle
+
+The setup and the figures are in `docs/scaling.md`. No build had link-time optimization.
+
+| Run | Commit | Read-backs through | Connections per generator |
+|---|---|--:|--:|
+| Five minutes at 120,000/s; the first kill, two partitions and the kills at the peak | e451682 | 1 gateway | 1,000 |
+| Shards and replicas | 470f9b8 | 10 gateways | 700 |
+| The second kill, the third partition and the storage kill, at 40,000/s | 470f9b8 | 10 | 300 |
+| Photos | 470f9b8 | 10 | 100 |
+| 90 s at 120,000/s; 57 of the 60 generators had reported when the results were copied | 470f9b8 | 1 | 1,000 |
+| Power loss and partitions | ff102b3 | | |
+
+| Target | Result | Bottleneck |
+|---|---|---|
+| 120,000 cycles/s for five minutes at p99 <= 100 ms | **Missed.** The rate holds, where 0.2.0 fell 8 s behind, but p99 is 187-384 ms. At 40,000/s it is 88-123 ms; no lower rate was run | The index |
+| 0.6 ms of CPU per cycle | **Missed:** 1.00 ms at 120,000/s, from 1.46 ms without HTTPS | Kernel time is 61% on storage nodes, 32% on gateways and 23% on index nodes; no symbol of ours exceeds 6% |
+| Photos at 80% of the network's limit | Met for the rate, 81% for 30 s, but at p99 114-123 ms; p99 is under 100 ms at 62% | The gateway machines' tunnels |
+| 256 shards within 10% of 32 | At 40,000/s, total CPU per cycle is 3% higher (1.93 against 1.87 ms), but **missed** for index CPU (20%) and p99 | 1.8 commands per Raft entry instead of 8.6 |
+| Slowest PUT of 150 ms after an index node is killed, and 400 ms after a silent loss | **Missed:** 414-479 and 518-631 ms. On 14 machines, 166 and 387-442 ms | Not found. On 14 machines, new leaders were elected 78 ms after the kill. Without a fault, the slowest PUT of a second takes 150-350 ms |
+| p99 <= 100 ms with a storage node killed | No PUT failed, and p99 was 101-105 ms, against 97-110 ms without a fault | As in the first row |
+| An aged cluster within 15% of a new one | Not measured | |
+
+**Stages**, as means in ms, in the five-minute run:
+
+| Stage | 40,000/s | 120,000/s, first minute | Last minute |
+|---|--:|--:|--:|
+| Gateway: append to the storage nodes | 26 | 39 | 36 |
+| Gateway: index commit | 34 | 78 | 90 |
+| Gateway: index lookup | 18 | 63 | 71 |
+| Index: query, from arrival to answer | 11 | 40 | 47 |
+| Index: applying one batch | 2.5 | 11 | 15 |
+| Index: Raft sync | 10 | 12 | 12 |
+
+An index node used 3.3 of its 8 cores, and its busiest thread 0.7. Its top symbols are RocksDB point lookups.
+Its memory rose from 0.9 to 4.8 GiB in this run and to 6.0 GiB in the next, with a budget of 8 GiB. The tunnel's
+process took another 0.4-0.65 cores per machine, and CPU steal averaged 0.1-0.5 cores. Storage use stayed at
+80-84 GB for 10 GB of live copies, or about 25 s of writes, and `status` reported reclamation as behind on four disks.
+
+**Open: admission control collapses on a slow gateway.** At 470f9b8, four gateways with 0.2-0.5 cores of steal lowered
+their upload limit to 28-143, against a latency target of 80-85 ms, and refused about 85% of their PUTs until the
+load fell. Two of them had served everything until then, at a p50 of 140-185 ms. At e451682, no gateway refused
+more than 3% of its PUTs over the run. The commits between were not bisected, and later ones were not run at this scale. These refusals also limit the
+rows with three replicas in the comparison of shard counts, so their served rates do not rank the indexes.
+
+**Open: leadership circulates with 256 shards.** With five replicas, one run had 89 transfers from a slow leader and
+494 for balance. Even at 40,000/s, another had 98 elections in 10 s. With 32 shards, the same intervals had none.
+Three network threads raised the served rate by only 4-14%.
+
+**Caveats.** A generator opens its connections before it starts, so the generators' steps were spread over up to
+12 s, and some were still warming up at the first kill. After the kills at the peak, three generators had read-backs
+of 1.6 to 10 s; the slowest read through a machine that had TCP retransmission timeouts. The runs with 256 shards and
+the last run with 32 were not followed by `admin fsck`.
+
+**Wrong guess.** The first killed index node held 5 GB, so its sockets might have closed late. The slowest PUT was no
+faster with 0.9 GB.
+
+**One link cannot carry a generator's photo read-backs.** With all of them sent to the next gateway over 400
+connections, some machines had 380 retransmission timeouts per second, and 5% of read-backs timed out, although
+gateways answered in 19-29 ms on average. With ten gateways and 100 connections, none failed. That run also used the later commit.
 
 ## One host
 
@@ -31,6 +130,17 @@ uploaders per node leave disks idle. With the same script and placement on 32 id
 | 16 | 455 | 87% | 100% |
 | 32 | 935 | 90% | 102% |
 | 60 | 1,812, 1,842, 1,891 | 93-97% | 106-110% |
+
+On version 0.2.0, `scripts/scaling.py index` gave 3,092, 6,292 and 12,724 PUT/s with 3, 6 and 12 index nodes, each
+capped at 3,200 entries/s.
+
+An idle cluster of 200 storage nodes (`cluster up --storage-nodes 200`), after 5,000 PUT/s for a few seconds:
+
+| Mean per process | Sockets | Memory | Cores |
+|---|--:|--:|--:|
+| Gateway; each active thread has its own connections | 806 | 79 MiB | 0.05 |
+| Index node, controller included | 338 | 231 MiB | 0.08 |
+| Storage node | 19 | 45 MiB | 0.005 |
 
 ## Doubling the cluster
 
