@@ -216,3 +216,62 @@ filters and indexes are evicted (`crates/consensus/tests/nonblocking_reads.rs`).
 | Delayed read confirmation, index memory | The same assertions; each gains a second test |
 
 The same recorder and checker, unchanged, passed again on ed4e488: 272,303 requests under 20 faults.
+
+## Check of 0.3.0
+
+Made by another model that wrote none of the product, with a new recorder and checker that are not in the
+repository.
+
+**Load.** 106 clients with their own SigV4, and two with boto3, sent PUT, conditional writes, copies,
+multipart uploads, DELETE, DeleteObjects, GET, ranges, HEAD and LIST, to 120 Zipf keys and to new keys, of which
+most were deleted again. Some keys used SSE-C. 70 of the clients were slow, against gateways with a budget of
+128 MiB, so uploads were stored in short chunks. Mutations were retried as SDKs do, and also replayed, raced
+with their retry, or overtaken by it. From c2eec0a on, `groupstore bench` offered 400 more cycles per second and 50
+slow uploads. The cluster had HTTPS, internal TLS, 7 storage nodes, 3 index nodes, 2 gateways, 5 or 16 shards, and
+8 MiB groups reclaimed at 1% dead bytes. Three runs used ext4, and the others tmpfs, on a VM without idle cores.
+
+**Faults**, during reclamation, scrubs, key rotation and `encrypt-objects --rekey`: SIGSTOP, SIGKILL and
+SIGTERM of 1 to 12 nodes; rollbacks and wipes of one index node with two storage nodes; clean restarts while a voter
+is down; sequences of 12 random stops, starts and rollbacks of index nodes; corruption of two disks; slow syncs; drains.
+
+| Promise | Check |
+|---|---|
+| Durability | Every key is read at the end, with two storage nodes and an index node dead; `fsck --read-data --strict` |
+| Consistency | An exhaustive search for a linearization of each key; it detected 20 of 20 added stale reads in each run |
+| Atomicity | Every byte, ETag and range belongs to one write; a download ends early only if its object was replaced or its gateway had a fault |
+| At most once | A duplicate has the first outcome, and does not extend its write's interval |
+| Overload | The only failure is `SlowDown` with `Retry-After`, within 2 s of sending a body of up to 1 MiB |
+| Encryption, erasure | No file holds plaintext, nor after `admin reclaim` a deleted key, unless a large PUT of it had failed |
+
+| Commit | Runs | Faults | Requests | Slowest refusal, ms | Violations |
+|---|--:|--:|--:|--:|--:|
+| fcc07ef | 3 | 23 | 165,769 | 1,606 | 0 |
+| c2eec0a | 3 | 28 | 267,309 | 1,702 | 0 |
+| 654c938 | 2 | 17 | 221,704 | 1,565 | 0 |
+| 7fed773 | 2 | 20 | 148,126 | 1,615 | 0 |
+| **5d9b982** | 1 | 7 | 28,702 | 1,625 | 0 |
+
+The first run timed answers from before the connection, and flagged 11 successes for which the recorder itself
+had stalled. 300 sequential histories that shared one invocation ID lost no write and repeated none.
+
+**Verdict.** No wrong answer and no lost write was found, and no run needed `declare-intact`. Partitions and power
+losses were not covered. Two observations were not separated from CPU starvation, and are open:
+
+- On 7fed773, with 160 corrupt files, two `admin scrub` calls of 90 s each did not finish under load, while further
+  scrubs were being requested. After the load, fsck passed.
+- Admission sheds heavily on a contended machine. On 5d9b982 it refused most small PUTs for a minute, also
+  between faults, while the median success took 100-250 ms against 64 ms at the start. c2eec0a did so once too.
+
+**Changed tests.** Six had become weaker, and were restored after this check: the headers of a refusal, the
+search for erased payloads, a fixture of the current format, sealed chunks in the scripted maintenance races, the
+limits of the admission model (now 98% of capacity within 80 ms, and before 99%), and the XML size limit with its
+stalled senders. These remain:
+
+| Test | Change |
+|---|---|
+| Packing of small records | The limit of 5/4 counts group and list files, and no longer the whole disk |
+| 1,000 closed-loop clients | The model's latency is 333 ms, and was 1 s |
+| Periodic erasure of names | It no longer shows that metadata and tags could be found before the DELETE; the `admin reclaim` variant does |
+| Format 3 fixture | It has no object of several chunks |
+| Corrupt packed file | It waits 3 s before the corruption, with the same assertions |
+| `test_upgrade.py` | Removed, because releases no longer run together |
