@@ -134,6 +134,10 @@ impl SimulatedDisk {
         Self { random, directory, condition: Arc::default(), broken_sectors: Arc::default() }
     }
 
+    pub fn has_transient_errors(&self) -> bool {
+        self.condition.lock().error_probability > 0.0
+    }
+
     pub fn set_condition(&self, condition: DiskCondition) {
         *self.condition.lock() = condition;
     }

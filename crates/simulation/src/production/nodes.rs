@@ -42,8 +42,8 @@ pub struct Node {
     pub parameters: Parameters,
 }
 
-/// The operator replaces a disk on which a bad sector keeps a node from starting. An index node
-/// must handle one in its log by itself.
+/// The operator replaces a disk on which a bad sector keeps a node from starting, once transient
+/// errors cannot be the cause. An index node must handle one in its log by itself.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use the disk")]
 struct UnusableDisk;
@@ -57,6 +57,7 @@ pub fn needs_empty_directory(error: &anyhow::Error, directory: &Directory) -> bo
         || error.is::<UnusableDisk>()
             && matches!(error.downcast_ref(), None | Some(MaintenanceError::Io(_)))
             && directory.disk.count_broken_sectors() > 0
+            && !directory.disk.has_transient_errors()
         || matches!(error.downcast_ref(), Some(Rejection::NodeRemoved(_)))
         || matches!(
             error.downcast_ref(),
