@@ -228,11 +228,16 @@ impl AdaptiveLimit {
 
     /// Refusals, read-backs and reclamation still compete for CPUs during a probe. They delay the
     /// median much more than the fastest request, so only that one can raise the estimate. Reads
-    /// wait for the same CPUs but for no sync, so their latency is deducted from it.
+    /// wait for the same CPUs but for no sync, so their latency is deducted from it, unless the
+    /// probe's load is insignificant. Otherwise a gateway that sheds while other gateways keep the
+    /// index slow would refuse nearly all uploads until their load falls.
     fn finish_probe(&mut self, latency: Duration, load: WindowLoad, now: Instant) {
         let estimate = self.unloaded_latency.unwrap_or(latency);
         let min_latency = self.latencies.iter().copied().min().unwrap_or(latency);
-        let min_latency = min_latency.saturating_sub(READ_LATENCY_FACTOR * load.read_latency);
+        let min_latency = match self.limit / PROBE_LIMIT_DIVISOR < MIN_SIGNIFICANT_LOAD {
+            true => min_latency,
+            false => min_latency.saturating_sub(READ_LATENCY_FACTOR * load.read_latency),
+        };
         if latency.mul_f64(PROBE_TOLERANCE_FACTOR) < estimate {
             self.unloaded_latency = Some(latency);
         } else if min_latency > estimate.mul_f64(PROBE_TOLERANCE_FACTOR) {
@@ -317,4 +322,33 @@ async fn slow_probe_raises_the_target_only_if_reads_are_fast() {
         );
         assert_eq!(limit.get_target_latency() > initial_target, is_raised);
     }
+}
+
+/// The latency rises from 45 to 120 ms whatever this gateway admits, and reads are slow too.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn limit_recovers_from_a_latency_that_other_gateways_cause() {
+    const DEMANDED_LOAD: usize = 240;
+    let (latency, start) = (Duration::from_millis(120), Instant::now());
+    let mut limit = AdaptiveLimit::new(Duration::from_millis(20));
+    limit.unloaded_latency = Some(Duration::from_millis(45));
+    limit.limit = DEMANDED_LOAD / 2;
+    let mut now = start;
+    while now < start + Duration::from_secs(10) {
+        let peak_load = limit.get_limit().min(DEMANDED_LOAD);
+        let is_shedding = peak_load < DEMANDED_LOAD;
+        let load = WindowLoad {
+            peak_load,
+            is_saturated: is_shedding,
+            is_shedding,
+            read_latency: latency / 2,
+        };
+        now += latency / peak_load as u32;
+        let (size_allowance, waits) = (Duration::ZERO, Waits::default());
+        if limit.record_sample(Sample { start: now - latency, latency, size_allowance, waits }, now)
+        {
+            limit.finish_window(load, now, (now - start).as_millis() as u64);
+        }
+    }
+    assert!(limit.get_limit() >= DEMANDED_LOAD, "limit={}", limit.get_limit());
 }
