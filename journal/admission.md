@@ -47,6 +47,10 @@ Eight shared cores, one run each, so these show directions only.
 - **Saturated CPUs.** At four times goodput on four cores, even a probe's fastest request was slow. The median PUT rose to
   1.1 s, 53 PUT/s were within 100 ms, and 33,537 read-backs failed. Reads wait for the same CPUs but for no sync, so twice
   their latency is now deducted from a probe. Without reads, a gateway has no such evidence.
+- **A gateway that sheds alone.** That deduction trapped four of 60 gateways at 120,000 cycles/s. The other gateways kept the
+  index slow for reads too, so no probe raised their target, and their limits fell to 28-47. A model of it settles at 39.
+  A probe below a load of 32 now deducts nothing, and the model recovers. This was not repeated on 60 machines, nor
+  on saturated cores, where the target can now rise until the limit is 128.
 - **Timeouts.** 2,000 closed-loop clients on disks of 20 MB/s never reached a limit of 2,500, and every PUT timed out. A
   median above 1 s now cuts the limit to about a quarter or less of the load. Below that, a fixed number of clients that
   never reaches the limit keeps its queue in the cluster; cutting the limit under such a load failed two model tests.
