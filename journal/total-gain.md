@@ -1,7 +1,170 @@
-# Total gain against the baseline
+# Total gain
+
+## Version 0.3.0 against 0.2.0
+
+The [lifecycle load](lifecycle-load.md) on the [reference setup](../docs/performance.md#setup). Both machines were EPYCs of CPU family
+25. The targets were set elsewhere, where 780b24a (0.2.0) held 3,300 cycles/s, so compare only within a machine.
+The rows are in the order of their runs. CPU is in microseconds per cycle.
+
+| Build | Rate | Warm-up + run, s | Worst p99, ms | Gateway, storage, index CPU | Total | Steal | Held |
+|---|--:|---|--:|---|--:|--:|---|
+| f163cec | 5,000 | 6 + 14 | 59 | 1,509, 835, 398 | 2,742 | 0% | Yes |
+| f163cec | 5,400 | 6 + 14 | 239 | 1,444, 748, 335 | 2,527 | 11.1% | No |
+| 780b24a | 2,600 | 8 + 12 | 50 | 1,451, 1,410, 719 | 3,580 | 0% | Yes |
+| f163cec | 5,000 | 30 + 120 | 2,261, 121, 96, 168 by window | 1,472, 876, 441 | 2,789 | 10.7, 0.1, 0.1, 6.8% | No |
+| 780b24a | 2,600 | 8 + 12 | 52 | 1,516, 1,444, 731 | 3,691 | 0.1% | Yes |
+| f163cec | 4,500 | 30 + 120 | 70 | 1,488, 912, 472 | 2,872 | 0% | Yes |
+| 780b24a | 2,600 | 8 + 12 | 50 | 1,664, 1,565, 807 | 4,036 | 0% | Yes |
+| f163cec | 4,500 | 30 + 120 | 57 | 1,501, 915, 475 | 2,891 | 0% | Yes |
+
+A cycle costs 22% less than 780b24a's median, all of it on storage and index nodes. Part of that is the higher rate, which
+fills batches. 780b24a's limit was not searched here, so 4,500 against 2,600 is not a ratio of goodputs. The largest index node's resident memory
+grew by 40 MiB per window, to 345 MiB, and no run was long enough to show where it stops.
+
+On the other machine, in runs of 10 + 20 s, d712d28 held 4,700/s (84 ms), missed 5,400/s (110 ms) and saturated at 5,970/s.
+On a third, whose CPU family was not recorded, 8dbbe52 held 5,300/s at 2.76 ms in runs of 30 s and saturated at 7,400/s,
+while 780b24a held 3,300/s at 3.7-3.8 ms.
+
+**Plaintext PUTs became more expensive.** One run of 4 s each, on the first machine:
+
+| | 780b24a: p99; gateway, storage, index CPU | f163cec |
+|---|---|---|
+| 200 KiB at 12,000/s | 42 ms; 415, 429, 128 us | 92 ms; 620, 439, 123 us |
+| 4 KiB at 80,000/s | 46 ms; 89, 34, 37 us | 93 ms; 114, 33, 41 us |
+
+Gateways now [encrypt every chunk](encryption.md), which is the likely cause for photos. Neither load was profiled.
+
+### Targets
+
+f163cec, unless marked \* for d712d28. Admission changed between the two, and again afterward (7fed773, 39e08f5).
+
+| Target | Result | Bottleneck of a miss |
+|---|---|---|
+| 9,000 photo cycles/s at 1.45 ms | Missed: 4,500/s at 2.88 ms | CPU, half of it in gateways |
+| 40,000 small cycles/s | Missed: 18,000/s had a p99 of 309 ms | CPU: 405, 205 and 195 us by role, or 14.4 cores |
+| 20,000 and 140,000 plaintext PUTs/s | Missed: 12,000 and 80,000 are near the limit | CPU: 14.2 and 15.0 cores |
+| 15,000 slow uploads, none refused | Missed: 29,589 refused, 1,903 reset | The reasons were `cluster_busy` and `tls_handshakes`. The load is 3,750 PUTs/s on one gateway |
+| 2,000 slow uploads of 3 MB; downloads\* | None refused or cut | Beside the uploads, the fast client's p99 was 758 ms. Not investigated |
+| A third of each in 2 GiB\* | Met | |
+| 80% of goodput within 100 ms at 3x load, 100% in all | Missed: 36% and 53% unmarked; 15% and 28% marked, with 12.5% steal | Gateways use about 10 cores, mostly on attempts that they refuse |
+| Meanwhile: answers, refusals, read-backs, recovery | Met unmarked. Marked, refusals (352 ms) and read-backs (1.3 s) missed | The same, and steal |
+| A quiet key: none refused, p99 100 ms | None refused, but 387 ms | The flood was not refused either, and both keys had the same latency |
+| 90% of capacity with 30-100 ms syncs\* | Met: 4,700/s for 15 s, none refused | |
+
+d712d28 was worse under 14,100 PUTs/s. With marked retries and 1.5% steal, 280/s succeeded within 100 ms and 1,294/s in all,
+so steal alone does not explain the marked result. With unmarked retries it admitted 5,916/s, but only 9/s within
+100 ms; read-backs took up to 21 s, 209,613 of them failed, and disk use reached 3.3. It also refused 13,404 of the 3 MB uploads.
+An overload with 30-100 ms syncs exceeded the script's timeout, and reported only that 420,192 PUTs failed.
+
+**Not measured on this setup:** 30 minutes at goodput, the peers, a new connection per PUT, a real disk, overload on 4 cores,
+node faults, other size and key distributions, signed payloads, and DELETE and LIST at saturation.
+[slow-clients.md](slow-clients.md) has MinIO on a smaller setup, and [storage-cpu.md](storage-cpu.md) has ext4 and XFS.
+
+## Version 0.2.0 beside its peers
+
+`scripts/compare.py`, at commits from 59ac901 to 3d77d79: plaintext, and one run of 2 + 5 s per rate unless stated.
+The peers had six nodes, whose concurrent syncs were delayed independently. MinIO 2025-01-20 used 4+2. SeaweedFS 4.18
+kept 3 copies and synced nothing. A *thumbnail* is 4 KiB.
+
+### Goodput
+
+Requests per second, with the lowest rate that failed in parentheses. A dash means not measured.
+
+| Load | `--rows` | Target | groupstore | MinIO | SeaweedFS | Verdict |
+|---|---|--:|--:|--:|--:|---|
+| Photos | `photo` | 20,000 and 10x the best peer | 16,700 (17,500) | 1,970 (2,060) | 2,160 (2,260) | Both missed |
+| The same, syncs delayed externally by `syncdelay --serial` | `photo` | | 16,700 (17,500) | - | - | |
+| Photos, each read back | `read-back` | 15,000 | 11,000 (12,000) | 1,310 (1,440) | 1,920 (2,100) | Missed |
+| Thumbnails | `thumbnail` | 100,000 | 110,000 (120,000) | 2,400 (2,630) | 5,480 (6,000) | Met |
+| Log-normal sizes, sigma 0.8 | `log-normal` | | 12,600 (13,800) | 1,680 (2,020) | 1,600 (1,920) | |
+| Photos, signed payloads | `signed` | | 14,800 (16,200) | 1,980 (2,380) | 2,220 (2,660) | |
+| Photos, sequential keys | `sequential` | | 17,500 (19,200) | - | - | |
+| Photos, Zipf keys | `zipf` | | 14,600 (16,000) | below 242 | below 1,800 | |
+| Photos, all nodes on one real disk | `real-disk` | | 5,180 (6,220) | 500 (600) | 1,000 (1,200) | |
+| Photo GET, Zipf keys | `get` | 40,000 | 48,000 (52,600) | 3,330 (3,650) | 10,000 (12,000) | Met |
+| Photo GET, uniform keys | `get-uniform` | | 36,000 (39,400) | - | - | |
+| Photos, 1,000 closed-loop clients, any latency | `closed-loop` | | 17,008 | 2,039 | 2,513 | |
+| Thumbnails, the same | `closed-loop` | | 30,793 | 3,006 | 6,454 | |
+
+- **Repeats** (`repeat`). At 16,700 photos/s, three more runs had a p99 of 65, 72 and 128 ms. So the headline is
+  16,000, which held in 12 runs of 12 on four machines (55-67 ms). 110,000 thumbnails/s held in seven of seven (62-77 ms).
+  48,000 GETs/s failed its one repeat (264 ms, with 8 s of CPU steal); 40,000 held in four of four (12-36 ms).
+- **Garage** has no goodput: at 2 photos/s its p50 was 117 ms. It is therefore left out of the other rows.
+- **The real disk** sustains about 1.2 GB/s, or 3,900 photos/s, so 5,180 is a burst. SeaweedFS's runs there had
+  81 s of CPU steal, and may understate it.
+- **Zipf GETs** benefit from the gateway's [chunk cache](chunk-cache.md); uniform ones rarely hit it.
+  groupstore has 50,000 keys, and the peers 5,000, because they write slowly.
+
+At low load the peers answer sooner (p50 16-17 ms against 27 ms), because groupstore waits for two syncs in sequence.
+
+### Spikes and faults
+
+`--rows spike faults`. The spike ends at 80% of goodput and lasts 3 s. Faults run at 70%, which is 11,690 photos/s,
+and last 6 s. Follower faults use one shard, because otherwise every index node is also a leader.
+
+| Event | Target | Result | Verdict |
+|---|---|---|---|
+| 3x spike | No refusal, p99 <= 100 ms in every second | No refusal; worst second 43 ms for photos, 50 ms for thumbnails | Met |
+| Storage node killed; paused; 100x slower | No failed PUT, p99 <= 100 ms | None failed; p99 42; 67; 66 ms, worst second 77 ms | Met |
+| The same for an index follower | The same | None failed; p99 45; 77; 77 ms, worst second 99 ms | Met |
+| The same for an index leader | No failed PUT, none over 1 s, normal within 2 s | None failed; slowest 565; 518; 113 ms, p99 under 100 ms from the next second | Met |
+
+### Other targets
+
+| Measure | Command | Target | Result | Verdict |
+|---|---|---|---|---|
+| CPU per photo | `--rows photo` | 0.6 ms | 0.85 ms; MinIO 7.4, SeaweedFS 7.2 | Missed |
+| CPU per thumbnail | `--rows thumbnail` | 0.13 ms | 0.135-0.137 ms; MinIO 5.7, SeaweedFS 2.7 | Missed |
+| Latency at 8,350 photos/s | `--rows latency` | p50 29, p99 42 ms | 28.8, 37.6 ms. The syncs alone take 24, 33 ms | Met |
+| Zipf GET at 24,000/s | `--rows latency` | p99 10 ms | 4.6 ms | Met |
+| LIST of 1,000 from 10 million keys | `--rows list` | p99 25 ms | 8.6 ms at 50 requests/s for 20 s, with the index on tmpfs | Met |
+| 1 GiB PUT, median of 2-4 | `--rows large` | Faster than peers | 1.58 s; MinIO 1.90, SeaweedFS 4.03 | Met |
+| 1 GiB GET, median of 4-7 | `--rows large` | Faster than peers | 0.73 s; MinIO 1.37, SeaweedFS 1.56 | Met |
+| Gateway's peak memory, 1 GiB; 4 GiB | `--rows large` | Independent of size | PUT 121; 95 MiB. GET 104; 102 MiB | Met |
+| One storage node, 5 ms syncs, 1,000 writers\* | `append_benchmark` | 80,000 appends/s | 92,146-93,044 | Met |
+| One index shard, sequential keys\* | `index_load --node-threads 2` | 120,000 inserts/s | All 120,000 offered, p99 30-34 ms | Met |
+| One index shard, Zipf keys\* | The same, `--keys zipf` | 120,000 inserts/s | 115,109-118,349, p99 126-225 ms; 5,377 failed in one run | Missed: one thread applies a shard |
+
+\* Cargo examples; three runs of 3-4 s on 16 cores.
+
+The next rows were measured separately. Each link has the commit, the hardware and the full command.
+
+| Measure | Command | Target | Result | Verdict |
+|---|---|---|---|---|
+| [Reclamation](reclamation-method.md#steady-state-against-fresh-writes) of photos, oldest first | `measure_maintenance.py reclaim` | 70% of fresh goodput, 1.3x disk use | 14,000/s (84%) at p99 86 ms, 1.23x | Met |
+| Of photos, uniform | The same | 50%, 1.5x | [Three runs](#uniform-deletes-at-half-of-goodput) at 8,350/s (50%): p99 94-96 ms, 1.34x. Three on another machine, with [huge pages](huge-pages.md): 94 ms, 6.0 s (26,380 failed) and 3.9 s | Narrowly met; the cause of the two slow runs is not confirmed |
+| Of thumbnails, oldest first; uniform | The same | The same | Closed loop: 43%, 1.18x; 37%, 1.40x | Rates missed: a DELETE costs more CPU than a PUT |
+| [Repair](repair.md#on-the-reference-setup) of one node at 10,000 photos/s | `measure_maintenance.py repair` | No failed PUT, p99 100 ms | None failed, worst second 55 ms; 6,162 fragments/s (315 MB/s) | Met |
+| [Doubling](scaling.md#doubling-the-cluster) the cluster at 10,000 photos/s | `measure_maintenance.py double` | The same | None failed, worst second 58 ms | Met |
+| [Internal TLS](tls.md#after-zero-copy-sends) | `measure.py` | | Closed loop: 14,122 against 19,382 photos/s; 43% more CPU | |
+| [8 to 60 storage nodes](../docs/scaling.md) | `groupstore bench`; `scaling.py` | 90% of linear | 98% on separate machines; 106-110% on one host with capped disks | Met |
+| [60 nodes on separate machines](../docs/scaling.md) | `groupstore bench` | 120,000 PUT/s; photos at 80% of the network limit | 120,000 of 32 KiB at p99 87-113 ms; 52,030 photos/s, 97% | Met |
+| [Index 12x larger than its memory](../docs/scaling.md) | `groupstore bench` | Within 15% of an empty index | 4-10% lower | Met while the index has idle CPU |
+
+### Single operations
+
+`.venv/bin/python scripts/time_operations.py` times every operation with one boto3 client. Median and maximum
+milliseconds of five alternating rounds:
+
+| Operation | groupstore | MinIO |
+|---|--:|--:|
+| PutObject, 200 KiB | 19.4 (21.2) | 15.0 (17.5) |
+| GetObject, 200 KiB | 2.1 (2.5) | 4.5 (4.9) |
+| HeadObject | 1.2 (1.5) | 2.7 (4.1) |
+| CopyObject, 200 KiB | 21.4 (21.8) | 19.1 (21.8) |
+| DeleteObject | 7.8 (10.3) | 5.2 (5.7) |
+| PutObject, 32 MiB | 68.4 (75.3) | 103.5 (115.4) |
+| GetObject, 32 MiB | 36.7 (45.3) | 43.5 (57.6) |
+| UploadPart, 5 MiB | 40.1 (46.6) | 39.9 (46.5) |
+| AbortMultipartUpload | 11.8 (14.9) | 3.9 (4.0) |
+| ListObjectsV2, 1,000 keys | 9.1 (9.5) | 87.2 (101.7) |
+| DeleteObjects, 1,000 keys | 21.5 (25.1) | 308.2 (313.1) |
+| DeleteBucket | 47.3 (52.2) | 7.1 (8.7) |
+
+## Version 0.2.0 against the baseline
 
 Each change was timed alone under different conditions, so the gains cannot be multiplied. This
-compares [`baseline`](baseline.md) with 4e16a52 on the reference setup, in three alternating closed-loop runs of each
+compares [`baseline`](baseline.md) with 4e16a52 on that setup, in three alternating closed-loop runs of each
 checkout's own `scripts/measure.py --client-cpus 16-31 --threads 12 --warmup-seconds 1 --duration-seconds 3`.
 
 | Load | Measure | `baseline` | 4e16a52 | Ratio of medians |
@@ -17,7 +180,7 @@ checkout's own `scripts/measure.py --client-cpus 16-31 --threads 12 --warmup-sec
 | | Storage CPU, us | 27; 26; 25 | 23; 22; 23 | 0.88 |
 | | Index CPU, us | 47; 41; 42 | 27; 26; 26 | 0.62 |
 
-## Open-loop runs
+### Open-loop runs
 
 Every run of the photo and thumbnail searches at 59ac901, and the repeats.
 
@@ -39,7 +202,7 @@ Every run of the photo and thumbnail searches at 59ac901, and the repeats.
 The estimate of 20,000 photos/s from closed-loop runs (`gateway-cpu.md`) was wrong: p99 passes 100 ms about a
 tenth below the closed-loop rate. Machines also differ. A photo at 16,000/s cost 849-861 us on one and 795-803 on the other.
 
-## Uniform deletes at half of goodput
+### Uniform deletes at half of goodput
 
 Three consecutive runs at d0040b8:
 
