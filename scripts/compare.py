@@ -1,6 +1,6 @@
-"""Measures the single-host rows of docs/performance.md, for groupstore and its peers.
+"""Measures plaintext requests on one host, for groupstore and its peers.
 
-Prints one JSON line per run, which plot.py reads. Every run starts a new cluster.
+Prints one JSON line per run. Every run starts a new cluster.
 The defaults need 32 cores, 100 GiB of free memory and micromamba.
 """
 
