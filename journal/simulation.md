@@ -105,3 +105,16 @@ Seeds 20,000 to 26,999 and 30,000 to 33,999 ran on successive commits. Only 3349
 has its cause. Seeds 34,000 to 37,999 passed with that fix.
 
 Seeds 100,000 to 109,999 passed on 242b5ad: 267,315 simulated seconds, in 7 minutes on 20 cores.
+
+## Seeds for 0.3.0
+
+The new faults are `HungDisk`, `BadSector`, `CorruptStore`, `WrongClock`, `FullIndexDisk` and `Reinitialization`.
+Seeds 200,000 to 209,999 passed on 39e08f5: 325,577 simulated seconds, 342,446 faults and 2.75 million successful PUTs.
+Two of them had failed on earlier commits:
+
+| Seed | Cause | Fix |
+|--:|---|---|
+| 201230 | An unreadable sector after a Raft log's last record was not treated as damage, so the node exited at every start. | bc89c23 |
+| 207416 | The simulated operator blamed an old bad sector for a start that failed on transient EIO. The next start succeeds. | 991e43d |
+
+The planted defects above were not repeated on this code.
