@@ -113,11 +113,6 @@ impl GroupClient {
         self.get_group(group_id).backpressure.get_space_level()
     }
 
-    pub fn set_out_of_space(&self, group_id: RaftGroupId, is_out_of_space: bool) {
-        let level = if is_out_of_space { SpaceLevel::Low } else { SpaceLevel::Normal };
-        self.set_space_level(group_id, level);
-    }
-
     pub fn get_replica_count(&self, group_id: RaftGroupId) -> usize {
         self.get_group(group_id).route.get_address_count()
     }
