@@ -14,6 +14,9 @@ os.environ |= {
     "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
     "NO_PROXY": "*",
 }
+# A host disk can stall for seconds, and a cluster on it then rightly refuses requests. So
+# `tmp_path` is in memory, and a test that needs a real file system uses `disk_directory`.
+os.environ.setdefault("PYTEST_DEBUG_TEMPROOT", "/dev/shm")
 
 
 @pytest.fixture(scope="session")
@@ -41,7 +44,7 @@ def bucket(writer):
 
 
 @pytest.fixture
-def memory_directory():
-    """For tests that compare disks, whose latency must not depend on the host's other I/O."""
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+def disk_directory():
+    """On the host's disk. The test's clients must retry refusals, and assert no duration."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         yield Path(directory)
