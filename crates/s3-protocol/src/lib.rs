@@ -9,6 +9,7 @@ mod aws_chunked;
 pub mod body;
 pub mod checksums;
 pub mod conditions;
+mod copy_source;
 pub mod encryption;
 mod errors;
 pub mod form;
@@ -21,12 +22,15 @@ mod query;
 pub mod request_id;
 pub mod signing;
 pub mod timestamps;
+pub mod versions;
 pub mod xml;
 
+pub use copy_source::CopySource;
 pub use errors::{ErrorCode, S3Error, S3Result};
-pub use head::{CopySource, Domains, Head, check_key, check_version_id, encode_key};
+pub use head::{Domains, Head, check_key, encode_key};
 pub use operation::Operation;
 pub use query::Query;
+pub use versions::check_version_id;
 
 /// All buckets and objects belong to this one account.
 pub const OWNER_ID: &str = "groupstore";

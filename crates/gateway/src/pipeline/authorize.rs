@@ -17,7 +17,7 @@ use groupstore_s3_protocol::attributes::parse_acl;
 use groupstore_s3_protocol::headers::get_text;
 use groupstore_s3_protocol::operation::RequiredGrant;
 use groupstore_s3_protocol::policy::{Effect, Policy};
-use groupstore_s3_protocol::{S3Error, s3_error};
+use groupstore_s3_protocol::{S3Error, check_version_id, s3_error};
 use groupstore_types::object::CannedAcl;
 use parking_lot::RwLock;
 
@@ -184,6 +184,7 @@ impl Service {
     /// Checks the options that need a permission of their own.
     pub(super) fn authorize_options(&self, request: &Request) -> RequestResult {
         let Request { operation, head, .. } = request;
+        check_version_id(head.query.find_text("versionId")?)?;
         let Some(bucket) = &request.bucket else { return Ok(()) };
         if *operation == GetObjectAttributes {
             self.evaluate_policy(request, "s3:GetObjectAttributes", bucket, Some(&head.key))?;
