@@ -9,7 +9,7 @@ use http::{HeaderMap, Method, header};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 use crate::headers::{get_text, parse_header};
-use crate::query::{Parameter, decode_component, decode_utf8};
+use crate::query::Parameter;
 use crate::{Query, S3Result, s3_error};
 
 const MAX_KEY_LENGTH: usize = 1024;
@@ -143,7 +143,7 @@ fn copy_parameters_to_headers(query: &Query, headers: &mut HeaderMap) -> S3Resul
     Ok(())
 }
 
-fn check_bucket_name(name: &str) -> S3Result {
+pub(crate) fn check_bucket_name(name: &str) -> S3Result {
     let is_alphanumeric = |character: char| matches!(character, 'a'..='z' | '0'..='9');
     let is_valid = (3..=63).contains(&name.len())
         && name.chars().all(|character| is_alphanumeric(character) || ".-".contains(character))
@@ -171,44 +171,9 @@ pub fn check_key(key: &str) -> S3Result {
     }
 }
 
-/// Every object has the one version `null`.
-pub fn check_version_id(version_id: Option<&str>) -> S3Result {
-    match version_id {
-        None | Some("null") => Ok(()),
-        Some(_) => Err(s3_error!(NotImplemented, "Versioning is not supported.")),
-    }
-}
-
 /// Percent-encodes `key` for a URL or a listing.
 pub fn encode_key(key: &str) -> impl Display {
     const ENCODED_BYTES: &AsciiSet =
         &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'/');
     utf8_percent_encode(key, ENCODED_BYTES)
-}
-
-/// The object that `x-amz-copy-source` names.
-#[derive(Debug, PartialEq)]
-pub struct CopySource {
-    pub bucket: String,
-    pub key: String,
-}
-
-impl CopySource {
-    /// A plus sign is a space, which is how s5cmd encodes one.
-    pub fn parse(headers: &HeaderMap) -> S3Result<Self> {
-        let create_error =
-            || s3_error!(InvalidArgument, "x-amz-copy-source must be a URL-encoded BUCKET/KEY.");
-        let value = headers.get("x-amz-copy-source").ok_or_else(create_error)?;
-        let text = str::from_utf8(value.as_bytes()).map_err(|_| create_error())?;
-        let (path, query) = text.split_once('?').unwrap_or((text, ""));
-        if !query.is_empty() {
-            check_version_id(Some(query.strip_prefix("versionId=").ok_or_else(create_error)?))?;
-        }
-        let path = decode_utf8(decode_component(path)).ok_or_else(create_error)?;
-        let path = path.strip_prefix('/').unwrap_or(&path);
-        let (bucket, key) = path.split_once('/').ok_or_else(create_error)?;
-        check_bucket_name(bucket).map_err(|_| create_error())?;
-        check_key(key)?;
-        Ok(Self { bucket: bucket.into(), key: key.into() })
-    }
 }

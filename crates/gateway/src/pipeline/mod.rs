@@ -23,9 +23,7 @@ use groupstore_s3_protocol::encryption::EncryptionRequest;
 use groupstore_s3_protocol::headers::check_headers;
 use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind, route_request};
 use groupstore_s3_protocol::request_id::is_retry;
-use groupstore_s3_protocol::{
-    Domains, ErrorCode, Head, Operation, S3Error, check_version_id, s3_error,
-};
+use groupstore_s3_protocol::{Domains, ErrorCode, Head, Operation, S3Error, s3_error};
 use http::request::Parts;
 pub use request::{Request, Upload};
 use response::create_error_response;
@@ -146,7 +144,6 @@ impl Service {
         if request.operation == Operation::PreflightRequest {
             return Ok(());
         }
-        check_version_id(request.head.query.find_text("versionId")?)?;
         check_headers(request.operation, &request.head)?;
         request.encryption = EncryptionRequest::parse(&request.head.headers, request.is_https)?;
         self.authorize_options(request)
