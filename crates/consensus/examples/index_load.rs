@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
+use futures::future::try_join_all;
 use groupstore_bench::keys::{KeyDistribution, KeyGenerator};
 use groupstore_commit_log::{DelayedDisk, LocalDisk, SyncLatency};
 use groupstore_consensus::protocol::{CreateReplicas, Peer};
@@ -20,6 +21,7 @@ use groupstore_index::{IndexClient, ShardStateMachine, get_shard_group_id};
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
 use groupstore_types::{BucketId, NodeId, ObjectKey, ShardId};
+use parking_lot::Mutex;
 use rustix::time::ClockId;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
@@ -44,21 +46,61 @@ struct Options {
     /// Follow every insert with a linearizable read, instead of one insert in 1,000
     #[arg(long)]
     read_back: bool,
-    /// Read each object back after up to 900 ms, and delete it after as long again
+    /// Read each object back after up to 900 ms, and then delete a random one
     #[arg(long, conflicts_with = "keys")]
     lifecycle: bool,
-    /// Index nodes, each with a replica of every shard
+    /// The number of objects at which `--lifecycle` starts to delete
+    #[arg(long, default_value_t = 100_000)]
+    live_objects: usize,
     #[arg(long, default_value_t = 3)]
-    replicas: u64,
-    /// Threads with connections of their own, like a gateway's workers
+    nodes: usize,
+    /// Replicas of each shard
+    #[arg(long, default_value_t = 3)]
+    replicas: usize,
+    /// Clients with connections of their own, like the workers of gateways
     #[arg(long, default_value_t = 2)]
     clients: u32,
+    #[arg(long, default_value_t = 2)]
+    client_threads: u32,
     #[arg(long, default_value = "2..10")]
     sync_latency_ms: SyncLatency,
     #[arg(long, default_value_t = 1)]
     node_threads: usize,
     #[arg(long, default_value = "/dev/shm")]
     parent_directory: PathBuf,
+}
+
+impl Options {
+    /// The indexes of the nodes that hold the replicas of `shard_id`.
+    fn place_shard(&self, shard_id: ShardId) -> impl Iterator<Item = usize> {
+        let first_index = usize::from(shard_id.0) * self.replicas;
+        (first_index..first_index + self.replicas).map(|index| index % self.nodes)
+    }
+}
+
+/// The objects that were read back and are not deleted yet.
+struct LiveObjects {
+    max_count: usize,
+    objects: Mutex<Vec<ObjectKey>>,
+}
+
+impl LiveObjects {
+    /// Adds `object`, and returns a random one to delete if there are too many.
+    fn replace_object(&self, object: ObjectKey) -> Option<ObjectKey> {
+        let mut objects = self.objects.lock();
+        objects.push(object);
+        let index = rand::random_range(0..objects.len());
+        (objects.len() > self.max_count).then(|| objects.swap_remove(index))
+    }
+}
+
+/// What follows one insert.
+struct CycleOptions {
+    is_read_back: bool,
+    /// No other insert has the same key.
+    is_unique: bool,
+    /// Present with `--lifecycle`.
+    live_objects: Option<Arc<LiveObjects>>,
 }
 
 #[derive(Default)]
@@ -104,8 +146,13 @@ async fn connect_client(
     let index = IndexClient::new(groups.clone(), options.shards);
     let deadline = Instant::now() + Duration::from_secs(30);
     for shard_id in index.list_shards() {
-        groups.set_replicas(get_shard_group_id(shard_id), peers.to_vec());
-        index.run_command(shard_id, &Command::Configure(Default::default()), deadline).await??;
+        let replicas = options.place_shard(shard_id).map(|index| peers[index].clone());
+        groups.set_replicas(get_shard_group_id(shard_id), replicas.collect());
+    }
+    let command = Command::Configure(Default::default());
+    let commands = index.list_shards().map(|id| index.run_command(id, &command, deadline));
+    for outcome in try_join_all(commands).await? {
+        outcome?;
     }
     Ok(index)
 }
@@ -115,9 +162,7 @@ async fn insert_object(
     index: IndexClient,
     key: String,
     start: Instant,
-    is_read_back: bool,
-    is_unique: bool,
-    is_lifecycle: bool,
+    CycleOptions { is_read_back, is_unique, live_objects }: CycleOptions,
 ) -> anyhow::Result<(Duration, Option<Duration>)> {
     let (object, request) = (ObjectKey { bucket_id: BucketId(1), key }, generate_request());
     let command = generate_put(object.clone(), request);
@@ -126,17 +171,15 @@ async fn insert_object(
     if !is_read_back {
         return Ok((insert_latency, None));
     }
-    let draw_delay = || MAX_LIFECYCLE_DELAY.mul_f64(rand::random());
-    if is_lifecycle {
-        sleep(draw_delay()).await;
+    if live_objects.is_some() {
+        sleep(MAX_LIFECYCLE_DELAY.mul_f64(rand::random())).await;
     }
     let read_start = Instant::now();
     let row = index.get_object(&object, read_start + REQUEST_TIMEOUT).await?;
     let read_latency = read_start.elapsed();
     let row = row.with_context(|| format!("{object:?} is missing"))?;
     ensure!(!is_unique || row.request.id == request.id, "{object:?} has another version");
-    if is_lifecycle {
-        sleep(draw_delay()).await;
+    if let Some(object) = live_objects.and_then(|objects| objects.replace_object(object)) {
         let (shard_id, request) = (index.find_shard(&object), generate_request());
         let command =
             Command::Mutate { object, request, conditions: Vec::new(), mutation: Mutation::Delete };
@@ -148,26 +191,25 @@ async fn insert_object(
 async fn offer_load(
     options: &Options,
     keys: &KeyGenerator,
-    index: IndexClient,
-    report: &parking_lot::Mutex<Report>,
+    clients: Vec<IndexClient>,
+    report: &Mutex<Report>,
 ) {
-    let (start, rate) = (Instant::now(), options.rate / options.clients);
+    let (start, rate) = (Instant::now(), options.rate / options.client_threads);
+    let max_count = options.live_objects / options.client_threads as usize;
+    let live_objects = Arc::new(LiveObjects { max_count, objects: Mutex::default() });
     let (mut tasks, mut results) = (JoinSet::new(), Vec::new());
     for number in 0..rate * options.duration_seconds {
         let scheduled = start + Duration::from_secs(number.into()) / rate;
         if scheduled > Instant::now() {
             sleep_until(scheduled).await;
         }
-        let is_read_back = options.read_back || options.lifecycle || number % 1000 == 0;
-        let is_unique = options.keys != KeyDistribution::Zipf;
-        tasks.spawn(insert_object(
-            index.clone(),
-            keys.generate_key(),
-            scheduled,
-            is_read_back,
-            is_unique,
-            options.lifecycle,
-        ));
+        let cycle = CycleOptions {
+            is_read_back: options.read_back || options.lifecycle || number % 1000 == 0,
+            is_unique: options.keys != KeyDistribution::Zipf,
+            live_objects: options.lifecycle.then(|| live_objects.clone()),
+        };
+        let index = clients[rand::random_range(0..clients.len())].clone();
+        tasks.spawn(insert_object(index, keys.generate_key(), scheduled, cycle));
         results.extend(std::iter::from_fn(|| tasks.try_join_next()).map(Result::unwrap));
     }
     results.extend(tasks.join_all().await);
@@ -194,10 +236,11 @@ fn format_latencies(mut latencies: Vec<Duration>, duration: Duration) -> String 
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
+    ensure!(options.replicas <= options.nodes, "--replicas exceeds --nodes");
     let directory = tempfile::tempdir_in(&options.parent_directory)?;
     let secret = ClusterSecret::generate(&Environment::new_production());
     let (mut peers, mut nodes) = (Vec::new(), Vec::new());
-    let node_ids = Vec::from_iter((1..=options.replicas).map(NodeId));
+    let node_ids = Vec::from_iter((1..=options.nodes as u64).map(NodeId));
     for &node_id in &node_ids {
         let runtime = Builder::new_multi_thread()
             .worker_threads(options.node_threads)
@@ -209,9 +252,11 @@ fn main() -> anyhow::Result<()> {
         peers.push(peer);
         nodes.push((runtime, node));
     }
-    for (runtime, node) in &nodes {
-        let groups =
-            (0..options.shards).map(|id| (get_shard_group_id(ShardId(id)), node_ids.clone()));
+    for ((runtime, node), node_id) in nodes.iter().zip(&node_ids) {
+        let list_voters = |id| Vec::from_iter(options.place_shard(id).map(|index| node_ids[index]));
+        let groups = (0..options.shards)
+            .map(|id| (get_shard_group_id(ShardId(id)), list_voters(ShardId(id))))
+            .filter(|(_, voters)| voters.contains(node_id));
         runtime.block_on(
             node.create_replicas(CreateReplicas { groups: groups.collect(), peers: peers.clone() }),
         );
@@ -219,11 +264,13 @@ fn main() -> anyhow::Result<()> {
     nodes[0].0.block_on(connect_client(&options, &secret, &peers))?;
 
     let (keys, report) =
-        (KeyGenerator::new(options.keys, 1_000_000)?, parking_lot::Mutex::default());
+        (KeyGenerator::new(options.keys, 1_000_000)?, Mutex::default());
     let run_client = || {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let index = runtime.block_on(connect_client(&options, &secret, &peers))?;
-        runtime.block_on(offer_load(&options, &keys, index, &report));
+        let connections = (0..options.clients.div_ceil(options.client_threads))
+            .map(|_| connect_client(&options, &secret, &peers));
+        let clients = runtime.block_on(try_join_all(connections))?;
+        runtime.block_on(offer_load(&options, &keys, clients, &report));
         anyhow::Ok(())
     };
     // Lets the leaders spread out, and then measures the idle nodes.
@@ -231,13 +278,19 @@ fn main() -> anyhow::Result<()> {
     let idle_start_cpu_time = read_clock(ClockId::ProcessCPUTime);
     std::thread::sleep(Duration::from_secs(2));
     let idle_cpu_time = (read_clock(ClockId::ProcessCPUTime) - idle_start_cpu_time) / 2;
-    let start_cpu_time = read_clock(ClockId::ProcessCPUTime);
+    let read_busy_time = || -> Duration {
+        let metrics = nodes.iter().map(|(runtime, _)| runtime.metrics());
+        metrics.map(|metrics| metrics.worker_total_busy_duration(0)).sum()
+    };
+    let (start_cpu_time, start_busy_time) = (read_clock(ClockId::ProcessCPUTime), read_busy_time());
     std::thread::scope(|scope| {
-        let clients: Vec<_> = (0..options.clients).map(|_| scope.spawn(run_client)).collect();
+        let clients: Vec<_> = (0..options.client_threads).map(|_| scope.spawn(run_client)).collect();
         clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))
     })?;
     let mut report = report.into_inner();
     let cpu_time = read_clock(ClockId::ProcessCPUTime) - start_cpu_time - report.client_cpu_time;
+    let busy_time = (read_busy_time() - start_busy_time) / options.nodes as u32;
+    print!("network_thread_busy={:.2} ", busy_time.div_duration_f64(report.duration));
     println!(
         "idle_cpu_per_second={idle_cpu_time:.1?} client_cpu_per_insert={:.1?} node_cpu_per_insert={:.1?} inserts: {} reads: {} error_count={}",
         report.client_cpu_time / report.insert_latencies.len().max(1) as u32,
