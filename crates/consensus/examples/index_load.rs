@@ -263,8 +263,7 @@ fn main() -> anyhow::Result<()> {
     }
     nodes[0].0.block_on(connect_client(&options, &secret, &peers))?;
 
-    let (keys, report) =
-        (KeyGenerator::new(options.keys, 1_000_000)?, Mutex::default());
+    let (keys, report) = (KeyGenerator::new(options.keys, 1_000_000)?, Mutex::default());
     let run_client = || {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let connections = (0..options.clients.div_ceil(options.client_threads))
@@ -284,7 +283,8 @@ fn main() -> anyhow::Result<()> {
     };
     let (start_cpu_time, start_busy_time) = (read_clock(ClockId::ProcessCPUTime), read_busy_time());
     std::thread::scope(|scope| {
-        let clients: Vec<_> = (0..options.client_threads).map(|_| scope.spawn(run_client)).collect();
+        let clients: Vec<_> =
+            (0..options.client_threads).map(|_| scope.spawn(run_client)).collect();
         clients.into_iter().try_for_each(|client| client.join().expect("a client panicked"))
     })?;
     let mut report = report.into_inner();

@@ -191,7 +191,7 @@ impl<'a> Transaction<'a> {
     /// Returns the cache for the next transaction. Must follow the last write.
     pub fn take_cache(&mut self) -> RowCache {
         let mut cache = self.cache.take();
-        cache.record_writes(self.writes.keys(), |key| self.find_write(key).is_some());
+        cache.record_writes(self.writes.keys(), |key| self.find_write(key));
         cache
     }
 

@@ -1,4 +1,4 @@
-//! What one group's transactions remember about its stored rows, to spare lookups.
+//! What one group's transactions remember about its stored rows, to avoid lookups.
 //!
 //! Invariant: the cache describes the store after the group's previous transaction. It never
 //! changes the result of a read, so replicas with different caches still agree.
@@ -14,9 +14,15 @@ const MAX_ROW_COUNT: usize = 32;
 /// The previous filter is freed once the current one has had this many probes without it.
 const MAX_IDLE_PROBE_COUNT: usize = 4096;
 
+struct CachedRow {
+    key: Vec<u8>,
+    /// `None` if the row is absent.
+    value: Option<Vec<u8>>,
+}
+
 #[derive(Default)]
 pub struct RowCache {
-    rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    rows: Vec<CachedRow>,
     /// At most two, by descending prefix.
     filters: Vec<KeyFilter>,
     idle_probe_count: usize,
@@ -29,12 +35,12 @@ impl RowCache {
     }
 
     pub(crate) fn load_row(&mut self, reader: &Reader, key: &[u8]) -> io::Result<Option<&[u8]>> {
-        let index = self.rows.iter().position(|row| row.0 == key);
+        let index = self.rows.iter().position(|row| row.key == key);
         if index.is_none() {
             self.rows.truncate(MAX_ROW_COUNT - 1);
-            self.rows.insert(0, (key.to_vec(), reader.get_bytes(key)?));
+            self.rows.insert(0, CachedRow { key: key.to_vec(), value: reader.get_bytes(key)? });
         }
-        Ok(self.rows[index.unwrap_or(0)].1.as_deref())
+        Ok(self.rows[index.unwrap_or(0)].value.as_deref())
     }
 
     /// False only if `key`, which starts with `prefix`, is not stored.
@@ -61,12 +67,17 @@ impl RowCache {
         Ok(self.filters[index].may_contain(key))
     }
 
+    /// `find_write` returns a key's new value, or `Some(None)` if the key was deleted.
     pub(crate) fn record_writes<'a>(
         &mut self,
         written_keys: impl Iterator<Item = &'a Vec<u8>>,
-        is_changed: impl Fn(&[u8]) -> bool,
+        find_write: impl Fn(&[u8]) -> Option<Option<&'a [u8]>>,
     ) {
-        self.rows.retain(|(key, _)| !is_changed(key));
+        for CachedRow { key, value } in &mut self.rows {
+            if let Some(new_value) = find_write(key) {
+                *value = new_value.map(<[u8]>::to_vec);
+            }
+        }
         for key in written_keys {
             let filters = self.filters.iter_mut().filter(|filter| key.starts_with(&filter.prefix));
             filters.for_each(|filter| filter.insert(key));
