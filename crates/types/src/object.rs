@@ -57,6 +57,23 @@ pub struct Checksum {
 /// Sorted by key.
 pub type Tags = Vec<(String, String)>;
 
+/// Selects the objects to which a lifecycle rule applies. The default selects all.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectFilter {
+    /// An object must have all of these.
+    pub tags: Tags,
+    pub size_greater_than: Option<u64>,
+    pub size_less_than: Option<u64>,
+}
+
+impl ObjectFilter {
+    pub fn matches(&self, size: u64, tags: &[(String, String)]) -> bool {
+        self.size_greater_than.is_none_or(|bound| size > bound)
+            && self.size_less_than.is_none_or(|bound| size < bound)
+            && self.tags.iter().all(|tag| tags.contains(tag))
+    }
+}
+
 /// Who may use an object or a bucket without a grant.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CannedAcl {
