@@ -152,7 +152,7 @@ impl Gateway {
                 };
                 self.objects.copy_object(request, source, CopyOptions::default()).await.map(drop)
             }
-            Change::Delete => self.objects.delete_object(request).await,
+            Change::Delete => self.objects.delete_object(request).await.map(drop),
             Change::CompleteUpload { upload_id, parts } => {
                 let describe_part = |(part_number, body)| CompletedPart {
                     part_number,
