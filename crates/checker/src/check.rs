@@ -11,7 +11,8 @@ use crate::history::{
     History, Interval, KeyHistory, Observation, Outcome, ReadMethod, State, Version, Write,
 };
 use crate::linearizability::{Conflict, Operations, Zone, check_operations};
-use crate::report::{Report, Violation, ViolationKind};
+use crate::report::{Finding, Report, Violation, ViolationKind};
+use crate::versions::check_versions;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Rules {
@@ -19,8 +20,6 @@ pub struct Rules {
     pub forbids_late_commits: bool,
     pub max_answer_time: Option<Duration>,
 }
-
-type Finding = (ViolationKind, String);
 
 /// Reports at most one violation of each kind per key.
 pub fn check_history(history: &History, rules: Rules) -> Report {
@@ -34,6 +33,11 @@ pub fn check_history(history: &History, rules: Rules) -> Report {
             check_errors(key_history),
         ];
         for (kind, description) in results.into_iter().filter_map(Result::err) {
+            report.violations.push(Violation { kind, key: key.clone(), description });
+        }
+    }
+    for (key, key_history) in &history.versioned_keys {
+        if let Err((kind, description)) = check_versions(key_history) {
             report.violations.push(Violation { kind, key: key.clone(), description });
         }
     }

@@ -6,6 +6,8 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
+use crate::versions::VersionedKeyHistory;
+
 /// Identifies the body of one PUT. No two PUTs of a key may have the same version.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version {
@@ -102,6 +104,9 @@ pub struct KeyHistory {
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     pub keys: BTreeMap<String, KeyHistory>,
+    /// The keys of a bucket whose events and replica were recorded too.
+    #[serde(default)]
+    pub versioned_keys: BTreeMap<String, VersionedKeyHistory>,
 }
 
 #[derive(Debug, Clone)]

@@ -8,6 +8,7 @@ pub mod history;
 mod linearizability;
 mod recorder;
 mod report;
+pub mod versions;
 
 pub use check::{Rules, check_history};
 pub use command::{CheckOptions, run_check};

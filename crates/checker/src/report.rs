@@ -20,12 +20,21 @@ pub enum ViolationKind {
     AppliedTwice,
     /// A write that got an error overwrote a write that started after the error.
     LateCommit,
+    /// An event without a write, out of order, or with the sequencer of another.
+    WrongEvent,
+    /// A committed write without an event.
+    MissingEvent,
+    /// The second site went back to an older state, or did not reach the last one.
+    WrongReplica,
     /// The final sweep got no answer for a key.
     Unreadable,
     /// An error response other than `503 SlowDown`.
     UnexpectedError,
     SlowAnswer,
 }
+
+/// A violation of one key: its kind and its description.
+pub(crate) type Finding = (ViolationKind, String);
 
 #[derive(Debug, Serialize)]
 pub struct Violation {
@@ -59,7 +68,8 @@ pub struct Report {
 
 impl Report {
     pub(crate) fn summarize(history: &History) -> Self {
-        let mut report = Self { key_count: history.keys.len(), ..Self::default() };
+        let key_count = history.keys.len() + history.versioned_keys.len();
+        let mut report = Self { key_count, ..Self::default() };
         for write in history.keys.values().flat_map(|history| &history.writes) {
             report.repeated_attempt_count += write.attempts.len().saturating_sub(1);
             let name = if write.new_state == State::Absent { "delete" } else { "put" };
