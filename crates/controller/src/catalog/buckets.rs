@@ -6,14 +6,14 @@
 use std::{fmt, io};
 
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_types::BucketId;
+use groupstore_types::{BucketId, Versioning};
 use groupstore_types::object::{CannedAcl, Tags};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::lifecycle::{Format2LifecycleRule, LifecycleRule, upgrade_rules};
 use super::{Counters, Rejection};
 
-pub const DAY_MS: u64 = 24 * 3_600_000;
 const MAX_BUCKET_COUNT: u32 = 10_000;
 
 /// Starts the encoding of a [`Bucket`]. Formats 1 and 2 start with the ID, which is never 0, and
@@ -42,6 +42,25 @@ pub struct BucketSettings {
     /// The lifecycle's `x-amz-transition-default-minimum-object-size`. No rule has a transition, but
     /// clients wait until they read back what they set.
     pub transition_minimum_size: Option<String>,
+    pub quota: Quota,
+    pub versioning: Versioning,
+    /// Raised by every change of `versioning`, of which each shard has a copy.
+    pub revision: u64,
+    /// Every shard has at least this `revision`.
+    pub installed_revision: u64,
+}
+
+impl BucketSettings {
+    pub fn is_installed(&self) -> bool {
+        self.installed_revision == self.revision
+    }
+}
+
+/// Both limits include noncurrent versions.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub max_version_count: Option<u64>,
+    pub max_byte_count: Option<u64>,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +100,8 @@ impl Serialize for Bucket {
             lifecycle_rules,
             settings,
         } = self;
-        let format_2_fields =
-            (id, name, created_unix_ms, deletion, acl, cors_rules, lifecycle_rules);
-        (FORMAT_3_MARKER, format_2_fields, settings).serialize(serializer)
+        let fields = (id, name, created_unix_ms, deletion, acl, cors_rules, lifecycle_rules);
+        (FORMAT_3_MARKER, fields, settings).serialize(serializer)
     }
 }
 
@@ -120,7 +138,10 @@ impl<'de> Visitor<'de> for BucketVisitor {
             deletion: decode_field(fields)?,
             acl: decode_field(fields)?,
             cors_rules: decode_field(fields)?,
-            lifecycle_rules: decode_field(fields)?,
+            lifecycle_rules: match is_format_3 {
+                true => decode_field(fields)?,
+                false => upgrade_rules(decode_field(fields)?),
+            },
             settings: if is_format_3 { decode_field(fields)? } else { BucketSettings::default() },
         })
     }
@@ -138,7 +159,8 @@ pub enum Deletion {
 pub enum BucketChange {
     SetAcl(CannedAcl),
     SetCorsRules(Vec<CorsRule>),
-    SetLifecycleRules(Vec<LifecycleRule>),
+    /// Only in the logs of formats 1 and 2.
+    SetFormat2LifecycleRules(Vec<Format2LifecycleRule>),
     /// Supersedes any tentative attempt.
     BeginDeletion,
     DecideDeletion {
@@ -152,6 +174,14 @@ pub enum BucketChange {
     SetPublicAccess(PublicAccess),
     SetEncryption(EncryptionSettings),
     SetTransitionMinimumSize(Option<String>),
+    SetLifecycleRules(Vec<LifecycleRule>),
+    SetQuota(Quota),
+    /// [`Versioning::Unversioned`] is ignored, because a bucket never returns to it.
+    SetVersioning(Versioning),
+    /// States that every shard has at least `revision` of the settings.
+    MarkInstalled {
+        revision: u64,
+    },
 }
 
 /// An origin or a header may contain one `*`.
@@ -163,42 +193,6 @@ pub struct CorsRule {
     pub allowed_headers: Vec<String>,
     pub expose_headers: Vec<String>,
     pub max_age_seconds: Option<i32>,
-}
-
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LifecycleRule {
-    pub id: String,
-    pub is_enabled: bool,
-    pub prefix: String,
-    /// Whether the client gave `prefix` inside a `Filter` element.
-    pub has_filter: bool,
-    pub expiration: Option<Expiration>,
-    pub abort_upload_days: Option<u32>,
-}
-
-/// Takes effect at a midnight UTC.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Expiration {
-    Days(u32),
-    Date { unix_ms: u64 },
-}
-
-impl Expiration {
-    pub fn compute_expiry(self, modified_unix_ms: u64) -> u64 {
-        match self {
-            Self::Days(days) => (modified_unix_ms / DAY_MS + 1 + u64::from(days)) * DAY_MS,
-            Self::Date { unix_ms } => unix_ms,
-        }
-    }
-
-    /// Whatever was last modified before the returned time has expired.
-    pub fn compute_cutoff(self, now_unix_ms: u64) -> u64 {
-        match self {
-            Self::Days(days) => (now_unix_ms / DAY_MS).saturating_sub(days.into()) * DAY_MS,
-            Self::Date { unix_ms } if unix_ms <= now_unix_ms => now_unix_ms,
-            Self::Date { .. } => 0,
-        }
-    }
 }
 
 pub(super) fn encode_row_key(name: &str) -> Vec<u8> {
@@ -250,6 +244,17 @@ pub(super) fn change_bucket(
         BucketChange::SetAcl(acl) => bucket.acl = acl,
         BucketChange::SetCorsRules(rules) => bucket.cors_rules = rules,
         BucketChange::SetLifecycleRules(rules) => bucket.lifecycle_rules = rules,
+        BucketChange::SetFormat2LifecycleRules(rules) => {
+            bucket.lifecycle_rules = upgrade_rules(rules);
+        }
+        BucketChange::SetQuota(quota) => bucket.settings.quota = quota,
+        BucketChange::SetVersioning(versioning) if versioning != Versioning::Unversioned => {
+            bucket.settings.versioning = versioning;
+            bucket.settings.revision += 1;
+        }
+        BucketChange::MarkInstalled { revision } => {
+            bucket.settings.installed_revision = revision.max(bucket.settings.installed_revision);
+        }
         BucketChange::SetTags(tags) => bucket.settings.tags = tags,
         BucketChange::SetPolicy(policy) => bucket.settings.policy = policy,
         BucketChange::SetPublicAccess(access) => bucket.settings.public_access = access,
@@ -286,6 +291,7 @@ mod tests {
     use groupstore_types::codec;
 
     use super::*;
+    use crate::catalog::Expiration;
 
     #[test]
     fn only_the_latest_uncancelled_attempt_commits() {
@@ -323,15 +329,5 @@ mod tests {
         assert_eq!(bucket.settings, BucketSettings::default());
         bucket.settings.tags.push(("team".into(), "photos".into()));
         assert_eq!(codec::decode::<Bucket>(&codec::encode(&bucket)).unwrap(), bucket);
-    }
-
-    #[test]
-    fn objects_expire_at_the_first_midnight_after_their_days() {
-        let expiration = Expiration::Days(3);
-        for modified_unix_ms in [10 * DAY_MS, 11 * DAY_MS - 1] {
-            assert_eq!(expiration.compute_expiry(modified_unix_ms), 14 * DAY_MS);
-            assert!(modified_unix_ms >= expiration.compute_cutoff(14 * DAY_MS - 1));
-            assert!(modified_unix_ms < expiration.compute_cutoff(14 * DAY_MS));
-        }
     }
 }

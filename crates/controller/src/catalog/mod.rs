@@ -13,6 +13,7 @@
 mod buckets;
 mod data_keys;
 mod keys;
+mod lifecycle;
 
 use std::io;
 
@@ -21,6 +22,7 @@ pub use data_keys::{DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::{BucketId, DataKey, codec};
+pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
 pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_root_key};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -78,6 +80,9 @@ pub struct BucketSummary {
     pub created_unix_ms: u64,
     pub deletion: Option<Deletion>,
     pub has_lifecycle_rules: bool,
+    /// Whether some shard may lack the latest settings.
+    pub needs_installation: bool,
+    pub quota: Quota,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -120,10 +125,14 @@ pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::GetKey(access_key) => {
             encode_success((version, reader.get::<AccessKey>(&keys::encode_row_key(&access_key))?))
         }
-        Query::ListBuckets => encode_success(list_rows(reader, b'b', |bucket| {
-            let Bucket { id, name, created_unix_ms, deletion, lifecycle_rules, .. } = bucket;
-            let has_lifecycle_rules = !lifecycle_rules.is_empty();
-            BucketSummary { id, name, created_unix_ms, deletion, has_lifecycle_rules }
+        Query::ListBuckets => encode_success(list_rows(reader, b'b', |bucket: Bucket| BucketSummary {
+            id: bucket.id,
+            name: bucket.name,
+            created_unix_ms: bucket.created_unix_ms,
+            deletion: bucket.deletion,
+            has_lifecycle_rules: !bucket.lifecycle_rules.is_empty(),
+            needs_installation: !bucket.settings.is_installed(),
+            quota: bucket.settings.quota,
         })?),
         Query::ListKeys => encode_success(list_rows(reader, b'k', |key: AccessKey| key)?),
         Query::ListDataKeys => {

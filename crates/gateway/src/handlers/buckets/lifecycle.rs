@@ -95,6 +95,7 @@ fn parse_rule(service: &Service, rule: &mut Children) -> S3Result<LifecycleRule>
         has_filter,
         expiration: expiration.map(|x| x.read_children(parse_expiration)).transpose()?,
         abort_upload_days: abort.map(|x| x.read_children(parse_abort_days)).transpose()?,
+        ..LifecycleRule::default()
     };
     if rule.id.chars().count() > MAX_ID_LENGTH {
         Err(s3_error!(InvalidArgument, "A rule ID has at most {MAX_ID_LENGTH} characters."))
