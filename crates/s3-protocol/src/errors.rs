@@ -50,9 +50,11 @@ define_error_codes! {
         MalformedPOSTRequest MalformedXML MaxMessageLengthExceeded
         MaxPostPreDataLengthExceededError MetadataTooLarge RequestTimeout TooManyBuckets
         XAmzContentSHA256Mismatch,
-    FORBIDDEN: AccessDenied InvalidAccessKeyId RequestTimeTooSkewed SignatureDoesNotMatch,
+    FORBIDDEN: AccessDenied InvalidAccessKeyId QuotaExceeded RequestTimeTooSkewed
+        SignatureDoesNotMatch,
     NOT_FOUND: NoSuchBucket NoSuchBucketPolicy NoSuchCORSConfiguration NoSuchKey
-        NoSuchLifecycleConfiguration NoSuchPublicAccessBlockConfiguration NoSuchTagSet NoSuchUpload,
+        NoSuchLifecycleConfiguration NoSuchPublicAccessBlockConfiguration NoSuchTagSet NoSuchUpload
+        NoSuchVersion,
     METHOD_NOT_ALLOWED: MethodNotAllowed,
     CONFLICT: BucketNotEmpty,
     LENGTH_REQUIRED: MissingContentLength,

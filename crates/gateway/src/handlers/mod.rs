@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use groupstore_http1::Response;
 use groupstore_s3_protocol::Operation::*;
 
-use self::buckets::{cors, lifecycle, policy, settings};
+use self::buckets::{cors, lifecycle, policy, settings, versioning};
 use self::objects::{attributes, copy, delete, multipart, read, tagging, upload};
 use crate::pipeline::{Request, RequestResult, Service};
 
@@ -78,6 +78,10 @@ pub fn dispatch_request<'a>(
         GetBucketTagging => settings::get_bucket_tagging,
         PutBucketTagging => settings::put_bucket_tagging,
         DeleteBucketTagging => settings::delete_bucket_tagging,
-        GetBucketVersioning => settings::get_bucket_versioning,
+        GetBucketVersioning => versioning::get_bucket_versioning,
+        PutBucketVersioning => versioning::put_bucket_versioning,
+        GetBucketNotificationConfiguration => buckets::refuse_notification,
+        PutBucketNotificationConfiguration => buckets::refuse_notification,
+        ListenBucketNotification => buckets::refuse_notification,
     }
 }

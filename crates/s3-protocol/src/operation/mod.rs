@@ -1,15 +1,17 @@
 //! The operations that the gateway serves. Every property of a request that depends on its
-//! operation is an exhaustive `match` here, so a new operation cannot miss one.
+//! operation is an exhaustive `match` here or in `permissions`, so a new operation cannot miss one.
 
+mod permissions;
 mod routing;
 
 use std::fmt;
 
+pub use permissions::RequiredGrant;
 pub use routing::route_request;
 
 macro_rules! define_operations {
     ($($name:ident)+) => {
-        /// Named as in the S3 API reference.
+        /// Named as in the S3 API reference, or in MinIO's for `ListenBucketNotification`.
         #[derive(Debug, Clone, Copy, PartialEq, Eq)]
         pub enum Operation {
             $($name,)+
@@ -28,7 +30,9 @@ macro_rules! define_operations {
 }
 
 define_operations! {
-    ListBuckets CreateBucket HeadBucket DeleteBucket GetBucketLocation GetBucketVersioning
+    ListBuckets CreateBucket HeadBucket DeleteBucket GetBucketLocation
+    GetBucketVersioning PutBucketVersioning
+    GetBucketNotificationConfiguration PutBucketNotificationConfiguration ListenBucketNotification
     GetBucketAcl PutBucketAcl
     GetBucketCors PutBucketCors DeleteBucketCors
     GetBucketEncryption PutBucketEncryption DeleteBucketEncryption
@@ -43,19 +47,6 @@ define_operations! {
     CreateMultipartUpload UploadPart UploadPartCopy ListParts
     CompleteMultipartUpload AbortMultipartUpload
     PreflightRequest
-}
-
-/// What an access key needs, unless a bucket policy or an ACL permits the operation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum RequiredGrant {
-    /// Any valid key.
-    None,
-    /// Any grant on the bucket.
-    AnyInBucket,
-    /// A read grant that covers the key, or the prefix of a listing.
-    Read,
-    Write,
-    Admin,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -89,102 +80,6 @@ impl fmt::Display for Operation {
 use Operation::*;
 
 impl Operation {
-    pub fn get_required_grant(self) -> RequiredGrant {
-        match self {
-            ListBuckets | PreflightRequest => RequiredGrant::None,
-            // Tools create their destination before writing to it, which changes nothing if it
-            // exists. DeleteObjects checks each of its keys as a DeleteObject.
-            CreateBucket | DeleteObjects | HeadBucket | GetBucketLocation | GetBucketVersioning => {
-                RequiredGrant::AnyInBucket
-            }
-            GetObject | HeadObject | GetObjectAttributes | GetObjectAcl | GetObjectTagging
-            | ListObjects | ListObjectsV2 | ListObjectVersions => RequiredGrant::Read,
-            PutObject
-            | PostObject
-            | CopyObject
-            | DeleteObject
-            | PutObjectAcl
-            | PutObjectTagging
-            | DeleteObjectTagging
-            | CreateMultipartUpload
-            | UploadPart
-            | UploadPartCopy
-            | ListParts
-            | CompleteMultipartUpload
-            | AbortMultipartUpload
-            | ListMultipartUploads => RequiredGrant::Write,
-            DeleteBucket
-            | GetBucketAcl
-            | PutBucketAcl
-            | GetBucketCors
-            | PutBucketCors
-            | DeleteBucketCors
-            | GetBucketEncryption
-            | PutBucketEncryption
-            | DeleteBucketEncryption
-            | GetBucketLifecycleConfiguration
-            | PutBucketLifecycleConfiguration
-            | DeleteBucketLifecycle
-            | GetBucketPolicy
-            | GetBucketPolicyStatus
-            | PutBucketPolicy
-            | DeleteBucketPolicy
-            | GetBucketTagging
-            | PutBucketTagging
-            | DeleteBucketTagging
-            | GetPublicAccessBlock
-            | PutPublicAccessBlock
-            | DeletePublicAccessBlock => RequiredGrant::Admin,
-        }
-    }
-
-    /// The action that names the operation in a bucket policy. `None` if no policy applies.
-    pub fn get_policy_action(self) -> Option<&'static str> {
-        Some(match self {
-            ListBuckets | CreateBucket | PreflightRequest => return None,
-            HeadBucket | ListObjects | ListObjectsV2 => "s3:ListBucket",
-            ListObjectVersions => "s3:ListBucketVersions",
-            ListMultipartUploads => "s3:ListBucketMultipartUploads",
-            DeleteBucket => "s3:DeleteBucket",
-            GetBucketLocation => "s3:GetBucketLocation",
-            GetBucketVersioning => "s3:GetBucketVersioning",
-            GetBucketAcl => "s3:GetBucketAcl",
-            PutBucketAcl => "s3:PutBucketAcl",
-            GetBucketCors => "s3:GetBucketCORS",
-            PutBucketCors | DeleteBucketCors => "s3:PutBucketCORS",
-            GetBucketEncryption => "s3:GetEncryptionConfiguration",
-            PutBucketEncryption | DeleteBucketEncryption => "s3:PutEncryptionConfiguration",
-            GetBucketLifecycleConfiguration => "s3:GetLifecycleConfiguration",
-            PutBucketLifecycleConfiguration | DeleteBucketLifecycle => {
-                "s3:PutLifecycleConfiguration"
-            }
-            GetBucketPolicy => "s3:GetBucketPolicy",
-            GetBucketPolicyStatus => "s3:GetBucketPolicyStatus",
-            PutBucketPolicy => "s3:PutBucketPolicy",
-            DeleteBucketPolicy => "s3:DeleteBucketPolicy",
-            GetBucketTagging => "s3:GetBucketTagging",
-            PutBucketTagging | DeleteBucketTagging => "s3:PutBucketTagging",
-            GetPublicAccessBlock => "s3:GetBucketPublicAccessBlock",
-            PutPublicAccessBlock | DeletePublicAccessBlock => "s3:PutBucketPublicAccessBlock",
-            GetObject | HeadObject | GetObjectAttributes => "s3:GetObject",
-            PutObject
-            | PostObject
-            | CopyObject
-            | CreateMultipartUpload
-            | UploadPart
-            | UploadPartCopy
-            | CompleteMultipartUpload => "s3:PutObject",
-            DeleteObject | DeleteObjects => "s3:DeleteObject",
-            GetObjectAcl => "s3:GetObjectAcl",
-            PutObjectAcl => "s3:PutObjectAcl",
-            GetObjectTagging => "s3:GetObjectTagging",
-            PutObjectTagging => "s3:PutObjectTagging",
-            DeleteObjectTagging => "s3:DeleteObjectTagging",
-            ListParts => "s3:ListMultipartUploadParts",
-            AbortMultipartUpload => "s3:AbortMultipartUpload",
-        })
-    }
-
     pub fn get_body_kind(self) -> BodyKind {
         match self {
             PutObject | UploadPart => BodyKind::Data,
@@ -200,7 +95,7 @@ impl Operation {
             | DeleteObjects
             | PutObjectAcl
             | PutObjectTagging
-            | CompleteMultipartUpload => BodyKind::Document,
+            | PutBucketVersioning | PutBucketNotificationConfiguration | CompleteMultipartUpload => BodyKind::Document,
             CopyObject | UploadPartCopy | CreateMultipartUpload => BodyKind::Empty,
             ListBuckets
             | HeadBucket
@@ -234,7 +129,7 @@ impl Operation {
             | DeleteObjectTagging
             | ListParts
             | AbortMultipartUpload
-            | PreflightRequest => BodyKind::Ignored,
+            | GetBucketNotificationConfiguration | ListenBucketNotification | PreflightRequest => BodyKind::Ignored,
         }
     }
 
@@ -265,7 +160,7 @@ impl Operation {
             | GetObjectAcl
             | GetObjectTagging
             | ListParts
-            | PreflightRequest => AdmissionClass::Read,
+            | GetBucketNotificationConfiguration | ListenBucketNotification | PreflightRequest => AdmissionClass::Read,
             CreateBucket
             | DeleteBucket
             | PutBucketAcl
@@ -288,7 +183,7 @@ impl Operation {
             | DeleteObjectTagging
             | CreateMultipartUpload
             | CompleteMultipartUpload
-            | AbortMultipartUpload => AdmissionClass::Mutation,
+            | PutBucketVersioning | PutBucketNotificationConfiguration | AbortMultipartUpload => AdmissionClass::Mutation,
         }
     }
 
@@ -308,7 +203,7 @@ impl Operation {
             | GetBucketPolicyStatus
             | GetPublicAccessBlock
             | PutPublicAccessBlock
-            | DeletePublicAccessBlock => false,
+            | ListenBucketNotification | DeletePublicAccessBlock => false,
             CreateBucket
             | HeadBucket
             | DeleteBucket
@@ -346,7 +241,7 @@ impl Operation {
             | ListParts
             | CompleteMultipartUpload
             | AbortMultipartUpload
-            | PreflightRequest => true,
+            | PutBucketVersioning | GetBucketNotificationConfiguration | PutBucketNotificationConfiguration | PreflightRequest => true,
         }
     }
 
@@ -356,7 +251,7 @@ impl Operation {
 
     /// Whether the grant must cover the `prefix` parameter instead of a key.
     pub fn is_listing(self) -> bool {
-        matches!(self, ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads)
+        matches!(self, ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads | ListenBucketNotification)
     }
 
     /// Whether the mutation enforces `If-Match` and `If-None-Match`. Any other refuses them.

@@ -21,7 +21,7 @@ const OBJECT_READ_SUBRESOURCES: &[&str] = &[
 #[rustfmt::skip]
 const BUCKET_READ_SUBRESOURCES: &[&str] = &[
     "abac", "accelerate", "acl", "analytics", "cors", "default-storage-class", "encryption",
-    "intelligent-tiering", "inventory", "lifecycle", "location", "logging",
+    "events", "intelligent-tiering", "inventory", "lifecycle", "location", "logging",
     "metadataAnnotationTable", "metadataConfiguration", "metadataInventoryTable",
     "metadataJournalTable", "metadataTable", "metrics", "notification", "object-lock",
     "ownershipControls", "policy", "policyStatus", "publicAccessBlock", "replication",
@@ -104,8 +104,10 @@ fn route_bucket_request(head: &Head, subresources: &[&str]) -> S3Result<Option<O
         ("GET", ["acl"]) => GetBucketAcl,
         ("GET", ["cors"]) => GetBucketCors,
         ("GET", ["encryption"]) => GetBucketEncryption,
+        ("GET", ["events"]) => ListenBucketNotification,
         ("GET", ["lifecycle"]) => GetBucketLifecycleConfiguration,
         ("GET", ["location"]) => GetBucketLocation,
+        ("GET", ["notification"]) => GetBucketNotificationConfiguration,
         ("GET", ["policy"]) => GetBucketPolicy,
         ("GET", ["policyStatus"]) => GetBucketPolicyStatus,
         ("GET", ["publicAccessBlock"]) => GetPublicAccessBlock,
@@ -119,9 +121,11 @@ fn route_bucket_request(head: &Head, subresources: &[&str]) -> S3Result<Option<O
         ("PUT", ["cors"]) => PutBucketCors,
         ("PUT", ["encryption"]) => PutBucketEncryption,
         ("PUT", ["lifecycle"]) => PutBucketLifecycleConfiguration,
+        ("PUT", ["notification"]) => PutBucketNotificationConfiguration,
         ("PUT", ["policy"]) => PutBucketPolicy,
         ("PUT", ["publicAccessBlock"]) => PutPublicAccessBlock,
         ("PUT", ["tagging"]) => PutBucketTagging,
+        ("PUT", ["versioning"]) => PutBucketVersioning,
         ("POST", ["delete"]) => DeleteObjects,
         // The page that holds a form may add any parameter to its URL.
         ("POST", _) if is_form(head) => PostObject,
@@ -150,10 +154,8 @@ fn describe_unsupported_request(head: &Head, subresources: &[&str]) -> S3Error {
             return s3_error!(MethodNotAllowed, "Post a multipart/form-data form to a bucket.");
         }
         [] => return s3_error!(MethodNotAllowed, "{method} is not allowed on this resource."),
-        ["versioning"] => "Versioning",
         ["legal-hold" | "object-lock" | "retention"] => "Object Lock",
-        ["notification"] => "Event notification",
-        ["replication"] => "Replication",
+        ["replication"] => "Configuring replication through the S3 API",
         ["website"] => "Website hosting",
         _ => "The operation",
     };

@@ -15,14 +15,10 @@ const MAX_POLICY_LENGTH: usize = 20 << 10;
 /// Common in policies. Their operations get `NotImplemented`, or need no further action here.
 #[rustfmt::skip]
 const INERT_ACTIONS: &[&str] = &[
-    "s3:BypassGovernanceRetention", "s3:CreateBucket", "s3:DeleteObjectVersion",
-    "s3:DeleteObjectVersionTagging", "s3:GetBucketNotification",
-    "s3:GetBucketObjectLockConfiguration", "s3:GetObjectAttributes", "s3:GetObjectLegalHold",
-    "s3:GetObjectRetention", "s3:GetObjectVersion", "s3:GetObjectVersionAcl",
-    "s3:GetObjectVersionAttributes", "s3:GetObjectVersionTagging", "s3:ListAllMyBuckets",
-    "s3:PutBucketNotification", "s3:PutBucketObjectLockConfiguration", "s3:PutBucketVersioning",
-    "s3:PutObjectLegalHold", "s3:PutObjectRetention", "s3:PutObjectVersionAcl",
-    "s3:PutObjectVersionTagging", "s3:RestoreObject",
+    "s3:BypassGovernanceRetention", "s3:CreateBucket", "s3:GetBucketObjectLockConfiguration",
+    "s3:GetObjectAttributes", "s3:GetObjectLegalHold", "s3:GetObjectRetention",
+    "s3:GetObjectVersionAttributes", "s3:ListAllMyBuckets", "s3:PutBucketObjectLockConfiguration",
+    "s3:PutObjectLegalHold", "s3:PutObjectRetention", "s3:RestoreObject",
 ];
 
 #[derive(Deserialize)]
@@ -206,7 +202,8 @@ fn expand_actions(patterns: List<String>) -> S3Result<Vec<&'static str>> {
     for pattern in patterns.0 {
         let lowercase_pattern = pattern.to_ascii_lowercase();
         let previous_count = actions.len();
-        let served_actions = Operation::ALL.iter().filter_map(|x| x.get_policy_action());
+        let served_actions = (Operation::ALL.iter())
+.flat_map(|operation| [operation.get_policy_action(), operation.get_version_action()]).flatten();
         actions
             .extend((served_actions.chain(INERT_ACTIONS.iter().copied())).filter(|action| {
                 matches_pattern(&lowercase_pattern, &action.to_ascii_lowercase())

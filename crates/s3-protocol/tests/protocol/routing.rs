@@ -23,6 +23,8 @@ const HONORED_HEADERS: &[&str] = &[
     "x-amz-bypass-governance-retention", "x-amz-object-annotation-directive", "x-amz-request-payer",
     "x-amz-optional-object-attributes", "x-amz-server-side-encryption-bucket-key-enabled",
     "x-amz-confirm-remove-self-bucket-access",
+    // No test event is sent to a target.
+    "x-amz-skip-destination-validation",
     // This only names the checksum that another header carries.
     "x-amz-sdk-checksum-algorithm",
 ];
@@ -62,6 +64,8 @@ fn every_operation_of_the_model_runs_as_itself_or_not_at_all() {
         let name = match model.name {
             "GetBucketLifecycle" => "GetBucketLifecycleConfiguration",
             "PutBucketLifecycle" => "PutBucketLifecycleConfiguration",
+            "GetBucketNotification" => "GetBucketNotificationConfiguration",
+            "PutBucketNotification" => "PutBucketNotificationConfiguration",
             // On AWS only the endpoint tells these two apart.
             "ListDirectoryBuckets" => "ListBuckets",
             name => name,
@@ -74,7 +78,7 @@ fn every_operation_of_the_model_runs_as_itself_or_not_at_all() {
         assert_eq!(route(model.method, model.target, &model.required_headers), expected, "{name}");
         unreached.retain(|operation| Ok(*operation) != expected);
     }
-    assert_eq!(unreached, [Operation::PostObject, Operation::PreflightRequest]);
+    assert_eq!(unreached, [Operation::ListenBucketNotification, Operation::PostObject, Operation::PreflightRequest]);
 }
 
 #[test]

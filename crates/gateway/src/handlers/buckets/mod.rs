@@ -4,6 +4,7 @@ pub mod cors;
 pub mod lifecycle;
 pub mod policy;
 pub mod settings;
+pub mod versioning;
 
 use groupstore_controller::catalog::{BucketChange, Deletion};
 use groupstore_http1::Response;
@@ -99,6 +100,10 @@ pub async fn delete_bucket(
         DeletionResult::Deleted => Ok(create_empty_response(StatusCode::NO_CONTENT)),
         DeletionResult::NotEmpty => Err(s3_error!(BucketNotEmpty, "The bucket is not empty."))?,
     }
+}
+
+pub async fn refuse_notification(_: &Service, _: &mut Request<'_>) -> RequestResult<Response> {
+    Err(s3_error!(NotImplemented, "Event notification is not supported.").into())
 }
 
 pub async fn head_bucket(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {

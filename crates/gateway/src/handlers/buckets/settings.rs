@@ -1,4 +1,4 @@
-//! A bucket's tags, default encryption and versioning state.
+//! A bucket's tags and default encryption.
 
 use groupstore_controller::catalog::{BucketChange, EncryptionSettings};
 use groupstore_http1::Response;
@@ -108,13 +108,4 @@ pub async fn delete_bucket_encryption(
 ) -> RequestResult<Response> {
     let change = BucketChange::SetEncryption(EncryptionSettings::default());
     configure_bucket(service, request, change, StatusCode::NO_CONTENT).await
-}
-
-/// Reports that versioning was never enabled.
-pub async fn get_bucket_versioning(
-    service: &Service,
-    request: &mut Request<'_>,
-) -> RequestResult<Response> {
-    request.fetch_bucket(service).await?;
-    Ok(create_xml_response("VersioningConfiguration", |_| {}))
 }
