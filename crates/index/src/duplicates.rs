@@ -17,10 +17,9 @@ use std::io;
 use groupstore_types::RequestId;
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{Attempt, RequestIdentity, mix_into_id};
-use crate::protocol::{Outcome, Receipt, Rejection};
+use crate::protocol::{Outcome, Receipt, Rejection, VersionReceipt};
 use crate::requests::RequestTable;
-use crate::rows::{BodyDigest, ObjectRow, ObjectSummary};
+use crate::rows::{Attempt, BodyDigest, ObjectRow, ObjectSummary, RequestIdentity, Version, mix_into_id};
 
 const LATEST_RETRY_ALIAS: u64 = u64::MAX;
 
@@ -59,6 +58,18 @@ pub fn create_receipt(
     }
 }
 
+/// The response to the request that wrote `row`.
+pub fn create_object_receipt(row: &ObjectRow) -> Receipt {
+    let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
+    match row.version.filter(|version| *version != Version::UNVERSIONED) {
+        None => receipt,
+        Some(Version { id: version_id, .. }) => {
+            let summary = receipt.into_summary();
+            Receipt::Version(VersionReceipt { version_id, is_delete_marker: false, summary })
+        }
+    }
+}
+
 impl RequestRow {
     pub fn new(request: RequestIdentity, outcome: Outcome) -> Self {
         Self { fingerprint: request.fingerprint, attempt: request.attempt, outcome, period: 0 }
@@ -66,8 +77,7 @@ impl RequestRow {
 
     /// The record of the request that wrote `row`.
     pub fn from_object(row: &ObjectRow) -> Self {
-        let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
-        Self::new(row.request, Ok(receipt))
+        Self::new(row.request, Ok(create_object_receipt(row)))
     }
 
     fn answer_duplicate(self, request: RequestIdentity) -> RequestHistory {

@@ -2,6 +2,7 @@
 //!
 //! | Key | Row |
 //! |---|---|
+//! | `a`, bucket ID | `BucketRow` |
 //! | `b`, blob ID | `BlobRow` |
 //! | `c`, blob ID, chunk index | `Chunk` |
 //! | `d`, bucket ID | `BucketState` |
@@ -15,52 +16,144 @@
 //! | `r`, period, last 12 bytes of the request ID | `RequestRow` |
 //! | `s` | `ShardSettings` |
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
+//! | `v`, bucket ID, escaped key, two NULs, inverted sequence | `VersionRow` |
+//! | `w`, bucket ID, key | the sequence of the null version's `VersionRow`, unless it is 0 |
+//! | `y` | the progress of counting the object rows of formats 1 and 2 |
+//!
+//! An escaped key has `0xff` after each NUL, so the version rows of different keys never interleave.
 
+use std::borrow::Cow;
 use std::io;
+use std::ops::Range;
 
 use groupstore_types::{BlobId, BucketId, DataKeyId, ObjectKey, RequestId};
 
-use crate::rows::{CleanupKey, UploadId};
+use crate::rows::{CleanupKey, CleanupKind, UploadId};
 
 pub const SETTINGS_KEY: &[u8] = b"s";
 pub const REQUEST_TABLE_KEY: &[u8] = b"n";
 pub const FORMAT_2_REQUEST_TAG: u8 = b'q';
 pub const REQUEST_TAG: u8 = b'r';
 pub const OBJECT_TAG: u8 = b'o';
-pub const UPLOAD_TAG: u8 = b'u';
-/// The length of an object or upload row's key before the object key.
-pub const OBJECT_PREFIX_LENGTH: usize = 5;
+pub const COUNT_STATE_KEY: &[u8] = b"y";
+pub const BUCKET_TAG: u8 = b'a';
+pub const CHUNK_TAG: u8 = b'c';
+pub const CLEANUP_TAG: u8 = b'g';
+pub const VERSION_TAG: u8 = b'v';
+const UPLOAD_TAG: u8 = b'u';
+/// The length of a tag and a bucket ID.
+const BUCKET_PREFIX_LENGTH: usize = 5;
 /// The length of an upload row's key after the object key.
-pub const UPLOAD_SUFFIX_LENGTH: usize = 33;
+const UPLOAD_SUFFIX_LENGTH: usize = 33;
+/// The length of a version row's key after the object key.
+const VERSION_SUFFIX_LENGTH: usize = 10;
 /// The length of a request row's key before the request ID.
 pub const REQUEST_PREFIX_LENGTH: usize = 9;
+
+/// The rows that are ordered by bucket and object key.
+#[derive(Clone, Copy)]
+pub enum Table {
+    Objects,
+    Uploads,
+    Versions,
+}
+
+impl Table {
+    /// The lowest row key of the object keys that are at least `name`.
+    pub fn encode_bound(self, bucket_id: BucketId, name: &[u8]) -> Vec<u8> {
+        match self {
+            Self::Objects => encode_bucket_bound(OBJECT_TAG, bucket_id, name),
+            Self::Uploads => encode_bucket_bound(UPLOAD_TAG, bucket_id, name),
+            Self::Versions => {
+                let segments: Vec<_> = name.split(|byte| *byte == 0).collect();
+                encode_bucket_bound(VERSION_TAG, bucket_id, &segments.join(&[0, 0xff][..]))
+            }
+        }
+    }
+
+    /// The rows of the object keys that start with `prefix`.
+    pub fn encode_range(self, bucket_id: BucketId, prefix: &str) -> Range<Vec<u8>> {
+        let end = self.encode_bound(bucket_id, &get_prefix_end(prefix));
+        self.encode_bound(bucket_id, prefix.as_bytes())..end
+    }
+
+    pub fn decode_key(self, row_key: &[u8]) -> io::Result<Cow<'_, str>> {
+        let suffix_length = match self {
+            Self::Objects => 0,
+            Self::Uploads => UPLOAD_SUFFIX_LENGTH,
+            Self::Versions => VERSION_SUFFIX_LENGTH,
+        };
+        let name = &row_key[BUCKET_PREFIX_LENGTH..row_key.len() - suffix_length];
+        if name.contains(&0xff) {
+            let unescaped = name.iter().copied().filter(|byte| *byte != 0xff).collect();
+            return String::from_utf8(unescaped).map(Cow::Owned).map_err(io::Error::other);
+        }
+        str::from_utf8(name).map(Cow::Borrowed).map_err(io::Error::other)
+    }
+}
+
+pub fn read_array<const N: usize>(row_key: &[u8], offset: usize) -> io::Result<[u8; N]> {
+    let array = row_key.get(offset..).and_then(<[u8]>::first_chunk).copied();
+    array.ok_or_else(|| io::Error::other(format!("row_key={row_key:?} is too short")))
+}
+
+pub fn decode_bucket_id(row_key: &[u8]) -> io::Result<BucketId> {
+    Ok(BucketId(u32::from_be_bytes(read_array(row_key, 1)?)))
+}
 
 pub fn encode_blob_key(blob_id: BlobId) -> Vec<u8> {
     [&b"b"[..], &blob_id.0].concat()
 }
 
 pub fn encode_chunk_key(blob_id: BlobId, chunk_index: u32) -> Vec<u8> {
-    [&b"c"[..], &blob_id.0, &chunk_index.to_be_bytes()].concat()
+    [&[CHUNK_TAG][..], &blob_id.0, &chunk_index.to_be_bytes()].concat()
 }
 
 pub fn decode_chunk_index(chunk_key: &[u8]) -> io::Result<u32> {
-    let bytes = chunk_key.last_chunk().ok_or_else(|| io::Error::other("a chunk key is too short"));
-    Ok(u32::from_be_bytes(*bytes?))
+    Ok(u32::from_be_bytes(read_array(chunk_key, 17)?))
 }
 
 pub fn encode_bucket_key(bucket_id: BucketId) -> Vec<u8> {
+    encode_bucket_bound(BUCKET_TAG, bucket_id, &[])
+}
+
+pub fn encode_deletion_key(bucket_id: BucketId) -> Vec<u8> {
     encode_bucket_bound(b'd', bucket_id, &[])
 }
 
 pub fn encode_cleanup_key(key: CleanupKey) -> Vec<u8> {
-    [&[b'g', key.kind as u8][..], &key.elapsed_ms.to_be_bytes(), &key.id].concat()
+    [&[CLEANUP_TAG, key.kind as u8][..], &key.elapsed_ms.to_be_bytes(), &key.id].concat()
+}
+
+pub fn decode_cleanup_key(row_key: &[u8]) -> io::Result<CleanupKey> {
+    let kind: CleanupKind = groupstore_types::codec::decode(&read_array::<1>(row_key, 1)?)?;
+    let elapsed_ms = u64::from_be_bytes(read_array(row_key, 2)?);
+    Ok(CleanupKey { kind, elapsed_ms, id: read_array(row_key, 10)? })
 }
 
 pub fn encode_object_key(object: &ObjectKey) -> Vec<u8> {
     encode_bucket_bound(OBJECT_TAG, object.bucket_id, object.key.as_bytes())
 }
 
-pub fn encode_bucket_bound(tag: u8, bucket_id: BucketId, key: &[u8]) -> Vec<u8> {
+/// A key's newest version sorts first.
+pub fn encode_version_key(object: &ObjectKey, sequence: u64) -> Vec<u8> {
+    let mut row_key = Table::Versions.encode_bound(object.bucket_id, object.key.as_bytes());
+    row_key.extend([0, 0].into_iter().chain((!sequence).to_be_bytes()));
+    row_key
+}
+
+/// Above the version rows of `object`, and below those of every later key.
+pub fn encode_versions_end(object: &ObjectKey) -> Vec<u8> {
+    let mut row_key = Table::Versions.encode_bound(object.bucket_id, object.key.as_bytes());
+    row_key.extend([0, 1]);
+    row_key
+}
+
+pub fn encode_null_version_key(object: &ObjectKey) -> Vec<u8> {
+    encode_bucket_bound(b'w', object.bucket_id, object.key.as_bytes())
+}
+
+fn encode_bucket_bound(tag: u8, bucket_id: BucketId, key: &[u8]) -> Vec<u8> {
     [&[tag][..], &bucket_id.0.to_be_bytes(), key].concat()
 }
 
@@ -78,7 +171,7 @@ pub fn encode_format_2_request_key(epoch: u64, request_id: RequestId) -> Vec<u8>
     [&[FORMAT_2_REQUEST_TAG][..], &epoch.to_be_bytes(), &request_id.0].concat()
 }
 
-pub fn locate_data_key(id: DataKeyId) -> Vec<u8> {
+pub fn encode_data_key_key(id: DataKeyId) -> Vec<u8> {
     [&b"k"[..], &id.0].concat()
 }
 

@@ -4,9 +4,11 @@
 //! belong to one key live in that key's shard.
 
 mod apply;
+mod buckets;
+pub mod change;
 mod client;
 mod duplicates;
-mod identity;
+pub mod expiry;
 mod keys;
 mod listing;
 pub mod maintenance;
@@ -16,13 +18,15 @@ pub mod queries;
 mod query;
 mod requests;
 pub mod rows;
+pub mod scan;
+mod versions;
 
 use std::io;
 
 pub use client::IndexClient;
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
 use groupstore_types::{ShardId, codec};
-pub use listing::Listable;
+pub use listing::{Listable, encode_versions_start};
 
 /// Group 0 is the controller.
 pub fn get_shard_group_id(shard_id: ShardId) -> RaftGroupId {

@@ -4,99 +4,172 @@ use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
+use groupstore_types::{ObjectKey, codec};
 use serde::de::DeserializeOwned;
 
-use crate::keys::{
-    OBJECT_PREFIX_LENGTH, OBJECT_TAG, UPLOAD_SUFFIX_LENGTH, UPLOAD_TAG, encode_bucket_bound,
-    get_prefix_end,
-};
-use crate::protocol::{ExpiredPage, ExpiredQuery, ListItem, ListPage, ListQuery, Query};
-use crate::rows::{ObjectSummary, UploadId, UploadSummary};
+use crate::keys::{Table, encode_version_key, get_prefix_end};
+use crate::protocol::{ListItem, ListPage, ListQuery, Query};
+use crate::rows::{ObjectSummary, UploadSummary, VersionRow, VersionSummary};
+use crate::versions::RowSource;
 
-const MAX_EXPIRY_SCAN_ROWS: usize = 4096;
-const MAX_EXPIRED_KEYS: usize = 256;
-
-/// The leading fields of rows that are ordered by object key.
+/// What a listing returns for each row.
 pub trait Listable: DeserializeOwned + Clone {
-    const TAG: u8;
-    /// The length of a row's key after the object key.
-    const SUFFIX_LENGTH: usize;
-
     fn create_query(query: ListQuery) -> Query;
 
-    fn get_upload_id(&self) -> Option<UploadId>;
+    /// Orders the items of one key.
+    fn get_rank(&self) -> u128;
+
+    /// The [`ListQuery::start`] that continues after this item of the key `name`.
+    fn encode_successor(&self, name: &str) -> Vec<u8>;
 }
 
 impl Listable for ObjectSummary {
-    const TAG: u8 = OBJECT_TAG;
-    const SUFFIX_LENGTH: usize = 0;
-
     fn create_query(query: ListQuery) -> Query {
         Query::ListObjects(query)
     }
 
-    fn get_upload_id(&self) -> Option<UploadId> {
-        None
+    fn get_rank(&self) -> u128 {
+        0
+    }
+
+    fn encode_successor(&self, name: &str) -> Vec<u8> {
+        format!("{name}\0").into()
     }
 }
 
 impl Listable for UploadSummary {
-    const TAG: u8 = UPLOAD_TAG;
-    const SUFFIX_LENGTH: usize = UPLOAD_SUFFIX_LENGTH;
-
     fn create_query(query: ListQuery) -> Query {
         Query::ListUploads(query)
     }
 
-    fn get_upload_id(&self) -> Option<UploadId> {
-        Some(self.upload_id)
+    fn get_rank(&self) -> u128 {
+        u128::from_be_bytes(self.upload_id.0)
     }
+
+    fn encode_successor(&self, name: &str) -> Vec<u8> {
+        format!("{name}\0{}\0", self.upload_id).into()
+    }
+}
+
+impl Listable for VersionSummary {
+    fn create_query(query: ListQuery) -> Query {
+        Query::ListVersions(query)
+    }
+
+    fn get_rank(&self) -> u128 {
+        (!self.version.sequence).into()
+    }
+
+    fn encode_successor(&self, name: &str) -> Vec<u8> {
+        encode_versions_start(name, self.version.sequence)
+    }
+}
+
+/// Precedes the sequence in the start of a listing of versions. UTF-8 has no such byte.
+const SEQUENCE_SEPARATOR: u8 = 0xfe;
+
+/// The [`ListQuery::start`] of the versions of `name` below `end_sequence`, and of all later keys.
+pub fn encode_versions_start(name: &str, end_sequence: u64) -> Vec<u8> {
+    match end_sequence.checked_sub(1) {
+        Some(sequence) => [name.as_bytes(), &[SEQUENCE_SEPARATOR], &sequence.to_be_bytes()].concat(),
+        None => format!("{name}\0").into(),
+    }
+}
+
+/// Returns the key and the highest sequence of a `start` that is among the versions of a key.
+fn decode_versions_start(start: &[u8]) -> Option<(&str, u64)> {
+    let (name, sequence) = start.split_last_chunk()?;
+    let name = str::from_utf8(name.strip_suffix(&[SEQUENCE_SEPARATOR])?).ok()?;
+    Some((name, u64::from_be_bytes(*sequence)))
 }
 
 impl<T: Listable> ListItem<T> {
     /// The `start` of the listing that continues after this item.
     pub fn get_successor(&self) -> Vec<u8> {
-        match self.summary.as_ref().map(T::get_upload_id) {
-            Some(Some(upload_id)) => format!("{}\0{upload_id}\0", self.name).into(),
-            Some(None) => format!("{}\0", self.name).into(),
+        match &self.summary {
+            Some(summary) => summary.encode_successor(&self.name),
             None => get_prefix_end(&self.name),
         }
     }
 
-    fn get_position(&self) -> (&str, Option<[u8; 16]>) {
-        (&self.name, self.summary.as_ref().and_then(T::get_upload_id).map(|id| id.0))
+    fn get_position(&self) -> (&str, Option<u128>) {
+        (&self.name, self.summary.as_ref().map(T::get_rank))
     }
 }
 
-fn decode_leading_fields<T: Listable>(row: &[u8]) -> io::Result<T> {
+pub fn decode_leading_fields<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
     let result = postcard::take_from_bytes(row);
     Ok(result.map_err(|error| io::Error::other(format!("cannot decode a row: {error:?}")))?.0)
 }
 
-fn decode_object_key<T: Listable>(row_key: &[u8]) -> io::Result<&str> {
-    str::from_utf8(&row_key[OBJECT_PREFIX_LENGTH..row_key.len() - T::SUFFIX_LENGTH])
-        .map_err(io::Error::other)
+pub fn list_objects(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<ObjectSummary>> {
+    list_rows(reader, Table::Objects, query, Vec::new(), |_, row| decode_leading_fields(row))
 }
 
-pub fn list_shard<T: Listable>(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<T>> {
+pub fn list_uploads(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<UploadSummary>> {
+    list_rows(reader, Table::Uploads, query, Vec::new(), |_, row| decode_leading_fields(row))
+}
+
+/// Merges the object rows with the version rows.
+pub fn list_versions(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<VersionSummary>> {
+    let create_object = |key: &str| ObjectKey { bucket_id: query.bucket_id, key: key.into() };
+    let (mut key_query, mut min_object_key, mut min_version_key) =
+        (query.clone(), Vec::new(), Vec::new());
+    if let Some((name, max_sequence)) = decode_versions_start(&query.start) {
+        let object = create_object(name);
+        key_query.start = name.into();
+        min_version_key = encode_version_key(&object, max_sequence);
+        let current = reader.find_current(&object)?;
+        if current.is_some_and(|row| row.get_version().sequence > max_sequence) {
+            let next_name = format!("{name}\0");
+            min_object_key = Table::Objects.encode_bound(query.bucket_id, next_name.as_bytes());
+        }
+    }
+    let current = list_rows(reader, Table::Objects, &key_query, min_object_key, |_, row| {
+        Ok(VersionSummary::new(VersionRow::Object(codec::decode(row)?), true))
+    })?;
+    let mut previous_key = String::new();
+    let others = list_rows(reader, Table::Versions, &key_query, min_version_key, |key, row| {
+        let row: VersionRow = codec::decode(row)?;
+        let is_latest = key != previous_key && is_latest_marker(reader, &create_object(key), &row)?;
+        key.clone_into(&mut previous_key);
+        Ok(VersionSummary::new(row, is_latest))
+    })?;
+    Ok(merge_pages(vec![current, others], query.max_items))
+}
+
+fn is_latest_marker(reader: &Reader, object: &ObjectKey, row: &VersionRow) -> io::Result<bool> {
+    Ok(row.as_object().is_none()
+        && reader.find_current(object)?.is_none()
+        && reader.find_newest_version_row(object)?.as_ref() == Some(row))
+}
+
+/// Skips the rows below `min_row_key`. `summarize` gets each object key and its encoded row.
+fn list_rows<T>(
+    reader: &Reader,
+    table: Table,
+    query: &ListQuery,
+    min_row_key: Vec<u8>,
+    mut summarize: impl FnMut(&str, &[u8]) -> io::Result<T>,
+) -> io::Result<ListPage<T>> {
     let ListQuery { bucket_id, prefix, delimiter, start, max_items } = query;
-    let encode_bound = |name: &[u8]| encode_bucket_bound(T::TAG, *bucket_id, name);
-    let start_key = encode_bound(start.as_slice().max(prefix.as_bytes()));
+    let range = table.encode_range(*bucket_id, prefix);
+    let start_key = range.start.max(table.encode_bound(*bucket_id, start)).max(min_row_key);
     let mut page = ListPage { items: Vec::new(), is_truncated: false };
-    reader.scan(&start_key, &encode_bound(&get_prefix_end(prefix)), &mut |row_key, value| {
-        let key = decode_object_key::<T>(row_key)?;
+    reader.scan(&start_key, &range.end, &mut |row_key, value| {
+        let key = table.decode_key(row_key)?;
         let Some(rest) = key.strip_prefix(prefix) else { return Ok(ScanStep::Next) };
         let (item, step) = match rest.find(delimiter).filter(|_| !delimiter.is_empty()) {
             Some(index) => {
                 let name = &key[..prefix.len() + index + delimiter.len()];
-                let step = ScanStep::Seek(encode_bound(&get_prefix_end(name)));
+                let step = ScanStep::Seek(table.encode_range(*bucket_id, name).end);
                 if name.as_bytes() < start.as_slice() {
                     return Ok(step);
                 }
                 (ListItem { name: name.into(), summary: None }, step)
             }
             None => {
-                let summary = Some(decode_leading_fields(value)?);
+                let summary = Some(summarize(&key, value)?);
                 (ListItem { name: key.into(), summary }, ScanStep::Next)
             }
         };
@@ -106,26 +179,6 @@ pub fn list_shard<T: Listable>(reader: &Reader, query: &ListQuery) -> io::Result
         }
         page.items.push(item);
         Ok(step)
-    })?;
-    Ok(page)
-}
-
-pub fn list_expired(reader: &Reader, query: &ExpiredQuery) -> io::Result<ExpiredPage> {
-    let ExpiredQuery { bucket_id, prefix, start_key, cutoff_unix_ms } = query;
-    let start = encode_bucket_bound(OBJECT_TAG, *bucket_id, start_key.max(prefix).as_bytes());
-    let end = encode_bucket_bound(OBJECT_TAG, *bucket_id, &get_prefix_end(prefix));
-    let (mut page, mut row_count) = (ExpiredPage::default(), 0);
-    reader.scan(&start, &end, &mut |row_key, value| {
-        let key = decode_object_key::<ObjectSummary>(row_key)?;
-        if row_count == MAX_EXPIRY_SCAN_ROWS || page.keys.len() == MAX_EXPIRED_KEYS {
-            page.next_start_key = Some(key.into());
-            return Ok(ScanStep::Stop);
-        }
-        row_count += 1;
-        if decode_leading_fields::<ObjectSummary>(value)?.modified_unix_ms < *cutoff_unix_ms {
-            page.keys.push(key.into());
-        }
-        Ok(ScanStep::Next)
     })?;
     Ok(page)
 }

@@ -9,13 +9,13 @@ use tokio::time::Instant;
 
 use crate::apply::check_conditions;
 use crate::protocol::{Command, Mutation};
-use crate::queries::{FindOutcome, GetObject, GetUpload};
+use crate::queries::{FindOutcome, GetObject, GetUpload, GetVersion};
 use crate::{IndexClient, get_shard_group_id};
 
 /// The fullest level at which a shard takes `command`, whatever the state of its object.
 fn get_max_space_level(command: &Command) -> SpaceLevel {
     match command {
-        Command::Mutate { mutation: Mutation::Delete, .. } => SpaceLevel::Low,
+        Command::Mutate { mutation: Mutation::Delete | Mutation::DeleteVersion(_), .. } => SpaceLevel::Low,
         Command::Mutate { mutation: Mutation::AbortUpload(_), .. } => SpaceLevel::Low,
         Command::Mutate { .. }
         | Command::WithMinTime { .. }
@@ -25,6 +25,10 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         Command::AbortBlob(_)
         | Command::AdvanceBucket { .. }
         | Command::ExpireObjects { .. }
+        | Command::Expire { .. }
+        | Command::EraseVersions { .. }
+        | Command::ConfigureBucket { .. }
+        | Command::CountObjects
         | Command::Clean { .. } => SpaceLevel::Critical,
         Command::Configure(_) | Command::Maintenance(_) => SpaceLevel::Exhausted,
     }
@@ -72,6 +76,11 @@ impl IndexClient {
                 let (object, upload_id) = (object.clone(), *upload_id);
                 let query = GetUpload { object, upload_id, first_part_number: 0, max_parts: 0 };
                 self.query(shard_id, query, deadline).await?.is_ok()
+            }
+            &Mutation::DeleteVersion(version_id) => {
+                let query = GetVersion { object: object.clone(), version_id: Some(version_id) };
+                (self.query(shard_id, query, deadline).await?)
+                    .is_ok_and(|row| check_conditions(conditions, row.as_object()).is_ok())
             }
             _ => (self.query(shard_id, GetObject(object.clone()), deadline).await?)
                 .is_ok_and(|row| check_conditions(conditions, Some(&row)).is_ok()),

@@ -1,9 +1,11 @@
 //! The commands and queries of a shard.
 
 pub use groupstore_types::object::Condition;
-use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DataKey, DataKeyId, ObjectKey};
+use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DataKey, DataKeyId, ObjectKey, VersionId, Versioning};
 use serde::{Deserialize, Serialize};
 
+use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
+use crate::scan::PrefixScan;
 use crate::rows::{
     Attributes, BodyDigest, BucketState, CannedAcl, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
     CleanupKind, Content, CustomerKeyCheck, ObjectSummary, ObjectValue, PartRow, RequestIdentity,
@@ -27,14 +29,8 @@ pub enum Command {
     AbortBlob(BlobId),
     /// Takes effect only if `state` is above the shard's.
     AdvanceBucket { bucket_id: BucketId, state: BucketState },
-    /// Deletes those of `keys` that were last modified before `cutoff_unix_ms`.
-    ExpireObjects {
-        bucket_id: BucketId,
-        keys: Vec<String>,
-        cutoff_unix_ms: u64,
-        /// The leader's clock must have reached this time, so one wrong clock deletes nothing.
-        not_before_unix_ms: u64,
-    },
+    /// [`Command::Expire`] as the logs of formats 1 and 2 hold it.
+    ExpireObjects { bucket_id: BucketId, keys: Vec<String>, cutoff_unix_ms: u64, not_before_unix_ms: u64 },
     /// Does a bounded amount of the tasks in `keys` that are at least `min_age_ms` old.
     Clean { keys: Vec<CleanupKey>, min_age_ms: u64 },
     /// Fences and relocates fragments.
@@ -46,6 +42,26 @@ pub enum Command {
     /// Applies the encoded `command` as if the log's clock showed at least `unix_time_ms`. So a slow
     /// clock on a shard's only replica cannot make a new object look old.
     WithMinTime { unix_time_ms: u64, command: Vec<u8> },
+    /// Takes effect only if `revision` is above the shard's.
+    ConfigureBucket { bucket_id: BucketId, revision: u64, versioning: Versioning },
+    /// Applies `rule` to those of `keys` that it still expires.
+    Expire {
+        bucket_id: BucketId,
+        rule: ExpiryRule,
+        keys: Vec<ExpiredKey>,
+        /// The leader's clock must have reached this time, so one wrong clock deletes nothing.
+        not_before_unix_ms: u64,
+    },
+    /// Removes those of `versions` that exist.
+    EraseVersions { bucket_id: BucketId, versions: Vec<KeyVersion> },
+    /// Adds a bounded number of the object rows of formats 1 and 2 to their buckets' counts.
+    CountObjects,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyVersion {
+    pub key: String,
+    pub version_id: VersionId,
 }
 
 /// A change that is applied at most once per request ID.
@@ -76,9 +92,25 @@ pub enum Mutation {
         checksum_scheme: Option<ChecksumScheme>,
         customer_key_check: CustomerKeyCheck,
     },
+    /// Removes a version or a delete marker for good. Succeeds if it does not exist.
+    DeleteVersion(VersionId),
+    SetVersionTags { version_id: VersionId, tags: Tags },
+    SetVersionAcl { version_id: VersionId, acl: CannedAcl },
+    /// Adds a version with the bytes and the attributes of an existing one.
+    RestoreVersion(VersionId),
 }
 
 impl Mutation {
+    /// The version that this mutation changes and its conditions test, instead of the current one.
+    pub fn get_version_id(&self) -> Option<VersionId> {
+        match *self {
+            Self::DeleteVersion(version_id)
+            | Self::SetVersionTags { version_id, .. }
+            | Self::SetVersionAcl { version_id, .. } => Some(version_id),
+            _ => None,
+        }
+    }
+
     /// The newly written bytes that this mutation references.
     pub fn get_new_content(&self) -> Option<&Content> {
         match self {
@@ -118,8 +150,29 @@ pub enum Receipt {
     /// What a request with [`RequestIdentity::needs_summary`] wrote.
     Stored(ObjectSummary),
     UploadCreated(UploadId),
-    /// [`Command::Clean`] met no task that was too young, so more may be due.
+    /// [`Command::Clean`] or [`Command::CountObjects`] may have more to do.
     CleanupPending,
+    /// Replaces `Done` and `Stored` if the object has a version ID.
+    Version(VersionReceipt),
+}
+
+/// The version that a mutation created, changed or removed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionReceipt {
+    pub version_id: VersionId,
+    pub is_delete_marker: bool,
+    /// As in [`Receipt::Stored`].
+    pub summary: Option<ObjectSummary>,
+}
+
+impl Receipt {
+    pub fn into_summary(self) -> Option<ObjectSummary> {
+        match self {
+            Self::Stored(summary) => Some(summary),
+            Self::Version(receipt) => receipt.summary,
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -162,6 +215,10 @@ pub enum Rejection {
     Conflict,
     #[error("the object is encrypted with a customer's key, which the request must provide")]
     CustomerKeyRequired,
+    #[error("the version does not exist")]
+    NoSuchVersion,
+    #[error("the version is a delete marker")]
+    DeleteMarker,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -180,7 +237,7 @@ pub enum Query {
     ListCleanupTasks(CleanupKind),
     /// Returns `Vec<(BucketId, u32)>`: the deletion attempts that block mutations.
     ListBucketFences,
-    /// Returns [`ExpiredPage`].
+    /// Returns `ScanPage<ExpiredKey, ExpiryCursor>`.
     ListExpired(ExpiredQuery),
     /// Returns what the inner query documents.
     Maintenance(crate::maintenance::Query),
@@ -189,6 +246,16 @@ pub enum Query {
     FindChunks { blob_id: BlobId, unit_index: u32, max_count: usize },
     /// Returns `Option<DataKey>`.
     GetDataKey(DataKeyId),
+    /// Returns `Result<VersionRow, Rejection>`. `None` selects the latest version or delete marker.
+    GetVersion { object: ObjectKey, version_id: Option<VersionId> },
+    /// Returns `Result<ListPage<VersionSummary>, Rejection>`.
+    ListVersions(ListQuery),
+    /// Returns `Option<BTreeMap<BucketId, Usage>>`, which is `None` while old rows are being counted.
+    GetUsage,
+    /// Returns `ScanPage<KeyVersion>`: the objects that were current at `at_unix_ms`, and are not now.
+    ListRestorable { scan: PrefixScan, at_unix_ms: u64 },
+    /// Returns `ScanPage<CleanupKey>`: the tasks whose rows may name a key with the prefix.
+    ListPrefixTasks(PrefixScan),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,7 +276,7 @@ pub struct ListQuery {
     pub prefix: String,
     /// Empty for no delimiter.
     pub delimiter: String,
-    /// An inclusive lower bound on item positions.
+    /// An inclusive lower bound on item positions, such as [`ListItem::get_successor`].
     pub start: Vec<u8>,
     pub max_items: usize,
 }
@@ -237,19 +304,4 @@ pub struct ListItem<T = ObjectSummary> {
     pub name: String,
     /// `None` if `name` is a common prefix.
     pub summary: Option<T>,
-}
-
-/// Scans a bounded number of objects for those last modified before `cutoff_unix_ms`.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ExpiredQuery {
-    pub bucket_id: BucketId,
-    pub prefix: String,
-    pub start_key: String,
-    pub cutoff_unix_ms: u64,
-}
-
-#[derive(Debug, Default, Clone, Serialize, Deserialize)]
-pub struct ExpiredPage {
-    pub keys: Vec<String>,
-    pub next_start_key: Option<String>,
 }

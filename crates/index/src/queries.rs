@@ -1,15 +1,19 @@
 //! Typed queries: each names its response, as an RPC method does.
 
+use std::collections::BTreeMap;
+
 use groupstore_consensus::ExecuteError;
-use groupstore_types::{BlobId, BucketId, DataKey, DataKeyId, ObjectKey, ShardId};
+use groupstore_types::{BlobId, BucketId, DataKey, DataKeyId, ObjectKey, ShardId, VersionId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::IndexClient;
+use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryCursor};
+use crate::scan::{PrefixScan, ScanPage};
 use crate::protocol::{
-    ExpiredPage, ExpiredQuery, IndexedChunk, Outcome, Query, Rejection, UploadParts,
+    IndexedChunk, KeyVersion, Outcome, Query, Rejection, UploadParts,
 };
-use crate::rows::{CleanupKey, CleanupKind, ObjectRow, RequestIdentity, UploadId};
+use crate::rows::{CleanupKey, CleanupKind, ObjectRow, RequestIdentity, UploadId, Usage, VersionRow};
 
 pub trait ShardQuery {
     type Response: DeserializeOwned;
@@ -108,7 +112,7 @@ impl ShardQuery for ListBucketFences {
 }
 
 impl ShardQuery for ExpiredQuery {
-    type Response = ExpiredPage;
+    type Response = ScanPage<ExpiredKey, ExpiryCursor>;
 
     fn into_query(self) -> Query {
         Query::ListExpired(self)
@@ -122,5 +126,49 @@ impl ShardQuery for GetDataKey {
 
     fn into_query(self) -> Query {
         Query::GetDataKey(self.0)
+    }
+}
+
+/// Without a `version_id`, the latest version or delete marker.
+pub struct GetVersion { pub object: ObjectKey, pub version_id: Option<VersionId> }
+
+impl ShardQuery for GetVersion {
+    type Response = Result<VersionRow, Rejection>;
+
+    fn into_query(self) -> Query {
+        Query::GetVersion { object: self.object, version_id: self.version_id }
+    }
+}
+
+/// The counts of each bucket, or `None` while the rows of formats 1 and 2 are being counted.
+pub struct GetUsage;
+
+impl ShardQuery for GetUsage {
+    type Response = Option<BTreeMap<BucketId, Usage>>;
+
+    fn into_query(self) -> Query {
+        Query::GetUsage
+    }
+}
+
+/// The objects that were current at `at_unix_ms`, and differ from what is current now.
+pub struct ListRestorable { pub scan: PrefixScan, pub at_unix_ms: u64 }
+
+impl ShardQuery for ListRestorable {
+    type Response = ScanPage<KeyVersion>;
+
+    fn into_query(self) -> Query {
+        Query::ListRestorable { scan: self.scan, at_unix_ms: self.at_unix_ms }
+    }
+}
+
+/// The cleanup tasks that must run before no row names a key with the prefix.
+pub struct ListPrefixTasks(pub PrefixScan);
+
+impl ShardQuery for ListPrefixTasks {
+    type Response = ScanPage<CleanupKey>;
+
+    fn into_query(self) -> Query {
+        Query::ListPrefixTasks(self.0)
     }
 }

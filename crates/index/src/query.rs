@@ -6,20 +6,24 @@ use std::io;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, BucketId, DataKey, codec};
+use groupstore_types::{BlobId, BucketId, DataKey, ObjectKey, VersionId, Versioning, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::buckets::list_usage;
+use crate::expiry::list_expired;
+use crate::scan::{list_prefix_tasks, list_restorable};
+use crate::versions::RowSource;
 use crate::duplicates::{RequestHistory, find_history};
 use crate::keys::{
-    decode_chunk_index, encode_bucket_key, encode_chunk_key, encode_cleanup_key, encode_object_key,
-    encode_part_key, encode_upload_key, locate_data_key,
+    decode_bucket_id, decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_deletion_key, encode_chunk_key, encode_cleanup_key, encode_object_key,
+    encode_part_key, encode_upload_key, encode_data_key_key,
 };
-use crate::listing::{list_expired, list_shard};
+use crate::listing::{list_objects, list_uploads, list_versions};
 use crate::protocol::{IndexedChunk, Query, Rejection, UploadParts};
 use crate::requests::RequestTable;
 use crate::rows::{
-    BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectSummary, UploadSummary,
+    BucketRow, BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, VersionRow,
 };
 
 const MAX_CLEANUP_KEYS: usize = 256;
@@ -32,13 +36,15 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             Some(row) => [codec::encode(&Ok::<(), Rejection>(())), row].concat(),
             None => encode_response::<()>(reader, object.bucket_id, Err(Rejection::NoSuchKey))?,
         },
+        Query::GetVersion { object, version_id } => get_version(reader, &object, version_id)?,
         Query::ListObjects(query) => {
-            let page = list_shard::<ObjectSummary>(reader, &query)?;
-            encode_response(reader, query.bucket_id, Ok(page))?
+            encode_response(reader, query.bucket_id, Ok(list_objects(reader, &query)?))?
         }
         Query::ListUploads(query) => {
-            let page = list_shard::<UploadSummary>(reader, &query)?;
-            encode_response(reader, query.bucket_id, Ok(page))?
+            encode_response(reader, query.bucket_id, Ok(list_uploads(reader, &query)?))?
+        }
+        Query::ListVersions(query) => {
+            encode_response(reader, query.bucket_id, Ok(list_versions(reader, &query)?))?
         }
         Query::GetUpload { object, upload_id, first_part_number, max_parts } => {
             let bounds = [first_part_number, u16::MAX].map(|part| encode_part_key(upload_id, part));
@@ -64,10 +70,40 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             codec::encode(&find_chunks(reader, blob_id, unit_index, max_count)?)
         }
         Query::ListCleanupTasks(kind) => codec::encode(&list_cleanup_keys(reader, kind)?),
-        Query::GetDataKey(id) => codec::encode(&reader.get::<DataKey>(&locate_data_key(id))?),
+        Query::GetDataKey(id) => codec::encode(&reader.get::<DataKey>(&encode_data_key_key(id))?),
         Query::ListBucketFences => codec::encode(&list_bucket_fences(reader)?),
-        Query::ListExpired(query) => codec::encode(&list_expired(reader, &query)?),
+        Query::ListExpired(query) => codec::encode(&list_expired(reader, query)?),
+        Query::GetUsage => codec::encode(&list_usage(reader)?),
+        Query::ListRestorable { scan, at_unix_ms } => {
+            codec::encode(&list_restorable(reader, scan, at_unix_ms)?)
+        }
+        Query::ListPrefixTasks(scan) => codec::encode(&list_prefix_tasks(reader, scan)?),
     })
+}
+
+/// Returns the encoding of a `Result<VersionRow, Rejection>`.
+fn get_version(
+    reader: &Reader,
+    object: &ObjectKey,
+    version_id: Option<VersionId>,
+) -> io::Result<Vec<u8>> {
+    /// The variant indexes of `Ok` and `VersionRow::Object`. They spare a GET decoding the row.
+    const OBJECT_RESPONSE_PREFIX: &[u8] = &[0, 0];
+    let response = if let Some(version_id) = version_id {
+        match reader.find_current(object)?.filter(|row| row.get_version().id == version_id) {
+            Some(row) => Ok(VersionRow::Object(row)),
+            None => reader.find_version_row(object, version_id)?.ok_or(Rejection::NoSuchVersion),
+        }
+    } else if let Some(row) = reader.get_bytes(&encode_object_key(object))? {
+        return Ok([OBJECT_RESPONSE_PREFIX, &row].concat());
+    } else {
+        let bucket: Option<BucketRow> = reader.get(&encode_bucket_key(object.bucket_id))?;
+        match bucket.unwrap_or_default().versioning {
+            Versioning::Unversioned => Err(Rejection::NoSuchKey),
+            _ => reader.find_newest_version_row(object)?.ok_or(Rejection::NoSuchKey),
+        }
+    };
+    encode_response(reader, object.bucket_id, response)
 }
 
 /// Encodes `response`, or [`Rejection::BucketDeleted`] in its place.
@@ -76,7 +112,7 @@ fn encode_response<T: Serialize>(
     bucket_id: BucketId,
     response: Result<T, Rejection>,
 ) -> io::Result<Vec<u8>> {
-    let is_deleted = reader.get(&encode_bucket_key(bucket_id))? == Some(BucketState::Deleted);
+    let is_deleted = reader.get(&encode_deletion_key(bucket_id))? == Some(BucketState::Deleted);
     Ok(codec::encode(&if is_deleted { Err(Rejection::BucketDeleted) } else { response }))
 }
 
@@ -123,8 +159,7 @@ fn list_bucket_fences(reader: &Reader) -> io::Result<Vec<(BucketId, u32)>> {
     let mut fences = Vec::new();
     reader.scan(b"d", b"e", &mut |key, value| {
         if let BucketState::Deleting { attempt, is_cancelled: false } = codec::decode(value)? {
-            let id = u32::from_be_bytes(key[1..].try_into().map_err(io::Error::other)?);
-            fences.push((BucketId(id), attempt));
+            fences.push((decode_bucket_id(key)?, attempt));
         }
         Ok(ScanStep::Next)
     })?;
@@ -136,9 +171,7 @@ fn list_cleanup_keys(reader: &Reader, kind: CleanupKind) -> io::Result<Vec<Clean
         |elapsed_ms| encode_cleanup_key(CleanupKey { kind, elapsed_ms, id: [0; 16] });
     let mut keys = Vec::new();
     reader.scan(&encode_bound(0), &encode_bound(u64::MAX), &mut |key, _| {
-        let elapsed_ms = u64::from_be_bytes(key[2..10].try_into().map_err(io::Error::other)?);
-        let id = key[10..].try_into().map_err(io::Error::other)?;
-        keys.push(CleanupKey { kind, elapsed_ms, id });
+        keys.push(decode_cleanup_key(key)?);
         Ok(if keys.len() < MAX_CLEANUP_KEYS { ScanStep::Next } else { ScanStep::Stop })
     })?;
     Ok(keys)

@@ -74,6 +74,33 @@ impl ObjectFilter {
     }
 }
 
+/// Where a replicated change was first made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaOrigin {
+    pub site_id: u64,
+    pub modified_unix_ms: u64,
+}
+
+/// How a mutation reached the gateway.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestSource {
+    #[default]
+    Client,
+    /// A browser's form upload.
+    Form,
+    /// Replication from another site.
+    Replica(ReplicaOrigin),
+}
+
+impl RequestSource {
+    pub fn get_origin(self) -> Option<ReplicaOrigin> {
+        match self {
+            Self::Replica(origin) => Some(origin),
+            _ => None,
+        }
+    }
+}
+
 /// Who may use an object or a bucket without a grant.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CannedAcl {

@@ -4,13 +4,13 @@
 
 use std::io;
 
-use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
+use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey, Versioning};
 
-use super::cleanup::CleanupTask;
+use super::versions::OpenKey;
 use super::{Applier, ApplyResult};
 use crate::keys::{encode_blob_key, encode_chunk_key};
 use crate::protocol::Rejection;
-use crate::rows::{BlobExtent, BlobRow, BlobState, CleanupKind, Content, MAX_UNITS_PER_CHUNK};
+use crate::rows::{BlobExtent, BlobRow, BlobState, CleanupKind, CleanupTask, Content, ObjectRow, MAX_UNITS_PER_CHUNK};
 
 impl Applier<'_, '_> {
     pub(super) fn get_blob(&self, blob_id: BlobId) -> io::Result<Option<BlobRow>> {
@@ -58,8 +58,14 @@ impl Applier<'_, '_> {
     }
 
     /// Checks that every byte of `content` can be referenced.
-    pub(super) fn check_new_content(&mut self, content: &Content) -> ApplyResult {
-        if let Content::Inline { chunk, .. } = content {
+    pub(super) fn check_new_content(&mut self, key: &OpenKey, content: &Content) -> ApplyResult {
+        if let Content::Inline { blob_id, chunk } = content {
+            // A duplicate that outlived its request's record must not add a second reference.
+            if self.get_versioning(key.object)? != Versioning::Unversioned
+                && self.is_blob_stored(key, *blob_id)?
+            {
+                return Err(Rejection::BlobClosed.into());
+            }
             return self.check_new_chunk(chunk);
         }
         let Content::Blobs(extents) = content else { return Ok(()) };
@@ -71,6 +77,12 @@ impl Applier<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    fn is_blob_stored(&self, key: &OpenKey, blob_id: BlobId) -> io::Result<bool> {
+        let content = key.current.as_ref().map(|row| &row.value.content);
+        Ok(matches!(content, Some(Content::Inline { blob_id: id, .. }) if *id == blob_id)
+            || self.get_blob(blob_id)?.is_some())
     }
 
     /// Returns whether the blob was open.
@@ -109,6 +121,73 @@ impl Applier<'_, '_> {
     pub(super) fn abort_blob(&mut self, blob_id: BlobId) -> io::Result<()> {
         if self.close_blob(blob_id)? {
             self.schedule_task(blob_id.0, &CleanupTask::RemoveBlobs(vec![blob_id]));
+        }
+        Ok(())
+    }
+
+    /// Gives an inline chunk rows of its own, where its owner alone finds it. Returns whether
+    /// `content` changed. The caller must replace the row that held the chunk.
+    pub(super) fn move_inline_chunk(
+        &mut self,
+        object: &ObjectKey,
+        content: &mut Content,
+    ) -> io::Result<bool> {
+        let is_inline = matches!(content, Content::Inline { .. });
+        if is_inline {
+            *content = Content::Blobs(vec![self.close_as_blob(object, std::mem::take(content))?]);
+        }
+        Ok(is_inline)
+    }
+
+    /// Adds `change` to the number of versions that have `extents`, and returns the new number.
+    fn change_version_count(&mut self, extents: &[BlobExtent], change: i64) -> io::Result<u64> {
+        let Some(first) = extents.iter().find(|extent| extent.size > 0) else { return Ok(0) };
+        let Some(blob) = self.get_blob(first.blob_id)? else { return Ok(0) };
+        let version_count = match blob.state {
+            BlobState::Shared { version_count } => version_count,
+            _ => 1,
+        };
+        let version_count = version_count.saturating_add_signed(change);
+        let state = match version_count {
+            0 => return Ok(0),
+            1 => BlobState::Closed,
+            _ => BlobState::Shared { version_count },
+        };
+        self.transaction.put(encode_blob_key(first.blob_id), &BlobRow { state, ..blob });
+        Ok(version_count)
+    }
+
+    /// Records that one more version has `content`, which must not be inline.
+    pub(super) fn share_content(&mut self, content: &Content) -> io::Result<()> {
+        match content {
+            Content::Blobs(extents) => self.change_version_count(extents, 1).map(drop),
+            _ => Ok(()),
+        }
+    }
+
+    /// Releases the content of a removed row, unless another version has it.
+    pub(super) fn release_content(
+        &mut self,
+        object: &ObjectKey,
+        row: &ObjectRow,
+    ) -> io::Result<()> {
+        let extents = match &row.value.content {
+            Content::Empty => return Ok(()),
+            &Content::Inline { blob_id, ref chunk } => {
+                let get_owner = || ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
+                return self.locations.release_chunk(self.transaction, chunk, get_owner);
+            }
+            Content::Blobs(extents) => extents,
+        };
+        if self.change_version_count(extents, -1)? > 0 {
+            return Ok(());
+        }
+        match extents[..] {
+            // Like an inline chunk, a version's only chunk gets no download grace.
+            [extent] if row.version.is_some() && extent.chunk_count() == 1 => {
+                self.remove_last_chunk(extent.blob_id)?;
+            }
+            _ => self.release_extents(extents),
         }
         Ok(())
     }

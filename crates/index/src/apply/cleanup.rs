@@ -6,8 +6,7 @@
 use std::io;
 
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, Chunk, ChunkOwner, ObjectKey};
-use serde::{Deserialize, Serialize};
+use groupstore_types::{BlobId, Chunk, ChunkOwner};
 
 use super::Applier;
 use crate::keys::{
@@ -15,21 +14,9 @@ use crate::keys::{
     encode_upload_key,
 };
 use crate::protocol::Receipt;
-use crate::rows::{CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, PartRow, UploadId};
+use crate::rows::{CleanupKey, CleanupKind, CleanupTask, MAX_UNITS_PER_CHUNK, PartRow, UploadId};
 
 const MAX_STEPS_PER_COMMAND: u32 = 512;
-
-#[derive(Serialize, Deserialize)]
-pub enum CleanupTask {
-    AbortBlob,
-    AbortUpload(ObjectKey),
-    RemoveBlobs(Vec<BlobId>),
-    /// The blobs of `used_part_numbers` belong to the completed object.
-    RemoveParts {
-        max_part_number: u16,
-        used_part_numbers: Vec<u16>,
-    },
-}
 
 impl Applier<'_, '_> {
     pub(super) fn schedule_task(&mut self, id: [u8; 16], task: &CleanupTask) {
@@ -119,7 +106,7 @@ impl Applier<'_, '_> {
     }
 
     /// Returns the remaining chunk count.
-    fn remove_last_chunk(&mut self, blob_id: BlobId) -> io::Result<u32> {
+    pub(super) fn remove_last_chunk(&mut self, blob_id: BlobId) -> io::Result<u32> {
         let Some(mut blob) = self.get_blob(blob_id)? else { return Ok(0) };
         blob.chunk_count = self.find_last_chunk_index(blob_id, blob.chunk_count)?;
         let chunk_key = encode_chunk_key(blob_id, blob.chunk_count);

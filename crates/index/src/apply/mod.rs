@@ -2,16 +2,22 @@
 
 mod blobs;
 mod cleanup;
-mod objects;
+mod deduplication;
+mod deletions;
+mod mutations;
 mod uploads;
+mod versions;
 
 use std::io;
 
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_types::{BucketId, DataKey, codec};
+use groupstore_types::{BucketId, DataKey, Versioning, codec};
 
-pub use self::objects::check_conditions;
-use crate::keys::{SETTINGS_KEY, encode_bucket_key, locate_data_key};
+pub use self::mutations::check_conditions;
+use crate::buckets::BucketTable;
+use crate::change::Change;
+use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
+use crate::keys::{SETTINGS_KEY, encode_deletion_key, encode_data_key_key};
 use crate::maintenance::LocationTracker;
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
@@ -33,6 +39,7 @@ pub struct Applier<'a, 'store> {
     time: LogTime,
     requests: RequestTable,
     locations: LocationTracker,
+    buckets: BucketTable,
     /// Spares consecutive mutations of one bucket the lookup of its state.
     writable_bucket_id: Option<BucketId>,
 }
@@ -40,12 +47,13 @@ pub struct Applier<'a, 'store> {
 impl<'a, 'store> Applier<'a, 'store> {
     pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
         let requests = RequestTable::open(transaction, time)?;
-        let locations = LocationTracker::default();
-        Ok(Self { transaction, time, requests, locations, writable_bucket_id: None })
+        let (locations, buckets) = Default::default();
+        Ok(Self { transaction, time, requests, locations, buckets, writable_bucket_id: None })
     }
 
     pub fn finish_entry(self) {
         self.locations.store_releases(self.transaction, self.time);
+        self.buckets.store_buckets(self.transaction);
     }
 
     pub fn apply_command(&mut self, command: Command) -> io::Result<Outcome> {
@@ -71,10 +79,29 @@ impl<'a, 'store> Applier<'a, 'store> {
             }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
+                let (target, filter) = (ExpiryTarget::Current, Default::default());
+                let rule = ExpiryRule { target, filter, cutoff_unix_ms };
+                let keys = keys.into_iter().map(|key| ExpiredKey { key, ..Default::default() });
+                let keys = keys.collect();
+                let command = Command::Expire { bucket_id, rule, keys, not_before_unix_ms };
+                return self.dispatch_command(command);
+            }
+            Command::Expire { bucket_id, rule, keys, not_before_unix_ms } => {
                 if self.time.unix_time_ms < not_before_unix_ms {
                     return Err(Rejection::NotYetExpired.into());
                 }
-                self.expire_objects(bucket_id, keys, cutoff_unix_ms)?;
+                self.expire_keys(bucket_id, &rule, keys)?;
+            }
+            Command::EraseVersions { bucket_id, versions } => {
+                self.erase_versions(bucket_id, versions)?
+            }
+            Command::CountObjects => {
+                if !self.buckets.continue_count(self.transaction)? {
+                    return Ok(Receipt::CleanupPending);
+                }
+            }
+            Command::ConfigureBucket { bucket_id, revision, versioning } => {
+                self.configure_bucket(bucket_id, revision, versioning)?
             }
             Command::WithMinTime { unix_time_ms, command } => {
                 let Ok(command @ Command::Mutate { .. }) = codec::decode(&command) else {
@@ -87,7 +114,7 @@ impl<'a, 'store> Applier<'a, 'store> {
                 return result;
             }
             Command::StoreDataKey(key) => {
-                let row_key = locate_data_key(key.id);
+                let row_key = encode_data_key_key(key.id);
                 match self.transaction.get::<DataKey>(&row_key)? {
                     None => self.transaction.put(row_key, &key),
                     Some(stored) if stored == key => {}
@@ -99,20 +126,47 @@ impl<'a, 'store> Applier<'a, 'store> {
                     self.transaction.put(SETTINGS_KEY.to_vec(), &settings);
                 }
             }
-            Command::AdvanceBucket { bucket_id, state } => {
-                let key = encode_bucket_key(bucket_id);
-                if self.transaction.get(&key)? < Some(state) {
-                    self.transaction.put(key, &state);
-                    self.writable_bucket_id = None;
-                }
-            }
+            Command::AdvanceBucket { bucket_id, state } => self.advance_bucket(bucket_id, state)?,
         }
         Ok(Receipt::Done)
     }
 
+    fn advance_bucket(&mut self, bucket_id: BucketId, state: BucketState) -> io::Result<()> {
+        let row_key = encode_deletion_key(bucket_id);
+        if self.transaction.get(&row_key)? < Some(state) {
+            self.transaction.put(row_key, &state);
+            self.writable_bucket_id = None;
+            if state == BucketState::Deleted {
+                self.buckets.remove_bucket(self.transaction, bucket_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn configure_bucket(
+        &mut self,
+        bucket_id: BucketId,
+        revision: u64,
+        versioning: Versioning,
+    ) -> io::Result<()> {
+        if self.transaction.get(&encode_deletion_key(bucket_id))? == Some(BucketState::Deleted) {
+            return Ok(());
+        }
+        let bucket = self.buckets.load_bucket(self.transaction, bucket_id)?;
+        // Version rows may exist, so a bucket never becomes unversioned again.
+        if revision > bucket.revision && versioning != Versioning::Unversioned {
+            (bucket.revision, bucket.versioning) = (revision, versioning);
+        }
+        Ok(())
+    }
+
+    fn record_change(&mut self, _change: Change) -> io::Result<()> {
+        Ok(())
+    }
+
     fn check_bucket(&mut self, bucket_id: BucketId) -> ApplyResult {
         if self.writable_bucket_id != Some(bucket_id) {
-            match self.transaction.get_cached(&encode_bucket_key(bucket_id))? {
+            match self.transaction.get_cached(&encode_deletion_key(bucket_id))? {
                 Some(BucketState::Deleted) => return Err(Rejection::BucketDeleted.into()),
                 Some(BucketState::Deleting { is_cancelled: false, .. }) => {
                     return Err(Rejection::BucketFenced.into());

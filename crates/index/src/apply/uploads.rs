@@ -5,12 +5,11 @@
 
 use groupstore_types::{ObjectKey, RequestId};
 
-use super::cleanup::CleanupTask;
 use super::{Applier, ApplyResult};
 use crate::keys::{encode_part_key, encode_upload_key};
 use crate::protocol::{Completion, NewPart, Receipt, Rejection};
 use crate::rows::{
-    Attributes, ChecksumScheme, CleanupKind, Content, CustomerKeyCheck, ObjectSummary, ObjectValue,
+    Attributes, ChecksumScheme, CleanupKind, CleanupTask, Content, CustomerKeyCheck, ObjectSummary, ObjectValue,
     PartRow, UploadId, UploadRow, UploadSummary,
 };
 

@@ -1,7 +1,8 @@
 //! What reclamation and repair need from a shard: fences, relocation and reference queries.
 //!
-//! Invariants: a chunk is referenced only from its object's row or from its own chunk row, and a
-//! reference never moves between rows. No command introduces a location below its disk's fence.
+//! Invariants: a chunk is referenced only from its object's row or from its own chunk row. A
+//! reference moves only from the first to the second, in one write that releases nothing, and a
+//! lookup reads both from one snapshot. No command introduces a location below its disk's fence.
 //! So a fenced location that one snapshot does not reference is never referenced again, and neither
 //! is one that was already fenced when its only reference was released. `model` checks both.
 //!

@@ -1,12 +1,14 @@
-//! Encodes a [`CustomerKeyCheck`] in rows that formats 1 and 2 wrote without one.
+//! Encodes the fields that format 3 added to the rows of formats 1 and 2.
 //!
-//! It shares the tag of an optional field, so a row without it is encoded as before.
+//! Each follows a new value of an existing tag, so a row without it is encoded as before.
 
-use serde::{Deserialize, Serialize, Serializer};
+use groupstore_types::RequestId;
+use groupstore_types::object::RequestSource;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, MultipartOrigin,
-    ObjectValue, UploadId, UploadSummary,
+    Attempt, Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, MultipartOrigin,
+    ObjectRow, ObjectValue, RequestIdentity, UploadId, UploadSummary, Version,
 };
 
 /// The first two variants encode like `Option<T>`.
@@ -80,5 +82,101 @@ impl From<UploadSummary> for EncodedUploadSummary {
             summary;
         let checksum_scheme = OptionWithKeyCheck::new(checksum_scheme, customer_key_check);
         Self { upload_id, created_unix_ms, checksum_scheme }
+    }
+}
+
+/// A request's identity and, in an object's row, the version that it wrote.
+#[derive(Serialize, Deserialize)]
+struct EncodedIdentity {
+    id: RequestId,
+    fingerprint: [u8; 8],
+    details: IdentityDetails,
+}
+
+/// Formats 1 and 2 ended an identity with `needs_summary`, which encodes as the first two variants.
+#[derive(Serialize, Deserialize)]
+enum IdentityDetails {
+    Format2WithoutSummary,
+    Format2WithSummary,
+    /// The most common case, which is kept short.
+    UnversionedClient {
+        needs_summary: bool,
+        scope: u64,
+        attempt: Attempt,
+        applied_minute: u32,
+    },
+    Full {
+        needs_summary: bool,
+        scope: u64,
+        attempt: Attempt,
+        applied_minute: Option<u32>,
+        source: RequestSource,
+        version: Option<Version>,
+    },
+}
+
+impl EncodedIdentity {
+    fn new(identity: RequestIdentity, version: Option<Version>) -> Self {
+        let RequestIdentity { id, fingerprint, needs_summary, scope, attempt, source, .. } =
+            identity;
+        let details = match identity.applied_minute {
+            applied_minute if version.is_some() || source != RequestSource::Client => {
+                IdentityDetails::Full { needs_summary, scope, attempt, applied_minute, source, version }
+            }
+            Some(applied_minute) => {
+                IdentityDetails::UnversionedClient { needs_summary, scope, attempt, applied_minute }
+            }
+            None if needs_summary => IdentityDetails::Format2WithSummary,
+            None => IdentityDetails::Format2WithoutSummary,
+        };
+        Self { id, fingerprint, details }
+    }
+
+    fn into_parts(self) -> (RequestIdentity, Option<Version>) {
+        let base = RequestIdentity {
+            applied_minute: None,
+            ..RequestIdentity::new(self.id, self.fingerprint, false)
+        };
+        match self.details {
+            IdentityDetails::Format2WithoutSummary => (base, None),
+            IdentityDetails::Format2WithSummary => {
+                (RequestIdentity { needs_summary: true, ..base }, None)
+            }
+            IdentityDetails::UnversionedClient { needs_summary, scope, attempt, applied_minute } => {
+                let applied_minute = Some(applied_minute);
+                (RequestIdentity { needs_summary, scope, attempt, applied_minute, ..base }, None)
+            }
+            IdentityDetails::Full { needs_summary, scope, attempt, applied_minute, source, version } => {
+                (RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base }, version)
+            }
+        }
+    }
+}
+
+impl Serialize for RequestIdentity {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        EncodedIdentity::new(*self, None).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for RequestIdentity {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(EncodedIdentity::deserialize(deserializer)?.into_parts().0)
+    }
+}
+
+impl Serialize for ObjectRow {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let identity = EncodedIdentity::new(self.request, self.version);
+        (self.modified_unix_ms, &self.value, identity).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ObjectRow {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (modified_unix_ms, value, identity): (_, _, EncodedIdentity) =
+            Deserialize::deserialize(deserializer)?;
+        let (request, version) = identity.into_parts();
+        Ok(Self { modified_unix_ms, value, request, version })
     }
 }

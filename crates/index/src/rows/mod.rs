@@ -1,9 +1,12 @@
 //! The values that a shard stores.
 //!
-//! Invariant: a chunk is referenced from its object's row or from one chunk row, and the
-//! reference never moves. Completing an upload changes only what refers to the blob.
+//! Invariant: a chunk is referenced from its object's row or from one chunk row. The reference moves
+//! at most once, to a chunk row, when its version becomes noncurrent or shares its bytes.
 
+mod buckets;
 mod encoding;
+mod identity;
+mod versions;
 
 use std::fmt;
 use std::num::NonZeroU64;
@@ -11,11 +14,14 @@ use std::num::NonZeroU64;
 pub use groupstore_types::object::{
     BodyDigest, CannedAcl, Checksum, ChecksumAlgorithm, ChecksumScheme, ETag, Tags,
 };
-use groupstore_types::{BlobId, Chunk, ObjectKey};
+use groupstore_types::{BlobId, Chunk, ObjectKey, VersionId};
 use serde::{Deserialize, Serialize};
 
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
-pub use crate::identity::{Attempt, RequestIdentity};
+pub use self::buckets::{BucketRow, BucketState, Usage};
+pub(crate) use self::identity::mix_into_id;
+pub use self::identity::{Attempt, RequestIdentity};
+pub use self::versions::{DeleteMarker, Version, VersionRow, VersionSummary};
 
 /// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.
 pub const MAX_UNITS_PER_CHUNK: u32 = 256;
@@ -33,12 +39,25 @@ impl Default for ShardSettings {
 }
 
 /// Starts with the encoding of an [`ObjectSummary`], which is all that a listing decodes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ObjectRow {
     pub modified_unix_ms: u64,
     pub value: ObjectValue,
     /// The row doubles as the deduplication record of the request that wrote it.
     pub request: RequestIdentity,
+    /// `None` if the row was written before its bucket was versioned, and was never noncurrent.
+    pub version: Option<Version>,
+}
+
+impl ObjectRow {
+    pub fn get_version(&self) -> Version {
+        self.version.unwrap_or(Version::UNVERSIONED)
+    }
+
+    /// The ID that responses name.
+    pub fn get_version_id(&self) -> Option<VersionId> {
+        self.version.map(|version| version.id)
+    }
 }
 
 /// Describes an object or a part.
@@ -138,6 +157,8 @@ pub enum BlobState {
     Open { updated_elapsed_ms: u64, appended_count: u32 },
     /// Belongs to an object, a part or a cleanup task.
     Closed,
+    /// The first blob of content that several versions of a key have. The count is at least 2.
+    Shared { version_count: u64 },
 }
 
 /// Starts with the creation time, so the uploads of a key sort by age.
@@ -177,15 +198,6 @@ pub struct PartRow {
     pub extent: BlobExtent,
 }
 
-/// A shard's part in DeleteBucket. It only increases, so a delayed command changes nothing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum BucketState {
-    /// Mutations get a retryable error until the attempt is cancelled.
-    Deleting { attempt: u32, is_cancelled: bool },
-    /// Permanent, because bucket IDs are never reused.
-    Deleted,
-}
-
 /// Each kind is a queue of cleanup tasks, ordered by age.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CleanupKind {
@@ -204,4 +216,16 @@ pub struct CleanupKey {
     pub elapsed_ms: u64,
     /// A blob ID or an upload ID.
     pub id: [u8; 16],
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum CleanupTask {
+    AbortBlob,
+    AbortUpload(ObjectKey),
+    RemoveBlobs(Vec<BlobId>),
+    /// The blobs of `used_part_numbers` belong to the completed object.
+    RemoveParts {
+        max_part_number: u16,
+        used_part_numbers: Vec<u16>,
+    },
 }

@@ -1,14 +1,14 @@
 //! What identifies a mutation, so that it is applied at most once.
 
 use groupstore_types::RequestId;
+use groupstore_types::object::RequestSource;
 use serde::{Deserialize, Serialize};
 
 /// A signature's digest only tells the first attempts with one ID apart, and each record holds it.
 const SIGNATURE_DIGEST_BITS: u32 = 28;
 
 /// Identifies a mutation and its content.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedIdentity", into = "EncodedIdentity")]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct RequestIdentity {
     pub id: RequestId,
     /// A hash of the operation, its parameters and its body.
@@ -23,6 +23,7 @@ pub struct RequestIdentity {
     /// In an object's row, the log's elapsed minutes when the request was applied, rounded up.
     /// `None` in the rows and commands of formats 1 and 2.
     pub applied_minute: Option<u32>,
+    pub source: RequestSource,
 }
 
 /// What an SDK's `amz-sdk-request` header says about a request.
@@ -46,7 +47,8 @@ impl RequestIdentity {
     /// The identity of a request whose ID is never used for another.
     pub fn new(id: RequestId, fingerprint: [u8; 8], needs_summary: bool) -> Self {
         let (attempt, applied_minute) = (Attempt::Unmarked, Some(0));
-        Self { id, fingerprint, needs_summary, scope: 0, attempt, applied_minute }
+        let source = RequestSource::Client;
+        Self { id, fingerprint, needs_summary, scope: 0, attempt, applied_minute, source }
     }
 
     /// Makes the ID of this request differ from its ID in any other `scope`.
@@ -59,6 +61,10 @@ impl RequestIdentity {
 
     pub(crate) fn get_unscoped_id(&self) -> RequestId {
         mix_into_id(self.id, self.scope)
+    }
+
+    pub(crate) fn get_version_nonce(&self) -> u64 {
+        u128::from_be_bytes(self.get_unique_id().0) as u64
     }
 
     /// An ID that also differs between the first attempts of clients that repeat `id`.
@@ -75,50 +81,4 @@ impl RequestIdentity {
 /// Mixing the same `value` again restores `id`.
 pub(crate) fn mix_into_id(id: RequestId, value: u64) -> RequestId {
     RequestId((u128::from_be_bytes(id.0) ^ u128::from(value)).to_be_bytes())
-}
-
-#[derive(Serialize, Deserialize)]
-struct EncodedIdentity {
-    id: RequestId,
-    fingerprint: [u8; 8],
-    version: IdentityVersion,
-}
-
-/// Formats 1 and 2 ended an identity with `needs_summary`, which encodes as the first two variants.
-#[derive(Serialize, Deserialize)]
-enum IdentityVersion {
-    Format2WithoutSummary,
-    Format2WithSummary,
-    Format3 { needs_summary: bool, scope: u64, attempt: Attempt, applied_minute: u32 },
-}
-
-impl From<EncodedIdentity> for RequestIdentity {
-    fn from(EncodedIdentity { id, fingerprint, version }: EncodedIdentity) -> Self {
-        let create_format_2 = |needs_summary| Self {
-            applied_minute: None,
-            ..Self::new(id, fingerprint, needs_summary)
-        };
-        match version {
-            IdentityVersion::Format2WithoutSummary => create_format_2(false),
-            IdentityVersion::Format2WithSummary => create_format_2(true),
-            IdentityVersion::Format3 { needs_summary, scope, attempt, applied_minute } => {
-                let applied_minute = Some(applied_minute);
-                Self { id, fingerprint, needs_summary, scope, attempt, applied_minute }
-            }
-        }
-    }
-}
-
-impl From<RequestIdentity> for EncodedIdentity {
-    fn from(identity: RequestIdentity) -> Self {
-        let RequestIdentity { id, fingerprint, needs_summary, scope, attempt, .. } = identity;
-        let version = match identity.applied_minute {
-            Some(applied_minute) => {
-                IdentityVersion::Format3 { needs_summary, scope, attempt, applied_minute }
-            }
-            None if needs_summary => IdentityVersion::Format2WithSummary,
-            None => IdentityVersion::Format2WithoutSummary,
-        };
-        Self { id, fingerprint, version }
-    }
 }

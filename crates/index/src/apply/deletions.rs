@@ -1,0 +1,160 @@
+//! Deletions by clients, by lifecycle rules and by an erasure.
+
+use std::io;
+
+use groupstore_types::{BucketId, ObjectKey, VersionId};
+
+use super::Applier;
+use super::versions::OpenKey;
+use crate::change::{Change, ChangeKind};
+use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
+use crate::keys::encode_version_key;
+use crate::protocol::{KeyVersion, Receipt, VersionReceipt};
+use crate::rows::{RequestIdentity, VersionRow};
+use crate::versions::RowSource;
+
+#[derive(Clone, Copy)]
+pub enum Deleter {
+    Client(RequestIdentity),
+    Lifecycle,
+    Erasure,
+}
+
+impl Deleter {
+    fn create_change(self, object: &ObjectKey, creates_marker: bool) -> Change<'_> {
+        let (kind, origin) = match self {
+            Self::Client(request) if creates_marker => {
+                (ChangeKind::CreateMarker, request.source.get_origin())
+            }
+            Self::Client(request) => (ChangeKind::Delete, request.source.get_origin()),
+            Self::Lifecycle if creates_marker => (ChangeKind::ExpireWithMarker, None),
+            Self::Lifecycle => (ChangeKind::Expire, None),
+            Self::Erasure => (ChangeKind::Erase, None),
+        };
+        Change { object, kind, version_id: None, digest: None, origin }
+    }
+}
+
+impl Applier<'_, '_> {
+    /// Removes the current object, or adds a delete marker if the bucket is versioned.
+    pub(super) fn delete_object(
+        &mut self,
+        key: &mut OpenKey,
+        deleter: Deleter,
+    ) -> io::Result<Receipt> {
+        let nonce = match deleter {
+            Deleter::Client(request) => request.get_version_nonce(),
+            _ => self.time.unix_time_ms,
+        };
+        let versioning = self.get_versioning(key.object)?;
+        let Some(version) = self.issue_version(key.object, versioning, nonce)? else {
+            if key.current.is_some() {
+                self.delete_version(key, VersionId::Null, deleter)?;
+            }
+            return Ok(Receipt::Done);
+        };
+        self.push_marker(key, version)?;
+        let (version_id, change) = (version.id, deleter.create_change(key.object, true));
+        self.record_change(Change { version_id: Some(version_id), ..change })?;
+        Ok(Receipt::Version(VersionReceipt { version_id, is_delete_marker: true, summary: None }))
+    }
+
+    /// Returns the removed version.
+    pub(super) fn delete_version(
+        &mut self,
+        key: &mut OpenKey,
+        version_id: VersionId,
+        deleter: Deleter,
+    ) -> io::Result<Option<VersionRow>> {
+        let Some(removed) = self.remove_version(key, version_id)? else { return Ok(None) };
+        let row = removed.as_object();
+        self.record_change(Change {
+            version_id: row.map_or(Some(version_id), |row| row.get_version_id()),
+            digest: row.map(|row| &row.value.digest),
+            ..deleter.create_change(key.object, false)
+        })?;
+        Ok(Some(removed))
+    }
+
+    pub(super) fn erase_versions(
+        &mut self,
+        bucket_id: BucketId,
+        versions: Vec<KeyVersion>,
+    ) -> io::Result<()> {
+        for KeyVersion { key, version_id } in versions {
+            let object = ObjectKey { bucket_id, key };
+            self.delete_version(&mut self.open_key(&object)?, version_id, Deleter::Erasure)?;
+        }
+        Ok(())
+    }
+
+    /// Checks `rule` again, because each key may have changed since the scan that found it.
+    pub(super) fn expire_keys(
+        &mut self,
+        bucket_id: BucketId,
+        rule: &ExpiryRule,
+        keys: Vec<ExpiredKey>,
+    ) -> io::Result<()> {
+        for ExpiredKey { key, successor_sequence, sequences } in keys {
+            let object = &ObjectKey { bucket_id, key };
+            let key = &mut self.open_key(object)?;
+            match rule.target {
+                ExpiryTarget::Current => {
+                    if key.current.as_ref().is_some_and(|row| rule.expires_current(row)) {
+                        self.delete_object(key, Deleter::Lifecycle)?;
+                    }
+                }
+                ExpiryTarget::Noncurrent { retained_count } => {
+                    let rule = NoncurrentRule { rule, retained_count, successor_sequence };
+                    self.expire_noncurrent(key, rule, &sequences)?;
+                }
+                ExpiryTarget::LoneMarker => {
+                    if let Some(version_id) = rule.find_lone_marker(self.transaction, object)? {
+                        self.delete_version(key, version_id, Deleter::Lifecycle)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn expire_noncurrent(
+        &mut self,
+        key: &mut OpenKey,
+        NoncurrentRule { rule, retained_count, successor_sequence }: NoncurrentRule,
+        sequences: &[u64],
+    ) -> io::Result<()> {
+        let object = key.object;
+        let current = key.current.clone().map(VersionRow::Object);
+        let is_successor = |row: &VersionRow| row.get_version().sequence == successor_sequence;
+        let successor = match current.filter(is_successor) {
+            None => self.transaction.get(&encode_version_key(object, successor_sequence))?,
+            current => current,
+        };
+        if successor.is_none_or(|row| row.get_modified_unix_ms() >= rule.cutoff_unix_ms) {
+            return Ok(());
+        }
+        if retained_count > 0 {
+            // Without an object row, the first version row is the latest version.
+            let count = retained_count as usize + usize::from(key.current.is_none());
+            let retained = self.transaction.list_version_rows(object, u64::MAX, count)?;
+            if retained.iter().any(|row| row.get_version().sequence < successor_sequence) {
+                return Ok(());
+            }
+        }
+        for &sequence in sequences.iter().filter(|sequence| **sequence < successor_sequence) {
+            let row = self.transaction.get(&encode_version_key(object, sequence))?;
+            if let Some(row) = row.filter(|row| rule.matches_version(row)) {
+                self.delete_version(key, row.get_version().id, Deleter::Lifecycle)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct NoncurrentRule<'a> {
+    rule: &'a ExpiryRule,
+    retained_count: u32,
+    /// See [`ExpiredKey::successor_sequence`].
+    successor_sequence: u64,
+}

@@ -1,0 +1,243 @@
+//! What each mutation does to its key, once it is known to be no duplicate.
+//!
+//! Invariant: a rejected mutation changes nothing.
+
+use std::io;
+
+use groupstore_types::object::RequestSource;
+use groupstore_types::{ObjectKey, VersionId, Versioning};
+
+use super::deletions::Deleter;
+use super::versions::OpenKey;
+use super::{Applier, ApplyResult};
+use crate::change::{Change, ChangeKind};
+use crate::duplicates::{RequestRow, create_object_receipt, create_receipt};
+use crate::protocol::{Condition, Mutation, Receipt, Rejection, VersionReceipt};
+use crate::rows::{
+    Attributes, Content, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow,
+};
+
+impl Applier<'_, '_> {
+    pub(super) fn apply_mutation(
+        &mut self,
+        key: &mut OpenKey,
+        request: RequestIdentity,
+        conditions: &[Condition],
+        mutation: Mutation,
+    ) -> ApplyResult<Receipt> {
+        let object = key.object;
+        match mutation.get_version_id().filter(|_| !conditions.is_empty()) {
+            None => check_conditions(conditions, key.current.as_ref())?,
+            version_id => {
+                let row = self.find_version(key, version_id)?;
+                check_conditions(conditions, row.as_ref().and_then(VersionRow::as_object))?
+            }
+        }
+        // A mutation that writes an object returns early: the row is the record of its request.
+        let receipt = match mutation {
+            Mutation::Put(value) => return Ok(self.put_object(key, request, *value)?),
+            Mutation::CompleteUpload(completion) => {
+                let value = self.complete_upload(object, *completion)?;
+                let row = self.create_row(object, request, value, None)?;
+                return Ok(self.store_object(key, row, ChangeKind::CompleteUpload)?);
+            }
+            Mutation::ReplaceAttributes { headers, tags, acl } => {
+                let replace = |attributes: Attributes| attributes.replace_fields(headers, tags, acl);
+                return self.replace_attributes(key, request, replace);
+            }
+            Mutation::RestoreVersion(version_id) => {
+                let source = self.get_object_version(key, Some(version_id))?;
+                let value = self.share_value(key, source)?;
+                // A null version would replace the previous one, which an undelete must keep.
+                let row = self.create_row(object, request, value, Some(Versioning::Enabled))?;
+                return Ok(self.store_object(key, row, ChangeKind::Copy)?);
+            }
+            Mutation::Delete => self.delete_object(key, Deleter::Client(request))?,
+            Mutation::DeleteVersion(version_id) => {
+                let removed = self.delete_version(key, version_id, Deleter::Client(request))?;
+                let is_delete_marker = matches!(removed, Some(VersionRow::DeleteMarker(_)));
+                Receipt::Version(VersionReceipt { version_id, is_delete_marker, summary: None })
+            }
+            Mutation::SetTags(tags) => self.set_tags(key, request, None, tags)?,
+            Mutation::SetVersionTags { version_id, tags } => {
+                self.set_tags(key, request, Some(version_id), tags)?
+            }
+            Mutation::SetAcl(acl) | Mutation::SetVersionAcl { acl, .. } => {
+                let mut row = self.get_object_version(key, mutation.get_version_id())?;
+                row.value.attributes.acl = acl;
+                self.update_attributes(key, request, row, ChangeKind::SetAcl)?
+            }
+            Mutation::CreateUpload { attributes, checksum_scheme } => {
+                let id = request.get_unique_id();
+                self.create_upload(object, id, attributes, checksum_scheme, None)
+            }
+            Mutation::CreateEncryptedUpload { attributes, checksum_scheme, customer_key_check } => {
+                let (id, check) = (request.get_unique_id(), Some(customer_key_check));
+                self.create_upload(object, id, attributes, checksum_scheme, check)
+            }
+            Mutation::PutPart(part) => {
+                let receipt = create_receipt(request, self.time.unix_time_ms, &part.digest);
+                self.put_part(object, *part)?;
+                receipt
+            }
+            Mutation::AbortUpload(upload_id) => {
+                let upload = self.get_upload(object, upload_id)?;
+                self.close_upload(object, &upload, Vec::new());
+                Receipt::Done
+            }
+            Mutation::Reject(rejection) => return Err(rejection.into()),
+        };
+        let record = RequestRow::new(request, Ok(receipt.clone()));
+        self.requests.store_record(self.transaction, request.id, &record);
+        Ok(receipt)
+    }
+
+    fn put_object(
+        &mut self,
+        key: &mut OpenKey,
+        request: RequestIdentity,
+        value: ObjectValue,
+    ) -> io::Result<Receipt> {
+        if let Content::Blobs(extents) = &value.content {
+            for extent in extents {
+                self.close_blob(extent.blob_id)?;
+            }
+        }
+        let kind = match request.source {
+            // Of the requests with new content, only a copy cannot compute its own response.
+            _ if request.needs_summary => ChangeKind::Copy,
+            RequestSource::Form => ChangeKind::Post,
+            _ => ChangeKind::Put,
+        };
+        let row = self.create_row(key.object, request, value, None)?;
+        self.store_object(key, row, kind)
+    }
+
+    fn replace_attributes(
+        &mut self,
+        key: &mut OpenKey,
+        request: RequestIdentity,
+        replace: impl FnOnce(Attributes) -> Attributes,
+    ) -> ApplyResult<Receipt> {
+        let source = self.get_object_version(key, None)?;
+        if source.value.customer_key_check.is_some() {
+            return Err(Rejection::CustomerKeyRequired.into());
+        }
+        let value = if self.get_versioning(key.object)? == Versioning::Unversioned {
+            // The new row takes the content over, so it is not released.
+            self.replace_current(key, None)?;
+            source.value
+        } else {
+            self.share_value(key, source)?
+        };
+        let value = ObjectValue { attributes: replace(value.attributes), ..value };
+        let row = self.create_row(key.object, request, value, None)?;
+        Ok(self.store_object(key, row, ChangeKind::Copy)?)
+    }
+
+    /// Returns the value of `source` for another version of the same key.
+    fn share_value(&mut self, key: &mut OpenKey, mut source: ObjectRow) -> io::Result<ObjectValue> {
+        if self.move_inline_chunk(key.object, &mut source.value.content)? {
+            self.update_version(key, source.clone());
+        }
+        self.share_content(&source.value.content)?;
+        Ok(source.value)
+    }
+
+    /// `versioning` overrides the bucket's.
+    fn create_row(
+        &mut self,
+        object: &ObjectKey,
+        request: RequestIdentity,
+        value: ObjectValue,
+        versioning: Option<Versioning>,
+    ) -> io::Result<ObjectRow> {
+        let versioning = versioning.map_or_else(|| self.get_versioning(object), Ok)?;
+        let version = self.issue_version(object, versioning, request.get_version_nonce())?;
+        Ok(ObjectRow { modified_unix_ms: self.time.unix_time_ms, value, request, version })
+    }
+
+    fn store_object(
+        &mut self,
+        key: &mut OpenKey,
+        row: ObjectRow,
+        kind: ChangeKind,
+    ) -> io::Result<Receipt> {
+        self.record_object_change(key.object, &row, kind, row.request)?;
+        let receipt = create_object_receipt(&row);
+        self.push_object(key, row)?;
+        Ok(receipt)
+    }
+
+    /// `None` selects the current object.
+    fn get_object_version(
+        &self,
+        key: &OpenKey,
+        version_id: Option<VersionId>,
+    ) -> ApplyResult<ObjectRow> {
+        let if_absent = version_id.map_or(Rejection::NoSuchKey, |_| Rejection::NoSuchVersion);
+        let row = self.find_version(key, version_id)?.ok_or(if_absent)?;
+        Ok(row.into_object().ok_or(Rejection::DeleteMarker)?)
+    }
+
+    fn set_tags(
+        &mut self,
+        key: &mut OpenKey,
+        request: RequestIdentity,
+        version_id: Option<VersionId>,
+        tags: Tags,
+    ) -> ApplyResult<Receipt> {
+        let kind = if tags.is_empty() { ChangeKind::DeleteTags } else { ChangeKind::PutTags };
+        let mut row = self.get_object_version(key, version_id)?;
+        row.value.attributes.tags = tags;
+        Ok(self.update_attributes(key, request, row, kind)?)
+    }
+
+    fn update_attributes(
+        &mut self,
+        key: &mut OpenKey,
+        request: RequestIdentity,
+        row: ObjectRow,
+        kind: ChangeKind,
+    ) -> io::Result<Receipt> {
+        self.record_object_change(key.object, &row, kind, request)?;
+        let receipt = row.get_version_id().map_or(Receipt::Done, |version_id| {
+            Receipt::Version(VersionReceipt { version_id, is_delete_marker: false, summary: None })
+        });
+        self.update_version(key, row);
+        Ok(receipt)
+    }
+
+    fn record_object_change(
+        &mut self,
+        object: &ObjectKey,
+        row: &ObjectRow,
+        kind: ChangeKind,
+        request: RequestIdentity,
+    ) -> io::Result<()> {
+        let (version_id, digest) = (row.get_version_id(), Some(&row.value.digest));
+        let origin = request.source.get_origin();
+        self.record_change(Change { object, kind, version_id, digest, origin })
+    }
+}
+
+pub fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -> ApplyResult {
+    let has_etag = |row: &ObjectRow, etag: &str| row.value.digest.etag.to_string() == etag;
+    for condition in conditions {
+        let is_met = match (condition, current) {
+            (Condition::Absent, _) => current.is_none(),
+            (Condition::OtherETag(etag), _) => !current.is_some_and(|row| has_etag(row, etag)),
+            (_, None) => return Err(Rejection::NoSuchKey.into()),
+            (Condition::Exists, _) => true,
+            (Condition::ETag(etag), Some(row)) => has_etag(row, etag),
+            (Condition::Size(size), Some(row)) => row.value.digest.size == *size,
+            (Condition::ModifiedUnixSeconds(seconds), Some(row)) => {
+                row.modified_unix_ms / 1000 == *seconds
+            }
+        };
+        if !is_met {
+            return Err(Rejection::PreconditionFailed.into());
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,230 @@
+//! Adds and removes the versions of a key. Every change of an object row or a version row that
+//! affects the counts passes through here.
+
+use std::io;
+
+use groupstore_types::{ObjectKey, VersionId, Versioning};
+
+use super::Applier;
+use crate::keys::{encode_null_version_key, encode_object_key, encode_version_key};
+use crate::rows::{DeleteMarker, ObjectRow, Version, VersionRow};
+use crate::versions::RowSource;
+
+/// A key that a command changes, with the content of its object row.
+pub struct OpenKey<'a> {
+    pub object: &'a ObjectKey,
+    pub row_key: Vec<u8>,
+    pub current: Option<ObjectRow>,
+}
+
+impl Applier<'_, '_> {
+    pub(super) fn open_key<'a>(&self, object: &'a ObjectKey) -> io::Result<OpenKey<'a>> {
+        let row_key = encode_object_key(object);
+        Ok(OpenKey { object, current: self.transaction.get(&row_key)?, row_key })
+    }
+
+    pub(super) fn get_versioning(&mut self, object: &ObjectKey) -> io::Result<Versioning> {
+        Ok(self.buckets.load_bucket(self.transaction, object.bucket_id)?.versioning)
+    }
+
+    /// Returns `None` if `versioning` is `Unversioned`.
+    pub(super) fn issue_version(
+        &mut self,
+        object: &ObjectKey,
+        versioning: Versioning,
+        nonce: u64,
+    ) -> io::Result<Option<Version>> {
+        if versioning == Versioning::Unversioned {
+            return Ok(None);
+        }
+        let bucket = self.buckets.load_bucket(self.transaction, object.bucket_id)?;
+        bucket.last_sequence += 1;
+        let sequence = bucket.last_sequence;
+        let id = match versioning {
+            Versioning::Enabled => VersionId::Unique { sequence, nonce },
+            _ => VersionId::Null,
+        };
+        Ok(Some(Version { sequence, id }))
+    }
+
+    /// `None` selects the current object.
+    pub(super) fn find_version(
+        &self,
+        key: &OpenKey,
+        version_id: Option<VersionId>,
+    ) -> io::Result<Option<VersionRow>> {
+        match version_id {
+            Some(version_id) if !key.has_current(version_id) => {
+                self.transaction.find_version_row(key.object, version_id)
+            }
+            _ => Ok(key.current.clone().map(VersionRow::Object)),
+        }
+    }
+
+    /// Stores `row` over the stored row of its version, whose size must be the same.
+    pub(super) fn update_version(&mut self, key: &mut OpenKey, row: ObjectRow) {
+        let version = row.get_version();
+        if key.has_current(version.id) {
+            self.transaction.put(key.row_key.clone(), &row);
+            key.current = Some(row);
+        } else {
+            let row_key = encode_version_key(key.object, version.sequence);
+            self.transaction.put(row_key, &VersionRow::Object(row));
+        }
+    }
+
+    /// Makes `row` the latest version.
+    pub(super) fn push_object(&mut self, key: &mut OpenKey, row: ObjectRow) -> io::Result<()> {
+        let version = row.version;
+        let replaced = self.replace_current(key, Some(row))?;
+        self.retire_replaced(key.object, replaced, version)
+    }
+
+    pub(super) fn push_marker(&mut self, key: &mut OpenKey, version: Version) -> io::Result<()> {
+        let replaced = self.replace_current(key, None)?;
+        self.retire_replaced(key.object, replaced, Some(version))?;
+        let marker = DeleteMarker { modified_unix_ms: self.time.unix_time_ms, version };
+        self.insert_version_row(key.object, &VersionRow::DeleteMarker(marker))
+    }
+
+    /// Keeps `replaced` as a noncurrent version, and removes any null version that `successor` replaces.
+    fn retire_replaced(
+        &mut self,
+        object: &ObjectKey,
+        replaced: Option<ObjectRow>,
+        successor: Option<Version>,
+    ) -> io::Result<()> {
+        let replaces_null = successor.is_none_or(|version| version.id == VersionId::Null);
+        if let Some(mut row) = replaced {
+            if replaces_null && row.get_version().id == VersionId::Null {
+                return self.release_content(object, &row);
+            }
+            row.version = Some(row.get_version());
+            self.move_inline_chunk(object, &mut row.value.content)?;
+            self.insert_version_row(object, &VersionRow::Object(row))?;
+        }
+        if replaces_null
+            && successor.is_some()
+            && let Some(null) = self.transaction.find_version_row(object, VersionId::Null)?
+        {
+            self.destroy_version_row(object, &null)?;
+        }
+        Ok(())
+    }
+
+    /// Removes a version for good, and returns it. If it was the latest, the next one takes over.
+    pub(super) fn remove_version(
+        &mut self,
+        key: &mut OpenKey,
+        version_id: VersionId,
+    ) -> io::Result<Option<VersionRow>> {
+        if key.has_current(version_id)
+            && let Some(row) = self.replace_current(key, None)?
+        {
+            self.release_content(key.object, &row)?;
+            // Starting at this sequence skips the tombstones of newer versions.
+            if let Some(Version { sequence, .. }) = row.version {
+                self.promote_version(key, sequence)?;
+            }
+            return Ok(Some(VersionRow::Object(row)));
+        }
+        let Some(row) = self.transaction.find_version_row(key.object, version_id)? else {
+            return Ok(None);
+        };
+        self.destroy_version_row(key.object, &row)?;
+        if key.current.is_none() && row.as_object().is_none() {
+            self.promote_version(key, u64::MAX)?;
+        }
+        Ok(Some(row))
+    }
+
+    /// Moves the newest version row, which is not above `max_sequence`, to the vacant object row.
+    /// A delete marker stays where it is.
+    fn promote_version(&mut self, key: &mut OpenKey, max_sequence: u64) -> io::Result<()> {
+        let newest = self.transaction.list_version_rows(key.object, max_sequence, 1)?.pop();
+        if let Some(row @ VersionRow::Object(_)) = newest {
+            self.delete_version_row(key.object, &row)?;
+            self.replace_current(key, row.into_object())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the previous row, whose content the caller must keep or release.
+    pub(super) fn replace_current(
+        &mut self,
+        key: &mut OpenKey,
+        row: Option<ObjectRow>,
+    ) -> io::Result<Option<ObjectRow>> {
+        match (&row, &key.current) {
+            (Some(row), _) => self.transaction.put(key.row_key.clone(), row),
+            (None, Some(_)) => self.transaction.delete(key.row_key.clone()),
+            (None, None) => return Ok(None),
+        }
+        let replaced = std::mem::replace(&mut key.current, row);
+        if let Some(replaced) = &replaced {
+            self.requests.store_object_record(self.transaction, replaced);
+        }
+        if self.buckets.is_counted(self.transaction, &key.row_key)? {
+            let bucket = self.buckets.load_bucket(self.transaction, key.object.bucket_id)?;
+            if let Some(added) = &key.current {
+                bucket.usage.object_count += 1;
+                bucket.usage.byte_count += added.value.digest.size;
+            }
+            if let Some(removed) = &replaced {
+                bucket.usage.object_count -= 1;
+                bucket.usage.byte_count -= removed.value.digest.size;
+            }
+        }
+        Ok(replaced)
+    }
+
+    fn insert_version_row(&mut self, object: &ObjectKey, row: &VersionRow) -> io::Result<()> {
+        let version = row.get_version();
+        self.transaction.put(encode_version_key(object, version.sequence), row);
+        if has_null_version_key(version) {
+            self.transaction.put(encode_null_version_key(object), &version.sequence);
+        }
+        let usage = &mut self.buckets.load_bucket(self.transaction, object.bucket_id)?.usage;
+        match row {
+            VersionRow::Object(row) => {
+                usage.noncurrent_count += 1;
+                usage.noncurrent_byte_count += row.value.digest.size;
+            }
+            VersionRow::DeleteMarker(_) => usage.marker_count += 1,
+        }
+        Ok(())
+    }
+
+    fn delete_version_row(&mut self, object: &ObjectKey, row: &VersionRow) -> io::Result<()> {
+        let version = row.get_version();
+        self.transaction.delete(encode_version_key(object, version.sequence));
+        if has_null_version_key(version) {
+            self.transaction.delete(encode_null_version_key(object));
+        }
+        let usage = &mut self.buckets.load_bucket(self.transaction, object.bucket_id)?.usage;
+        match row {
+            VersionRow::Object(row) => {
+                usage.noncurrent_count -= 1;
+                usage.noncurrent_byte_count -= row.value.digest.size;
+            }
+            VersionRow::DeleteMarker(_) => usage.marker_count -= 1,
+        }
+        Ok(())
+    }
+
+    fn destroy_version_row(&mut self, object: &ObjectKey, row: &VersionRow) -> io::Result<()> {
+        self.delete_version_row(object, row)?;
+        row.as_object().map_or(Ok(()), |row| self.release_content(object, row))
+    }
+}
+
+impl OpenKey<'_> {
+    fn has_current(&self, version_id: VersionId) -> bool {
+        self.current.as_ref().is_some_and(|row| row.get_version().id == version_id)
+    }
+}
+
+/// Whether the sequence of `version` follows neither from its ID nor from the default.
+fn has_null_version_key(version: Version) -> bool {
+    version.id == VersionId::Null && version != Version::UNVERSIONED
+}

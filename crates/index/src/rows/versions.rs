@@ -1,0 +1,83 @@
+//! Versions and delete markers.
+//!
+//! A key's latest version is in its object row. All others, and every delete marker, have version
+//! rows, so a GET or a listing of objects never visits them. Invariant: if a key has no object row,
+//! its newest version row is a delete marker.
+
+use groupstore_types::VersionId;
+use serde::{Deserialize, Serialize};
+
+use super::{BodyDigest, ObjectRow};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Higher for a newer version of a key, also for a null version.
+    pub sequence: u64,
+    pub id: VersionId,
+}
+
+impl Version {
+    /// The version of an object that was written before its bucket was versioned.
+    pub const UNVERSIONED: Self = Self { sequence: 0, id: VersionId::Null };
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeleteMarker {
+    pub modified_unix_ms: u64,
+    pub version: Version,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost every GET an allocation")]
+pub enum VersionRow {
+    Object(ObjectRow),
+    DeleteMarker(DeleteMarker),
+}
+
+impl VersionRow {
+    pub fn get_version(&self) -> Version {
+        match self {
+            Self::Object(row) => row.get_version(),
+            Self::DeleteMarker(marker) => marker.version,
+        }
+    }
+
+    pub fn get_modified_unix_ms(&self) -> u64 {
+        match self {
+            Self::Object(row) => row.modified_unix_ms,
+            Self::DeleteMarker(marker) => marker.modified_unix_ms,
+        }
+    }
+
+    pub fn as_object(&self) -> Option<&ObjectRow> {
+        match self {
+            Self::Object(row) => Some(row),
+            Self::DeleteMarker(_) => None,
+        }
+    }
+
+    pub fn into_object(self) -> Option<ObjectRow> {
+        match self {
+            Self::Object(row) => Some(row),
+            Self::DeleteMarker(_) => None,
+        }
+    }
+}
+
+/// An item of a listing of versions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionSummary {
+    pub version: Version,
+    pub is_latest: bool,
+    pub modified_unix_ms: u64,
+    /// `None` for a delete marker.
+    pub digest: Option<BodyDigest>,
+}
+
+impl VersionSummary {
+    pub(crate) fn new(row: VersionRow, is_latest: bool) -> Self {
+        let (version, modified_unix_ms) = (row.get_version(), row.get_modified_unix_ms());
+        let digest = row.into_object().map(|row| row.value.digest);
+        Self { version, is_latest, modified_unix_ms, digest }
+    }
+}
