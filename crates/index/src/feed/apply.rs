@@ -1,0 +1,205 @@
+//! Writes feed entries, and applies the commands of consumers.
+
+use std::io;
+
+use groupstore_consensus::store::ScanStep;
+use groupstore_consensus::{LogTime, Transaction};
+use groupstore_types::{BucketId, codec};
+
+use super::{
+    Action, BodySummary, Checkpoint, Command, ConsumerId, Cursor, Entry, EntryContent, FeedState,
+    ObjectChange, Sequence, WatchLease, encode_checkpoint_key, encode_entry_key,
+    encode_entry_successor, encode_state_key,
+};
+use crate::apply::ApplyResult;
+use crate::change::Change;
+use crate::protocol::{Receipt, Rejection};
+
+/// The bits of a [`Sequence`] that count the entries of one millisecond.
+const SEQUENCE_COUNTER_BITS: u32 = 16;
+const MAX_ENTRIES_PER_TRIM: usize = 1024;
+
+/// Lives for one log entry.
+#[derive(Default)]
+pub struct FeedWriter {
+    /// Spares consecutive changes of a bucket without a feed the lookup of its state.
+    unrecorded_bucket_id: Option<BucketId>,
+}
+
+impl FeedWriter {
+    pub fn record_change(
+        &mut self,
+        transaction: &mut Transaction,
+        time: LogTime,
+        change: Change,
+    ) -> io::Result<()> {
+        let bucket_id = change.object.bucket_id;
+        if self.unrecorded_bucket_id == Some(bucket_id) {
+            return Ok(());
+        }
+        let mut feed = Feed::load(transaction, time, bucket_id)?;
+        if !feed.state.is_recording() {
+            self.unrecorded_bucket_id = Some(bucket_id);
+            return Ok(());
+        }
+        feed.append_entry(EntryContent::Change(ObjectChange {
+            key: change.object.key.clone(),
+            kind: change.kind,
+            version_id: change.version_id,
+            body: change.digest.map(|digest| BodySummary { size: digest.size, etag: digest.etag }),
+            origin: change.origin,
+        }));
+        feed.store_state();
+        Ok(())
+    }
+
+    pub fn apply_command(
+        &mut self,
+        transaction: &mut Transaction,
+        time: LogTime,
+        command: Command,
+    ) -> ApplyResult<Receipt> {
+        self.unrecorded_bucket_id = None;
+        let mut feed = Feed::load(transaction, time, command.bucket_id)?;
+        let mut receipt = Receipt::Done;
+        match command.action {
+            Action::SetConsumers { revision, consumer_ids } => {
+                feed.set_consumers(revision, &consumer_ids);
+            }
+            Action::Watch { retention_ms } => feed.extend_watch(retention_ms),
+            Action::SaveCheckpoint { cursor, expected_token, checkpoint } => {
+                feed.save_checkpoint(cursor, expected_token, &checkpoint)?;
+            }
+            Action::AppendRequests { consumer_id, requests } => {
+                feed.find_cursor(consumer_id)?;
+                for request in requests {
+                    feed.append_entry(EntryContent::Request { consumer_id, request });
+                }
+            }
+            Action::Trim { retention_ms } => receipt = feed.trim_entries(retention_ms)?,
+        }
+        feed.store_state();
+        Ok(receipt)
+    }
+}
+
+struct Feed<'a, 'store> {
+    transaction: &'a mut Transaction<'store>,
+    time: LogTime,
+    bucket_id: BucketId,
+    state: FeedState,
+}
+
+impl<'a, 'store> Feed<'a, 'store> {
+    fn load(
+        transaction: &'a mut Transaction<'store>,
+        time: LogTime,
+        bucket_id: BucketId,
+    ) -> io::Result<Self> {
+        let state = transaction.get_cached(&encode_state_key(bucket_id))?.unwrap_or_default();
+        Ok(Self { transaction, time, bucket_id, state })
+    }
+
+    fn store_state(self) {
+        self.transaction.put(encode_state_key(self.bucket_id), &self.state);
+    }
+
+    fn advance_head(&mut self) -> Sequence {
+        let time_bits = self.time.unix_time_ms << SEQUENCE_COUNTER_BITS;
+        self.state.head = Sequence(time_bits.max(self.state.head.0 + 1));
+        self.state.head
+    }
+
+    fn append_entry(&mut self, content: EntryContent) {
+        let LogTime { elapsed_ms, unix_time_ms, .. } = self.time;
+        let entry = Entry { sequence: self.advance_head(), elapsed_ms, unix_time_ms, content };
+        self.transaction.put(encode_entry_key(self.bucket_id, entry.sequence), &entry);
+    }
+
+    /// Precedes the addition of a reader. A cursor from before a pause in recording gets a gap.
+    fn start_recording(&mut self) {
+        if !self.state.is_recording() {
+            self.state.complete_after = self.advance_head();
+        }
+    }
+
+    fn set_consumers(&mut self, revision: u64, consumer_ids: &[ConsumerId]) {
+        if revision <= self.state.revision {
+            return;
+        }
+        self.state.revision = revision;
+        for &consumer_id in consumer_ids {
+            if self.find_cursor(consumer_id).is_err() {
+                self.start_recording();
+                self.state.cursors.push(Cursor { consumer_id, position: self.state.head });
+            }
+        }
+        let is_removed = |cursor: &mut Cursor| !consumer_ids.contains(&cursor.consumer_id);
+        for cursor in self.state.cursors.extract_if(.., is_removed) {
+            self.transaction.delete(encode_checkpoint_key(self.bucket_id, cursor.consumer_id));
+        }
+    }
+
+    fn extend_watch(&mut self, retention_ms: u64) {
+        self.start_recording();
+        let expires_elapsed_ms = self.time.elapsed_ms.saturating_add(retention_ms);
+        if self.state.watch.is_none_or(|lease| lease.expires_elapsed_ms < expires_elapsed_ms) {
+            self.state.watch = Some(WatchLease { expires_elapsed_ms, retention_ms });
+        }
+    }
+
+    fn find_cursor(&mut self, consumer_id: ConsumerId) -> Result<&mut Cursor, Rejection> {
+        let mut cursors = self.state.cursors.iter_mut();
+        cursors.find(|cursor| cursor.consumer_id == consumer_id).ok_or(Rejection::Conflict)
+    }
+
+    fn save_checkpoint(
+        &mut self,
+        cursor: Cursor,
+        expected_token: u64,
+        checkpoint: &Checkpoint,
+    ) -> ApplyResult {
+        let key = encode_checkpoint_key(self.bucket_id, cursor.consumer_id);
+        let stored: Checkpoint = self.transaction.get(&key)?.unwrap_or_default();
+        if ![expected_token, checkpoint.token].contains(&stored.token) {
+            return Err(Rejection::Conflict.into());
+        }
+        *self.find_cursor(cursor.consumer_id)? = cursor;
+        self.transaction.put(key, checkpoint);
+        Ok(())
+    }
+
+    fn trim_entries(&mut self, retention_ms: u64) -> io::Result<Receipt> {
+        let (state, now_ms) = (&mut self.state, self.time.elapsed_ms);
+        state.watch.take_if(|lease| lease.expires_elapsed_ms <= now_ms);
+        let slowest_position = state.cursors.iter().map(|cursor| cursor.position).min();
+        let watch_retention_ms = state.watch.map_or(0, |lease| lease.retention_ms);
+        let start = encode_entry_successor(self.bucket_id, state.trimmed_through);
+        let end = encode_entry_successor(self.bucket_id, state.head);
+        let mut due_sequences = Vec::new();
+        let mut has_remainder = false;
+        self.transaction.scan(&start, &end, &mut |_, value| {
+            let entry: Entry = codec::decode(value)?;
+            let age_ms = now_ms.saturating_sub(entry.elapsed_ms);
+            let is_needed = age_ms < watch_retention_ms
+                || slowest_position.is_some_and(|position| position < entry.sequence);
+            has_remainder =
+                is_needed && age_ms < retention_ms || due_sequences.len() == MAX_ENTRIES_PER_TRIM;
+            if has_remainder {
+                return Ok(ScanStep::Stop);
+            }
+            due_sequences.push(entry.sequence);
+            Ok(ScanStep::Next)
+        })?;
+        for &sequence in &due_sequences {
+            self.transaction.delete(encode_entry_key(self.bucket_id, sequence));
+            state.trimmed_through = sequence;
+            state.complete_after = state.complete_after.max(sequence);
+        }
+        if !has_remainder {
+            state.trimmed_through = state.head;
+        }
+        let is_full = due_sequences.len() == MAX_ENTRIES_PER_TRIM;
+        Ok(if is_full { Receipt::CleanupPending } else { Receipt::Done })
+    }
+}

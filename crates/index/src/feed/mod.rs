@@ -1,0 +1,217 @@
+//! The change feed: one ordered list of committed changes for each bucket of a shard.
+//!
+//! Invariant: an entry is written in the same batch as its mutation, so it exists exactly if the
+//! mutation committed. A reader gets every entry after its cursor, or is told of a gap.
+//!
+//! A feed records entries only while it has a consumer or a watcher.
+//!
+//! | Key | Row |
+//! |---|---|
+//! | `e`, 0, bucket ID | [`FeedState`] |
+//! | `e`, 1, bucket ID, consumer ID | [`Checkpoint`] |
+//! | `j`, bucket ID, sequence | [`Entry`] |
+
+mod apply;
+mod query;
+
+pub use apply::FeedWriter;
+use groupstore_types::object::{ETag, ReplicaOrigin};
+use groupstore_types::{BucketId, VersionId};
+pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
+use serde::{Deserialize, Serialize};
+
+pub use crate::change::ChangeKind;
+
+/// Orders the entries of one feed. It starts with the log's wall-clock time, so it also rises
+/// across a restore from a backup, and across the re-creation of a bucket.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sequence(pub u64);
+
+/// Random, and never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ConsumerId(pub u64);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub sequence: Sequence,
+    /// The log's elapsed time, by which the entry ages.
+    pub elapsed_ms: u64,
+    pub unix_time_ms: u64,
+    pub content: EntryContent,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryContent {
+    Change(ObjectChange),
+    /// A message to the owner of one consumer. Other readers skip it.
+    Request {
+        consumer_id: ConsumerId,
+        request: ConsumerRequest,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectChange {
+    pub key: String,
+    pub kind: ChangeKind,
+    pub version_id: Option<VersionId>,
+    pub body: Option<BodySummary>,
+    /// Set if another site's replication made the change.
+    pub origin: Option<ReplicaOrigin>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BodySummary {
+    pub size: u64,
+    pub etag: ETag,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConsumerRequest {
+    /// Compare this key with the target.
+    CheckKey(String),
+    /// List the target, to find the keys whose deletions were lost in a gap.
+    SweepTarget,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedState {
+    /// The catalog revision from which `cursors` has its consumers.
+    pub revision: u64,
+    /// No entry has a higher sequence.
+    pub head: Sequence,
+    /// No entry up to this sequence is stored.
+    pub trimmed_through: Sequence,
+    /// Every change after this sequence has its entry.
+    pub complete_after: Sequence,
+    pub cursors: Vec<Cursor>,
+    pub watch: Option<WatchLease>,
+}
+
+impl FeedState {
+    pub fn is_recording(&self) -> bool {
+        !self.cursors.is_empty() || self.watch.is_some()
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub consumer_id: ConsumerId,
+    /// The consumer needs no entry up to this sequence.
+    pub position: Sequence,
+}
+
+/// Keeps entries for readers that hold their own cursors.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchLease {
+    pub expires_elapsed_ms: u64,
+    pub retention_ms: u64,
+}
+
+/// What a consumer stores with its cursor, for its next owner and for `status`.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Random for each save, and 0 before the first.
+    pub token: u64,
+    pub report: ConsumerReport,
+    /// Opaque to the index.
+    pub state: Vec<u8>,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumerReport {
+    /// The time of the oldest change before the cursor that is not yet at the target.
+    pub oldest_pending_unix_ms: Option<u64>,
+    /// Whether existing objects are still being compared with the target.
+    pub is_scanning: bool,
+    pub gap_count: u64,
+    /// How often an object could not be replicated and was given up.
+    pub skipped_count: u64,
+    pub last_skip_reason: Option<String>,
+    /// Why the latest attempt failed, if it did.
+    pub error: Option<String>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Command {
+    pub bucket_id: BucketId,
+    pub action: Action,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Action {
+    /// Takes effect only if `revision` is above the feed's. A new consumer starts at the head.
+    SetConsumers {
+        revision: u64,
+        consumer_ids: Vec<ConsumerId>,
+    },
+    /// Records entries for at least `retention_ms` from now, and keeps each for that long.
+    Watch {
+        retention_ms: u64,
+    },
+    /// Answers `Conflict` if the consumer is gone, or its checkpoint has neither `expected_token`
+    /// nor the new token.
+    SaveCheckpoint {
+        cursor: Cursor,
+        expected_token: u64,
+        checkpoint: Checkpoint,
+    },
+    AppendRequests {
+        consumer_id: ConsumerId,
+        requests: Vec<ConsumerRequest>,
+    },
+    /// Removes a bounded number of entries: those that no reader needs, and those older than
+    /// `retention_ms`. Answers `CleanupPending` if more may be due.
+    Trim {
+        retention_ms: u64,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// The catalog revision at the time of the read.
+    pub revision: u64,
+    /// Whether changes between the reader's cursor and `entries` may be missing.
+    pub has_gap: bool,
+    pub entries: Vec<Entry>,
+    /// The cursor from which to read on.
+    pub next_position: Sequence,
+    pub has_more: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketFeed {
+    pub bucket_id: BucketId,
+    pub state: FeedState,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumerProgress {
+    pub consumer_id: ConsumerId,
+    /// `None` before the consumer's first checkpoint.
+    pub report: Option<ConsumerReport>,
+    /// The time of the oldest entry after the cursor.
+    pub oldest_unread_unix_ms: Option<u64>,
+    /// Whether entries that the consumer had not read were removed.
+    pub has_gap: bool,
+}
+
+const STATE_PREFIX: &[u8] = b"e\0";
+const CHECKPOINT_PREFIX: &[u8] = b"e\x01";
+
+fn encode_state_key(bucket_id: BucketId) -> Vec<u8> {
+    [STATE_PREFIX, &bucket_id.0.to_be_bytes()].concat()
+}
+
+fn encode_checkpoint_key(bucket_id: BucketId, consumer_id: ConsumerId) -> Vec<u8> {
+    [CHECKPOINT_PREFIX, &bucket_id.0.to_be_bytes(), &consumer_id.0.to_be_bytes()].concat()
+}
+
+fn encode_entry_key(bucket_id: BucketId, sequence: Sequence) -> Vec<u8> {
+    [&b"j"[..], &bucket_id.0.to_be_bytes(), &sequence.0.to_be_bytes()].concat()
+}
+
+/// The smallest key above that of the entry with `sequence`.
+fn encode_entry_successor(bucket_id: BucketId, sequence: Sequence) -> Vec<u8> {
+    [encode_entry_key(bucket_id, sequence), vec![0]].concat()
+}
