@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Outcome, Receipt, Rejection, VersionReceipt};
 use crate::requests::RequestTable;
-use crate::rows::{Attempt, BodyDigest, ObjectRow, ObjectSummary, RequestIdentity, Version, mix_into_id};
+use crate::rows::{
+    Attempt, BodyDigest, ObjectRow, ObjectSummary, RequestIdentity, Version, mix_into_id,
+};
 
 const LATEST_RETRY_ALIAS: u64 = u64::MAX;
 

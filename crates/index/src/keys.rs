@@ -6,6 +6,7 @@
 //! | `b`, blob ID | `BlobRow` |
 //! | `c`, blob ID, chunk index | `Chunk` |
 //! | `d`, bucket ID | `BucketState` |
+//! | `e` | see [`crate::feed`] |
 //! | `f`, `h` and `m` | see [`crate::maintenance`] |
 //! | `g`, kind, elapsed time, ID | `CleanupTask` |
 //! | `k`, data key ID | `DataKey` |

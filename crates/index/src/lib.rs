@@ -9,6 +9,7 @@ pub mod change;
 mod client;
 mod duplicates;
 pub mod expiry;
+pub mod feed;
 mod keys;
 mod listing;
 pub mod maintenance;

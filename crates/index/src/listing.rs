@@ -71,7 +71,9 @@ const SEQUENCE_SEPARATOR: u8 = 0xfe;
 /// The [`ListQuery::start`] of the versions of `name` below `end_sequence`, and of all later keys.
 pub fn encode_versions_start(name: &str, end_sequence: u64) -> Vec<u8> {
     match end_sequence.checked_sub(1) {
-        Some(sequence) => [name.as_bytes(), &[SEQUENCE_SEPARATOR], &sequence.to_be_bytes()].concat(),
+        Some(sequence) => {
+            [name.as_bytes(), &[SEQUENCE_SEPARATOR], &sequence.to_be_bytes()].concat()
+        }
         None => format!("{name}\0").into(),
     }
 }

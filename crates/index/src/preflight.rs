@@ -15,7 +15,9 @@ use crate::{IndexClient, get_shard_group_id};
 /// The fullest level at which a shard takes `command`, whatever the state of its object.
 fn get_max_space_level(command: &Command) -> SpaceLevel {
     match command {
-        Command::Mutate { mutation: Mutation::Delete | Mutation::DeleteVersion(_), .. } => SpaceLevel::Low,
+        Command::Mutate { mutation: Mutation::Delete | Mutation::DeleteVersion(_), .. } => {
+            SpaceLevel::Low
+        }
         Command::Mutate { mutation: Mutation::AbortUpload(_), .. } => SpaceLevel::Low,
         Command::Mutate { .. }
         | Command::WithMinTime { .. }
@@ -29,8 +31,9 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::EraseVersions { .. }
         | Command::ConfigureBucket { .. }
         | Command::CountObjects
+        | Command::FinishTasks(_)
         | Command::Clean { .. } => SpaceLevel::Critical,
-        Command::Configure(_) | Command::Maintenance(_) => SpaceLevel::Exhausted,
+        Command::Configure(_) | Command::Maintenance(_) | Command::Feed(_) => SpaceLevel::Exhausted,
     }
 }
 

@@ -1,16 +1,18 @@
 //! The commands and queries of a shard.
 
 pub use groupstore_types::object::Condition;
-use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DataKey, DataKeyId, ObjectKey, VersionId, Versioning};
+use groupstore_types::{
+    BlobId, BucketId, Chunk, ChunkOwner, DataKey, DataKeyId, ObjectKey, VersionId, Versioning,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
-use crate::scan::PrefixScan;
 use crate::rows::{
     Attributes, BodyDigest, BucketState, CannedAcl, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
     CleanupKind, Content, CustomerKeyCheck, ObjectSummary, ObjectValue, PartRow, RequestIdentity,
     ShardSettings, Tags, UploadId, UploadRow,
 };
+use crate::scan::PrefixScan;
 
 /// Applying a command twice is harmless.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -30,7 +32,12 @@ pub enum Command {
     /// Takes effect only if `state` is above the shard's.
     AdvanceBucket { bucket_id: BucketId, state: BucketState },
     /// [`Command::Expire`] as the logs of formats 1 and 2 hold it.
-    ExpireObjects { bucket_id: BucketId, keys: Vec<String>, cutoff_unix_ms: u64, not_before_unix_ms: u64 },
+    ExpireObjects {
+        bucket_id: BucketId,
+        keys: Vec<String>,
+        cutoff_unix_ms: u64,
+        not_before_unix_ms: u64,
+    },
     /// Does a bounded amount of the tasks in `keys` that are at least `min_age_ms` old.
     Clean { keys: Vec<CleanupKey>, min_age_ms: u64 },
     /// Fences and relocates fragments.
@@ -56,6 +63,10 @@ pub enum Command {
     EraseVersions { bucket_id: BucketId, versions: Vec<KeyVersion> },
     /// Adds a bounded number of the object rows of formats 1 and 2 to their buckets' counts.
     CountObjects,
+    /// Does a bounded amount of these tasks, at any age. Answers `Done` once all are finished.
+    FinishTasks(Vec<CleanupKey>),
+    /// Changes the consumers of a bucket's feed, or trims it.
+    Feed(crate::feed::Command),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,8 +105,14 @@ pub enum Mutation {
     },
     /// Removes a version or a delete marker for good. Succeeds if it does not exist.
     DeleteVersion(VersionId),
-    SetVersionTags { version_id: VersionId, tags: Tags },
-    SetVersionAcl { version_id: VersionId, acl: CannedAcl },
+    SetVersionTags {
+        version_id: VersionId,
+        tags: Tags,
+    },
+    SetVersionAcl {
+        version_id: VersionId,
+        acl: CannedAcl,
+    },
     /// Adds a version with the bytes and the attributes of an existing one.
     RestoreVersion(VersionId),
 }
@@ -150,7 +167,7 @@ pub enum Receipt {
     /// What a request with [`RequestIdentity::needs_summary`] wrote.
     Stored(ObjectSummary),
     UploadCreated(UploadId),
-    /// [`Command::Clean`] or [`Command::CountObjects`] may have more to do.
+    /// A command that does a bounded amount of work may have more to do.
     CleanupPending,
     /// Replaces `Done` and `Stored` if the object has a version ID.
     Version(VersionReceipt),
@@ -256,6 +273,8 @@ pub enum Query {
     ListRestorable { scan: PrefixScan, at_unix_ms: u64 },
     /// Returns `ScanPage<CleanupKey>`: the tasks whose rows may name a key with the prefix.
     ListPrefixTasks(PrefixScan),
+    /// Returns what the inner query documents.
+    Feed(crate::feed::Query),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::try_join_all;
 use groupstore_consensus::ExecuteError;
 use groupstore_types::{BlobId, BucketId, DataKey, DataKeyId, ObjectKey, ShardId, VersionId};
 use serde::de::DeserializeOwned;
@@ -9,11 +10,11 @@ use tokio::time::Instant;
 
 use crate::IndexClient;
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryCursor};
-use crate::scan::{PrefixScan, ScanPage};
-use crate::protocol::{
-    IndexedChunk, KeyVersion, Outcome, Query, Rejection, UploadParts,
+use crate::protocol::{IndexedChunk, KeyVersion, Outcome, Query, Rejection, UploadParts};
+use crate::rows::{
+    CleanupKey, CleanupKind, ObjectRow, RequestIdentity, UploadId, Usage, VersionRow,
 };
-use crate::rows::{CleanupKey, CleanupKind, ObjectRow, RequestIdentity, UploadId, Usage, VersionRow};
+use crate::scan::{PrefixScan, ScanPage};
 
 pub trait ShardQuery {
     type Response: DeserializeOwned;
@@ -29,6 +30,22 @@ impl IndexClient {
         deadline: Instant,
     ) -> Result<Q::Response, ExecuteError> {
         self.run_query(shard_id, &query.into_query(), deadline).await
+    }
+
+    /// Sums the counts of all shards. Returns `None` while one is counting the rows of format 1 or 2.
+    pub async fn fetch_usage(
+        &self,
+        deadline: Instant,
+    ) -> Result<Option<BTreeMap<BucketId, Usage>>, ExecuteError> {
+        let queries = self.list_shards().map(|shard_id| self.query(shard_id, GetUsage, deadline));
+        let mut totals = BTreeMap::<BucketId, Usage>::new();
+        for buckets in try_join_all(queries).await? {
+            let Some(buckets) = buckets else { return Ok(None) };
+            for (bucket_id, usage) in buckets {
+                *totals.entry(bucket_id).or_default() += usage;
+            }
+        }
+        Ok(Some(totals))
     }
 }
 
@@ -130,7 +147,10 @@ impl ShardQuery for GetDataKey {
 }
 
 /// Without a `version_id`, the latest version or delete marker.
-pub struct GetVersion { pub object: ObjectKey, pub version_id: Option<VersionId> }
+pub struct GetVersion {
+    pub object: ObjectKey,
+    pub version_id: Option<VersionId>,
+}
 
 impl ShardQuery for GetVersion {
     type Response = Result<VersionRow, Rejection>;
@@ -152,7 +172,11 @@ impl ShardQuery for GetUsage {
 }
 
 /// The objects that were current at `at_unix_ms`, and differ from what is current now.
-pub struct ListRestorable { pub scan: PrefixScan, pub at_unix_ms: u64 }
+#[derive(Clone)]
+pub struct ListRestorable {
+    pub scan: PrefixScan,
+    pub at_unix_ms: u64,
+}
 
 impl ShardQuery for ListRestorable {
     type Response = ScanPage<KeyVersion>;
@@ -163,6 +187,7 @@ impl ShardQuery for ListRestorable {
 }
 
 /// The cleanup tasks that must run before no row names a key with the prefix.
+#[derive(Clone)]
 pub struct ListPrefixTasks(pub PrefixScan);
 
 impl ShardQuery for ListPrefixTasks {

@@ -11,13 +11,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::buckets::list_usage;
-use crate::expiry::list_expired;
-use crate::scan::{list_prefix_tasks, list_restorable};
-use crate::versions::RowSource;
 use crate::duplicates::{RequestHistory, find_history};
+use crate::expiry::list_expired;
 use crate::keys::{
-    decode_bucket_id, decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_deletion_key, encode_chunk_key, encode_cleanup_key, encode_object_key,
-    encode_part_key, encode_upload_key, encode_data_key_key,
+    decode_bucket_id, decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_chunk_key,
+    encode_cleanup_key, encode_data_key_key, encode_deletion_key, encode_object_key,
+    encode_part_key, encode_upload_key,
 };
 use crate::listing::{list_objects, list_uploads, list_versions};
 use crate::protocol::{IndexedChunk, Query, Rejection, UploadParts};
@@ -25,12 +24,15 @@ use crate::requests::RequestTable;
 use crate::rows::{
     BucketRow, BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, VersionRow,
 };
+use crate::scan::{list_prefix_tasks, list_restorable};
+use crate::versions::RowSource;
 
 const MAX_CLEANUP_KEYS: usize = 256;
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::Maintenance(query) => crate::maintenance::run_query(reader, query)?,
+        Query::Feed(query) => crate::feed::run_query(reader, query)?,
         Query::GetObject(object) => match reader.get_bytes(&encode_object_key(&object))? {
             // `Ok(row)` encodes as `Ok(())` followed by the row.
             Some(row) => [codec::encode(&Ok::<(), Rejection>(())), row].concat(),

@@ -88,17 +88,22 @@ pub(crate) fn list_prefix_tasks(
         let blob: Option<BlobRow> = reader.get(&encode_blob_key(blob_id))?;
         io::Result::Ok(blob.is_some_and(|blob| has_prefix(&blob.object)))
     };
-    scan_prefix(reader, vec![CLEANUP_TAG]..vec![CLEANUP_TAG + 1], cursor, |row_key, value, found| {
-        let key = decode_cleanup_key(row_key)?;
-        let is_selected = match codec::decode(value)? {
-            CleanupTask::AbortBlob => is_blob_selected(BlobId(key.id))?,
-            CleanupTask::AbortUpload(object) => has_prefix(&object),
-            // The blobs of one task belong to one key, and the first is removed last.
-            CleanupTask::RemoveBlobs(_) => is_blob_selected(BlobId(key.id))?,
-            // It does not name its key. Running it early only schedules other tasks.
-            CleanupTask::RemoveParts { .. } => true,
-        };
-        found.extend(is_selected.then_some(key));
-        Ok(ScanStep::Next)
-    })
+    scan_prefix(
+        reader,
+        vec![CLEANUP_TAG]..vec![CLEANUP_TAG + 1],
+        cursor,
+        |row_key, value, found| {
+            let key = decode_cleanup_key(row_key)?;
+            let is_selected = match codec::decode(value)? {
+                CleanupTask::AbortBlob => is_blob_selected(BlobId(key.id))?,
+                CleanupTask::AbortUpload(object) => has_prefix(&object),
+                // The blobs of one task belong to one key, and the first is removed last.
+                CleanupTask::RemoveBlobs(_) => is_blob_selected(BlobId(key.id))?,
+                // It does not name its key. Running it early only schedules other tasks.
+                CleanupTask::RemoveParts { .. } => true,
+            };
+            found.extend(is_selected.then_some(key));
+            Ok(ScanStep::Next)
+        },
+    )
 }

@@ -10,7 +10,10 @@ use super::versions::OpenKey;
 use super::{Applier, ApplyResult};
 use crate::keys::{encode_blob_key, encode_chunk_key};
 use crate::protocol::Rejection;
-use crate::rows::{BlobExtent, BlobRow, BlobState, CleanupKind, CleanupTask, Content, ObjectRow, MAX_UNITS_PER_CHUNK};
+use crate::rows::{
+    BlobExtent, BlobRow, BlobState, CleanupKind, CleanupTask, Content, MAX_UNITS_PER_CHUNK,
+    ObjectRow,
+};
 
 impl Applier<'_, '_> {
     pub(super) fn get_blob(&self, blob_id: BlobId) -> io::Result<Option<BlobRow>> {

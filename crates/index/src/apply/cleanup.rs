@@ -13,10 +13,16 @@ use crate::keys::{
     decode_chunk_index, encode_blob_key, encode_chunk_key, encode_cleanup_key, encode_part_key,
     encode_upload_key,
 };
-use crate::protocol::Receipt;
 use crate::rows::{CleanupKey, CleanupKind, CleanupTask, MAX_UNITS_PER_CHUNK, PartRow, UploadId};
 
 const MAX_STEPS_PER_COMMAND: u32 = 512;
+
+#[derive(PartialEq)]
+pub enum TaskProgress {
+    Finished,
+    MetYoungTask,
+    ReachedStepLimit,
+}
 
 impl Applier<'_, '_> {
     pub(super) fn schedule_task(&mut self, id: [u8; 16], task: &CleanupTask) {
@@ -37,25 +43,25 @@ impl Applier<'_, '_> {
         &mut self,
         keys: &[CleanupKey],
         min_age_ms: u64,
-    ) -> io::Result<Receipt> {
+    ) -> io::Result<TaskProgress> {
         let mut steps = 0..MAX_STEPS_PER_COMMAND;
         for &key in keys {
             if self.time.elapsed_ms.saturating_sub(key.elapsed_ms) < min_age_ms {
-                return Ok(Receipt::Done);
+                return Ok(TaskProgress::MetYoungTask);
             }
             let row_key = encode_cleanup_key(key);
             let Some(mut task) = self.transaction.get(&row_key)? else { continue };
             loop {
                 if steps.next().is_none() {
                     self.transaction.put(row_key, &task);
-                    return Ok(Receipt::CleanupPending);
+                    return Ok(TaskProgress::ReachedStepLimit);
                 }
                 if self.run_step(key.id, &mut task)? {
                     break self.transaction.delete(row_key);
                 }
             }
         }
-        Ok(Receipt::CleanupPending)
+        Ok(TaskProgress::Finished)
     }
 
     /// Returns whether `task` is finished.

@@ -13,11 +13,13 @@ use std::io;
 use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::{BucketId, DataKey, Versioning, codec};
 
+use self::cleanup::TaskProgress;
 pub use self::mutations::check_conditions;
 use crate::buckets::BucketTable;
 use crate::change::Change;
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
-use crate::keys::{SETTINGS_KEY, encode_deletion_key, encode_data_key_key};
+use crate::feed::FeedWriter;
+use crate::keys::{SETTINGS_KEY, encode_data_key_key, encode_deletion_key};
 use crate::maintenance::LocationTracker;
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
@@ -40,6 +42,7 @@ pub struct Applier<'a, 'store> {
     requests: RequestTable,
     locations: LocationTracker,
     buckets: BucketTable,
+    feed: FeedWriter,
     /// Spares consecutive mutations of one bucket the lookup of its state.
     writable_bucket_id: Option<BucketId>,
 }
@@ -47,8 +50,8 @@ pub struct Applier<'a, 'store> {
 impl<'a, 'store> Applier<'a, 'store> {
     pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
         let requests = RequestTable::open(transaction, time)?;
-        let (locations, buckets) = Default::default();
-        Ok(Self { transaction, time, requests, locations, buckets, writable_bucket_id: None })
+        let (locations, buckets, feed) = Default::default();
+        Ok(Self { transaction, time, requests, locations, buckets, feed, writable_bucket_id: None })
     }
 
     pub fn finish_entry(self) {
@@ -69,7 +72,19 @@ impl<'a, 'store> Applier<'a, 'store> {
             Command::Mutate { object, request, conditions, mutation } => {
                 return self.mutate_object(&object, request, &conditions, mutation);
             }
-            Command::Clean { keys, min_age_ms } => return Ok(self.run_tasks(&keys, min_age_ms)?),
+            Command::Clean { keys, min_age_ms } => {
+                if self.run_tasks(&keys, min_age_ms)? != TaskProgress::MetYoungTask {
+                    return Ok(Receipt::CleanupPending);
+                }
+            }
+            Command::FinishTasks(keys) => {
+                if self.run_tasks(&keys, 0)? == TaskProgress::ReachedStepLimit {
+                    return Ok(Receipt::CleanupPending);
+                }
+            }
+            Command::Feed(command) => {
+                return self.feed.apply_command(self.transaction, self.time, command);
+            }
             Command::AppendChunk { owner, chunk } => self.append_chunk(owner, &chunk, 1)?,
             Command::AppendUnits { owner, chunk, unit_count } => {
                 self.append_chunk(owner, &chunk, unit_count)?
@@ -160,8 +175,8 @@ impl<'a, 'store> Applier<'a, 'store> {
         Ok(())
     }
 
-    fn record_change(&mut self, _change: Change) -> io::Result<()> {
-        Ok(())
+    fn record_change(&mut self, change: Change) -> io::Result<()> {
+        self.feed.record_change(self.transaction, self.time, change)
     }
 
     fn check_bucket(&mut self, bucket_id: BucketId) -> ApplyResult {

@@ -13,9 +13,7 @@ use super::{Applier, ApplyResult};
 use crate::change::{Change, ChangeKind};
 use crate::duplicates::{RequestRow, create_object_receipt, create_receipt};
 use crate::protocol::{Condition, Mutation, Receipt, Rejection, VersionReceipt};
-use crate::rows::{
-    Attributes, Content, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow,
-};
+use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow};
 
 impl Applier<'_, '_> {
     pub(super) fn apply_mutation(
@@ -42,7 +40,8 @@ impl Applier<'_, '_> {
                 return Ok(self.store_object(key, row, ChangeKind::CompleteUpload)?);
             }
             Mutation::ReplaceAttributes { headers, tags, acl } => {
-                let replace = |attributes: Attributes| attributes.replace_fields(headers, tags, acl);
+                let replace =
+                    |attributes: Attributes| attributes.replace_fields(headers, tags, acl);
                 return self.replace_attributes(key, request, replace);
             }
             Mutation::RestoreVersion(version_id) => {

@@ -9,8 +9,8 @@ use super::{Applier, ApplyResult};
 use crate::keys::{encode_part_key, encode_upload_key};
 use crate::protocol::{Completion, NewPart, Receipt, Rejection};
 use crate::rows::{
-    Attributes, ChecksumScheme, CleanupKind, CleanupTask, Content, CustomerKeyCheck, ObjectSummary, ObjectValue,
-    PartRow, UploadId, UploadRow, UploadSummary,
+    Attributes, ChecksumScheme, CleanupKind, CleanupTask, Content, CustomerKeyCheck, ObjectSummary,
+    ObjectValue, PartRow, UploadId, UploadRow, UploadSummary,
 };
 
 impl Applier<'_, '_> {

@@ -129,7 +129,8 @@ pub struct Acknowledgement {
 pub struct MissedReleases {
     /// The value of `miss_count` at each disk's latest miss.
     pub disks: BTreeMap<DiskId, u64>,
-    miss_count: u64,
+    /// Increases with each acknowledgement that has missed or notified disks.
+    pub miss_count: u64,
 }
 
 /// The response to every [`Query`]. An absent reference means nothing in another index.

@@ -16,8 +16,8 @@ use super::{
     locate_fence,
 };
 use crate::keys::{
-    CHUNK_TAG, OBJECT_TAG, SETTINGS_KEY, Table, VERSION_TAG, decode_bucket_id, decode_chunk_index, read_array, encode_blob_key, encode_chunk_key,
-    encode_object_key,
+    CHUNK_TAG, OBJECT_TAG, SETTINGS_KEY, Table, VERSION_TAG, decode_bucket_id, decode_chunk_index,
+    encode_blob_key, encode_chunk_key, encode_object_key, read_array,
 };
 use crate::rows::{BlobRow, Content, ObjectRow, VersionRow};
 

@@ -121,7 +121,14 @@ impl EncodedIdentity {
             identity;
         let details = match identity.applied_minute {
             applied_minute if version.is_some() || source != RequestSource::Client => {
-                IdentityDetails::Full { needs_summary, scope, attempt, applied_minute, source, version }
+                IdentityDetails::Full {
+                    needs_summary,
+                    scope,
+                    attempt,
+                    applied_minute,
+                    source,
+                    version,
+                }
             }
             Some(applied_minute) => {
                 IdentityDetails::UnversionedClient { needs_summary, scope, attempt, applied_minute }
@@ -142,13 +149,26 @@ impl EncodedIdentity {
             IdentityDetails::Format2WithSummary => {
                 (RequestIdentity { needs_summary: true, ..base }, None)
             }
-            IdentityDetails::UnversionedClient { needs_summary, scope, attempt, applied_minute } => {
+            IdentityDetails::UnversionedClient {
+                needs_summary,
+                scope,
+                attempt,
+                applied_minute,
+            } => {
                 let applied_minute = Some(applied_minute);
                 (RequestIdentity { needs_summary, scope, attempt, applied_minute, ..base }, None)
             }
-            IdentityDetails::Full { needs_summary, scope, attempt, applied_minute, source, version } => {
-                (RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base }, version)
-            }
+            IdentityDetails::Full {
+                needs_summary,
+                scope,
+                attempt,
+                applied_minute,
+                source,
+                version,
+            } => (
+                RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base },
+                version,
+            ),
         }
     }
 }

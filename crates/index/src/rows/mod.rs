@@ -17,8 +17,8 @@ pub use groupstore_types::object::{
 use groupstore_types::{BlobId, Chunk, ObjectKey, VersionId};
 use serde::{Deserialize, Serialize};
 
-use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub use self::buckets::{BucketRow, BucketState, Usage};
+use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
 pub use self::identity::{Attempt, RequestIdentity};
 pub use self::versions::{DeleteMarker, Version, VersionRow, VersionSummary};

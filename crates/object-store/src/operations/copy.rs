@@ -9,11 +9,13 @@ use std::sync::Arc;
 use futures::{Stream, TryStreamExt, stream};
 use groupstore_index::protocol::{Mutation, Rejection};
 use groupstore_index::rows::{CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
-use groupstore_types::{ObjectKey, StreamReader};
+use groupstore_types::{ObjectKey, StreamReader, VersionId};
 use serde::Serialize;
 use tokio::time::timeout_at;
 
-use super::{BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, extract_summary};
+use super::{
+    BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written, extract_summary,
+};
 use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, get_deadline};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
@@ -39,6 +41,7 @@ pub struct CopyOptions {
 
 struct CopyPlan {
     value: ObjectValue,
+    version_id: Option<VersionId>,
     range: Range<u64>,
     checksum_algorithm: Option<ChecksumAlgorithm>,
 }
@@ -59,10 +62,16 @@ impl ObjectStore {
         request: WriteRequest,
         source: CopySource,
         options: CopyOptions,
-    ) -> Result<ObjectSummary, GatewayError> {
+    ) -> Result<Written<ObjectSummary>, GatewayError> {
         let scope = options.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart);
-        let identity = request.create_summary_identity(scope, ("copy", &source, &options));
+        let (parameters, source_version_id) =
+            (("copy", &source, &options), request.source_version_id);
+        let identity = match source_version_id {
+            Some(version_id) => request.create_summary_identity(scope, (parameters, version_id)),
+            None => request.create_summary_identity(scope, parameters),
+        };
         if source.object == request.object
+            && source_version_id.is_none()
             && !request.rewrites_data
             && request.customer_key.is_none()
             && request.source_customer_key.is_none()
@@ -75,10 +84,10 @@ impl ObjectStore {
             return extract_summary(receipt.await?);
         }
         if let Some(outcome) = self.find_outcome(&request.object, identity).await? {
-            return extract_summary(outcome?);
+            return Ok(Written { source_version_id, ..extract_summary(outcome?)? });
         }
         let deadline = get_deadline();
-        let CopyPlan { value, range, checksum_algorithm } =
+        let CopyPlan { value, version_id: source_version_id, range, checksum_algorithm } =
             match self.plan_copy(&request, &source, &options).await {
                 Ok(plan) => plan,
                 Err(error) => return self.record_failure(request, identity, error, deadline).await,
@@ -104,7 +113,8 @@ impl ObjectStore {
                 content,
             })),
         };
-        extract_summary(self.commit_mutation(request, identity, mutation, body.deadline).await?)
+        let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
+        Ok(Written { source_version_id, ..extract_summary(receipt)? })
     }
 
     async fn plan_copy(
@@ -113,7 +123,10 @@ impl ObjectStore {
         source: &CopySource,
         options: &CopyOptions,
     ) -> Result<CopyPlan, GatewayError> {
-        let row = self.get_row(&source.object, get_deadline()).await?;
+        let version_id = request.source_version_id;
+        let if_marker = version_id.map_or(Rejection::NoSuchKey, |_| Rejection::DeleteMarker);
+        let row = self.get_version(&source.object, version_id, get_deadline()).await?;
+        let row = row.into_object().ok_or(if_marker)?;
         source.conditions.check_row(&row).map_err(|_| Rejection::PreconditionFailed)?;
         let size = row.value.digest.size;
         let range = source.range.clone().unwrap_or(0..size);
@@ -129,6 +142,11 @@ impl ObjectStore {
         };
         let checksum_algorithm =
             options.checksum_algorithm.or(scheme.map(|scheme| scheme.algorithm));
-        Ok(CopyPlan { value: row.value, range, checksum_algorithm })
+        Ok(CopyPlan {
+            version_id: row.get_version_id(),
+            value: row.value,
+            range,
+            checksum_algorithm,
+        })
     }
 }

@@ -8,6 +8,7 @@ mod copy;
 mod encryption;
 mod multipart;
 mod read;
+mod versions;
 mod write;
 
 pub use buckets::DeletionResult;
@@ -16,12 +17,14 @@ pub use encryption::{Encryption, check_customer_key};
 use groupstore_index::protocol::{Command, Condition, Mutation, Outcome, Receipt, Rejection};
 use groupstore_index::queries::{FindOutcome, ShardQuery};
 use groupstore_index::rows::{Attempt, ObjectSummary, RequestIdentity, UploadId};
-use groupstore_types::{CustomerKey, ObjectKey, RequestId, codec};
+use groupstore_types::object::RequestSource;
+use groupstore_types::{CustomerKey, ObjectKey, RequestId, VersionId, codec};
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
+pub use versions::{EraseProgress, UndeleteProgress, UndeleteRequest};
 pub use write::BodySource;
 
 use crate::admission::scope::record_work;
@@ -76,6 +79,11 @@ pub struct WriteRequest {
     pub source_customer_key: Option<CustomerKey>,
     /// Makes a copy onto itself store the bytes again, which encrypts them with the current key.
     pub rewrites_data: bool,
+    /// The version to delete, or whose tags or ACL to set, instead of the current one.
+    pub version_id: Option<VersionId>,
+    /// The version that a copy reads, instead of the current one.
+    pub source_version_id: Option<VersionId>,
+    pub source: RequestSource,
 }
 
 impl WriteRequest {
@@ -87,20 +95,27 @@ impl WriteRequest {
             customer_key: None,
             source_customer_key: None,
             rewrites_data: false,
+            version_id: None,
+            source_version_id: None,
+            source: RequestSource::Client,
         }
     }
 
     /// The encoding of `parameters` must not change between releases, because records hold its hash.
     fn create_identity(&self, scope: RequestScope, parameters: impl Serialize) -> RequestIdentity {
         let fingerprint = compute_digest(&(parameters, &self.conditions));
+        let create_identity = |id| RequestIdentity {
+            source: self.source,
+            ..RequestIdentity::new(id, fingerprint, false)
+        };
         match self.token {
-            RequestToken::Exact(id) => RequestIdentity::new(id, fingerprint, false),
+            RequestToken::Exact(id) => create_identity(id),
             RequestToken::Invocation { id, attempt } => {
                 let scope = match scope {
                     RequestScope::PutObject => 0,
                     scope => u64::from_le_bytes(compute_digest(&scope)),
                 };
-                RequestIdentity::new(id, fingerprint, false).with_scope(scope, attempt)
+                create_identity(id).with_scope(scope, attempt)
             }
         }
     }
@@ -114,12 +129,31 @@ impl WriteRequest {
     }
 }
 
-/// Any other receipt belongs to a different operation with the same fingerprint.
-fn extract_summary(receipt: Receipt) -> Result<ObjectSummary, GatewayError> {
-    match receipt {
-        Receipt::Stored(summary) => Ok(summary),
-        _ => Err(Rejection::RequestIdReused.into()),
+/// The result of a committed mutation, and the version that it created, changed or removed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Written<T> {
+    pub value: T,
+    /// `None` if the bucket was never versioned.
+    pub version_id: Option<VersionId>,
+    pub is_delete_marker: bool,
+    /// The version that a copy read. The duplicate of a copy knows only one that it names itself.
+    pub source_version_id: Option<VersionId>,
+}
+
+impl<T> Written<T> {
+    fn new(value: T, receipt: &Receipt) -> Self {
+        let (version_id, is_delete_marker) = match receipt {
+            Receipt::Version(receipt) => (Some(receipt.version_id), receipt.is_delete_marker),
+            _ => (None, false),
+        };
+        Self { value, version_id, is_delete_marker, source_version_id: None }
     }
+}
+
+/// A receipt without a summary belongs to a different operation with the same fingerprint.
+fn extract_summary(receipt: Receipt) -> Result<Written<ObjectSummary>, GatewayError> {
+    let summary = receipt.clone().into_summary().ok_or(Rejection::RequestIdReused)?;
+    Ok(Written::new(summary, &receipt))
 }
 
 impl ObjectStore {
@@ -156,7 +190,7 @@ impl ObjectStore {
         identity: RequestIdentity,
         error: GatewayError,
         deadline: Instant,
-    ) -> Result<ObjectSummary, GatewayError> {
+    ) -> Result<Written<ObjectSummary>, GatewayError> {
         match error {
             GatewayError::Rejected(rejection) if rejection != Rejection::BucketDeleted => {
                 let mutation = Mutation::Reject(rejection);

@@ -10,7 +10,7 @@ use groupstore_types::{ObjectKey, ReadBody};
 use md5::{Digest, Md5};
 use serde::Serialize;
 
-use super::{BodySource, RequestScope, WriteRequest, check_customer_key, extract_summary};
+use super::{BodySource, RequestScope, WriteRequest, Written, check_customer_key, extract_summary};
 use crate::transfer::checksum::combine_checksums;
 use crate::{GatewayError, ObjectStore, get_deadline};
 
@@ -136,16 +136,15 @@ impl ObjectStore {
             ("part", part, digest.size, digest.etag),
         );
         let mutation = part.create_mutation(digest, body.content);
-        Ok(extract_summary(
-            self.commit_mutation(request, identity, mutation, body.deadline).await?,
-        )?)
+        let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
+        Ok(extract_summary(receipt)?.value)
     }
 
     pub async fn complete_upload(
         &self,
         request: WriteRequest,
         completion: CompletionRequest,
-    ) -> Result<ObjectSummary, GatewayError> {
+    ) -> Result<Written<ObjectSummary>, GatewayError> {
         let identity = request.create_summary_identity(
             RequestScope::CompleteUpload(completion.upload_id),
             ("complete", &completion),
@@ -183,15 +182,20 @@ impl ObjectStore {
         &self,
         object: &ObjectKey,
         completion: &CompletionRequest,
-    ) -> Result<Option<ObjectSummary>, GatewayError> {
+    ) -> Result<Option<Written<ObjectSummary>>, GatewayError> {
         let row = self.index().get_object(object, get_deadline()).await?.filter(|row| {
             row.value.multipart.as_ref().map(|origin| origin.upload_id)
                 == Some(completion.upload_id)
                 && row.value.digest.etag == completion.compute_etag()
         });
-        Ok(row.map(|row| ObjectSummary {
-            modified_unix_ms: row.modified_unix_ms,
-            digest: row.value.digest,
+        Ok(row.map(|row| Written {
+            version_id: row.get_version_id(),
+            value: ObjectSummary {
+                modified_unix_ms: row.modified_unix_ms,
+                digest: row.value.digest,
+            },
+            is_delete_marker: false,
+            source_version_id: None,
         }))
     }
 }

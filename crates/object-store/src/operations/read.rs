@@ -1,11 +1,11 @@
 //! Lookups, listings and the conditions of reads.
 
-use groupstore_index::Listable;
-use groupstore_index::protocol::{ListPage, ListQuery};
-use groupstore_index::queries::GetObject;
-use groupstore_index::rows::ObjectRow;
+use groupstore_index::protocol::{ListPage, ListQuery, Rejection};
+use groupstore_index::queries::GetVersion;
+use groupstore_index::rows::{ObjectRow, VersionRow};
+use groupstore_index::{Listable, encode_versions_start};
 use groupstore_runtime::observe_stage;
-use groupstore_types::ObjectKey;
+use groupstore_types::{ObjectKey, VersionId};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -54,14 +54,45 @@ impl ObjectStore {
         object: &ObjectKey,
         deadline: Instant,
     ) -> Result<ObjectRow, GatewayError> {
+        let row = self.get_version(object, None, deadline).await?;
+        Ok(row.into_object().ok_or(Rejection::NoSuchKey)?)
+    }
+
+    /// Without a `version_id`, returns the latest version or delete marker.
+    pub async fn get_version(
+        &self,
+        object: &ObjectKey,
+        version_id: Option<VersionId>,
+        deadline: Instant,
+    ) -> Result<VersionRow, GatewayError> {
         let start = Instant::now();
-        let query = GetObject(object.clone());
+        let query = GetVersion { object: object.clone(), version_id };
         let result = self.query_shard(object, query, deadline).await;
         observe_stage!("gateway_index_lookup", start);
         Ok(result??)
     }
 
-    /// Lists objects or multipart uploads.
+    /// The [`ListQuery::start`] of the versions after `version_id`, or after all those of `object`.
+    pub async fn find_versions_start(
+        &self,
+        object: &ObjectKey,
+        version_id: Option<VersionId>,
+    ) -> Result<Vec<u8>, GatewayError> {
+        let end_sequence = match version_id {
+            None => 0,
+            Some(VersionId::Unique { sequence, .. }) => sequence,
+            Some(VersionId::Null) => {
+                match self.get_version(object, version_id, get_deadline()).await {
+                    // The position was deleted with the version. Repeating items is better than skipping any.
+                    Err(GatewayError::Rejected(Rejection::NoSuchVersion)) => u64::MAX,
+                    result => result?.get_version().sequence,
+                }
+            }
+        };
+        Ok(encode_versions_start(&object.key, end_sequence))
+    }
+
+    /// Lists objects, versions or multipart uploads.
     pub async fn list_items<T: Listable>(
         &self,
         query: ListQuery,

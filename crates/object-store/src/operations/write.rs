@@ -9,7 +9,7 @@ use groupstore_index::rows::{
 };
 use groupstore_types::{ReadBody, StreamReader};
 
-use super::{RequestScope, WriteRequest};
+use super::{RequestScope, WriteRequest, Written};
 use crate::transfer::StoredBody;
 use crate::transfer::checksum::Hasher;
 use crate::{GatewayError, ObjectStore};
@@ -82,7 +82,7 @@ impl ObjectStore {
         attributes: Attributes,
         source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
-    ) -> Result<BodyDigest, E> {
+    ) -> Result<Written<BodyDigest>, E> {
         let (body, digest) = self.store_source(&request, source).await?;
         verify_digest(&digest)?;
         let identity = request.create_identity(
@@ -96,22 +96,38 @@ impl ObjectStore {
             customer_key_check: self.create_key_check(request.customer_key.as_ref()),
             content: body.content,
         };
-        self.commit_mutation(request, identity, Mutation::Put(Box::new(value)), body.deadline)
-            .await?;
-        Ok(digest)
+        let mutation = Mutation::Put(Box::new(value));
+        let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
+        Ok(Written::new(digest, &receipt))
     }
 
-    pub async fn delete_object(&self, request: WriteRequest) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, RequestScope::DeleteObject, Mutation::Delete).await.map(drop)
+    pub async fn delete_object(&self, request: WriteRequest) -> Result<Written<()>, GatewayError> {
+        let mutation = request.version_id.map_or(Mutation::Delete, Mutation::DeleteVersion);
+        let receipt = self.commit_bodiless(request, RequestScope::DeleteObject, mutation).await?;
+        Ok(Written::new((), &receipt))
     }
 
-    pub async fn set_acl(&self, request: WriteRequest, acl: CannedAcl) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, RequestScope::SetAcl, Mutation::SetAcl(acl)).await.map(drop)
+    pub async fn set_acl(
+        &self,
+        request: WriteRequest,
+        acl: CannedAcl,
+    ) -> Result<Written<()>, GatewayError> {
+        let mutation = match request.version_id {
+            Some(version_id) => Mutation::SetVersionAcl { version_id, acl },
+            None => Mutation::SetAcl(acl),
+        };
+        Ok(Written::new((), &self.commit_bodiless(request, RequestScope::SetAcl, mutation).await?))
     }
 
-    pub async fn set_tags(&self, request: WriteRequest, tags: Tags) -> Result<(), GatewayError> {
-        self.commit_bodiless(request, RequestScope::SetTags, Mutation::SetTags(tags))
-            .await
-            .map(drop)
+    pub async fn set_tags(
+        &self,
+        request: WriteRequest,
+        tags: Tags,
+    ) -> Result<Written<()>, GatewayError> {
+        let mutation = match request.version_id {
+            Some(version_id) => Mutation::SetVersionTags { version_id, tags },
+            None => Mutation::SetTags(tags),
+        };
+        Ok(Written::new((), &self.commit_bodiless(request, RequestScope::SetTags, mutation).await?))
     }
 }
