@@ -7,7 +7,7 @@ use http::{HeaderMap, HeaderValue, header};
 
 use crate::headers::{get_text, insert_header, parse_header};
 use crate::query::{decode_component, decode_utf8};
-use crate::xml::{Document, Element};
+use crate::xml::{Children, Document, Element, XmlWriter};
 use crate::{Query, S3Result, s3_error};
 
 pub const MAX_OBJECT_TAG_COUNT: usize = 10;
@@ -139,8 +139,8 @@ pub fn parse_tagging_header(headers: &HeaderMap) -> S3Result<Tags> {
     validate_tags(tags, MAX_OBJECT_TAG_COUNT)
 }
 
-/// Reads the `Tag` children of `tag_set`.
-pub fn parse_tag_set(tag_set: Element, max_tag_count: usize) -> S3Result<Tags> {
+/// Takes the `Tag` children of `parent`.
+pub fn take_tags(parent: &mut Children, max_tag_count: usize) -> S3Result<Tags> {
     let parse_tag = |tag: Element| {
         tag.read_children(|tag| {
             Ok((
@@ -149,8 +149,11 @@ pub fn parse_tag_set(tag_set: Element, max_tag_count: usize) -> S3Result<Tags> {
             ))
         })
     };
-    let tags = tag_set.read_children(|tags| tags.take_all("Tag").map(parse_tag).collect())?;
-    validate_tags(tags, max_tag_count)
+    validate_tags(parent.take_all("Tag").map(parse_tag).collect::<S3Result<_>>()?, max_tag_count)
+}
+
+pub fn parse_tag_set(tag_set: Element, max_tag_count: usize) -> S3Result<Tags> {
+    tag_set.read_children(|tags| take_tags(tags, max_tag_count))
 }
 
 pub fn parse_tagging_document(xml: &[u8], max_tag_count: usize) -> S3Result<Tags> {
@@ -158,15 +161,15 @@ pub fn parse_tagging_document(xml: &[u8], max_tag_count: usize) -> S3Result<Tags
     parse_tag_set(tag_set?, max_tag_count)
 }
 
-pub fn create_tagging_document(tags: &Tags) -> Document {
-    Document::create("Tagging", |xml| {
-        xml.write_element("TagSet", |xml| {
-            for (key, value) in tags {
-                xml.write_element("Tag", |xml| {
-                    xml.write_text("Key", key);
-                    xml.write_text("Value", value);
-                });
-            }
+pub fn write_tags(xml: &mut XmlWriter, tags: &Tags) {
+    for (key, value) in tags {
+        xml.write_element("Tag", |xml| {
+            xml.write_text("Key", key);
+            xml.write_text("Value", value);
         });
-    })
+    }
+}
+
+pub fn create_tagging_document(tags: &Tags) -> Document {
+    Document::create("Tagging", |xml| xml.write_element("TagSet", |xml| write_tags(xml, tags)))
 }

@@ -30,7 +30,6 @@ pub use errors::{ErrorCode, S3Error, S3Result};
 pub use head::{Domains, Head, check_key, encode_key};
 pub use operation::Operation;
 pub use query::Query;
-pub use versions::check_version_id;
 
 /// All buckets and objects belong to this one account.
 pub const OWNER_ID: &str = "groupstore";

@@ -6,8 +6,8 @@
 use std::{fmt, io};
 
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_types::{BucketId, Versioning};
 use groupstore_types::object::{CannedAcl, Tags};
+use groupstore_types::{BucketId, Versioning};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 

@@ -22,8 +22,8 @@ pub use data_keys::{DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::{BucketId, DataKey, codec};
-pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
 pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_root_key};
+pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -125,15 +125,17 @@ pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::GetKey(access_key) => {
             encode_success((version, reader.get::<AccessKey>(&keys::encode_row_key(&access_key))?))
         }
-        Query::ListBuckets => encode_success(list_rows(reader, b'b', |bucket: Bucket| BucketSummary {
-            id: bucket.id,
-            name: bucket.name,
-            created_unix_ms: bucket.created_unix_ms,
-            deletion: bucket.deletion,
-            has_lifecycle_rules: !bucket.lifecycle_rules.is_empty(),
-            needs_installation: !bucket.settings.is_installed(),
-            quota: bucket.settings.quota,
-        })?),
+        Query::ListBuckets => {
+            encode_success(list_rows(reader, b'b', |bucket: Bucket| BucketSummary {
+                id: bucket.id,
+                name: bucket.name,
+                created_unix_ms: bucket.created_unix_ms,
+                deletion: bucket.deletion,
+                has_lifecycle_rules: !bucket.lifecycle_rules.is_empty(),
+                needs_installation: !bucket.settings.is_installed(),
+                quota: bucket.settings.quota,
+            })?)
+        }
         Query::ListKeys => encode_success(list_rows(reader, b'k', |key: AccessKey| key)?),
         Query::ListDataKeys => {
             encode_success(reader.get::<Vec<DataKeyEntry>>(data_keys::ROW_KEY)?.unwrap_or_default())

@@ -10,7 +10,7 @@ use groupstore_types::object::CannedAcl;
 use http::StatusCode;
 
 use super::buckets::configure_bucket;
-use super::objects::fetch_row;
+use super::objects::{add_version_id, create_version_write, fetch_row};
 use crate::pipeline::response::{create_xml_response, write_owner};
 use crate::pipeline::{Request, RequestResult, Service};
 
@@ -131,7 +131,8 @@ pub async fn get_object_acl(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    Ok(describe_acl(fetch_row(service, request).await?.value.attributes.acl))
+    let row = fetch_row(service, request).await?;
+    Ok(add_version_id(describe_acl(row.value.attributes.acl), row.get_version_id()))
 }
 
 pub async fn put_object_acl(
@@ -139,6 +140,6 @@ pub async fn put_object_acl(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let acl = parse_new_acl(service, request)?;
-    service.objects.set_acl(request.create_write(service)?, acl).await?;
-    Ok(Response::default())
+    let written = service.objects.set_acl(create_version_write(service, request)?, acl).await?;
+    Ok(add_version_id(Response::default(), written.version_id))
 }

@@ -4,10 +4,13 @@ use base64_simd::URL_SAFE_NO_PAD;
 use groupstore_http1::Response;
 use groupstore_index::Listable;
 use groupstore_index::protocol::{ListItem, ListPage, ListQuery};
-use groupstore_index::rows::{ObjectSummary, UploadSummary};
+use groupstore_index::rows::{ObjectSummary, UploadSummary, VersionSummary};
 use groupstore_s3_protocol::checksums::write_scheme;
+use groupstore_s3_protocol::versions::parse_version_id;
 use groupstore_s3_protocol::xml::XmlWriter;
 use groupstore_s3_protocol::{S3Result, encode_key, s3_error};
+use groupstore_types::ObjectKey;
+use groupstore_types::object::BodyDigest;
 
 use crate::pipeline::response::{create_xml_response, write_etag, write_owner, write_time};
 use crate::pipeline::{Request, RequestResult, Service};
@@ -73,16 +76,16 @@ impl<T> Listing<'_, T> {
         xml.write_text("IsTruncated", self.find_continuation().is_some());
     }
 
-    /// Writes an element `entry_name` for each key, and then the common prefixes.
+    /// Writes an element for each entry, and then the common prefixes.
     fn write_items(
         &self,
         xml: &mut XmlWriter,
-        entry_name: &str,
+        get_entry_name: impl Fn(&T) -> &'static str,
         write_summary: impl Fn(&mut XmlWriter, &T),
     ) {
         for item in &self.page.items {
             let Some(summary) = &item.summary else { continue };
-            xml.write_element(entry_name, |xml| {
+            xml.write_element(get_entry_name(summary), |xml| {
                 self.write_key(xml, "Key", &item.name);
                 write_summary(xml, summary);
             });
@@ -97,15 +100,19 @@ fn compute_start_after(marker: &str) -> Vec<u8> {
     if marker.is_empty() { Vec::new() } else { format!("{marker}\0").into() }
 }
 
+fn write_content(xml: &mut XmlWriter, digest: &BodyDigest) {
+    write_etag(xml, digest.etag);
+    write_scheme(xml, digest.get_scheme());
+    xml.write_text("Size", digest.size);
+    xml.write_text("StorageClass", "STANDARD");
+}
+
 fn write_object(xml: &mut XmlWriter, summary: &ObjectSummary, has_owner: bool) {
     write_time(xml, "LastModified", summary.modified_unix_ms);
-    write_etag(xml, summary.digest.etag);
-    write_scheme(xml, summary.digest.get_scheme());
-    xml.write_text("Size", summary.digest.size);
+    write_content(xml, &summary.digest);
     if has_owner {
         xml.write_element("Owner", write_owner);
     }
-    xml.write_text("StorageClass", "STANDARD");
 }
 
 pub async fn list_objects(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
@@ -118,7 +125,7 @@ pub async fn list_objects(service: &Service, request: &mut Request<'_>) -> Reque
         if let Some(item) = listing.find_continuation() {
             listing.write_key(xml, "NextMarker", &item.name);
         }
-        listing.write_items(xml, "Contents", |xml, summary| write_object(xml, summary, true));
+        listing.write_items(xml, |_| "Contents", |xml, summary| write_object(xml, summary, true));
     }))
 }
 
@@ -151,35 +158,57 @@ pub async fn list_objects_v2(
         if let Some(key) = start_after {
             listing.write_key(xml, "StartAfter", key);
         }
-        listing.write_items(xml, "Contents", |xml, summary| write_object(xml, summary, has_owner));
+        listing.write_items(
+            xml,
+            |_| "Contents",
+            |xml, summary| write_object(xml, summary, has_owner),
+        );
     }))
 }
 
-/// Every object has the one version `null`.
+fn write_version(xml: &mut XmlWriter, summary: &VersionSummary) {
+    xml.write_text("VersionId", summary.version.id);
+    xml.write_text("IsLatest", summary.is_latest);
+    write_time(xml, "LastModified", summary.modified_unix_ms);
+    if let Some(digest) = &summary.digest {
+        write_content(xml, digest);
+    }
+    xml.write_element("Owner", write_owner);
+}
+
 pub async fn list_object_versions(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let marker = request.head.query.get_text("key-marker")?;
+    let key_marker = request.head.query.get_text("key-marker")?;
     let version_marker = request.head.query.get_text("version-id-marker")?;
-    if !matches!(version_marker, "" | "null") {
-        Err(s3_error!(InvalidArgument, "version-id-marker must be null."))?;
-    }
-    let listing = fetch_listing(service, request, compute_start_after(marker), "max-keys").await?;
+    let start = match (key_marker, version_marker) {
+        ("", "") => Vec::new(),
+        ("", _) => Err(s3_error!(InvalidArgument, "version-id-marker needs a key-marker."))?,
+        _ => {
+            let version_id = (!version_marker.is_empty()).then_some(version_marker);
+            let version_id = version_id.map(parse_version_id).transpose()?;
+            let object = ObjectKey { bucket_id: request.get_bucket().id, key: key_marker.into() };
+            service.objects.find_versions_start(&object, version_id).await?
+        }
+    };
+    let listing: Listing<VersionSummary> =
+        fetch_listing(service, request, start, "max-keys").await?;
     Ok(create_xml_response("ListVersionsResult", |xml| {
         xml.write_text("Name", &request.head.bucket);
         listing.write_parameters(xml, "MaxKeys");
-        listing.write_key(xml, "KeyMarker", marker);
+        listing.write_key(xml, "KeyMarker", key_marker);
         xml.write_text("VersionIdMarker", version_marker);
         if let Some(item) = listing.find_continuation() {
             listing.write_key(xml, "NextKeyMarker", &item.name);
-            xml.write_text("NextVersionIdMarker", "null");
+            let version_id = item.summary.as_ref().map(|summary| summary.version.id);
+            xml.write_texts("NextVersionIdMarker", version_id);
         }
-        listing.write_items(xml, "Version", |xml, summary| {
-            xml.write_text("VersionId", "null");
-            xml.write_text("IsLatest", true);
-            write_object(xml, summary, true);
-        });
+        let get_entry_name = |summary: &VersionSummary| match summary.digest {
+            Some(_) => "Version",
+            None => "DeleteMarker",
+        };
+        listing.write_items(xml, get_entry_name, write_version);
     }))
 }
 
@@ -212,11 +241,18 @@ pub async fn list_multipart_uploads(
         xml.write_text("UploadIdMarker", upload_id_marker);
         if let Some(item) = listing.find_continuation() {
             listing.write_key(xml, "NextKeyMarker", &item.name);
-            xml.write_texts("NextUploadIdMarker", item.summary.as_ref().map(|x| x.upload_id));
+            xml.write_texts(
+                "NextUploadIdMarker",
+                item.summary.as_ref().map(|upload| upload.upload_id),
+            );
         }
-        listing.write_items(xml, "Upload", |xml, upload| {
-            write_upload(xml, upload);
-            write_time(xml, "Initiated", upload.created_unix_ms);
-        });
+        listing.write_items(
+            xml,
+            |_| "Upload",
+            |xml, upload| {
+                write_upload(xml, upload);
+                write_time(xml, "Initiated", upload.created_unix_ms);
+            },
+        );
     }))
 }

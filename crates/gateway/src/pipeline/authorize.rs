@@ -3,6 +3,9 @@
 //! A `Deny` in the bucket's policy refuses it. Otherwise a grant of its access key permits it, or
 //! else an `Allow` in the policy, or else a canned ACL.
 //!
+//! A request that names a version needs that operation's version action instead, and a `Deny` of
+//! either action refuses it. No grant short of an administrator's permits deleting a version.
+//!
 //! Invariant: without [`Settings::allows_public_acls`](super::Settings), every ACL but `private`
 //! is refused, and those that are already stored permit nothing.
 
@@ -17,8 +20,10 @@ use groupstore_s3_protocol::attributes::parse_acl;
 use groupstore_s3_protocol::headers::get_text;
 use groupstore_s3_protocol::operation::RequiredGrant;
 use groupstore_s3_protocol::policy::{Effect, Policy};
-use groupstore_s3_protocol::{S3Error, check_version_id, s3_error};
+use groupstore_s3_protocol::versions::find_version_id;
+use groupstore_s3_protocol::{S3Error, S3Result, s3_error};
 use groupstore_types::object::CannedAcl;
+use groupstore_types::{VersionId, Versioning};
 use parking_lot::RwLock;
 
 use super::{Request, RequestResult, Service, require_bucket};
@@ -91,6 +96,13 @@ fn is_granted(
     })
 }
 
+impl Request<'_> {
+    /// The version that the request's query names.
+    pub fn find_version_id(&self) -> S3Result<Option<VersionId>> {
+        find_version_id(self.operation, &self.head.query)
+    }
+}
+
 impl Service {
     /// Sets the request's bucket and authority.
     pub(super) async fn authorize_request(&self, request: &mut Request<'_>) -> RequestResult {
@@ -114,11 +126,58 @@ impl Service {
             return Err(create_denial().into());
         }
         let bucket = require_bucket(request.bucket.as_ref())?;
-        request.authority = match operation {
-            PreflightRequest => Authority::Grant,
-            _ => self.check_access(request, operation, bucket, &request.head.key)?,
-        };
+        if operation == PreflightRequest {
+            request.authority = Authority::Grant;
+            return Ok(());
+        }
+        let version_id = request.find_version_id()?;
+        request.authority = self
+            .check_version_access(request, operation, bucket, &request.head.key, version_id)
+            .await?;
         Ok(())
+    }
+
+    /// Like [`Self::check_access`], for an operation that may name a version.
+    pub(crate) async fn check_version_access(
+        &self,
+        request: &Request<'_>,
+        operation: Operation,
+        bucket: &Arc<Bucket>,
+        object_key: &str,
+        version_id: Option<VersionId>,
+    ) -> RequestResult<Authority> {
+        let unversioned_result = self.check_access(request, operation, bucket, object_key);
+        let (Some(version_id), Some(action)) = (version_id, operation.get_version_action()) else {
+            return unversioned_result;
+        };
+        if let Some(unversioned_action) = operation.get_policy_action() {
+            self.evaluate_policy(request, unversioned_action, bucket, Some(object_key))?;
+        }
+        let effect = self.evaluate_policy(request, action, bucket, Some(object_key))?;
+        let has_grant = match operation {
+            DeleteObject => request.caller.is_admin(),
+            _ => is_granted(request, operation, &bucket.name, object_key)?,
+        };
+        if has_grant {
+            return Ok(Authority::Grant);
+        }
+        if effect == Some(Effect::Allow) {
+            return Ok(Authority::Policy);
+        }
+        // Without versioning, `null` names the object itself. A cached bucket cannot prove that.
+        let is_unversioned =
+            |bucket: &Bucket| bucket.settings.versioning == Versioning::Unversioned;
+        if unversioned_result.is_ok()
+            && version_id == VersionId::Null
+            && is_unversioned(bucket)
+            && is_unversioned(&*self.fetch_bucket(&bucket.name).await?)
+        {
+            return unversioned_result;
+        }
+        match operation {
+            GetObject | HeadObject if self.is_acl_effective(bucket) => Ok(Authority::ObjectAcl),
+            _ => Err(s3_error!(AccessDenied, "A request with a version ID needs {action}.").into()),
+        }
     }
 
     /// Decides whether the caller of `request` may run `operation`, which may be a part of it.
@@ -132,13 +191,16 @@ impl Service {
         // An administrator can always repair a policy that denies too much.
         let is_policy_repair = request.caller.is_admin()
             && matches!(operation, GetBucketPolicy | PutBucketPolicy | DeleteBucketPolicy);
-        let effect = match operation.get_policy_action().filter(|_| !is_policy_repair) {
+        let mut effect = match operation.get_policy_action().filter(|_| !is_policy_repair) {
             Some(action) => {
                 let object_key = (operation != DeleteObjects).then_some(object_key);
                 self.evaluate_policy(request, action, bucket, object_key)?
             }
             None => None,
         };
+        if operation == DeleteObjects && effect.is_none() {
+            effect = self.evaluate_policy(request, "s3:DeleteObjectVersion", bucket, None)?;
+        }
         if is_granted(request, operation, &bucket.name, object_key)? {
             return Ok(Authority::Grant);
         }
@@ -184,10 +246,13 @@ impl Service {
     /// Checks the options that need a permission of their own.
     pub(super) fn authorize_options(&self, request: &Request) -> RequestResult {
         let Request { operation, head, .. } = request;
-        check_version_id(head.query.find_text("versionId")?)?;
         let Some(bucket) = &request.bucket else { return Ok(()) };
         if *operation == GetObjectAttributes {
             self.evaluate_policy(request, "s3:GetObjectAttributes", bucket, Some(&head.key))?;
+            if request.find_version_id()?.is_some() {
+                let action = "s3:GetObjectVersionAttributes";
+                self.evaluate_policy(request, action, bucket, Some(&head.key))?;
+            }
         }
         if !matches!(
             operation,

@@ -64,6 +64,8 @@ fn convert_rejection(rejection: Rejection) -> ErrorCode {
         Rejection::RequestIdReused => ErrorCode::IdempotencyParameterMismatch,
         Rejection::BlobClosed => ErrorCode::RequestTimeout,
         Rejection::NoSuchKey => ErrorCode::NoSuchKey,
+        Rejection::NoSuchVersion => ErrorCode::NoSuchVersion,
+        Rejection::DeleteMarker => ErrorCode::MethodNotAllowed,
         Rejection::PreconditionFailed => ErrorCode::PreconditionFailed,
         Rejection::NoSuchUpload => ErrorCode::NoSuchUpload,
         Rejection::InvalidPart { .. } => ErrorCode::InvalidPart,

@@ -54,23 +54,36 @@ pub fn create_error_response(error: S3Error, record: &mut RequestRecord) -> Resp
     response
 }
 
+/// The result of an operation that may outlast the head of its response.
+pub struct LateResult {
+    pub document: Document,
+    /// Omitted if the head was already sent.
+    pub headers: HeaderMap,
+}
+
 /// Answers with the result of `operation`. If that is still making progress after the request's
 /// first deadline, sends `200` and whitespace so that the client keeps waiting. The document that
 /// follows may then be an error, as on AWS.
 pub async fn answer_with_keep_alive(
     request_id: TraceId,
-    operation: impl Future<Output = RequestResult<Document>> + Send + 'static,
+    operation: impl Future<Output = RequestResult<LateResult>> + Send + 'static,
 ) -> RequestResult<Response> {
     let mut operation = Box::pin(operation);
     if let Ok(result) = timeout_at(get_deadline() + DEADLINE_MARGIN, &mut operation).await {
-        return result.map(convert_document);
+        let LateResult { document, headers } = result?;
+        let mut response = convert_document(document);
+        response.headers_mut().extend(headers);
+        return Ok(response);
     }
     let operation = Box::pin(TraceId::enter_scope(Some(request_id), take_scope(operation)));
     let remainder = stream::unfold(Some(operation), move |operation| async move {
         let mut operation = operation?;
         Some(match timeout(KEEP_ALIVE_INTERVAL, &mut operation).await {
             Ok(result) => {
-                let document = result.unwrap_or_else(|error| error.create_document(request_id));
+                let document = result.map_or_else(
+                    |error| error.create_document(request_id),
+                    |result| result.document,
+                );
                 (document.into_root_element(), None)
             }
             Err(_) => (Bytes::from_static(b" "), Some(operation)),

@@ -1,14 +1,14 @@
-//! CreateBucket and DeleteBucket.
+//! CreateBucket, DeleteBucket, and the settings of which every shard has a copy.
 //!
 //! A deletion fences every shard, checks that all are empty, and lets the controller decide.
 //! Invariant: a name is freed only after every shard has the old ID's tombstone, so a gateway
 //! with a stale ID never reports absence. The cleanup worker resumes an interrupted deletion.
 
 use futures::future::{join_all, try_join_all};
-use groupstore_controller::catalog::{Bucket, BucketChange, Deletion};
+use groupstore_controller::catalog::{Bucket, BucketChange, BucketSettings, Deletion};
 use groupstore_index::protocol::{Command, ListPage, ListQuery, Rejection};
 use groupstore_index::queries::ListBucketFences;
-use groupstore_index::rows::BucketState;
+use groupstore_index::rows::{BucketState, VersionSummary};
 use groupstore_types::BucketId;
 
 use crate::{Catalog, GatewayError, ObjectStore, get_deadline};
@@ -41,7 +41,7 @@ impl ObjectStore {
         name: &str,
     ) -> Result<DeletionResult, GatewayError> {
         let id = catalog.fetch_bucket(name).await?.ok_or(Rejection::BucketDeleted)?.id;
-        // Spares a bucket that is in use the fence.
+        // A fence refuses writes, so a bucket that has objects must not get one.
         if !self.is_bucket_empty(id).await? {
             return Ok(DeletionResult::NotEmpty);
         }
@@ -95,8 +95,28 @@ impl ObjectStore {
         catalog.change_bucket(name, id, BucketChange::FinishDeletion).await.map(drop)
     }
 
-    /// Finishes committed deletions, cancels `stalled_attempts`, and lifts the fences of attempts
-    /// that have ended. Returns the attempts that are still tentative.
+    /// Returns once every shard has the versioning state of `bucket`, or a newer one.
+    pub async fn install_settings(
+        &self,
+        catalog: &Catalog,
+        bucket: &Bucket,
+    ) -> Result<(), GatewayError> {
+        if bucket.settings.is_installed() {
+            return Ok(());
+        }
+        let BucketSettings { revision, versioning, .. } = bucket.settings;
+        self.run_on_all_shards(Command::ConfigureBucket {
+            bucket_id: bucket.id,
+            revision,
+            versioning,
+        })
+        .await?;
+        let change = BucketChange::MarkInstalled { revision };
+        catalog.change_bucket(&bucket.name, bucket.id, change).await.map(drop)
+    }
+
+    /// Finishes committed deletions and interrupted changes of settings, cancels
+    /// `stalled_attempts`, and lifts the fences of attempts that have ended. Returns the attempts that are still tentative.
     pub async fn resume_deletions(
         &self,
         catalog: &Catalog,
@@ -110,6 +130,11 @@ impl ObjectStore {
         let mut tentative_attempts = Vec::new();
         for bucket in catalog.list_buckets().await? {
             let (name, id) = (&bucket.name, bucket.id);
+            if bucket.needs_installation
+                && let Some(bucket) = catalog.fetch_bucket(name).await?
+            {
+                self.install_settings(catalog, &bucket).await?;
+            }
             match bucket.deletion {
                 None => continue,
                 Some(Deletion::Committed) => self.finish_deletion(catalog, name, id).await?,
@@ -129,7 +154,8 @@ impl ObjectStore {
     }
 
     async fn is_bucket_empty(&self, bucket_id: BucketId) -> Result<bool, GatewayError> {
-        let page: ListPage = self.list_items(ListQuery::new(bucket_id, "", 1)).await?;
+        let page: ListPage<VersionSummary> =
+            self.list_items(ListQuery::new(bucket_id, "", 1)).await?;
         Ok(page.items.is_empty())
     }
 
@@ -138,7 +164,12 @@ impl ObjectStore {
         bucket_id: BucketId,
         state: BucketState,
     ) -> Result<(), GatewayError> {
-        let (index, command) = (self.index(), Command::AdvanceBucket { bucket_id, state });
+        self.run_on_all_shards(Command::AdvanceBucket { bucket_id, state }).await
+    }
+
+    /// One shard's failure does not keep `command` from the others.
+    async fn run_on_all_shards(&self, command: Command) -> Result<(), GatewayError> {
+        let index = self.index();
         let commands =
             index.list_shards().map(|id| index.run_command(id, &command, get_deadline()));
         for outcome in join_all(commands).await {

@@ -95,7 +95,9 @@ impl Operation {
             | DeleteObjects
             | PutObjectAcl
             | PutObjectTagging
-            | PutBucketVersioning | PutBucketNotificationConfiguration | CompleteMultipartUpload => BodyKind::Document,
+            | PutBucketVersioning
+            | PutBucketNotificationConfiguration
+            | CompleteMultipartUpload => BodyKind::Document,
             CopyObject | UploadPartCopy | CreateMultipartUpload => BodyKind::Empty,
             ListBuckets
             | HeadBucket
@@ -129,7 +131,9 @@ impl Operation {
             | DeleteObjectTagging
             | ListParts
             | AbortMultipartUpload
-            | GetBucketNotificationConfiguration | ListenBucketNotification | PreflightRequest => BodyKind::Ignored,
+            | GetBucketNotificationConfiguration
+            | ListenBucketNotification
+            | PreflightRequest => BodyKind::Ignored,
         }
     }
 
@@ -160,7 +164,9 @@ impl Operation {
             | GetObjectAcl
             | GetObjectTagging
             | ListParts
-            | GetBucketNotificationConfiguration | ListenBucketNotification | PreflightRequest => AdmissionClass::Read,
+            | GetBucketNotificationConfiguration
+            | ListenBucketNotification
+            | PreflightRequest => AdmissionClass::Read,
             CreateBucket
             | DeleteBucket
             | PutBucketAcl
@@ -183,7 +189,9 @@ impl Operation {
             | DeleteObjectTagging
             | CreateMultipartUpload
             | CompleteMultipartUpload
-            | PutBucketVersioning | PutBucketNotificationConfiguration | AbortMultipartUpload => AdmissionClass::Mutation,
+            | PutBucketVersioning
+            | PutBucketNotificationConfiguration
+            | AbortMultipartUpload => AdmissionClass::Mutation,
         }
     }
 
@@ -203,7 +211,8 @@ impl Operation {
             | GetBucketPolicyStatus
             | GetPublicAccessBlock
             | PutPublicAccessBlock
-            | ListenBucketNotification | DeletePublicAccessBlock => false,
+            | ListenBucketNotification
+            | DeletePublicAccessBlock => false,
             CreateBucket
             | HeadBucket
             | DeleteBucket
@@ -241,7 +250,10 @@ impl Operation {
             | ListParts
             | CompleteMultipartUpload
             | AbortMultipartUpload
-            | PutBucketVersioning | GetBucketNotificationConfiguration | PutBucketNotificationConfiguration | PreflightRequest => true,
+            | PutBucketVersioning
+            | GetBucketNotificationConfiguration
+            | PutBucketNotificationConfiguration
+            | PreflightRequest => true,
         }
     }
 
@@ -251,7 +263,14 @@ impl Operation {
 
     /// Whether the grant must cover the `prefix` parameter instead of a key.
     pub fn is_listing(self) -> bool {
-        matches!(self, ListObjects | ListObjectsV2 | ListObjectVersions | ListMultipartUploads | ListenBucketNotification)
+        matches!(
+            self,
+            ListObjects
+                | ListObjectsV2
+                | ListObjectVersions
+                | ListMultipartUploads
+                | ListenBucketNotification
+        )
     }
 
     /// Whether the mutation enforces `If-Match` and `If-None-Match`. Any other refuses them.

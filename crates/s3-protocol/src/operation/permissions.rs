@@ -24,8 +24,15 @@ impl Operation {
             CreateBucket | DeleteObjects | HeadBucket | GetBucketLocation | GetBucketVersioning => {
                 RequiredGrant::AnyInBucket
             }
-            GetObject | HeadObject | GetObjectAttributes | GetObjectAcl | GetObjectTagging
-            | ListObjects | ListObjectsV2 | ListObjectVersions | ListenBucketNotification => RequiredGrant::Read,
+            GetObject
+            | HeadObject
+            | GetObjectAttributes
+            | GetObjectAcl
+            | GetObjectTagging
+            | ListObjects
+            | ListObjectsV2
+            | ListObjectVersions
+            | ListenBucketNotification => RequiredGrant::Read,
             PutObject
             | PostObject
             | CopyObject
@@ -61,7 +68,10 @@ impl Operation {
             | DeleteBucketTagging
             | GetPublicAccessBlock
             | PutPublicAccessBlock
-            | DeletePublicAccessBlock | PutBucketVersioning | GetBucketNotificationConfiguration | PutBucketNotificationConfiguration => RequiredGrant::Admin,
+            | DeletePublicAccessBlock
+            | PutBucketVersioning
+            | GetBucketNotificationConfiguration
+            | PutBucketNotificationConfiguration => RequiredGrant::Admin,
         }
     }
 

@@ -203,7 +203,8 @@ fn expand_actions(patterns: List<String>) -> S3Result<Vec<&'static str>> {
         let lowercase_pattern = pattern.to_ascii_lowercase();
         let previous_count = actions.len();
         let served_actions = (Operation::ALL.iter())
-.flat_map(|operation| [operation.get_policy_action(), operation.get_version_action()]).flatten();
+            .flat_map(|operation| [operation.get_policy_action(), operation.get_version_action()])
+            .flatten();
         actions
             .extend((served_actions.chain(INERT_ACTIONS.iter().copied())).filter(|action| {
                 matches_pattern(&lowercase_pattern, &action.to_ascii_lowercase())

@@ -78,7 +78,10 @@ fn every_operation_of_the_model_runs_as_itself_or_not_at_all() {
         assert_eq!(route(model.method, model.target, &model.required_headers), expected, "{name}");
         unreached.retain(|operation| Ok(*operation) != expected);
     }
-    assert_eq!(unreached, [Operation::ListenBucketNotification, Operation::PostObject, Operation::PreflightRequest]);
+    assert_eq!(
+        unreached,
+        [Operation::ListenBucketNotification, Operation::PostObject, Operation::PreflightRequest]
+    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 pub mod cors;
 pub mod lifecycle;
+mod lifecycle_rules;
 pub mod policy;
 pub mod settings;
 pub mod versioning;

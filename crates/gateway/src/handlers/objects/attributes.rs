@@ -9,7 +9,7 @@ use groupstore_s3_protocol::{S3Result, s3_error};
 use http::{HeaderMap, StatusCode};
 
 use super::read::{check_conditions, insert_last_modified, list_parts};
-use super::{check_read_key, fetch_row};
+use super::{add_version_id, check_read_key, fetch_row};
 use crate::handlers::listing::limit_page_size;
 use crate::pipeline::response::{create_empty_response, create_xml_response};
 use crate::pipeline::{Request, RequestResult, Service};
@@ -74,5 +74,5 @@ pub async fn get_object_attributes(
         xml.write_texts("ObjectSize", names.contains(&"ObjectSize").then_some(digest.size));
     });
     insert_last_modified(response.headers_mut(), &row);
-    Ok(response)
+    Ok(add_version_id(response, row.get_version_id()))
 }

@@ -2,7 +2,7 @@
 
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest};
+use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest, Written};
 use groupstore_s3_protocol::checksums::{
     parse_algorithm_header, write_checksum, write_object_checksum,
 };
@@ -10,23 +10,28 @@ use groupstore_s3_protocol::conditions::{
     ConditionSubject, parse_copy_range, parse_write_conditions,
 };
 use groupstore_s3_protocol::headers::get_text;
+use groupstore_s3_protocol::versions::{insert_new_version_id, insert_source_version_id};
 use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
-use groupstore_types::ObjectKey;
+use groupstore_types::{ObjectKey, VersionId};
 use http::HeaderMap;
 
 use super::multipart::parse_part_target;
 use super::{extract_attributes, parse_conditions};
-use crate::pipeline::response::{answer_with_keep_alive, write_etag, write_time};
+use crate::pipeline::response::{LateResult, answer_with_keep_alive, write_etag, write_time};
 use crate::pipeline::{Authority, Request, RequestResult, Service, create_denial};
 
-/// Authorizes reading the source, and returns it with the name of its bucket.
-async fn resolve_source(
-    service: &Service,
-    request: &Request<'_>,
-) -> RequestResult<(CopySource, String)> {
+struct ResolvedSource {
+    source: CopySource,
+    bucket_name: String,
+    version_id: Option<VersionId>,
+}
+
+/// Also authorizes reading the source.
+async fn resolve_source(service: &Service, request: &Request<'_>) -> RequestResult<ResolvedSource> {
     let headers = &request.head.headers;
-    let protocol::CopySource { bucket: bucket_name, key } = protocol::CopySource::parse(headers)?;
+    let protocol::CopySource { bucket: bucket_name, key, version_id } =
+        protocol::CopySource::parse(headers)?;
     let Some(bucket) = service.catalog.find_bucket(&bucket_name).await? else {
         let caller = request.caller.key.as_ref();
         return Err(match caller.is_some_and(|caller| caller.is_bucket_visible(&bucket_name)) {
@@ -34,7 +39,9 @@ async fn resolve_source(
             false => create_denial().into(),
         });
     };
-    if service.check_access(request, Operation::GetObject, &bucket, &key)? == Authority::ObjectAcl {
+    let access =
+        service.check_version_access(request, Operation::GetObject, &bucket, &key, version_id);
+    if access.await? == Authority::ObjectAcl {
         return Err(create_denial().into());
     }
     let source = CopySource {
@@ -42,17 +49,20 @@ async fn resolve_source(
         range: parse_copy_range(headers)?,
         conditions: parse_conditions(headers, ConditionSubject::CopySource)?,
     };
-    Ok((source, bucket_name))
+    Ok(ResolvedSource { source, bucket_name, version_id })
 }
 
 async fn run_copy(
     service: &Service,
     request: &Request<'_>,
-    write: WriteRequest,
+    mut write: WriteRequest,
     options: CopyOptions,
 ) -> RequestResult<Response> {
-    let (source, source_bucket_name) = resolve_source(service, request).await?;
-    let is_onto_itself = source.object == write.object && options.part.is_none();
+    let ResolvedSource { source, bucket_name: source_bucket_name, version_id } =
+        resolve_source(service, request).await?;
+    write.source_version_id = version_id;
+    let is_onto_itself =
+        source.object == write.object && options.part.is_none() && version_id.is_none();
     let has_changes = options != CopyOptions::default()
         || write.rewrites_data
         || get_text(&request.head.headers, "x-amz-storage-class").is_some();
@@ -65,19 +75,30 @@ async fn run_copy(
     let is_part = options.part.is_some();
     let copy = async move {
         let result = objects.copy_object(write, source, options).await;
-        // The source's cached ID may be the stale one, and the pipeline refreshes only the target's.
-        if let Err(GatewayError::Rejected(Rejection::BucketDeleted)) = result {
-            catalog.fetch_bucket(&source_bucket_name).await?;
-        }
-        let summary = result?;
-        Ok(Document::create(if is_part { "CopyPartResult" } else { "CopyObjectResult" }, |xml| {
-            write_time(xml, "LastModified", summary.modified_unix_ms);
-            write_etag(xml, summary.digest.etag);
-            match is_part {
-                true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
-                false => write_object_checksum(xml, &summary.digest),
+        match result {
+            // The source's cached ID may be stale, and the pipeline refreshes only the target's.
+            Err(GatewayError::Rejected(Rejection::BucketDeleted)) => {
+                catalog.fetch_bucket(&source_bucket_name).await?;
             }
-        }))
+            Err(GatewayError::Rejected(Rejection::DeleteMarker)) => {
+                Err(s3_error!(InvalidRequest, "The source version is a delete marker."))?;
+            }
+            _ => {}
+        }
+        let Written { value: summary, version_id, source_version_id, .. } = result?;
+        let mut headers = HeaderMap::new();
+        insert_new_version_id(&mut headers, version_id);
+        insert_source_version_id(&mut headers, source_version_id);
+        let document =
+            Document::create(if is_part { "CopyPartResult" } else { "CopyObjectResult" }, |xml| {
+                write_time(xml, "LastModified", summary.modified_unix_ms);
+                write_etag(xml, summary.digest.etag);
+                match is_part {
+                    true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
+                    false => write_object_checksum(xml, &summary.digest),
+                }
+            });
+        Ok(LateResult { document, headers })
     };
     let mut response = answer_with_keep_alive(request.request_id, copy).await?;
     if is_encrypted {

@@ -3,29 +3,44 @@
 use futures::future::join_all;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_object_store::{GatewayError, WriteRequest};
+use groupstore_object_store::{GatewayError, WriteRequest, Written};
 use groupstore_s3_protocol::conditions::{
     create_delete_conditions, create_etag_condition, parse_delete_conditions,
 };
+use groupstore_s3_protocol::versions::{insert_delete_marker, parse_version_id};
 use groupstore_s3_protocol::xml::{Children, Element, XmlWriter};
-use groupstore_s3_protocol::{
-    ErrorCode, Operation, S3Result, check_key, check_version_id, s3_error,
-};
+use groupstore_s3_protocol::{ErrorCode, Operation, S3Result, check_key, s3_error};
+use groupstore_types::VersionId;
 use groupstore_types::object::Condition;
 use http::StatusCode;
 
+use super::{add_version_id, create_version_write};
 use crate::pipeline::response::{create_empty_response, create_xml_response};
 use crate::pipeline::{Request, RequestResult, Service};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 
+/// The version or delete marker that a deletion removed or created.
+struct Deleted {
+    version_id: Option<VersionId>,
+    is_delete_marker: bool,
+}
+
 /// An absent object meets a condition on its size or its time, but not one on its ETag.
-async fn commit_deletion(service: &Service, write: WriteRequest) -> RequestResult {
+async fn commit_deletion(service: &Service, write: WriteRequest) -> RequestResult<Deleted> {
     let needs_object = (write.conditions.iter())
         .any(|condition| matches!(condition, Condition::Exists | Condition::ETag(_)));
+    let version_id = write.version_id;
     match service.objects.delete_object(write).await {
-        Err(GatewayError::Rejected(Rejection::NoSuchKey)) if !needs_object => Ok(()),
-        result => Ok(result?),
+        Ok(Written { version_id, is_delete_marker, .. }) => {
+            Ok(Deleted { version_id, is_delete_marker })
+        }
+        Err(GatewayError::Rejected(Rejection::NoSuchKey | Rejection::NoSuchVersion))
+            if !needs_object =>
+        {
+            Ok(Deleted { version_id, is_delete_marker: false })
+        }
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -33,10 +48,14 @@ pub async fn delete_object(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let mut write = request.create_write(service)?;
+    let mut write = create_version_write(service, request)?;
     write.conditions = parse_delete_conditions(&request.head.headers)?;
-    commit_deletion(service, write).await?;
-    Ok(create_empty_response(StatusCode::NO_CONTENT))
+    let deleted = commit_deletion(service, write).await?;
+    let mut response = create_empty_response(StatusCode::NO_CONTENT);
+    if deleted.is_delete_marker {
+        insert_delete_marker(response.headers_mut());
+    }
+    Ok(add_version_id(response, deleted.version_id))
 }
 
 struct Target {
@@ -73,11 +92,17 @@ fn parse_deletions(root: &mut Children) -> S3Result<Deletions> {
     })
 }
 
-async fn delete_target(service: &Service, request: &Request<'_>, target: &Target) -> RequestResult {
+async fn delete_target(
+    service: &Service,
+    request: &Request<'_>,
+    target: &Target,
+) -> RequestResult<Deleted> {
     check_key(&target.key)?;
-    service.check_access(request, Operation::DeleteObject, request.get_bucket(), &target.key)?;
-    check_version_id(target.version_id.as_deref())?;
+    let version_id = target.version_id.as_deref().map(parse_version_id).transpose()?;
+    let (operation, bucket) = (Operation::DeleteObject, request.get_bucket());
+    service.check_version_access(request, operation, bucket, &target.key, version_id).await?;
     let mut write = request.create_write_for_key(service, &target.key)?;
+    write.version_id = version_id;
     write.conditions.clone_from(&target.conditions);
     commit_deletion(service, write).await
 }
@@ -97,7 +122,7 @@ pub async fn delete_objects(
     let mut results =
         join_all(targets.iter().map(|target| delete_target(service, request, target))).await;
     // SDKs retry a failed request, but not a failed key.
-    let fails_request = |result: &RequestResult| {
+    let fails_request = |result: &RequestResult<Deleted>| {
         let code = result.as_ref().err().map(|error| error.code());
         matches!(code, Some(ErrorCode::SlowDown | ErrorCode::NoSuchBucket))
     };
@@ -105,8 +130,15 @@ pub async fn delete_objects(
         results.swap_remove(index)?;
     }
     Ok(create_xml_response("DeleteResult", |xml| {
-        for (target, _) in targets.iter().zip(&results).filter(|(_, x)| x.is_ok() && !is_quiet) {
-            xml.write_element("Deleted", |xml| write_target(xml, target));
+        for (target, result) in targets.iter().zip(&results).filter(|_| !is_quiet) {
+            let Ok(deleted) = result else { continue };
+            xml.write_element("Deleted", |xml| {
+                write_target(xml, target);
+                if deleted.is_delete_marker {
+                    xml.write_text("DeleteMarker", true);
+                    xml.write_texts("DeleteMarkerVersionId", deleted.version_id);
+                }
+            });
         }
         for (target, result) in targets.iter().zip(&results) {
             let Err(error) = result else { continue };

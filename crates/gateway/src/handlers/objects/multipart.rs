@@ -12,15 +12,17 @@ use groupstore_s3_protocol::checksums::{
 };
 use groupstore_s3_protocol::conditions::parse_write_conditions;
 use groupstore_s3_protocol::headers::parse_value;
+use groupstore_s3_protocol::versions::insert_new_version_id;
 use groupstore_s3_protocol::xml::{Children, Document, Element};
 use groupstore_s3_protocol::{Query, S3Result, s3_error};
 use hex::FromHex;
-use http::StatusCode;
+use http::{HeaderMap, StatusCode};
 
 use super::extract_attributes;
 use crate::handlers::listing::{limit_page_size, write_upload};
 use crate::pipeline::response::{
-    answer_with_keep_alive, create_empty_response, create_xml_response, write_etag, write_time,
+    LateResult, answer_with_keep_alive, create_empty_response, create_xml_response, write_etag,
+    write_time,
 };
 use crate::pipeline::{Request, RequestResult, Service};
 
@@ -124,14 +126,18 @@ pub async fn complete_multipart_upload(
     let location = head.format_object_url(request.is_https);
     let (bucket_name, key) = (head.bucket.to_string(), head.key.to_string());
     let complete = async move {
-        let digest = objects.complete_upload(write, completion).await?.digest;
-        Ok(Document::create("CompleteMultipartUploadResult", |xml| {
+        let written = objects.complete_upload(write, completion).await?;
+        let digest = written.value.digest;
+        let document = Document::create("CompleteMultipartUploadResult", |xml| {
             xml.write_text("Location", location);
             xml.write_text("Bucket", bucket_name);
             xml.write_text("Key", key);
             write_etag(xml, digest.etag);
             write_object_checksum(xml, &digest);
-        }))
+        });
+        let mut headers = HeaderMap::new();
+        insert_new_version_id(&mut headers, written.version_id);
+        Ok(LateResult { document, headers })
     };
     let mut response = answer_with_keep_alive(request.request_id, complete).await?;
     if is_encryption_known {

@@ -12,6 +12,7 @@ use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::{ByteRange, ConditionSubject};
 use groupstore_s3_protocol::headers::{format_header_value, get_text};
 use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
+use groupstore_s3_protocol::versions::insert_version_id;
 use groupstore_s3_protocol::{Head, Operation, S3Result, s3_error};
 use groupstore_types::object::Checksum;
 use http::{HeaderMap, HeaderValue, StatusCode, header};
@@ -104,7 +105,10 @@ fn describe_content(
     if selection.checksum.is_some() && request.head.headers.contains_key("x-amz-checksum-mode") {
         insert_checksum(headers, selection.checksum, digest);
     }
-    insert_expiration(headers, request.get_bucket(), &request.head.key, || row.modified_unix_ms);
+    // The header describes only a current version, and a named one may be noncurrent.
+    if request.find_version_id()?.is_none() {
+        insert_expiration(headers, request, digest.size, &attributes.tags, || row.modified_unix_ms);
+    }
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     if selection.is_part && digest.etag.part_count > 0 {
         headers.insert("x-amz-mp-parts-count", digest.etag.part_count.into());
@@ -134,6 +138,7 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
     *headers = restore_headers(std::mem::take(&mut row.value.attributes.headers), &head.query)?;
     insert_etag(headers, row.value.digest.etag);
     insert_last_modified(headers, &row);
+    insert_version_id(headers, row.get_version_id());
     if !check_conditions(head, &row)? {
         headers.remove(header::CONTENT_TYPE);
         *response.status_mut() = StatusCode::NOT_MODIFIED;

@@ -6,7 +6,7 @@ use groupstore_s3_protocol::attributes::{
 };
 use http::StatusCode;
 
-use super::fetch_row;
+use super::{add_version_id, create_version_write, fetch_row};
 use crate::pipeline::response::{convert_document, create_empty_response};
 use crate::pipeline::{Request, RequestResult, Service};
 
@@ -14,8 +14,9 @@ pub async fn get_object_tagging(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let tags = fetch_row(service, request).await?.value.attributes.tags;
-    Ok(convert_document(create_tagging_document(&tags)))
+    let row = fetch_row(service, request).await?;
+    let response = convert_document(create_tagging_document(&row.value.attributes.tags));
+    Ok(add_version_id(response, row.get_version_id()))
 }
 
 pub async fn put_object_tagging(
@@ -23,14 +24,15 @@ pub async fn put_object_tagging(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let tags = parse_tagging_document(request.get_document(), MAX_OBJECT_TAG_COUNT)?;
-    service.objects.set_tags(request.create_write(service)?, tags).await?;
-    Ok(Response::default())
+    let written = service.objects.set_tags(create_version_write(service, request)?, tags).await?;
+    Ok(add_version_id(Response::default(), written.version_id))
 }
 
 pub async fn delete_object_tagging(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    service.objects.set_tags(request.create_write(service)?, Vec::new()).await?;
-    Ok(create_empty_response(StatusCode::NO_CONTENT))
+    let written =
+        service.objects.set_tags(create_version_write(service, request)?, Vec::new()).await?;
+    Ok(add_version_id(create_empty_response(StatusCode::NO_CONTENT), written.version_id))
 }

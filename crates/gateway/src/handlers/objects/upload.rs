@@ -1,14 +1,17 @@
 //! The operations that receive an object's data: PutObject, PostObject and UploadPart.
 
 use groupstore_http1::Response;
+use groupstore_object_store::Written;
 use groupstore_s3_protocol::attributes::{MAX_OBJECT_TAG_COUNT, parse_tagging_document};
 use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::parse_write_conditions;
 use groupstore_s3_protocol::form::FormFields;
 use groupstore_s3_protocol::headers::insert_header;
+use groupstore_s3_protocol::versions::insert_new_version_id;
 use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{Operation, encode_key};
-use groupstore_types::object::BodyDigest;
+use groupstore_types::object::RequestSource;
+use groupstore_types::object::{BodyDigest, Tags};
 use http::{HeaderMap, StatusCode, Uri};
 
 use super::extract_attributes;
@@ -23,11 +26,17 @@ fn describe_data(headers: &mut HeaderMap, request: &Request, digest: &BodyDigest
     insert_checksum(headers, digest.checksum.as_ref(), digest);
 }
 
-fn describe_new_object(service: &Service, request: &Request, digest: &BodyDigest) -> HeaderMap {
+fn describe_new_object(
+    service: &Service,
+    request: &Request,
+    written: &Written<BodyDigest>,
+    tags: &Tags,
+) -> HeaderMap {
     let mut headers = HeaderMap::new();
-    describe_data(&mut headers, request, digest);
+    describe_data(&mut headers, request, &written.value);
+    insert_new_version_id(&mut headers, written.version_id);
     let get_modified_unix_ms = || service.get_unix_time_ms();
-    insert_expiration(&mut headers, request.get_bucket(), &request.head.key, get_modified_unix_ms);
+    insert_expiration(&mut headers, request, written.value.size, tags, get_modified_unix_ms);
     headers
 }
 
@@ -40,9 +49,10 @@ pub async fn put_object(service: &Service, request: &mut Request<'_>) -> Request
     let attributes = extract_attributes(&headers)?;
     drop(headers);
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
-    let digest = service.objects.put_object(write, attributes, source, verify_digest).await?;
+    let tags = attributes.tags.clone();
+    let written = service.objects.put_object(write, attributes, source, verify_digest).await?;
     let mut response = Response::default();
-    *response.headers_mut() = describe_new_object(service, request, &digest);
+    *response.headers_mut() = describe_new_object(service, request, &written, &tags);
     Ok(response)
 }
 
@@ -50,15 +60,17 @@ pub async fn post_object(service: &Service, request: &mut Request<'_>) -> Reques
     let Upload { source, expected_digest, form_fields } = request.open_upload()?;
     let mut write = request.create_write(service)?;
     write.conditions = parse_write_conditions(&request.head.headers)?;
+    write.source = RequestSource::Form;
     let mut attributes = extract_attributes(&request.head.headers)?;
     if let Some(xml) = form_fields.find_field("tagging") {
         service.authorize_implied(request, Operation::PutObjectTagging)?;
         attributes.tags = parse_tagging_document(xml.as_bytes(), MAX_OBJECT_TAG_COUNT)?;
     }
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
-    let digest = service.objects.put_object(write, attributes, source, verify_digest).await?;
-    let mut response = create_form_response(request, &form_fields, &digest)?;
-    response.headers_mut().extend(describe_new_object(service, request, &digest));
+    let tags = attributes.tags.clone();
+    let written = service.objects.put_object(write, attributes, source, verify_digest).await?;
+    let mut response = create_form_response(request, &form_fields, &written.value)?;
+    response.headers_mut().extend(describe_new_object(service, request, &written, &tags));
     Ok(response)
 }
 
