@@ -1,11 +1,11 @@
-//! The maintenance requests that a storage node serves.
+//! The maintenance requests that a storage node serves, besides [`groupstore_blob::ReportDamage`].
 
 use std::collections::BTreeMap;
 use std::mem::take;
 
 use groupstore_rpc::{Lane, Method};
 use groupstore_storage::ScanMode;
-use groupstore_types::{ChunkOwner, DiskId, GroupId, Location};
+use groupstore_types::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
 
 /// Passes on a shard's releases. It may be repeated. Returns, for each disk that is on the node, the
@@ -53,19 +53,6 @@ pub struct DeadRecord {
     pub offset: u64,
     /// An estimate.
     pub length: u32,
-}
-
-/// A read found this fragment missing or corrupt. The node verifies it and repairs it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReportDamage {
-    pub owner: ChunkOwner,
-    pub location: Location,
-}
-
-impl Method for ReportDamage {
-    const ID: u16 = 0x0502;
-    const LANE: Lane = Lane::Background;
-    type Response = ();
 }
 
 /// Schedules every current group for reclamation. [`ScanMode::Payloads`] also scrubs it.

@@ -1,23 +1,19 @@
 //! Moves or rebuilds fragments on other disks: write, sync, then compare-and-swap.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_blob::{BlobError, BlobErrorKind, DamageReport};
-use groupstore_controller::{ClusterMap, DiskState, MapWatch};
+use groupstore_blob::{BlobError, BlobErrorKind, ReportDamage};
+use groupstore_controller::{ClusterMap, DiskState};
 use groupstore_index::maintenance::{Command, Relocation};
-use groupstore_rpc::Client;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ChunkOwner, DiskId, Layout, Location};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::context::{Context, MAX_REBUILD_BYTES_IN_PROGRESS, find_up_address, start_deadline};
 use crate::error::{MaintenanceError, Result};
-use crate::protocol::ReportDamage;
 use crate::verify::{Defect, Readability};
 
 /// What a small operation counts toward the repair rate, which thereby also limits CPU use.
@@ -28,7 +24,6 @@ const TARGET_LATENCY_PER_BYTE: Duration = Duration::from_nanos(20);
 /// Without space for their results, rebuilds would only load the disks with reads.
 const OUT_OF_SPACE_PAUSE_POLLS: u32 = 16;
 const MAX_REPAIR_ATTEMPTS: usize = 4;
-const MAX_DAMAGE_REPORTS_IN_PROGRESS: usize = 32;
 
 impl Context {
     /// Success means that the index references none of the locations that `is_selected` accepts.
@@ -189,27 +184,4 @@ fn has_active_domains(map: &ClusterMap, min_domain_count: usize) -> bool {
     disks.any(|disk| {
         domains.insert(map.get_failure_domain(disk)) && domains.len() >= min_domain_count
     })
-}
-
-/// Returns a handler for `BlobClient::with_damage_handler` that has the fragment's node repair it.
-/// It drops the reports beyond a limit: a later read or scrub finds the damage again.
-pub fn create_damage_handler(
-    client: Client,
-    maps: MapWatch,
-) -> impl Fn(DamageReport) + Send + Sync {
-    let permits = Arc::new(Semaphore::new(MAX_DAMAGE_REPORTS_IN_PROGRESS));
-    move |DamageReport { owner, chunk, fragment_index }| {
-        let Ok(permit) = permits.clone().try_acquire_owned() else { return };
-        let (client, map) = (client.clone(), maps.borrow().clone());
-        let location = chunk.locations[usize::from(fragment_index)];
-        tokio::spawn(async move {
-            if let Some(address) = find_up_address(&map, location.disk_id)
-                && let Err(error) =
-                    client.call(address, &ReportDamage { owner, location }, start_deadline()).await
-            {
-                tracing::debug!(?location, %error, "cannot report a damaged fragment");
-            }
-            drop(permit);
-        });
-    }
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use groupstore_controller::Role;
-use groupstore_maintenance::{MaintenanceOptions, start_storage_node};
+use groupstore_maintenance::MaintenanceOptions;
 use groupstore_rpc::Router;
 use groupstore_storage::VolumeOptions;
+use groupstore_storage_node::start_storage_node;
 use rustix::process::{Resource, getrlimit};
 
 use super::NodeOptions;

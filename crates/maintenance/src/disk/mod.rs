@@ -20,7 +20,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_commit_log::{Disk, read_state_file, write_state_file};
+use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_controller::{DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
@@ -45,6 +45,7 @@ const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(1);
 /// During a backlog, appends are limited to the rate that would fill the disk in this many seconds.
 const MIN_SECONDS_TO_FILL: u64 = 60;
 
+/// Tracks the groups of one volume and collects them, once [`crate::start_maintenance`] runs it.
 pub struct DiskWorker {
     pub volume: Arc<Volume>,
     registration: DiskRegistration,
@@ -67,13 +68,12 @@ pub struct DiskWorker {
 
 impl DiskWorker {
     pub async fn open(
-        disk: Arc<dyn Disk>,
+        volume: Arc<Volume>,
         registration: DiskRegistration,
         options: VolumeOptions,
         unix_time_ms: u64,
     ) -> io::Result<Self> {
         let DiskRegistration { disk_id, incarnation, .. } = registration;
-        let volume = Arc::new(Volume::open(disk, disk_id, incarnation, options).await?);
         let saved_table = read_state_file(&*volume.disk(), TABLE_FILE_NAME).await.unwrap_or_else(|error| {
             tracing::warn!(%disk_id, %error, "cannot read the group table; collecting every group");
             None
@@ -115,14 +115,14 @@ impl DiskWorker {
     }
 
     /// The returned table has every group that holds an acknowledged record.
-    pub fn lock_table(&self, context: &Context) -> MutexGuard<'_, GroupTable> {
+    pub(crate) fn lock_table(&self, context: &Context) -> MutexGuard<'_, GroupTable> {
         let mut table = self.table.lock();
         table.add_new_groups(self.volume.get_min_open_group_id(), context.get_unix_time_ms());
         table
     }
 
     /// Returns the lowest group that must not be fenced yet.
-    pub fn add_releases(&self, context: &Context, mut releases: DiskReleases) -> GroupId {
+    pub(crate) fn add_releases(&self, context: &Context, mut releases: DiskReleases) -> GroupId {
         if releases.incarnation != self.registration.incarnation {
             releases.groups.values_mut().for_each(GroupReleases::discard_proofs);
         }
@@ -146,7 +146,7 @@ impl DiskWorker {
     }
 
     /// Fences the earlier incarnations, and has the index verify what a rollback would have lost.
-    pub async fn report_restart(self: Arc<Self>, context: Arc<Context>) {
+    pub(crate) async fn report_restart(self: Arc<Self>, context: Arc<Context>) {
         if let Some(groups) = &self.restart_suspects {
             sleep(context.options.fence_delay).await;
             while let Err(error) =
@@ -160,7 +160,7 @@ impl DiskWorker {
         self.schedule_save();
     }
 
-    pub fn is_restart_reported(&self) -> bool {
+    pub(crate) fn is_restart_reported(&self) -> bool {
         self.table.lock().reported_incarnation == self.volume.get_min_open_group_id().incarnation
     }
 
@@ -172,7 +172,7 @@ impl DiskWorker {
         restart::write_shutdown_marker(&self.volume).await
     }
 
-    pub async fn run(self: Arc<Self>, context: Arc<Context>) {
+    pub(crate) async fn run(self: Arc<Self>, context: Arc<Context>) {
         tokio::spawn(self.clone().measure_sealed_groups());
         let mut scheduler = Scheduler::new(self.clone(), context.clone());
         loop {
@@ -234,7 +234,7 @@ impl DiskWorker {
         Ok(())
     }
 
-    pub fn schedule_save(&self) {
+    pub(crate) fn schedule_save(&self) {
         *self.save_at.lock() = Instant::now();
     }
 

@@ -24,7 +24,6 @@ use groupstore_index::rows::{Content, ObjectValue, RequestIdentity};
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
 use groupstore_maintenance::{
     MaintenanceIndex, MaintenanceOptions, MaintenanceStatus, fetch_status, request_pass,
-    start_storage_node,
 };
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
@@ -34,6 +33,7 @@ use groupstore_simulation::process::{Process, SimulatedSystem, check_for_panic};
 use groupstore_simulation::random::Random;
 use groupstore_storage::protocol::ReadFragment;
 use groupstore_storage::{ScanMode, VolumeOptions};
+use groupstore_storage_node::start_storage_node;
 use groupstore_types::{BlobId, BucketId, Chunk, ChunkOwner, DiskId, NodeId, ObjectKey, RequestId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;

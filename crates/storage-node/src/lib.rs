@@ -1,0 +1,160 @@
+//! Assembles a storage node: its volumes, heartbeats, request handlers and maintenance.
+//!
+//! The `groupstore storage` command and the simulation both start their nodes here.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use groupstore_commit_log::{Disk, MonitoredDisk};
+use groupstore_controller::{
+    ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskReport, NodeDescriptor,
+};
+use groupstore_index::maintenance::IndexId;
+use groupstore_maintenance::{
+    DiskRegistration, DiskWorker, DiskWorkers, MaintenanceError, MaintenanceOptions,
+    bind_directory, start_maintenance,
+};
+use groupstore_rpc::Router;
+use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_types::NodeId;
+use tokio::time::timeout;
+
+/// A hung disk must not keep the process from exiting.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct StorageNode {
+    workers: DiskWorkers,
+}
+
+impl StorageNode {
+    /// Stops acknowledging appends and records that on each disk. The caller then exits.
+    pub async fn shut_down(self) {
+        let shutdowns = self.workers.iter().map(async |(disk_id, worker)| {
+            let result = timeout(SHUTDOWN_TIMEOUT, worker.record_shutdown()).await;
+            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!(%disk_id, %error, "cannot record the shutdown; the next start scans the index");
+            }
+        });
+        join_all(shutdowns).await;
+    }
+}
+
+struct BoundDirectory {
+    directory_id: u64,
+    index_id: IndexId,
+    disk: Arc<dyn Disk>,
+}
+
+/// Returns at least one directory. The controller treats an omitted one as a failed disk.
+async fn bind_directories(
+    controller: &ControllerClient,
+    disks: Vec<(u64, Arc<dyn Disk>)>,
+    io_timeout: Duration,
+) -> Result<Vec<BoundDirectory>, MaintenanceError> {
+    let mut bindings = Vec::new();
+    for (directory_id, disk) in disks {
+        bindings.push(async move {
+            let monitored = MonitoredDisk::new(disk.clone(), io_timeout);
+            let index_id = tokio::select! {
+                biased;
+                result = bind_directory(controller, directory_id, &monitored) => result,
+                error = monitored.wait_until_hung() => Err(error.into()),
+            };
+            index_id.map(|index_id| BoundDirectory { directory_id, index_id, disk })
+        });
+    }
+    let mut directories = Vec::new();
+    let mut last_error = io::Error::other("the node has no disk");
+    for result in join_all(bindings).await {
+        match result {
+            Ok(directory) => directories.push(directory),
+            Err(MaintenanceError::Io(error)) => {
+                tracing::error!(%error, "cannot open the disk; running without it");
+                last_error = error;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    if directories.is_empty() { Err(last_error.into()) } else { Ok(directories) }
+}
+
+struct OpenedDisks {
+    workers: DiskWorkers,
+    /// One for each disk that did not open.
+    failure_reports: Vec<DiskReport>,
+}
+
+/// Opens the volume and the worker of each directory that `map` registers. Fails if none opens.
+async fn open_disks(
+    map: &ClusterMap,
+    directories: Vec<BoundDirectory>,
+    options: VolumeOptions,
+    unix_time_ms: u64,
+) -> io::Result<OpenedDisks> {
+    let disk_count = directories.len();
+    let mut openings = Vec::new();
+    for BoundDirectory { directory_id, index_id, disk } in directories {
+        let (disk_id, &DiskEntry { incarnation, .. }) =
+            map.find_disk(directory_id).ok_or_else(|| {
+                io::Error::other(format!("directory_id={directory_id} was not registered"))
+            })?;
+        let registration = DiskRegistration { index_id, directory_id, disk_id, incarnation };
+        let opening = timeout(options.io_timeout, async move {
+            let volume = Volume::open(disk, disk_id, incarnation, options).await?;
+            DiskWorker::open(Arc::new(volume), registration, options, unix_time_ms).await
+        });
+        openings.push(async move {
+            (disk_id, opening.await.unwrap_or_else(|elapsed| Err(elapsed.into())))
+        });
+    }
+    let mut workers = BTreeMap::new();
+    let mut failure_reports = Vec::new();
+    for (disk_id, result) in join_all(openings).await {
+        match result {
+            Ok(worker) => drop(workers.insert(disk_id, Arc::new(worker))),
+            Err(error) if failure_reports.len() + 1 == disk_count => return Err(error),
+            Err(error) => {
+                tracing::error!(%disk_id, %error, "cannot open the disk; running without it");
+                let space = Default::default();
+                failure_reports.push(DiskReport { disk_id, space, has_failed: true });
+            }
+        }
+    }
+    Ok(OpenedDisks { workers: Arc::new(workers), failure_reports })
+}
+
+/// Registers the node, opens `disks` (each with its directory ID), adds every storage and
+/// maintenance handler to `router`, and spawns the heartbeats and the workers. Fails if no disk opens.
+///
+/// The caller serves `router`, and restarts the node when the controller client requests it.
+pub async fn start_storage_node(
+    controller: &ControllerClient,
+    node_id: NodeId,
+    descriptor: NodeDescriptor,
+    disks: Vec<(u64, Arc<dyn Disk>)>,
+    volume_options: VolumeOptions,
+    options: MaintenanceOptions,
+    router: &mut Router,
+) -> Result<StorageNode, MaintenanceError> {
+    let directories = bind_directories(controller, disks, volume_options.io_timeout).await?;
+    let index_id = directories[0].index_id;
+    let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
+    let registration = controller.register_node(node_id, descriptor, directory_ids);
+    let map = registration.await.map_err(ControllerError::from)?;
+    let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
+    let OpenedDisks { workers, failure_reports } =
+        open_disks(&map, directories, volume_options, now_ms).await?;
+
+    let reporters = workers.clone();
+    let report_disks = move || {
+        let reports = reporters.values().map(|worker| worker.create_report());
+        reports.chain(failure_reports.clone()).collect()
+    };
+    let maps = controller.start_heartbeats(node_id, map, report_disks);
+    start_maintenance(controller, maps, node_id, index_id, workers.clone(), options, router);
+    add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
+    Ok(StorageNode { workers })
+}
