@@ -5,6 +5,7 @@
 
 mod cache;
 mod cipher;
+mod damage;
 mod decode;
 mod erasure;
 mod error;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use cache::ChunkCache;
+pub use damage::{ReportDamage, create_damage_handler};
 pub use error::{BlobError, BlobErrorKind, FragmentError};
 use groupstore_controller::MapWatch;
 use groupstore_rpc::Client;

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use groupstore_blob::create_damage_handler;
 use groupstore_controller::Role;
 use groupstore_gateway::{
     Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, Service, Settings, serve_s3,
 };
-use groupstore_maintenance::create_damage_handler;
 use groupstore_object_store::{Catalog, CleanupWorker, KeyLimit, ObjectStore, StoreOptions};
 use groupstore_rpc::Router;
 use groupstore_runtime::TcpNetwork;

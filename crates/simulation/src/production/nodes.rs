@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use groupstore_blob::create_damage_handler;
 use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::passes::StorePasses;
@@ -14,14 +15,13 @@ use groupstore_controller::{
     ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
     add_space_handler, select_state_machine,
 };
-use groupstore_maintenance::{
-    MaintenanceError, MaintenanceOptions, create_damage_handler, start_storage_node,
-};
+use groupstore_maintenance::{MaintenanceError, MaintenanceOptions};
 use groupstore_object_store::Catalog;
 use groupstore_object_store::CleanupWorker;
 use groupstore_object_store::{ObjectStore, StoreOptions};
 use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
+use groupstore_storage_node::start_storage_node;
 use groupstore_types::NodeId;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
