@@ -21,10 +21,12 @@ enum Rule {
     FenceBeforeRelease,
     /// A lookup reads the fence and the reference from one snapshot.
     LookupReadsOneSnapshot,
-    /// A repeated PUT replaces the row of its blob, and never adds a second one.
+    /// A repeated PUT replaces the row of its blob or is rejected, and never adds a second row.
     OneRowPerLocation,
-    /// Completing an upload leaves the chunk's row alone, and releases nothing.
-    ReferenceNeverMoves,
+    /// Moving a reference from the object's row to a chunk row releases nothing.
+    MoveReleasesNothing,
+    /// A lookup reads the object's row and the chunk row from one snapshot.
+    LookupReadsBothRows,
     /// A disk ignores a proof that was read before its current incarnation.
     ReportNamesIncarnation,
     /// The controller confirms the incarnation after the evidence and before the freeing.
@@ -35,7 +37,7 @@ enum Rule {
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Shard {
-    /// The location in each row. The second is used only without the rules that forbid it.
+    /// The location in the object's row, and in the chunk row.
     rows: [Option<usize>; 2],
     is_fenced: [bool; 2],
     /// The rows of releases that count as proof.
@@ -102,15 +104,19 @@ impl Model {
             !shard.is_fenced[location] || !self.has_rule(Rule::FenceRejectsReferences)
         };
         if can_introduce(ORIGINAL) {
-            add_step(&|next| write_row(next, 0, Some(ORIGINAL)));
-            if !self.has_rule(Rule::OneRowPerLocation) {
-                add_step(&|next| write_row(next, 1, Some(ORIGINAL)));
+            for row_index in 0..2 {
+                if shard.rows[1 - row_index].is_none() || !self.has_rule(Rule::OneRowPerLocation) {
+                    add_step(&|next| write_row(next, row_index, Some(ORIGINAL)));
+                }
             }
         }
-        if shard.rows[0].is_some() && !self.has_rule(Rule::ReferenceNeverMoves) {
+        if shard.rows[0].is_some() {
             add_step(&|next| {
                 write_row(next, 1, shard.rows[0]);
-                write_row(next, 0, None);
+                match self.has_rule(Rule::MoveReleasesNothing) {
+                    true => next.rows[0] = None,
+                    false => write_row(next, 0, None),
+                }
             });
         }
         for row_index in 0..2 {
@@ -127,8 +133,9 @@ impl Model {
 
     fn list_record_steps(&self, state: &State, location: usize) -> Vec<Record> {
         let (shard, record, mut steps) = (&state.shard, state.records[location], Vec::new());
-        let (is_fenced, is_unreferenced) =
-            (shard.is_fenced[location], !shard.rows.contains(&Some(location)));
+        let read_row_count = if self.has_rule(Rule::LookupReadsBothRows) { 2 } else { 1 };
+        let is_unreferenced = !shard.rows[..read_row_count].contains(&Some(location));
+        let is_fenced = shard.is_fenced[location];
         let is_confirmable = is_unreferenced || !self.has_rule(Rule::FenceBeforeRelease);
         if shard.has_proof[location]
             || (shard.has_unproven_release[location] && is_fenced && is_confirmable)
@@ -228,7 +235,8 @@ fn each_rule_is_needed() {
         Rule::FenceBeforeRelease,
         Rule::LookupReadsOneSnapshot,
         Rule::OneRowPerLocation,
-        Rule::ReferenceNeverMoves,
+        Rule::MoveReleasesNothing,
+        Rule::LookupReadsBothRows,
         Rule::ReportNamesIncarnation,
         Rule::ControllerConfirms,
         Rule::LocationsAreNeverReused,

@@ -6,6 +6,10 @@ mod customer_keys;
 mod deduplication;
 mod periods;
 mod repeated_ids;
+mod usage;
+mod version_model;
+mod versioned_shard;
+mod versions;
 
 use groupstore_consensus::store::{MemoryStore, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
@@ -25,6 +29,7 @@ struct Shard {
     unix_time_ms: u64,
     /// The most rows that one command has written or deleted.
     max_write_count: usize,
+    request_count: u64,
 }
 
 fn create_object_key() -> ObjectKey {
