@@ -1,6 +1,8 @@
 """Handshakes, and transfers through TLS."""
 
+import contextlib
 import random
+import socket
 import ssl
 import time
 
@@ -8,7 +10,7 @@ import pytest
 from raw_http import format_head, open_connection, receive_response
 
 from local_cluster import LocalCluster, create_certificate
-from s3_clients import create_client, read_object
+from s3_clients import create_client, list_keys, read_object
 
 VERSIONS = [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3]
 PHOTO = random.Random(0).randbytes(700_000)
@@ -77,3 +79,50 @@ def test_bodies_with_trailing_checksums_are_counted(https_cluster):
     client.put_object(Bucket="photos", Key="counted", Body=PHOTO)
     assert read_object(client, "photos", "counted") == PHOTO
     assert count_bytes() - previous_count == pytest.approx(len(PHOTO), rel=0.001)
+
+
+@pytest.mark.parametrize("version", VERSIONS, ids=lambda version: version.name)
+def test_altered_record_ends_the_upload_and_fragmented_records_do_not(https_cluster, version):
+    client, context = create_client(https_cluster), ssl.create_default_context()
+    context.maximum_version = version
+
+    def upload_photo(key, altered_offset):
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        session = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+        with open_connection(client) as connection:
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+            def complete_step(step):
+                while True:
+                    with contextlib.suppress(ssl.SSLWantReadError):
+                        return step()
+                    for byte in outgoing.read():
+                        connection.sendall(bytes([byte]))
+                    if received := connection.recv(1 << 16):
+                        incoming.write(received)
+                    else:
+                        incoming.write_eof()
+
+            complete_step(session.do_handshake)
+            session.write(format_head(client, "PUT", key, 40_000) + PHOTO[:40_000])
+            records = bytearray(outgoing.read())
+            if altered_offset:
+                records[altered_offset] ^= 1
+            for offset in range(0, len(records), 1001):
+                connection.sendall(records[offset : offset + 1001])
+            return complete_step(session.read)
+
+    assert upload_photo("intact", None).startswith(b"HTTP/1.1 200")
+    assert read_object(client, "photos", "intact") == PHOTO[:40_000]
+    with pytest.raises(ssl.SSLError):
+        upload_photo("altered", -100)
+    assert "altered" not in list_keys(client, "photos")
+
+
+def test_close_notify_is_answered_after_the_response(https_cluster):
+    client = create_client(https_cluster)
+    with open_tls_connection(client, ssl.create_default_context()) as connection:
+        connection.sendall(format_head(client, "PUT", "key"))
+        assert receive_response(connection).status == 200
+        with connection.unwrap() as plain_connection:
+            assert plain_connection.recv(1) == b""

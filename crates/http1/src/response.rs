@@ -164,7 +164,7 @@ pub fn poll_write_all(
     IoSlice::advance_slices(slices, 0);
     while !slices.is_empty() {
         let write = |transport: &mut Transport, context: &mut Context| {
-            transport.poll_write(context, slices)
+            transport.get_writer().poll_write_vectored(context, slices)
         };
         match ready!(input.poll_transport(WaitKind::Response, context, write))? {
             0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),

@@ -1,6 +1,6 @@
 //! A client's byte stream, plain or encrypted.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
@@ -32,19 +32,8 @@ impl Transport {
     pub(super) fn get_writer(&mut self) -> Pin<&mut (dyn AsyncWrite + Unpin)> {
         match self {
             Self::Plain(socket) => Pin::new(socket),
-            Self::Tls(stream) => stream.get_writer(),
+            Self::Tls(stream) => Pin::new(&mut **stream),
             Self::InMemory(stream) => Pin::new(stream),
-        }
-    }
-
-    pub(super) fn poll_write(
-        &mut self,
-        context: &mut Context,
-        slices: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        match self {
-            Self::Tls(stream) => stream.poll_write(context, slices),
-            _ => self.get_writer().poll_write_vectored(context, slices),
         }
     }
 
