@@ -11,7 +11,6 @@ use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::panics::isolate_panic;
 use groupstore_runtime::warn_rate_limited;
 use http::{Method, StatusCode};
-use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::limits::OverflowPermit;
@@ -32,14 +31,11 @@ static RESUMED_HANDSHAKES: LazyLock<IntCounter> =
 pub struct Arrival {
     pub socket: ClientSocket,
     pub address: IpAddr,
-    /// The connection's position in the order of arrival.
-    pub number: usize,
 }
 
 struct Client {
     connection: Connection,
     peer: Origin,
-    number: usize,
     /// How long the next request has already waited for the gateway.
     queue_delay: Duration,
     last_refusal_time: Option<Instant>,
@@ -55,7 +51,7 @@ struct Opened {
 impl Server {
     /// Reads the PROXY protocol header and runs the TLS handshake, where they are configured.
     async fn open_transport(&self, arrival: Arrival) -> io::Result<Opened> {
-        let Arrival { mut socket, mut address, .. } = arrival;
+        let Arrival { mut socket, mut address } = arrival;
         if self.proxies.expects_proxy_header(address) {
             let result = read_proxy_header(socket.get_stream()?).await;
             if let Err(error) = &result
@@ -77,29 +73,35 @@ impl Server {
             return Err(io::ErrorKind::ResourceBusy.into());
         }
         let queue_delay = queue_start.elapsed();
-        let stream = Box::pin(TlsStream::accept(socket, selector)).await?;
+        let stream = TlsStream::accept(socket, selector).await?;
         if stream.is_resumed() { &RESUMED_HANDSHAKES } else { &FULL_HANDSHAKES }.inc();
         Ok(Opened { transport: Transport::Tls(stream), peer, queue_delay })
     }
 
-    pub(super) async fn start_client(
+    /// `slot_delay` is how long the connection has waited for `slot`.
+    pub(super) async fn serve_client(
         self: Arc<Self>,
         arrival: Arrival,
         mut slot: Slot,
         slot_delay: Duration,
     ) {
-        let number = arrival.number;
-        match isolate_panic(slot.wait_for_handshake(self.open_transport(arrival))).await {
-            Ok(Ok(Opened { transport, peer, queue_delay })) => {
-                let connection = Connection::new(transport, Some(slot));
-                let queue_delay = slot_delay + queue_delay;
-                self.spawn_client(
-                    &Handle::current(),
-                    Client { connection, peer, number, queue_delay, last_refusal_time: None },
-                );
-            }
-            Ok(Err(error)) => tracing::debug!(%error, "handshake failed"),
-            Err(_) => {}
+        let serve = pin!(async {
+            let Opened { transport, peer, queue_delay } =
+                slot.wait_for_handshake(Box::pin(self.open_transport(arrival))).await?;
+            let mut client = Client {
+                connection: Connection::new(transport, Some(slot)),
+                peer,
+                queue_delay: slot_delay + queue_delay,
+                last_refusal_time: None,
+            };
+            while client.connection.wait_for_request().await
+                && self.serve_request(&mut client).await?
+            {}
+            client.connection.close().await
+        });
+        // A panic after the response has begun can only end the connection.
+        if let Ok(Err(error)) = isolate_panic(serve).await {
+            tracing::debug!(%error, "HTTP connection failed");
         }
     }
 
@@ -107,7 +109,7 @@ impl Server {
         let start = Instant::now();
         if let Some(slot) = self.limits.wait_for_slot(&permit).await {
             drop(permit);
-            return self.start_client(arrival, slot, start.elapsed()).await;
+            return Box::pin(self.serve_client(arrival, slot, start.elapsed())).await;
         }
         let refuse = async {
             let Opened { transport, peer, .. } = self.open_transport(arrival).await?;
@@ -122,29 +124,6 @@ impl Server {
             connection.close().await
         };
         drop(isolate_panic(timeout(permit.refusal_timeout, Box::pin(refuse))).await);
-    }
-
-    fn spawn_client(self: Arc<Self>, worker: &Handle, client: Client) {
-        worker.spawn(async move {
-            // A panic after the response has begun can only end the connection.
-            let connection = pin!(self.serve_client(client));
-            drop(isolate_panic(connection).await);
-        });
-    }
-
-    /// Moves the connection to another worker only between requests.
-    async fn serve_client(self: &Arc<Self>, mut client: Client) {
-        while client.connection.wait_for_request().await {
-            if let Some(worker) = self.workers.find_other_worker(client.number) {
-                return self.clone().spawn_client(worker, client);
-            }
-            match self.serve_request(&mut client).await {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(error) => return tracing::debug!(%error, "HTTP connection failed"),
-            }
-        }
-        drop(client.connection.close().await);
     }
 
     /// Returns whether the connection can take another request.

@@ -20,6 +20,7 @@ use std::time::Duration;
 use access_log::AccessLog;
 pub use capacity::{Capacity, MIN_DESCRIPTOR_LIMIT};
 use client::Arrival;
+use futures::FutureExt;
 use groupstore_http1::{ClientListener, ConfigurationSelector};
 use groupstore_object_store::ObjectStore;
 use groupstore_runtime::warn_rate_limited;
@@ -53,7 +54,7 @@ pub struct ServerOptions {
 struct Server {
     handler: Handler,
     limits: ConnectionLimits,
-    workers: Workers,
+    workers: Arc<Workers>,
     tls: Option<ConfigurationSelector>,
     proxies: ProxySettings,
 }
@@ -70,7 +71,7 @@ pub async fn serve_s3(
     let server = Arc::new(Server {
         handler: Handler::new(objects, service, access_log.clone()),
         limits: ConnectionLimits::new(options.capacity, options.stall_timeout),
-        workers: Workers::start(options.worker_count)?,
+        workers: Arc::new(Workers::start(options.worker_count)?),
         tls: options.tls,
         proxies: options.proxies,
     });
@@ -106,23 +107,21 @@ impl Server {
     async fn accept_connections(self: &Arc<Self>, listener: ClientListener) {
         for number in 0.. {
             let arrival = match listener.accept_socket().await {
-                Ok((socket, address)) => Arrival { socket, address, number },
+                Ok((socket, address)) => Arrival { socket, address },
                 Err(error) => {
                     warn_rate_limited!(%error, "cannot accept an HTTP connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
             };
-            let worker = self.workers.find_other_worker(number).expect("no worker accepts");
-            match self.limits.try_acquire_slot() {
-                Some(slot) => {
-                    worker.spawn(self.clone().start_client(arrival, slot, Duration::ZERO))
-                }
+            let connection = match self.limits.try_acquire_slot() {
+                Some(slot) => self.clone().serve_client(arrival, slot, Duration::ZERO).boxed(),
                 None => {
                     let permit = self.limits.acquire_overflow_permit().await;
-                    worker.spawn(self.clone().admit_or_refuse(arrival, permit))
+                    self.clone().admit_or_refuse(arrival, permit).boxed()
                 }
             };
+            self.workers.clone().spawn_connection(number, connection);
         }
     }
 }

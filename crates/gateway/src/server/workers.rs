@@ -1,16 +1,22 @@
 //! Single-threaded runtimes that serve connections.
 //!
-//! A request stays on one worker, which has its own connections to the cluster, so it causes no
-//! wakeup of another thread. Only as many workers are active as the load needs: a busy worker puts
-//! more requests into each system call and hash batch. See `journal/gateway-cpu.md`.
+//! A worker has its own connections to the cluster, so a request causes no wakeup of another thread.
+//! Only as many workers are active as the load needs: a busy worker puts more requests into each
+//! system call and hash batch. When their number changes, connections move, even in the middle of a
+//! transfer. See `journal/gateway-cpu.md`.
 
+use std::future::poll_fn;
 use std::io;
+use std::mem::replace;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use groupstore_runtime::metrics::get_state_gauge;
 use groupstore_runtime::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
 use rustix::time::{ClockId, clock_gettime};
@@ -60,10 +66,26 @@ impl Workers {
         &self.handshake_queues[get_worker_index() - 1]
     }
 
-    /// Returns the runtime that should serve a connection, unless it is the calling one.
-    pub fn find_other_worker(&self, connection_number: usize) -> Option<&Handle> {
-        let index = assign_worker(connection_number, self.active_count.load(Relaxed));
-        (index + 1 != get_worker_index()).then(|| &self.runtimes[index])
+    /// Runs `connection` on the worker that `connection_number` is assigned to at each poll.
+    pub fn spawn_connection(
+        self: Arc<Self>,
+        connection_number: usize,
+        connection: BoxFuture<'static, ()>,
+    ) {
+        let mut active_count = self.active_count.load(Relaxed);
+        let index = assign_worker(connection_number, active_count);
+        let (runtime, mut connection) = (self.runtimes[index].clone(), Some(connection));
+        runtime.spawn(poll_fn(move |context| {
+            let previous_count = replace(&mut active_count, self.active_count.load(Relaxed));
+            if active_count != previous_count
+                && assign_worker(connection_number, active_count) != index
+            {
+                let connection = connection.take().expect("a finished task is not polled");
+                self.clone().spawn_connection(connection_number, connection);
+                return Poll::Ready(());
+            }
+            connection.as_mut().expect("a finished task is not polled").poll_unpin(context)
+        }));
     }
 
     /// Includes the time that workers wait for a core.
@@ -155,6 +177,26 @@ mod tests {
             }
             assert_eq!(scaler.active_count, expected_count, "core_count={core_count}");
         }
+    }
+
+    #[test]
+    fn waiting_connection_follows_its_assignment_and_keeps_its_timer() {
+        let workers = Arc::new(Workers::start(NonZeroUsize::new(2).unwrap()).unwrap());
+        let number = (0..).find(|number| assign_worker(*number, 2) == 1).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let scaled_workers = workers.clone();
+        let connection = async move {
+            for active_count in [2, 1, 1] {
+                sender.send(get_worker_index()).unwrap();
+                let mut timer = std::pin::pin!(sleep(Duration::from_millis(1)));
+                drop(futures::poll!(&mut timer));
+                scaled_workers.active_count.store(active_count, Relaxed);
+                tokio::task::yield_now().await;
+                timer.await;
+            }
+        };
+        workers.spawn_connection(number, connection.boxed());
+        assert_eq!(Vec::from_iter(receiver), [1, 2, 1]);
     }
 
     #[test]
