@@ -122,19 +122,17 @@ impl ObjectStore {
         deadline: Instant,
     ) -> Result<Option<Chunk>, GatewayError> {
         let ChunkOwner { object, blob_id, chunk_index } = &window.owner;
-        if !window.is_inline {
-            let found = self.find_chunks(object, *blob_id, *chunk_index, 1, deadline).await?.pop();
-            return Ok(found
-                .filter(|found| found.chunk_index == *chunk_index)
-                .map(|found| found.chunk));
+        // The order matters: an inline chunk moves to a chunk row when its version becomes
+        // noncurrent, and never back.
+        if window.is_inline
+            && let Some(row) = self.index().get_object(object, deadline).await?
+            && let Content::Inline { blob_id: current_id, chunk } = row.value.content
+            && current_id == *blob_id
+        {
+            return Ok(Some(chunk));
         }
-        let row = self.index().get_object(object, deadline).await?;
-        Ok(match row.map(|row| row.value.content) {
-            Some(Content::Inline { blob_id: current_id, chunk }) if current_id == *blob_id => {
-                Some(chunk)
-            }
-            _ => None,
-        })
+        let found = self.find_chunks(object, *blob_id, *chunk_index, 1, deadline).await?.pop();
+        Ok(found.filter(|found| found.chunk_index == *chunk_index).map(|found| found.chunk))
     }
 
     pub(crate) async fn find_chunks(
