@@ -1,19 +1,26 @@
-"""Measures plaintext requests on one host, for groupstore and its peers.
+"""Measures groupstore and its peers on one host.
 
+The row `lifecycle` runs the load of lifecycle.py, and all others send plaintext requests.
 Prints one JSON line per run. Every run starts a new cluster.
 The defaults need 32 cores, 100 GiB of free memory and micromamba.
 """
 
 import argparse
+import contextlib
 import json
+import shlex
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+import lifecycle
 from measure import FAULTS, measure_run, warm_memory
 from systems import PEERS, SYSTEMS, Setup, start_system
 
+# Where the search for each system's lifecycle goodput starts.
+LIFECYCLE_START_RATES = {"groupstore": 7000, "minio": 900, "seaweedfs": 1700}
 SEARCH_STEP = 1.2
 SEARCH_PRECISION = 1.05
 MAX_SEARCH_RUNS = 8
@@ -130,6 +137,7 @@ class Comparison:
 
     rate_scale: float
     precision: float
+    lifecycle_arguments: list[str]
     # By row and system.
     goodputs: dict[tuple[str, str], int] = field(default_factory=dict)
 
@@ -148,6 +156,25 @@ class Comparison:
             self.goodputs[name, setup.system] = goodput
             print(json.dumps({"row": name, "system": setup.system, "goodput": goodput}), flush=True)
         return self.goodputs.get((name, setup.system), 0)
+
+    def measure_lifecycle(self, setup: Setup) -> None:
+        """Judges a rate by latency alone, because not every peer reclaims space in time."""
+        labels = {"row": "lifecycle", "system": setup.system}
+
+        def meets_limit(rate: int) -> bool:
+            arguments = [f"--rate={rate}", f"--system={setup.system}", *self.lifecycle_arguments]
+            arguments += [
+                f"--server-cpus={setup.server_cpus}",
+                f"--client-cpus={setup.client_cpus}",
+            ]
+            with contextlib.redirect_stdout(sys.stderr):
+                summary = lifecycle.run_lifecycle(*lifecycle.parse_options(arguments))
+            print(json.dumps(labels | summary), flush=True)
+            return summary["miss_percent"] <= 1 and not summary["wrong_answers"]
+
+        start_rate = round(LIFECYCLE_START_RATES[setup.system] * self.rate_scale)
+        goodput = search_goodput(meets_limit, start_rate, self.precision)
+        print(json.dumps(labels | {"goodput": goodput}), flush=True)
 
     def measure_repeats(self, setup: Setup) -> None:
         """Lowers the rate from the goodput, at most twice, until three runs of three hold it."""
@@ -201,6 +228,7 @@ class Comparison:
 
 # Each row's method, and the systems that it measures.
 OTHER_ROWS = {
+    "lifecycle": (Comparison.measure_lifecycle, tuple(LIFECYCLE_START_RATES)),
     "repeat": (Comparison.measure_repeats, ("groupstore",)),
     "closed-loop": (Comparison.measure_closed_loop, ("groupstore", *PEERS)),
     "latency": (Comparison.measure_latency, ("groupstore", "minio", "seaweedfs")),
@@ -227,8 +255,11 @@ def main() -> None:
     )
     parser.add_argument("--warm-gibibytes", type=int, default=90)
     parser.add_argument("--resume", type=Path, help="earlier output, whose goodputs are reused")
+    parser.add_argument(
+        "--lifecycle-arguments", type=shlex.split, default=[], help="more flags for lifecycle.py"
+    )
     options = parser.parse_args()
-    comparison = Comparison(options.rate_scale, options.precision)
+    comparison = Comparison(options.rate_scale, options.precision, options.lifecycle_arguments)
     for line in options.resume.read_text().splitlines() if options.resume else ():
         if "goodput" in (result := json.loads(line)):
             comparison.goodputs[result["row"], result["system"]] = result["goodput"]

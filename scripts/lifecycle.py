@@ -14,7 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +22,7 @@ from local_cluster import BINARY, is_running, pin_command, read_process_stat
 from measure import warm_memory
 from systems import PEERS, SYSTEMS, RunningSystem, Setup, list_cpus, start_system
 
+BUCKET = "bench"
 OPERATIONS = ("put", "get", "delete")
 MAX_DISK_RATIO = 1.4
 MIN_ERASURE_CODED_SIZE = 64 << 10
@@ -53,6 +54,13 @@ class Sample:
     disk_bytes: int
 
 
+def measure_disk_bytes(system: RunningSystem) -> int:
+    # `du` reports the files that vanish while it runs, and still prints its total.
+    command = ["du", "-sc", "--block-size=1", *map(str, system.storage_directories)]
+    usage = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    return int(usage.split()[-2])
+
+
 def take_sample(system: RunningSystem, setup: Setup, client_pid: int) -> Sample:
     now, cpu_seconds, resident_mib = time.monotonic(), {}, {}
     for role, pids in (system.pids_by_role | {"client": [client_pid]}).items():
@@ -65,16 +73,13 @@ def take_sample(system: RunningSystem, setup: Setup, client_pid: int) -> Sample:
     names = {f"cpu{number}" for number in list_cpus(setup.server_cpus)}
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     ticks = [[int(field) for field in row[1:9]] for row in rows if row[0] in names]
-    # `du` reports the files that vanish while it runs, and still prints its total.
-    command = ["du", "-sc", "--block-size=1", *map(str, system.storage_directories)]
-    usage = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     return Sample(
         now,
         cpu_seconds,
         resident_mib,
         steal_ticks=sum(row[7] for row in ticks),
         total_ticks=sum(map(sum, ticks)),
-        disk_bytes=int(usage.split()[-2]),
+        disk_bytes=measure_disk_bytes(system),
     )
 
 
@@ -200,8 +205,8 @@ def format_fields(fields: Window) -> str:
     return " ".join(f"{name}={format_value(value)}" for name, value in fields.items())
 
 
-def print_results(report: Window, samples: list[Sample], options: argparse.Namespace) -> int:
-    """Returns the number of wrong answers."""
+def print_results(report: Window, samples: list[Sample], options: argparse.Namespace) -> Window:
+    """Returns the summary."""
     windows = [
         describe_window(window, start, end, options)
         for window, start, end in zip(report["windows"], samples[:-1], samples[1:], strict=True)
@@ -231,11 +236,11 @@ def print_results(report: Window, samples: list[Sample], options: argparse.Names
         **{f"{role}_us": cpu_us for role, cpu_us in total["cpu_us"].items()},
         "cpu_us_per_cycle": sum(total["cpu_us"].values()),
     }
-    print("summary", format_fields(fields))
-    return int(wrong_count)
+    print("summary", format_fields(fields), flush=True)
+    return fields
 
 
-def parse_options() -> tuple[argparse.Namespace, list[str]]:
+def parse_options(arguments: list[str] | None = None) -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     add = parser.add_argument
     add("--rate", type=int, required=True, help="cycles per second")
@@ -252,13 +257,15 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     add("--bench-binary", default=BINARY)
     add("--plaintext", action="store_true", help="no HTTPS and no internal TLS")
     add("--parent-directory", default=Setup.parent_directory, help="of the cluster's data")
+    add("--cluster-directory", default="", help="reopen and keep this cluster, such as an aged one")
+    add("--versioning", action="store_true", help="enable it, and delete each object's version")
     add("--server-cpus", default=Setup.server_cpus)
     add("--client-cpus", default=Setup.client_cpus)
     add("--sync-latency-ms", default=Setup.sync_latency_ms)
     add("--cluster-arguments", default="", help="more flags for `groupstore cluster up`")
     add("--warm-gibibytes", type=int, help="default: three times the live objects, plus 4")
     add("--verbose", action="store_true", help="print every second")
-    options, bench_arguments = parser.parse_known_args()
+    options, bench_arguments = parser.parse_known_args(arguments)
     load = LOADS[options.load]
     options.live_objects = options.live_objects or load.live_object_count
     if options.warm_gibibytes is None:
@@ -266,18 +273,33 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     return options, bench_arguments
 
 
-def main() -> None:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    options, bench_arguments = parse_options()
+def configure_bucket(system: RunningSystem, options: argparse.Namespace) -> None:
+    if options.versioning:
+        client = system.create_client()
+        if BUCKET not in [bucket["Name"] for bucket in client.list_buckets()["Buckets"]]:
+            client.create_bucket(Bucket=BUCKET)
+        client.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
+
+
+def run_lifecycle(options: argparse.Namespace, bench_arguments: list[str]) -> Window:
+    """Prints the results, and returns the summary."""
     fields = {name: value for name, value in vars(options).items() if name in asdict(Setup())}
     fields["cluster_arguments"] = f"--storage-args=--group-size=256MiB {options.cluster_arguments}"
     setup = Setup(**fields, uses_tls=not options.plaintext)
     with start_system(setup) as system:
         print(f"cluster: {system.manifest_file}", file=sys.stderr)
+        initial_bytes = measure_disk_bytes(system) if options.cluster_directory else 0
+        configure_bucket(system, options)
         warm_memory(options.warm_gibibytes)
         arguments = list_bench_arguments(options) + bench_arguments
         report, samples = run_bench(system, setup, options, arguments)
-    sys.exit(1 if print_results(report, samples, options) else 0)
+    samples = [replace(sample, disk_bytes=sample.disk_bytes - initial_bytes) for sample in samples]
+    return print_results(report, samples, options)
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    sys.exit(1 if run_lifecycle(*parse_options())["wrong_answers"] else 0)
 
 
 if __name__ == "__main__":

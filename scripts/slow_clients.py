@@ -11,11 +11,10 @@ import subprocess
 import sys
 import time
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from local_cluster import BINARY, pin_command
-from measure import warm_memory
+from measure import read_peak_mebibytes, warm_memory
 from systems import SYSTEMS, RunningSystem, Setup, start_system
 
 
@@ -29,6 +28,7 @@ class Load:
 
 LOADS = {
     "photos": Load(15_000, 5, ("--size=200KB", "--upload-rate=50KB")),
+    "forms": Load(15_000, 5, ("--size=200KB", "--upload-rate=50KB", "--form")),
     "uploads": Load(2000, 12, ("--size=3MB", "--upload-rate=256KiB")),
     "downloads": Load(
         2000, 5, ("--operation=get", "--size=3MB", "--download-rate=64KiB", "--key-count=200")
@@ -70,10 +70,6 @@ def create_key(system: RunningSystem) -> dict[str, Any]:
     return key
 
 
-def read_peak_memory_mib(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
-
-
 def measure_load(setup: Setup, name: str, options: argparse.Namespace) -> dict[str, Any]:
     load = LOADS[name]
     client_count = round(load.client_count * options.client_fraction)
@@ -93,7 +89,7 @@ def measure_load(setup: Setup, name: str, options: argparse.Namespace) -> dict[s
             name: count for name, count in metrics.items() if "refusals_total" in name and count
         }
         pids = system.pids_by_role.get("gateway") or next(iter(system.pids_by_role.values()))
-        peak_memory_mib = max(map(read_peak_memory_mib, pids))
+        peak_memory_mib = max(map(read_peak_mebibytes, pids))
     return {"load": name, "client_count": client_count, "peak_mib": peak_memory_mib} | summaries
 
 

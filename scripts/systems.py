@@ -9,12 +9,15 @@ import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from local_cluster import BINARY, REPOSITORY, LocalCluster, create_certificate
 
 SCRIPTS = REPOSITORY / "scripts"
-PEERS = ("minio", "seaweedfs", "garage")
-PEER_PACKAGES = ("minio-server", "seaweedfs", "garage")
+# The conda-forge package and the program of each peer.
+PEER_PACKAGES = {"minio": "minio-server", "seaweedfs": "seaweedfs", "garage": "garage"}
+PEER_PROGRAMS = {"minio": "minio", "seaweedfs": "weed", "garage": "garage"}
+PEERS = tuple(PEER_PACKAGES)
 PEER_PREFIX = Path(os.environ.get("PEER_PREFIX", REPOSITORY / "target/peers"))
 # The last one has no built-in injection: an external tool delays its sync system calls.
 SYSTEMS = ("groupstore", *PEERS, "groupstore-syncdelay")
@@ -27,6 +30,8 @@ class Setup:
     server_cpus: str = "0-15"
     client_cpus: str = "16-31"
     sync_latency_ms: str = "2..10"
+    # An existing groupstore cluster, which is reopened and kept. Empty for a temporary one.
+    cluster_directory: str = ""
     cluster_arguments: str = ""
     server_binary: str = BINARY
     # HTTPS, and internal TLS as between machines. The peers ignore it.
@@ -41,6 +46,22 @@ class RunningSystem:
     storage_directories: list[Path]
     # The environment variables that a client needs.
     client_variables: dict[str, str] = field(default_factory=dict)
+
+    def create_client(self, **configuration: object) -> Any:
+        """Returns a boto3 client of the first endpoint."""
+        import boto3  # type: ignore[import-untyped]
+        from botocore.config import Config  # type: ignore[import-untyped]
+
+        manifest = json.loads(self.manifest_file.read_text())
+        return boto3.client(
+            "s3",
+            endpoint_url=manifest["endpoints"][0],
+            region_name=manifest["region"],
+            aws_access_key_id=manifest["access_key"],
+            aws_secret_access_key=manifest["secret_key"],
+            verify=self.client_variables.get("SSL_CERT_FILE"),
+            config=Config(**configuration),
+        )
 
 
 def list_cpus(cpu_list: str) -> list[int]:
@@ -73,7 +94,7 @@ def start_groupstore(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
             "GROUPSTORE_INTERNAL_TLS": "always",
         }
     with LocalCluster(
-        directory / "data",
+        Path(setup.cluster_directory or directory / "data"),
         *arguments,
         cpus=setup.server_cpus,
         binary=setup.server_binary,
@@ -94,9 +115,10 @@ def start_groupstore(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
 @contextlib.contextmanager
 def start_peer(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
     """A peer gets the easier disk, on which concurrent syncs are delayed independently."""
-    if not PEER_PREFIX.exists():
-        install = ["micromamba", "create", "-qy", "-c", "conda-forge", "-p", str(PEER_PREFIX)]
-        subprocess.run([*install, *PEER_PACKAGES], check=True)
+    if not (PEER_PREFIX / "bin" / PEER_PROGRAMS[setup.system]).exists():
+        action = "install" if PEER_PREFIX.exists() else "create"
+        install = ["micromamba", action, "-qy", "-c", "conda-forge", "-p", str(PEER_PREFIX)]
+        subprocess.run([*install, PEER_PACKAGES[setup.system]], check=True)
     script, data_directory = SCRIPTS / "peer_cluster.sh", directory / "data"
     variables = {"SYNCDELAY": str(build_syncdelay(directory)), "SERVER_CPUS": setup.server_cpus}
     subprocess.run(
@@ -126,7 +148,7 @@ def start_peer(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
 
 @contextlib.contextmanager
 def start_system(setup: Setup) -> Iterator[RunningSystem]:
-    """Starts an empty cluster, and deletes its data afterward."""
+    """Starts an empty cluster and deletes its data afterward, unless `setup` names a directory."""
     start = start_peer if setup.system in PEERS else start_groupstore
     with (
         tempfile.TemporaryDirectory(dir=setup.parent_directory) as directory,

@@ -1,12 +1,12 @@
-"""Times each S3 operation with one client, on groupstore and on MinIO, and prints a table.
+"""Times each S3 operation on groupstore and on MinIO, and prints a table.
 
-A time runs from sending a request to the end of its response, so it excludes the SDK's own work.
-Each cell is the median and the maximum in milliseconds. The systems take turns in every round.
+With one client, a time runs from sending a request to the end of its response, so it excludes the
+SDK's own work. Each cell is the median and the maximum in milliseconds, and the systems take turns
+in every round. With --saturate, `groupstore bench` runs each load in a closed loop on a new cluster.
 """
 
 import argparse
 import contextlib
-import json
 import os
 import statistics
 import time
@@ -14,10 +14,8 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import boto3  # type: ignore[import-untyped]
-from botocore.config import Config  # type: ignore[import-untyped]
-
-from systems import RunningSystem, Setup, start_system
+from saturation import LOADS, print_saturation_table
+from systems import SYSTEMS, RunningSystem, Setup, start_system
 
 BODY_SIZES = {"200 KiB": 200 << 10, "32 MiB": 32 << 20}
 KEY_COUNT = 1000
@@ -26,14 +24,8 @@ PART_COUNT = 10
 
 class TimedClient:
     def __init__(self, system: RunningSystem) -> None:
-        manifest = json.loads(system.manifest_file.read_text())
-        self.client = boto3.client(
-            "s3",
-            endpoint_url=manifest["endpoints"][0],
-            region_name=manifest["region"],
-            aws_access_key_id=manifest["access_key"],
-            aws_secret_access_key=manifest["secret_key"],
-            config=Config(max_pool_connections=32, s3={"payload_signing_enabled": False}),
+        self.client = system.create_client(
+            max_pool_connections=32, s3={"payload_signing_enabled": False}
         )
         self.event_times: dict[str, float] = {}
         for event in ("before-send", "before-parse"):
@@ -117,22 +109,36 @@ class TimedClient:
         self.time_call("delete_bucket")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--server-cpus", default=Setup.server_cpus)
-    parser.add_argument("--round-count", type=int, default=5)
-    options = parser.parse_args()
+def print_latency_table(setups: list[Setup], round_count: int) -> None:
     with contextlib.ExitStack() as stack:
-        setups = [Setup(name, server_cpus=options.server_cpus) for name in ("groupstore", "minio")]
         clients = [TimedClient(stack.enter_context(start_system(setup))) for setup in setups]
-        for round_index in range(options.round_count):
+        for round_index in range(round_count):
             for client in clients:
                 client.run_round(f"round-{round_index}")
-    print("| Operation | Input | groupstore | MinIO |\n|---|---|--:|--:|")
+    print("| Operation | Input |", *(f"{setup.system} |" for setup in setups))
+    print("|---|---|" + "--:|" * len(setups))
     for name in clients[0].durations_ms:
         samples = [client.durations_ms[name] for client in clients]
         cells = [f"{statistics.median(values):.1f} ({max(values):.1f})" for values in samples]
         print("|", " | ".join([name, *cells]), "|")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--systems", nargs="+", choices=SYSTEMS, default=["groupstore", "minio"])
+    add("--server-cpus", default=Setup.server_cpus)
+    add("--client-cpus", default=Setup.client_cpus)
+    add("--round-count", type=int, default=5)
+    add("--saturate", nargs="*", choices=LOADS, metavar="LOAD", help=f"of {', '.join(LOADS)}")
+    add("--seconds", type=int, default=5, help="of each saturating load")
+    options = parser.parse_args()
+    cpus = {"server_cpus": options.server_cpus, "client_cpus": options.client_cpus}
+    setups = [Setup(name, **cpus) for name in options.systems]
+    if options.saturate is None:
+        print_latency_table(setups, options.round_count)
+    else:
+        print_saturation_table(setups, options.saturate or list(LOADS), options.seconds)
 
 
 if __name__ == "__main__":

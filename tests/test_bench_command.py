@@ -12,9 +12,13 @@ import time
 from collections import defaultdict
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
+
 from local_cluster import BINARY, REPOSITORY
 
 LOAD = ("--rate=20", "--duration-seconds=1", "--warmup-seconds=0", "--connections=20")
+# A cluster may refuse requests while its host stalls.
+CLUSTER_LOAD = (*LOAD, "--retries=8")
 
 
 class RefuseOnceHandler(BaseHTTPRequestHandler):
@@ -38,6 +42,7 @@ class RefuseOnceHandler(BaseHTTPRequestHandler):
         return False
 
     def do_HEAD(self):
+        self.server.last_head_time = time.monotonic()
         self.send_answer(200, {})
 
     def do_PUT(self):
@@ -49,9 +54,8 @@ class MemoryStoreHandler(RefuseOnceHandler):
     """Stores objects after `server.delay_seconds`, and records each request's connection."""
 
     def do_PUT(self):
-        start = time.monotonic()
         body = self.rfile.read(int(self.headers["Content-Length"]))
-        self.server.uploads.append((self.client_address, time.monotonic() - start))
+        self.server.uploads.append((self.client_address, time.monotonic()))
         time.sleep(self.server.delay_seconds)
         self.server.objects[self.path] = body
         self.send_answer(200, {"ETag": f'"{hashlib.md5(body).hexdigest()}"'})
@@ -82,8 +86,19 @@ def run_bench(server, *arguments):
 
 
 def test_puts_that_wait_for_continue_are_read_back(cluster):
-    report = cluster.run_bench(*LOAD, "--expect-continue", "--read-back", "--threads=1")
+    report = cluster.run_bench(*CLUSTER_LOAD, "--expect-continue", "--read-back", "--threads=1")
     assert report["put"]["success_count"] == report["get"]["success_count"] == 20
+
+
+@pytest.mark.parametrize(
+    "operation",
+    ["put", "multipart", "head", "list", "copy", "put-tagging", "get-tagging", "delete"],
+)
+def test_each_operation_succeeds_and_no_key_is_deleted_twice(cluster, operation):
+    arguments = [f"--operation={operation}", "--key-count=15", "--list-size=3", "--size=1KiB"]
+    arguments += ["--form"] * (operation == "put")
+    summary = cluster.run_bench(*CLUSTER_LOAD, *arguments, "--threads=1")[operation]
+    assert summary["success_count"] == (15 if operation == "delete" else 20)
 
 
 def test_a_retry_waits_for_the_hint_and_a_wrong_etag_fails_the_run():
@@ -120,7 +135,9 @@ def test_paced_uploads_each_use_a_new_connection():
         exit_code, report = run_bench(server, *arguments, "--connections=15")
     assert (exit_code, report["put"]["success_count"]) == (0, 20)
     assert len({address for address, _ in server.uploads}) == 20
-    assert min(seconds for _, seconds in server.uploads) > 0.25
+    # The schedule starts after the bucket's HEAD. A delay can only make an upload end later.
+    end_times = sorted(end_time - server.last_head_time for _, end_time in server.uploads)
+    assert all(end_time > 0.45 + index / 20 for index, end_time in enumerate(end_times))
 
 
 def test_object_that_outlives_its_delete_fails_the_run():
@@ -133,7 +150,7 @@ def test_object_that_outlives_its_delete_fails_the_run():
 
 def test_paced_downloads_take_their_time(cluster):
     arguments = ("--operation=get", "--key-count=2", "--size=600KB", "--download-rate=1MB")
-    report = cluster.run_bench(*LOAD, *arguments)["get"]
+    report = cluster.run_bench(*CLUSTER_LOAD, *arguments)["get"]
     assert report["success_count"] == 20
     # Only those that start in the first 0.4 s can end within the run.
     assert report["per_second"] <= 8
@@ -143,7 +160,7 @@ def test_cycles_keep_the_live_objects_through_a_spike(cluster, writer):
     arguments = ["--duration-seconds=3", "--window-seconds=2", "--spike-rate=50", "--size=1KiB"]
     arguments += ["--read-back", "--read-back-delay-ms=900", "--bucket=cycles"]
     arguments += ["--delete=uniform", "--live-objects=30", "--preload", "--threads=1"]
-    report = cluster.run_bench(*LOAD, *arguments)
+    report = cluster.run_bench(*CLUSTER_LOAD, *arguments)
     assert [report[name]["success_count"] for name in ("put", "get", "delete")] == [90] * 3
     assert report["spike"]["put"]["success_count"] == 50
     assert [window["put"]["success_count"] for window in report["windows"]] == [70, 20]

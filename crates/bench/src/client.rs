@@ -33,6 +33,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 const TLS_READ_BUFFER_LENGTH: usize = 64 << 10;
 /// The unit of a paced transfer, and the size of a paced reader's buffers.
 const PACED_LENGTH: usize = 16 << 10;
+const FORM_BOUNDARY: &str = "----groupstore-bench-7f3a9c1e5b2d8064";
 pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 
 /// Trusts the system's certificates, or those in `SSL_CERT_FILE`.
@@ -67,22 +68,24 @@ pub struct Response {
 }
 
 impl Response {
+    pub fn get_header(&self, name: &str) -> Option<&str> {
+        self.headers.get(name)?.to_str().ok()
+    }
+
     pub fn get_etag(&self) -> Option<&str> {
-        Some(self.headers.get(header::ETAG)?.to_str().ok()?.trim_matches('"'))
+        Some(self.get_header("etag")?.trim_matches('"'))
     }
 
     pub fn get_retry_delay(&self) -> Option<Duration> {
-        self.headers
-            .get("x-amz-retry-after")?
-            .to_str()
-            .ok()?
-            .parse()
-            .ok()
-            .map(Duration::from_millis)
+        self.get_header("x-amz-retry-after")?.parse().ok().map(Duration::from_millis)
+    }
+
+    pub fn get_text(&self) -> String {
+        String::from_utf8_lossy(&self.body.concat()).into()
     }
 
     pub fn describe_error(&self) -> String {
-        format!("{}: {:.300}", self.status, String::from_utf8_lossy(&self.body.concat()))
+        format!("{}: {:.300}", self.status, self.get_text())
     }
 }
 
@@ -210,13 +213,43 @@ impl Connection {
         segments: &[Bytes],
         payload_hash: &str,
     ) -> anyhow::Result<Response> {
+        let mut request = head.header(header::HOST, self.authority.as_str()).body(())?;
+        self.signer.sign_request(&self.target, &mut request, payload_hash)?;
+        self.run_exchange(request, segments).await
+    }
+
+    /// Uploads the concatenation of `segments` as a browser does.
+    pub async fn send_form(
+        &mut self,
+        bucket: &str,
+        key: &str,
+        segments: &[Bytes],
+    ) -> anyhow::Result<Response> {
+        let start_field = format!("--{FORM_BOUNDARY}\r\nContent-Disposition: form-data; name=");
+        let mut prefix = String::new();
+        for (name, value) in self.signer.sign_form(&self.target, bucket, key)? {
+            prefix += &format!("{start_field}\"{name}\"\r\n\r\n{value}\r\n");
+        }
+        prefix += &format!("{start_field}\"file\"; filename=\"photo.jpg\"\r\n\r\n");
+        let suffix = format!("\r\n--{FORM_BOUNDARY}--\r\n");
+        let request = Request::post(format!("/{bucket}"))
+            .header(header::HOST, self.authority.as_str())
+            .header(header::CONTENT_TYPE, format!("multipart/form-data; boundary={FORM_BOUNDARY}"))
+            .body(())?;
+        self.run_exchange(request, &[&[prefix.into()], segments, &[suffix.into()]].concat()).await
+    }
+
+    async fn run_exchange(
+        &mut self,
+        mut request: Request<()>,
+        segments: &[Bytes],
+    ) -> anyhow::Result<Response> {
         let ConnectionSettings { upload_rate, download_rate, is_single_use, .. } = self.settings;
         let parts = match upload_rate {
             Some(rate) => pace_segments(segments.to_vec(), rate).left_stream(),
             None => futures::stream::iter(Vec::from(segments)).right_stream(),
         };
         let frames = parts.map(|part| Ok(Frame::data(part)));
-        let mut request = head.header(header::HOST, self.authority.as_str()).body(())?;
         let expects_continue = request.headers().contains_key(header::EXPECT);
         let frames = if expects_continue {
             let continued = Arc::new(Notify::new());
@@ -227,7 +260,6 @@ impl Connection {
             frames.boxed()
         };
         let mut request = request.map(|()| StreamBody::new(frames));
-        self.signer.sign_request(&self.target, &mut request, payload_hash)?;
         let length = segments.iter().map(Bytes::len).sum::<usize>();
         request.headers_mut().insert(header::CONTENT_LENGTH, length.into());
         let exchange = async {

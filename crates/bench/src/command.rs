@@ -48,7 +48,8 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
         .build()?
         .block_on(connection.ensure_bucket(&options.target.bucket))?;
 
-    if options.operation != Operation::Put || options.preload && options.delete.is_none() {
+    let needs_objects = !matches!(options.operation, Operation::Put | Operation::Multipart);
+    if needs_objects || options.preload && options.delete.is_none() {
         workload.preload_objects(options.key_count.get(), KeyGenerator::format_key)?;
     } else if options.preload {
         workload.preload_objects(options.live_objects as u64, |keys, _| keys.generate_key())?;

@@ -1,6 +1,7 @@
 //! One thread's clients. A cycle is a request with its retries, and after a PUT its read-back and a
 //! DELETE. A request holds a connection only during an attempt.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::keys::{KeyDistribution, LiveObject};
 use crate::load::Workload;
 use crate::pool::ConnectionPool;
 use crate::recorder::{Failure, Operation, Recorder, Timeline};
-use crate::requests::{Attempt, Task, check_absence};
+use crate::requests::{Attempt, Task, check_absence, generate_invocation_id};
 
 /// An overdue request or a retry is still sent until this long after the end of the run.
 const DRAIN_PERIOD: Duration = Duration::from_secs(2);
@@ -86,11 +87,13 @@ impl Clients {
             (workload.bodies.generate_body(&path), generate_invocation_id());
         let (mut connection, max_retry_count) =
             (pool.take_connection().await, MAX_PRELOAD_RETRY_COUNT);
+        let version_id = &OnceCell::new();
         for retry_count in 0.. {
             let connection = &mut connection;
             let attempt =
                 Attempt { workload, connection, invocation_id, retry_count, max_retry_count };
-            let Err(failure) = attempt.run_task(&Task::Put { path: &path, body: &body }).await
+            let Err(failure) =
+                attempt.run_task(&Task::Put { path: &path, body: &body, version_id }).await
             else {
                 break;
             };
@@ -102,7 +105,7 @@ impl Clients {
         }
         pool.add_connection(connection);
         if let Some(live_objects) = &workload.live_objects {
-            live_objects.add_object(LiveObject { path, size: body.size() });
+            live_objects.add_object(LiveObject::new(path, version_id.get(), body.size()));
         }
         Ok(())
     }
@@ -116,28 +119,47 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub async fn run_cycle(&self, client_index: usize, start: Instant) {
+    /// Returns false if no key is left to delete.
+    pub async fn run_cycle(&self, client_index: usize, start: Instant) -> bool {
         let (workload, route) = (self.clients.workload, self.clients.get_route(client_index));
-        let Workload { options, keys, .. } = workload;
-        match options.operation {
-            Operation::Get => {
-                let path = &workload.format_path(&keys.format_key(keys.choose_number()));
-                let task = Task::Get { path, expected_version: None };
-                self.run_request(&route.main, task, start).await;
+        let Workload { options, keys, bodies, .. } = workload;
+        let number = match options.operation {
+            Operation::Put => {
+                self.run_put_cycle(route, start).await;
+                return true;
             }
-            Operation::List => {
-                let task = Task::List { after_number: keys.choose_number() - 1 };
-                self.run_request(&route.main, task, start).await;
+            Operation::Delete => keys.take_number(),
+            _ => Some(keys.choose_number()),
+        };
+        let Some(number) = number else { return false };
+        let path = &workload.format_path(&keys.format_key(number));
+        let generate_path = || format!("{path}.{:016x}", rand::random::<u64>());
+        let task = match options.operation {
+            Operation::Put => unreachable!("a PUT has returned above"),
+            Operation::Multipart => {
+                Task::Multipart { path: &generate_path(), body: &bodies.generate_body(path) }
             }
-            Operation::Put | Operation::Delete => self.run_put_cycle(route, start).await,
-        }
+            Operation::Get => Task::Get { path, expected_version: None },
+            Operation::Head => Task::Head { path },
+            Operation::List => Task::List { after_number: number - 1 },
+            Operation::Copy => Task::Copy { source_path: path, path: &generate_path() },
+            Operation::PutTagging => Task::PutTagging { path },
+            Operation::GetTagging => Task::GetTagging { path },
+            Operation::Delete => Task::Delete { path },
+        };
+        self.run_request(&route.main, task, start).await;
+        true
     }
 
     async fn run_put_cycle(&self, route: &Route, start: Instant) {
         let workload @ Workload { options, keys, bodies, live_objects, .. } = self.clients.workload;
         let path = workload.format_path(&keys.generate_key());
         let body = bodies.generate_body(&path);
-        if !self.run_request(&route.main, Task::Put { path: &path, body: &body }, start).await {
+        let version_id = &OnceCell::new();
+        if !self
+            .run_request(&route.main, Task::Put { path: &path, body: &body, version_id }, start)
+            .await
+        {
             return;
         }
         if let Some(live_objects) = live_objects {
@@ -155,7 +177,8 @@ impl Driver {
         }
         // An object can be chosen for deletion only after its read-back.
         let Some(live_objects) = live_objects else { return };
-        let Some(deleted) = live_objects.replace_object(LiveObject { path, size: body.size() })
+        let Some(deleted) =
+            live_objects.replace_object(LiveObject::new(path, version_id.get(), body.size()))
         else {
             return;
         };
@@ -247,10 +270,6 @@ impl Driver {
         }
         recorder.record_result(operation, self.timeline.find_second(start), latency, result);
     }
-}
-
-fn generate_invocation_id() -> uuid::Uuid {
-    uuid::Builder::from_random_bytes(rand::random()).into_uuid()
 }
 
 fn generate_retry_delay(failure: &Failure, retry_count: u32) -> Duration {

@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand_distr::Zipf;
 
+use crate::signer::encode_component;
+
 const ZIPF_EXPONENT: f64 = 0.99;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -57,6 +59,15 @@ impl KeyGenerator {
         self.generate_number() % self.key_count + 1
     }
 
+    /// Returns each number in `1..=key_count` once, in a scattered order.
+    pub fn take_number(&self) -> Option<u64> {
+        /// A prime above any key count, so that multiplying by it permutes the numbers.
+        const MULTIPLIER: u128 = (1 << 61) - 1;
+        let index = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let number = u128::from(index) * MULTIPLIER % u128::from(self.key_count) + 1;
+        (index < self.key_count).then_some(number as u64)
+    }
+
     fn generate_number(&self) -> u64 {
         match self.distribution {
             KeyDistribution::Random => rand::random(),
@@ -73,8 +84,19 @@ pub enum DeleteOrder {
 }
 
 pub struct LiveObject {
+    /// With the query that selects the object's version, if it has one.
     pub path: String,
     pub size: usize,
+}
+
+impl LiveObject {
+    pub fn new(path: String, version_id: Option<&String>, size: usize) -> Self {
+        let path = match version_id {
+            Some(id) => format!("{path}?versionId={}", encode_component(id)),
+            None => path,
+        };
+        Self { path, size }
+    }
 }
 
 /// The objects that were written and not yet deleted.
@@ -116,5 +138,16 @@ impl LiveObjects {
         }?;
         self.total_size.fetch_sub(object.size as u64, Ordering::Relaxed);
         Some(object)
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn each_number_is_taken_once() {
+    for key_count in [1, 2, 1000, 1024] {
+        let keys = KeyGenerator::new(KeyDistribution::Random, key_count).unwrap();
+        let mut numbers = Vec::from_iter(std::iter::from_fn(|| keys.take_number()));
+        numbers.sort_unstable();
+        assert_eq!(numbers, Vec::from_iter(1..=key_count));
     }
 }

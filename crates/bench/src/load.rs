@@ -168,9 +168,9 @@ impl Workload {
                 // Paced clients would otherwise all finish their transfers together.
                 let max_stagger = paced_duration.min(driver.timeline.get_end() - Instant::now());
                 sleep((max_stagger / 100) * rand::random_range(0..100)).await;
-                while Instant::now() < driver.timeline.get_end() {
-                    driver.run_cycle(client_index, Instant::now()).await;
-                }
+                while Instant::now() < driver.timeline.get_end()
+                    && driver.run_cycle(client_index, Instant::now()).await
+                {}
             })
         });
         Ok(join_all(tasks).await.into_iter().collect::<Result<(), _>>()?)

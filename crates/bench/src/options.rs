@@ -86,9 +86,15 @@ pub struct BenchOptions {
     /// The start of every key; repeat it to add to an earlier run's key range [default: random]
     #[arg(long)]
     pub key_prefix: Option<String>,
-    /// The number of distinct keys for Zipf PUTs, GET and LIST
+    /// The number of distinct keys for Zipf PUTs, and for operations on existing objects
     #[arg(long, default_value = "100000")]
     pub key_count: NonZeroU64,
+    /// The number of keys that a LIST asks for
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=1000))]
+    pub list_size: u64,
+    /// Upload with a signed browser form instead of a PUT
+    #[arg(long, conflicts_with_all = ["sign_payloads", "expect_continue"])]
+    pub form: bool,
     /// Include the body's SHA-256 in the signature
     #[arg(long)]
     pub sign_payloads: bool,
@@ -104,7 +110,7 @@ pub struct BenchOptions {
     /// Read back and delete through these endpoints instead
     #[arg(long, value_name = "URL", value_delimiter = ',', requires = "read_back")]
     pub read_back_endpoints: Vec<String>,
-    /// Delete one object after each PUT, once --live-objects exist
+    /// Delete one object after each PUT, once --live-objects exist; in a versioned bucket, its version
     #[arg(long, value_enum, value_name = "ORDER")]
     pub delete: Option<DeleteOrder>,
     #[arg(long, default_value_t = 100_000)]
@@ -174,7 +180,8 @@ impl BenchOptions {
         operation: Operation,
         byte_count: usize,
     ) -> Duration {
-        let rate = if operation == Operation::Put { self.upload_rate } else { self.download_rate };
+        let is_upload = matches!(operation, Operation::Put | Operation::Multipart);
+        let rate = if is_upload { self.upload_rate } else { self.download_rate };
         crate::client::compute_transfer_duration(byte_count, rate)
     }
 }

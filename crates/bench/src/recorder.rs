@@ -9,14 +9,25 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Operation {
+    /// Write new objects
     Put,
-    /// Read --key-count objects, which are written first
+    /// Write new objects as multipart uploads of one part, which take three requests each
+    Multipart,
+    /// Read --key-count objects, which are written first, as for all operations below
     Get,
-    /// List 1,000 of --key-count objects, which are written first
+    /// Read their metadata
+    Head,
+    /// List --list-size of them
     List,
-    #[value(skip)]
+    /// Copy them to new keys
+    Copy,
+    /// Replace their tags
+    PutTagging,
+    /// Read their tags
+    GetTagging,
+    /// Delete each of them once
     Delete,
 }
 

@@ -1,9 +1,11 @@
 //! AWS Signature Version 4, with the signing key cached between requests.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 
 use hmac::{Hmac, KeyInit, Mac};
 use http::{HeaderValue, Request};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::json;
 use sha2::{Digest, Sha256};
 use time::UtcDateTime;
 use time::macros::format_description;
@@ -13,6 +15,13 @@ use crate::client::Target;
 fn compute_hmac(key: &[u8], message: &str) -> Vec<u8> {
     let hmac = Hmac::<Sha256>::new_from_slice(key).expect("HMAC accepts any key length");
     hmac.chain_update(message).finalize().into_bytes().to_vec()
+}
+
+/// The canonical encoding of a query parameter's value.
+pub fn encode_component(text: &str) -> impl Display {
+    const ENCODED_BYTES: &AsciiSet =
+        &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+    utf8_percent_encode(text, ENCODED_BYTES)
 }
 
 #[derive(Default)]
@@ -64,6 +73,32 @@ impl Signer {
         );
         request.headers_mut().insert(http::header::AUTHORIZATION, authorization.try_into()?);
         Ok(())
+    }
+
+    /// Returns the names and values of the fields of a form that uploads `key` to `bucket`.
+    pub fn sign_form(
+        &mut self,
+        target: &Target,
+        bucket: &str,
+        key: &str,
+    ) -> anyhow::Result<Vec<(&'static str, String)>> {
+        self.refresh_key(target)?;
+        let mut fields = vec![
+            ("key", key.into()),
+            ("x-amz-algorithm", "AWS4-HMAC-SHA256".into()),
+            ("x-amz-credential", format!("{}/{}", target.access_key, self.scope)),
+            ("x-amz-date", self.timestamp.clone()),
+        ];
+        let mut conditions =
+            Vec::from_iter(fields.iter().map(|(name, value)| json!({*name: value})));
+        conditions.push(json!({"bucket": bucket}));
+        let expiration = (UtcDateTime::now() + time::Duration::HOUR)
+            .format(format_description!("[year]-[month]-[day]T[hour]:[minute]:[second]Z"))?;
+        let policy = json!({"expiration": expiration, "conditions": conditions}).to_string();
+        let policy = base64_simd::STANDARD.encode_to_string(policy);
+        fields.push(("x-amz-signature", hex::encode(compute_hmac(&self.signing_key, &policy))));
+        fields.push(("policy", policy));
+        Ok(fields)
     }
 
     fn refresh_key(&mut self, target: &Target) -> anyhow::Result<()> {
