@@ -4,20 +4,15 @@ import contextlib
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from checked_cluster import CheckedCluster
 from shard_load import open_connection, presign_puts, raise_file_limit, send_put_head
 
+from measure import read_peak_mebibytes
 from s3_clients import create_client
 
 BUDGETS_MIB = {"gateway": 512, "storage": 256, "index": 800}
 SLOW_UPLOADER_COUNT = 3000
-
-
-def read_peak_memory_mib(node):
-    status = Path(f"/proc/{node['pid']}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) // 1024
 
 
 def test_overload_with_thousands_of_slow_uploaders(tmp_path):
@@ -47,7 +42,7 @@ def test_overload_with_thousands_of_slow_uploaders(tmp_path):
                 time.sleep(0.5)
             summary = load.result()["put"]
             peaks_mib = {
-                role: max(map(read_peak_memory_mib, cluster.list_nodes(role)))
+                role: max(read_peak_mebibytes(node["pid"]) for node in cluster.list_nodes(role))
                 for role in BUDGETS_MIB
             }
             print(summary, peaks_mib)

@@ -8,7 +8,7 @@ import struct
 import time
 
 import pytest
-from raw_http import format_head, open_connection, receive_response
+from raw_http import format_head, open_connection, receive_response, start_upload
 
 from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, expect_error
@@ -41,7 +41,7 @@ def find_line(cluster, request_id):
         lines = map(json.loads, text.split("\n")[:-1])
         return [line for line in lines if line["request_id"] == request_id]
 
-    wait_until(list_lines, timeout_seconds=10)
+    wait_until(list_lines)
     [line] = list_lines()
     return line
 
@@ -90,11 +90,12 @@ def test_request_latency_excludes_a_slow_client(logged_cluster):
 
     client, previous_seconds = create_client(logged_cluster), sum_seconds()
     with open_connection(client) as connection:
-        connection.sendall(format_head(client, "PUT", "key", 1))
+        start = time.monotonic()
+        start_upload(connection, client, "key", 1)
         time.sleep(3)
         connection.sendall(b"x")
         assert receive_response(connection).status == 200
-    assert 0 < sum_seconds() - previous_seconds < 2
+    assert 0 < sum_seconds() - previous_seconds < time.monotonic() - start - 1.5
 
 
 @pytest.mark.parametrize(

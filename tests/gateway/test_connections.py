@@ -9,9 +9,10 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import IncompleteRead
 
 import pytest
-from raw_http import format_head, open_connection, receive_response
+from raw_http import format_head, open_connection, receive_response, start_upload
 
 from local_cluster import BINARY, LocalCluster, is_running, wait_until
 from s3_clients import create_client, list_keys, read_object
@@ -70,24 +71,30 @@ def test_slow_readers_are_not_cut_when_memory_is_short(client):
 
 
 def test_only_a_transfer_without_progress_times_out(tmp_path):
-    def upload_slowly(delay_seconds):
-        with open_connection(client) as connection:
-            connection.sendall(format_head(client, "PUT", f"after-{delay_seconds}", 8))
-            for _ in range(8 // delay_seconds):
-                connection.sendall(b"x")
-                time.sleep(delay_seconds)
-            return receive_response(connection).status
+    def count_stalls():
+        return cluster.sum_metrics("gateway")['groupstore_events_total{event="client_stalled"}']
 
     with (
-        start_cluster(tmp_path, "--stall-timeout 3s") as (_, client),
-        ThreadPoolExecutor(4) as pool,
+        start_cluster(tmp_path, "--stall-timeout 6s") as (cluster, client),
+        open_connection(client) as slow_upload,
+        open_connection(client) as stalled_upload,
+        open_connection(client, receive_buffer_size=16 << 10) as stalled_download,
+        ThreadPoolExecutor(1) as pool,
     ):
         # The socket of the slow reader does not become writable within the timeout.
-        slow_download = pool.submit(download_slowly, client, 2000, 8)
-        stalled_download = pool.submit(download_slowly, client, 0, 8)
-        assert list(pool.map(upload_slowly, [1, 8])) == [200, 400]
+        slow_download = pool.submit(download_slowly, client, 1000, 12)
+        stalled_upload.sendall(format_head(client, "PUT", "stalled", 2) + b"x")
+        stalled_download.sendall(format_head(client, "GET", "video"))
+        slow_upload.sendall(format_head(client, "PUT", "slow", 12))
+        for _ in range(12):
+            time.sleep(1)
+            slow_upload.sendall(b"x")
+        assert receive_response(slow_upload).status == 200
         assert slow_download.result() is True
-        assert "IncompleteRead" in repr(stalled_download.exception())
+        wait_until(lambda: count_stalls() >= 2)
+        assert receive_response(stalled_upload).status == 400
+        with pytest.raises(IncompleteRead):
+            receive_response(stalled_download).read()
 
 
 @pytest.mark.parametrize(("method", "body"), [("GET", b""), ("PUT", b"body"), ("DELETE", b"")])
@@ -106,8 +113,7 @@ def test_half_closed_client_gets_its_answer(client, method, body):
 
 def test_empty_body_gets_100_continue(client):
     with open_connection(client) as connection:
-        connection.sendall(format_head(client, "PUT", "empty", 0, "Expect: 100-continue\r\n"))
-        assert connection.recv(25) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        start_upload(connection, client, "empty", 0)
         assert receive_response(connection).status == 200
 
 
@@ -116,29 +122,31 @@ def test_gateway_answers_beyond_its_descriptor_limit(tmp_path):
         restart_gateway(cluster, client, prefix=["prlimit", "--nofile=1024"])
         for _ in range(1100):
             stack.enter_context(open_connection(client))
-        statuses = []
-        while statuses[-1:] != [200]:
-            assert len(statuses) < 20
+
+        # The idle connections would time out only after 120 s.
+        def put_object():
             with open_connection(client) as connection:
-                connection.settimeout(2)
+                connection.settimeout(30)
                 connection.sendall(format_head(client, "PUT", "key", 1) + b"x")
-                statuses.append(receive_response(connection).status)
-            time.sleep(0.1)
-        assert set(statuses) <= {200, 503}
+                status = receive_response(connection).status
+            assert status in (200, 503)
+            return status == 200
+
+        wait_until(put_object, timeout_seconds=30)
 
 
 def test_sigterm_leaves_the_cluster_healthy_and_lets_a_long_upload_finish(tmp_path):
     with start_cluster(tmp_path) as (cluster, client), open_connection(client) as connection:
         gateway = cluster.list_nodes("gateway")[0]
-        connection.sendall(format_head(client, "PUT", "key", 23) + b"x")
+        start_upload(connection, client, "key", 22)
         os.kill(gateway["pid"], signal.SIGTERM)
         for _ in range(22):
             time.sleep(1)
             connection.sendall(b"x")
         assert receive_response(connection).status == 200
         connection.close()
-        wait_until(lambda: not is_running(gateway["pid"]), timeout_seconds=10)
-        assert read_object(create_client(cluster, 1), "photos", "key") == b"x" * 23
+        wait_until(lambda: not is_running(gateway["pid"]), timeout_seconds=50)
+        assert read_object(create_client(cluster, 1), "photos", "key") == b"x" * 22
         command = [BINARY, "status", "--json", f"--cluster={cluster.directory}"]
         status = json.loads(subprocess.check_output(command))
         assert gateway["name"] not in [node["name"] for node in status["nodes"]]
@@ -150,9 +158,11 @@ def test_shutdown_timeout_ends_a_running_upload(tmp_path):
         open_connection(client) as connection,
     ):
         pid = cluster.list_nodes("gateway")[0]["pid"]
-        connection.sendall(format_head(client, "PUT", "key", 2) + b"x")
+        start_upload(connection, client, "key", 2)
+        connection.sendall(b"x")
         os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not is_running(pid), timeout_seconds=10)
+        # The stall timeout would end the upload only after 60 s.
+        wait_until(lambda: not is_running(pid), timeout_seconds=50)
         assert list_keys(create_client(cluster, 1), "photos") == ["video"]
 
 
@@ -163,12 +173,13 @@ def test_running_uploads_keep_their_slots_and_new_clients_learn_the_reason(tmp_p
     ):
         client.close()
         limit = int(cluster.sum_metrics("gateway")['groupstore_state{name="max_connections"}']) // 2
-        connections = [stack.enter_context(open_connection(client)) for _ in range(limit)]
-        head = format_head(client, "PUT", "key", 2)
-        for connection in connections:
-            connection.sendall(head + b"x")
+        connections = []
+        for _ in range(limit):
+            connections.append(stack.enter_context(open_connection(client)))
+            start_upload(connections[-1], client, "key", 2)
+            connections[-1].sendall(b"x")
         with open_connection(client) as connection:
-            connection.sendall(head + b"xx")
+            connection.sendall(format_head(client, "PUT", "key", 2) + b"xx")
             response = receive_response(connection)
             assert response.status == 503 and b"connection limit" in response.read()
         for connection in connections:

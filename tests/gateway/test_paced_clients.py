@@ -2,12 +2,12 @@
 
 import random
 import resource
-from pathlib import Path
 
 import pytest
 from paced_clients import count_statuses, download_slowly, encode_form, encode_put, upload_slowly
 
 from local_cluster import LocalCluster
+from measure import read_peak_mebibytes
 from s3_clients import create_client, read_object
 
 # Smaller than the bytes that each test has in transit.
@@ -29,8 +29,7 @@ def small_cluster(tmp_path_factory):
 @pytest.fixture
 def client(small_cluster):
     yield create_client(small_cluster, retries={"total_max_attempts": 1})
-    status = Path(f"/proc/{small_cluster.list_nodes('gateway')[0]['pid']}/status").read_text()
-    assert int(status.split("VmHWM:")[1].split()[0]) // 1024 <= MEMORY_BUDGET_MIB
+    assert read_peak_mebibytes(small_cluster.list_nodes("gateway")[0]["pid"]) <= MEMORY_BUDGET_MIB
 
 
 @pytest.mark.parametrize("encode_request", [encode_put, encode_form], ids=["put", "form"])

@@ -4,14 +4,12 @@ import contextlib
 import os
 import random
 import signal
-import socket
-from http.client import HTTPResponse
-from pathlib import Path
-from urllib.parse import urlsplit
 
 import pytest
+from raw_http import format_head, open_connection, receive_response, start_upload
 
-from local_cluster import LocalCluster, is_running, wait_until
+from local_cluster import LocalCluster, is_running, read_process_stat, wait_until
+from measure import read_peak_mebibytes
 from s3_clients import create_client, list_keys, read_object, send_raw_request
 
 MEMORY_BUDGET_MIB = 256
@@ -32,27 +30,12 @@ def client(small_cluster):
     return create_client(small_cluster, retries={"total_max_attempts": 1})
 
 
-def open_connection(client):
-    target = urlsplit(client.meta.endpoint_url)
-    return socket.create_connection((target.hostname, target.port), timeout=20)
-
-
-def send_head(connection, client, method, key, size=0, headers="", bucket="photos"):
-    parameters = {"Bucket": bucket, "Key": key}
-    url = urlsplit(client.generate_presigned_url(f"{method.lower()}_object", parameters))
-    head = f"{method} {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
-    connection.sendall(f"{head}Content-Length: {size}\r\n{headers}\r\n".encode())
-
-
-def receive_response(connection):
-    response = HTTPResponse(connection)
-    response.begin()
-    return response
+def send_head(connection, *arguments, **options):
+    connection.sendall(format_head(*arguments, **options))
 
 
 def read_peak_memory_mib(cluster):
-    status = Path(f"/proc/{cluster.list_nodes('gateway')[0]['pid']}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) // 1024
+    return read_peak_mebibytes(cluster.list_nodes("gateway")[0]["pid"])
 
 
 @pytest.mark.parametrize("body", [PHOTO, VIDEO], ids=["photo", "video"])
@@ -136,8 +119,16 @@ def test_disconnected_client_is_not_committed(tmp_path):
         client.create_bucket(Bucket="photos")
         client.put_object(Bucket="photos", Key="kept", Body=b"x")
         with open_connection(client) as connection:
-            send_head(connection, client, "PUT", "abandoned", 1)
+            start_upload(connection, client, "abandoned", 1)
+            # The gateway finds the body and the close together, however late this process runs.
+            pid = cluster.list_nodes("gateway")[0]["pid"]
+            os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda: read_process_stat(pid)[0] == "T")
             connection.sendall(b"x")
+        os.kill(pid, signal.SIGCONT)
+        labels = f'access_key="{cluster.manifest["access_key"]}",result="disconnected"'
+        name = f"groupstore_access_key_requests_total{{{labels}}}"
+        wait_until(lambda: cluster.sum_metrics("gateway")[name] == 1)
         for _ in range(2):
             client.put_object(Bucket="photos", Key="kept", Body=b"x")
         assert list_keys(client, "photos") == ["kept"]
@@ -155,13 +146,14 @@ def test_sigterm_lets_a_running_upload_finish(tmp_path):
             return True
 
         with open_connection(client) as connection, open_connection(client):
-            send_head(connection, client, "PUT", "key", len(PHOTO))
+            start_upload(connection, client, "key", len(PHOTO))
             connection.sendall(PHOTO[:1000])
             os.kill(pid, signal.SIGTERM)
             wait_until(is_port_closed)
             connection.sendall(PHOTO[1000:])
             assert receive_response(connection).status == 200
-            wait_until(lambda: not is_running(pid), timeout_seconds=10)
+            # The idle connection would time out only after 120 s.
+            wait_until(lambda: not is_running(pid), timeout_seconds=60)
         assert read_object(create_client(cluster, 1), "photos", "key") == PHOTO
 
 
@@ -175,6 +167,11 @@ def test_stalled_connections_at_the_limit_are_closed_for_new_clients(tmp_path):
         client.create_bucket(Bucket="photos")
         for _ in range(800):
             send_head(stack.enter_context(open_connection(client)), client, "PUT", "stalled", 1)
-        with open_connection(client) as connection:
-            send_head(connection, client, "PUT", "key")
-            assert receive_response(connection).status == 200
+
+        def put_object():
+            with open_connection(client) as connection:
+                send_head(connection, client, "PUT", "key")
+                return receive_response(connection).status == 200
+
+        # The stall timeout would close connections only after 60 s.
+        wait_until(put_object, timeout_seconds=30)
