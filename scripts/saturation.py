@@ -1,4 +1,4 @@
-"""Measures each S3 operation in a closed loop that saturates the cluster, for time_operations.py."""
+"""Measures each S3 operation in a saturating closed loop, for time_operations.py."""
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass

@@ -2,7 +2,7 @@
 
 With one client, a time runs from sending a request to the end of its response, so it excludes the
 SDK's own work. Each cell is the median and the maximum in milliseconds, and the systems take turns
-in every round. With --saturate, `groupstore bench` runs each load in a closed loop on a new cluster.
+in every round. With --saturate, `groupstore bench` runs each load in a closed loop instead.
 """
 
 import argparse
