@@ -189,7 +189,7 @@ mod tests {
             for active_count in [2, 1, 1] {
                 sender.send(get_worker_index()).unwrap();
                 let mut timer = std::pin::pin!(sleep(Duration::from_millis(1)));
-                drop(futures::poll!(&mut timer));
+                let _ = futures::poll!(&mut timer);
                 scaled_workers.active_count.store(active_count, Relaxed);
                 tokio::task::yield_now().await;
                 timer.await;
