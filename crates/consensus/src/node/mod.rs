@@ -59,7 +59,7 @@ pub struct NodeOptions {
     pub max_log_age: Duration,
     /// A node whose oldest I/O is this old reports a hung disk.
     pub disk_timeout: Duration,
-    /// An upper bound. Workers start as the backlog grows.
+    /// An upper bound for the leaders' workers, and for the followers'. Workers start as the backlog grows.
     pub apply_worker_count: usize,
     /// The capacity of each of the node's [`Self::POOL_COUNT`] memory pools.
     pub pool_bytes: usize,

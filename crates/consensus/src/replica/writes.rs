@@ -12,6 +12,7 @@ use raft::{ProgressState, Ready};
 use tokio::time::Instant;
 
 use super::Replica;
+use crate::apply::Priority;
 use crate::context::Context;
 use crate::events::{Event, GroupEvent};
 use crate::messages::GroupMessage;
@@ -99,8 +100,8 @@ impl Replica {
         let entries = self.node.store().list_entries_after(submitted_index);
         for entry in entries.take_while(|entry| entry.index <= self.scanned_index) {
             let calls = self.proposals.take_committed(EntryId::from(entry));
-            let is_urgent = self.leader_term.is_some();
-            context.apply_pool.submit_entry(self.group_id, entry.clone(), calls, is_urgent);
+            let priority = self.leader_term.map_or(Priority::Background, |_| Priority::Foreground);
+            context.apply_pool.submit_entry(self.group_id, entry.clone(), calls, priority);
         }
     }
 

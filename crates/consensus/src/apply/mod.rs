@@ -1,11 +1,11 @@
 //! Apply workers: the only writers of group state in the store.
 //!
-//! Invariant: at most one worker holds a group at a time, which keeps its jobs in order. A worker
-//! turns the jobs of several groups into one store write. More workers start only while a backlog
-//! remains, so a low load costs one wakeup, and under a high one the store's disk reads overlap.
-//! Nobody waits for a follower's entries, so they are applied after urgent jobs.
+//! A worker turns the jobs of several Raft groups into one store write. More workers start only
+//! while a backlog remains, so a low load costs one wakeup, and under a high one the store's disk
+//! reads overlap. Each [`Priority`] has its own workers.
 
-use std::collections::{BTreeMap, VecDeque};
+mod queue;
+
 use std::io;
 use std::sync::Arc;
 
@@ -15,6 +15,8 @@ use parking_lot::{Mutex, MutexGuard};
 use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
+pub use self::queue::Priority;
+use self::queue::{ApplyCache, GroupJobs, Job, JobQueue};
 use crate::events::{AppliedBatch, Event, EventSender};
 use crate::keyspace::GroupMeta;
 use crate::proposals::Call;
@@ -23,72 +25,14 @@ use crate::store::{Mutation, Store};
 use crate::wire::{CommandBatch, EntryId, Membership};
 use crate::{LogTime, RaftGroupId, Reader, RowCache, StateMachineSelector, Transaction};
 
-/// A worker takes no further group once it has this many bytes of entries.
-const MAX_BATCH_BYTES: usize = 32 << 10;
-/// Urgent jobs start a worker only if fewer than this many are running.
+/// Between two ticks, the driver starts a worker only if fewer than this many of its priority run.
 const MAX_EAGER_WORKER_COUNT: usize = 2;
 
-type StoreTask = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send>;
-
-enum Job {
-    Apply(Entry, Vec<Call>),
-    Run(StoreTask),
-}
-
 #[derive(Default)]
-struct GroupWork {
-    jobs: Vec<Job>,
-    entry_bytes: usize,
-    cache: Option<(GroupMeta, RowCache)>,
-    /// Whether the group is ready, deferred or held by a worker.
-    is_scheduled: bool,
-}
-
-#[derive(Default)]
-struct Queue {
-    groups: BTreeMap<RaftGroupId, GroupWork>,
-    ready_groups: VecDeque<RaftGroupId>,
-    /// They start no further worker, unless they are still waiting at the next tick.
-    deferred_groups: VecDeque<RaftGroupId>,
-    worker_count: usize,
-}
-
-impl Queue {
-    fn push_job(&mut self, group_id: RaftGroupId, job: Job, is_urgent: bool) {
-        let group = self.groups.entry(group_id).or_default();
-        if let Job::Apply(entry, _) = &job {
-            group.entry_bytes += entry.data.len();
-        }
-        group.jobs.push(job);
-        if !std::mem::replace(&mut group.is_scheduled, true) {
-            let groups = if is_urgent { &mut self.ready_groups } else { &mut self.deferred_groups };
-            groups.push_back(group_id);
-        }
-    }
-
-    fn acquire_groups(&mut self) -> Vec<(RaftGroupId, GroupWork)> {
-        let (mut batch, mut entry_bytes) = (Vec::new(), 0);
-        let is_idle = self.ready_groups.is_empty();
-        let groups = if is_idle { &mut self.deferred_groups } else { &mut self.ready_groups };
-        while entry_bytes < MAX_BATCH_BYTES
-            && let Some(group_id) = groups.pop_front()
-        {
-            let held = GroupWork { is_scheduled: true, ..GroupWork::default() };
-            let work = self.groups.insert(group_id, held).expect("a ready group has jobs");
-            entry_bytes += work.entry_bytes;
-            batch.push((group_id, work));
-        }
-        batch
-    }
-
-    fn release_groups(&mut self, batch: Vec<(RaftGroupId, GroupWork)>) {
-        for (group_id, finished) in batch {
-            let group = self.groups.entry(group_id).or_default();
-            group.cache = finished.cache;
-            group.is_scheduled = !group.jobs.is_empty();
-            self.ready_groups.extend(group.is_scheduled.then_some(group_id));
-        }
-    }
+struct PoolState {
+    jobs: JobQueue,
+    /// Indexed by priority.
+    worker_counts: [usize; 2],
 }
 
 /// One store write, and what is reported after it.
@@ -107,7 +51,7 @@ pub struct ApplyPool {
 struct SubmittedJob {
     group_id: RaftGroupId,
     job: Job,
-    is_urgent: bool,
+    priority: Priority,
 }
 
 struct Workers {
@@ -116,8 +60,9 @@ struct Workers {
     select_state_machine: StateMachineSelector,
     events: EventSender,
     commands_per_entry: metrics::Histogram,
+    /// For each priority.
     max_worker_count: usize,
-    queue: Mutex<Queue>,
+    state: Mutex<PoolState>,
 }
 
 impl ApplyPool {
@@ -135,7 +80,7 @@ impl ApplyPool {
             events: events.clone(),
             commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
             max_worker_count,
-            queue: Mutex::default(),
+            state: Mutex::default(),
         };
         Self { workers: Arc::new(workers), submitted_jobs: Vec::new() }
     }
@@ -145,12 +90,12 @@ impl ApplyPool {
         group_id: RaftGroupId,
         entry: Entry,
         calls: Vec<Call>,
-        is_urgent: bool,
+        priority: Priority,
     ) {
         self.submitted_jobs.push(SubmittedJob {
             group_id,
             job: Job::Apply(entry, calls),
-            is_urgent,
+            priority,
         });
     }
 
@@ -161,75 +106,73 @@ impl ApplyPool {
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send + 'static,
     ) {
         let job = Job::Run(Box::new(task));
-        self.submitted_jobs.push(SubmittedJob { group_id, job, is_urgent: true });
+        self.submitted_jobs.push(SubmittedJob { group_id, job, priority: Priority::Foreground });
     }
 
     pub fn dispatch_jobs(&mut self, is_tick: bool) {
         if self.submitted_jobs.is_empty() && !is_tick {
             return;
         }
-        let mut queue = self.workers.queue.lock();
-        if is_tick {
-            let Queue { ready_groups, deferred_groups, .. } = &mut *queue;
-            ready_groups.append(deferred_groups);
+        let mut state = self.workers.state.lock();
+        for SubmittedJob { group_id, job, priority } in self.submitted_jobs.drain(..) {
+            state.jobs.push_job(group_id, job, priority);
         }
-        for SubmittedJob { group_id, job, is_urgent } in self.submitted_jobs.drain(..) {
-            queue.push_job(group_id, job, is_urgent);
-        }
-        let has_work = !queue.ready_groups.is_empty() || !queue.deferred_groups.is_empty();
-        if has_work && (is_tick || queue.worker_count < MAX_EAGER_WORKER_COUNT) {
-            self.workers.start_worker(queue);
+        drop(state);
+        for priority in Priority::ALL {
+            let state = self.workers.state.lock();
+            if is_tick || state.worker_counts[priority as usize] < MAX_EAGER_WORKER_COUNT {
+                self.workers.start_worker(state, priority);
+            }
         }
     }
 }
 
 impl Workers {
-    fn start_worker(self: &Arc<Self>, mut queue: MutexGuard<Queue>) {
-        if queue.worker_count < self.max_worker_count {
-            queue.worker_count += 1;
-            drop(queue);
+    /// Starts a worker if jobs of `priority` wait for one.
+    fn start_worker(self: &Arc<Self>, mut state: MutexGuard<PoolState>, priority: Priority) {
+        if state.jobs.has_waiting_jobs(priority)
+            && state.worker_counts[priority as usize] < self.max_worker_count
+        {
+            state.worker_counts[priority as usize] += 1;
+            drop(state);
             let workers = self.clone();
-            self.events
-                .spawn_blocking(&self.environment, move || workers.drain_queue().map(|()| None));
+            let work = move || workers.drain_queue(priority).map(|()| None);
+            self.events.spawn_blocking(&self.environment, work);
         }
     }
 
     /// After an error the worker's groups stay held, so none of their later jobs runs.
-    fn drain_queue(self: &Arc<Self>) -> io::Result<()> {
+    fn drain_queue(self: &Arc<Self>, priority: Priority) -> io::Result<()> {
         let mut batch = Vec::new();
         loop {
-            let mut queue = self.queue.lock();
-            queue.release_groups(batch);
-            batch = queue.acquire_groups();
+            let mut state = self.state.lock();
+            state.jobs.release_batch(batch);
+            batch = state.jobs.acquire_batch(priority);
             if batch.is_empty() {
-                queue.worker_count -= 1;
+                state.worker_counts[priority as usize] -= 1;
+                // A released group may have changed its priority meanwhile.
+                self.start_worker(state, Priority::Foreground);
                 return Ok(());
             }
-            match queue.ready_groups.is_empty() {
-                true => drop(queue),
-                false => self.start_worker(queue),
-            }
+            // A background backlog gets a further worker only if it lasts until the next tick.
+            self.start_worker(state, Priority::Foreground);
             let (start, mut output) = (Instant::now(), Output::default());
-            for (group_id, work) in &mut batch {
-                self.run_jobs(*group_id, work, &mut output)?;
-            }
+            batch.iter_mut().try_for_each(|work| self.run_jobs(work, &mut output))?;
             self.write_output(output)?;
-            observe_stage!("index_apply", start);
+            match priority {
+                Priority::Foreground => observe_stage!("index_apply", start),
+                Priority::Background => observe_stage!("index_follower_apply", start),
+            }
         }
     }
 
-    fn run_jobs(
-        &self,
-        group_id: RaftGroupId,
-        work: &mut GroupWork,
-        output: &mut Output,
-    ) -> io::Result<()> {
+    fn run_jobs(&self, work: &mut GroupJobs, output: &mut Output) -> io::Result<()> {
         let mut entries = Vec::new();
         for job in std::mem::take(&mut work.jobs) {
             match job {
                 Job::Apply(entry, calls) => entries.push((entry, calls)),
                 Job::Run(task) => {
-                    self.apply_entries(group_id, work, std::mem::take(&mut entries), output)?;
+                    self.apply_entries(work, std::mem::take(&mut entries), output)?;
                     self.write_output(std::mem::take(output))?;
                     work.cache = None;
                     if let Some(event) = task(&*self.store)? {
@@ -241,22 +184,25 @@ impl Workers {
                 }
             }
         }
-        self.apply_entries(group_id, work, entries, output)
+        self.apply_entries(work, entries, output)
     }
 
     fn apply_entries(
         &self,
-        group_id: RaftGroupId,
-        work: &mut GroupWork,
+        work: &mut GroupJobs,
         entries: Vec<(Entry, Vec<Call>)>,
         output: &mut Output,
     ) -> io::Result<()> {
         if entries.is_empty() {
             return Ok(());
         }
-        let (mut meta, rows) = match work.cache.take() {
+        let group_id = work.group_id;
+        let ApplyCache { mut meta, rows } = match work.cache.take() {
             Some(cache) => cache,
-            None => (GroupMeta::load(&*self.store, group_id)?, RowCache::default()),
+            None => ApplyCache {
+                meta: GroupMeta::load(&*self.store, group_id)?,
+                rows: RowCache::default(),
+            },
         };
         let reader = Reader::new(&*self.store, group_id, meta.generation);
         let mut transaction = Transaction::with_cache(reader, rows);
@@ -268,7 +214,7 @@ impl Workers {
         output.mutations.extend(transaction.into_mutations());
         output.mutations.push(meta.to_mutation(group_id));
         output.applied.entries.push((group_id, meta.applied));
-        work.cache = Some((meta, rows));
+        work.cache = Some(ApplyCache { meta, rows });
         Ok(())
     }
 
