@@ -2,9 +2,12 @@
 //!
 //! Invariant: a query is answered only through a round that started after it arrived, in which a
 //! majority confirmed the leader's term. A round number is never reused, even across restarts.
+//!
+//! A query waits only until the entries of earlier terms are applied. Nobody can have observed a
+//! later entry that is not applied here: this leader sends its response, and answers queries, only
+//! from its store.
+//!
 //! Rounds do not use the heartbeats of `raft`, each of which also costs an append and its response.
-
-use std::collections::VecDeque;
 
 use groupstore_types::NodeId;
 use tokio::time::Instant;
@@ -17,12 +20,14 @@ pub struct ReadQueue {
     queued: Vec<Call>,
     /// The number of the latest round. Starts at a random value.
     round: u64,
-    /// The running round's queries, with the index that must be applied first.
-    running: Option<(u64, Vec<Call>)>,
+    /// The running round's queries.
+    running: Option<Vec<Call>>,
     round_at_tick: u64,
     responders: Vec<NodeId>,
     previous_responders: Vec<NodeId>,
-    confirmed: VecDeque<(u64, Vec<Call>)>,
+    confirmed: Vec<Call>,
+    /// The index of the leader's first entry in its term.
+    term_start_index: u64,
 }
 
 /// Whether `followers` and the leader are a majority of `voters`.
@@ -40,9 +45,9 @@ impl ReadQueue {
     }
 
     /// Returns the number of a new round, unless one is running or no query waits.
-    pub fn start_round(&mut self, commit_index: u64) -> Option<u64> {
+    pub fn start_round(&mut self) -> Option<u64> {
         (self.running.is_none() && !self.queued.is_empty()).then(|| {
-            self.running = Some((commit_index, std::mem::take(&mut self.queued)));
+            self.running = Some(std::mem::take(&mut self.queued));
             std::mem::swap(&mut self.responders, &mut self.previous_responders);
             self.responders.clear();
             self.round = self.round.wrapping_add(1);
@@ -82,25 +87,28 @@ impl ReadQueue {
 
     /// Ends the running round if a majority has responded. The leader must be one of `voters`.
     pub fn confirm_round(&mut self, voters: &[NodeId]) {
-        self.confirmed.extend(self.running.take_if(|_| is_quorum(&self.responders, voters)));
+        if let Some(mut calls) = self.running.take_if(|_| is_quorum(&self.responders, voters)) {
+            self.confirmed.append(&mut calls);
+        }
     }
 
-    pub fn take_runnable(&mut self, applied_index: u64) -> Option<Vec<Call>> {
-        self.confirmed.pop_front_if(|(index, _)| *index <= applied_index).map(|(_, calls)| calls)
+    pub fn take_runnable(&mut self, applied_index: u64) -> impl Iterator<Item = Call> {
+        let is_runnable = applied_index >= self.term_start_index;
+        self.confirmed.drain(..if is_runnable { self.confirmed.len() } else { 0 })
     }
 
     pub fn expire_calls(&mut self, now: Instant) {
-        let rounds = self.running.iter_mut().chain(&mut self.confirmed).map(|(_, calls)| calls);
-        for calls in rounds.chain([&mut self.queued]) {
+        for calls in self.running.iter_mut().chain([&mut self.confirmed, &mut self.queued]) {
             fail_calls(calls.extract_if(.., |call| call.deadline <= now), &GroupError::Expired);
         }
-        self.confirmed.retain(|(_, calls)| !calls.is_empty());
     }
 
     /// Redirects every query after a change of role. Even a confirmed one may wait for a stuck disk.
-    pub fn reset(&mut self) {
-        let rounds = self.running.take().into_iter().chain(self.confirmed.drain(..));
-        let calls = rounds.flat_map(|(_, calls)| calls).chain(self.queued.drain(..));
+    /// In a new leader's log, `last_index` is the first entry of its term.
+    pub fn reset(&mut self, last_index: u64) {
+        self.term_start_index = last_index;
+        let running = self.running.take().into_iter().flatten();
+        let calls = running.chain(self.confirmed.drain(..)).chain(self.queued.drain(..));
         fail_calls(calls, &GroupError::NotLeader);
     }
 }

@@ -92,11 +92,11 @@ impl Replica {
     }
 
     fn advance_reads(&mut self, context: &mut Context) {
-        // Before its term's first commit, a leader does not know the commit index.
+        // Before its term's first commit, a leader may not know the committed membership.
         if self.leader_term.is_some() && self.node.raft.commit_to_current_term() {
             let voters = &self.node.store().membership.voters;
             self.reads.confirm_round(voters);
-            if let Some(round) = self.reads.start_round(self.node.raft.raft_log.committed) {
+            if let Some(round) = self.reads.start_round() {
                 for peer in self.reads.select_peers(voters) {
                     if *peer != context.node_id {
                         let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
@@ -108,15 +108,9 @@ impl Replica {
             }
         }
         let applied_index = self.log().applied.index;
-        while let Some(calls) = self.reads.take_runnable(applied_index) {
-            for call in calls {
-                context.has_answered_queries = true;
-                context.queries.push(RunnableQuery {
-                    group_id: self.group_id,
-                    applied_index,
-                    call,
-                });
-            }
+        for call in self.reads.take_runnable(applied_index) {
+            context.has_answered_queries = true;
+            context.queries.push(RunnableQuery { group_id: self.group_id, applied_index, call });
         }
     }
 

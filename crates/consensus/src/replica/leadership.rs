@@ -70,7 +70,7 @@ impl Replica {
             tracing::info!(group_id = self.group_id.0, term = raft.term, role = ?raft.state, "role changed");
             metrics::get_event_counter("raft_election_won").inc_by(leader_term.is_some().into());
             self.proposals.reset();
-            self.reads.reset();
+            self.reads.reset(raft.raft_log.last_index());
             self.barriers.clear();
         }
     }
