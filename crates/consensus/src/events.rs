@@ -24,7 +24,6 @@ use crate::{CorruptionError, RaftGroupId};
 pub type Confirmation = oneshot::Sender<()>;
 
 pub enum Event {
-    Call(RaftGroupId, Call),
     Messages(MessageBatch),
     Group(RaftGroupId, GroupEvent),
     /// One store write has completed.
@@ -76,8 +75,8 @@ pub enum GroupEvent {
     SnapshotSent(u64, SnapshotStatus),
 }
 
-/// The channel needs no bound of its own: calls hold queue permits, and every other event
-/// answers a bounded number of effects or in-flight messages.
+/// The channel needs no bound of its own: every event answers
+/// a bounded number of effects or in-flight messages.
 #[derive(Clone)]
 pub struct EventSender(pub UnboundedSender<Event>);
 

@@ -11,6 +11,7 @@ mod context;
 mod driver;
 mod events;
 mod health;
+mod inbox;
 mod keyspace;
 mod log_disk;
 mod memory;

@@ -11,6 +11,7 @@ mod truncation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use condition::NodeCondition;
@@ -31,10 +32,10 @@ use crate::clock::ClusterClock;
 use crate::context::Context;
 use crate::events::{AppliedBatch, Event, GroupEvent};
 use crate::health::{SLOW_DELAY, TransferReason};
+use crate::inbox::{AddressedCall, CallInbox};
 use crate::messages::GroupMessage;
 use crate::peers::Epoch;
-use crate::proposals::Call;
-use crate::protocol::{GroupError, NodeStatus, Operation};
+use crate::protocol::{GroupError, NodeStatus};
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::transport::MessageBatch;
@@ -63,6 +64,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         context: Context,
+        inbox: Arc<CallInbox>,
         logs: BTreeMap<RaftGroupId, ReplicaLog>,
         log_files: LogFiles,
         disk_timeout: Duration,
@@ -79,7 +81,7 @@ impl Driver {
             condition: NodeCondition::default(),
             disk_timeout,
             clock: ClusterClock::default(),
-            pacer: Pacer::new(),
+            pacer: Pacer::new(inbox),
             watchers: ConnectionWatchers::default(),
             leader_requests: Vec::new(),
         })
@@ -130,11 +132,15 @@ impl Driver {
             self.tick();
         }
         let now = Instant::now();
-        let calls = self.pacer.take_due_calls(now);
-        if is_tick || !calls.is_empty() {
+        if self.pacer.start_round(now) || is_tick {
             self.update_clock();
         }
-        calls.into_iter().for_each(|(group_id, call)| self.route_call(group_id, call));
+        for AddressedCall { group_id, call } in self.pacer.drain_calls() {
+            match self.replicas.activate(group_id) {
+                Some(replica) => replica.accept_call(&mut self.context, call),
+                None => call.complete(Err(GroupError::NotLeader)),
+            }
+        }
         self.replicas.advance_active(&mut self.context)?;
         if std::mem::take(&mut self.context.is_epoch_outdated) {
             self.start_epoch();
@@ -199,10 +205,6 @@ impl Driver {
 
     fn handle_event(&mut self, event: Event) -> io::Result<()> {
         match event {
-            Event::Call(group_id, call) => match call.operation {
-                Operation::ChangeMembership => self.route_call(group_id, call),
-                _ => self.pacer.push_call(group_id, call),
-            },
             Event::Messages(batch) => self.receive_messages(batch),
             Event::Group(group_id, event) => {
                 if let GroupEvent::Synced(position) = event {
@@ -251,13 +253,6 @@ impl Driver {
             for replica in self.replicas.activate_all() {
                 replica.handle_disconnection(&self.context, node_id);
             }
-        }
-    }
-
-    fn route_call(&mut self, group_id: RaftGroupId, call: Call) {
-        match self.replicas.activate(group_id) {
-            Some(replica) => replica.accept_call(&mut self.context, call),
-            None => call.complete(Err(GroupError::NotLeader)),
         }
     }
 

@@ -5,11 +5,12 @@
 //! to commands leave with those to its queries. A light load pays no latency
 //! (`journal/index-batching.md`).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::RaftGroupId;
+use crate::inbox::{AddressedCall, CallInbox};
 use crate::proposals::Call;
 use crate::protocol::Operation;
 
@@ -21,7 +22,9 @@ const HIGH_COMMANDS_PER_TICK: u32 = 64;
 const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(30);
 
 pub struct Pacer {
-    calls: Vec<(RaftGroupId, Call)>,
+    inbox: Arc<CallInbox>,
+    /// Those of the round that has just started.
+    calls: Vec<AddressedCall>,
     responses: Vec<(Call, Vec<u8>)>,
     /// The commands since the last tick.
     command_count: u32,
@@ -32,8 +35,9 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new() -> Self {
+    pub fn new(inbox: Arc<CallInbox>) -> Self {
         Self {
+            inbox,
             calls: Vec::new(),
             responses: Vec::new(),
             command_count: 0,
@@ -41,11 +45,6 @@ impl Pacer {
             next_round: Instant::now(),
             response_deadline: Instant::now(),
         }
-    }
-
-    pub fn push_call(&mut self, group_id: RaftGroupId, call: Call) {
-        self.command_count += u32::from(call.operation == Operation::Command);
-        self.calls.push((group_id, call));
     }
 
     pub fn push_responses(&mut self, responses: Vec<(Call, Vec<u8>)>) {
@@ -64,21 +63,28 @@ impl Pacer {
 
     /// The time at which the driver must run even without an event.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let round = (!self.calls.is_empty()).then_some(self.next_round);
+        let round = (!self.inbox.is_empty()).then_some(self.next_round);
         round
             .into_iter()
             .chain((!self.responses.is_empty()).then_some(self.response_deadline))
             .min()
     }
 
-    /// Returns no calls before the next round is due.
-    pub fn take_due_calls(&mut self, now: Instant) -> Vec<(RaftGroupId, Call)> {
-        if self.calls.is_empty() || now < self.next_round {
-            return Vec::new();
+    /// Returns whether a round is due and has calls, which [`Self::drain_calls`] then yields.
+    pub fn start_round(&mut self, now: Instant) -> bool {
+        if now < self.next_round || self.inbox.is_empty() {
+            return false;
         }
         self.next_round = now + self.interval;
-        let next_calls = Vec::with_capacity(self.calls.len());
-        std::mem::replace(&mut self.calls, next_calls)
+        self.inbox.take_calls(&mut self.calls);
+        let calls = self.calls.iter().map(|addressed| &addressed.call);
+        self.command_count +=
+            calls.filter(|call| call.operation == Operation::Command).count() as u32;
+        true
+    }
+
+    pub fn drain_calls(&mut self) -> impl Iterator<Item = AddressedCall> {
+        self.calls.drain(..)
     }
 
     pub fn send_due_responses(&mut self, now: Instant, has_answered_queries: bool) {

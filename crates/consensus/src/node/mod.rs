@@ -22,6 +22,7 @@ use crate::context::Context;
 pub use crate::driver::NodeCondition;
 use crate::driver::{Driver, DriverHandle, LogFiles, add_watch_handler};
 use crate::events::{Event, EventSender, GroupEvent};
+use crate::inbox::CallInbox;
 use crate::keyspace::{GroupMeta, load_address_book};
 use crate::log_disk::LogDisk;
 use crate::memory::{GroupQuota, MemoryPool};
@@ -103,6 +104,7 @@ pub struct ConsensusNode {
     is_leaving: AtomicBool,
     exports: Arc<ExportService>,
     events: EventSender,
+    inbox: Arc<CallInbox>,
     /// Indexed by group ID and `Operation::is_write`.
     queue_quotas: Vec<[Arc<GroupQuota>; 2]>,
     creation_lock: Mutex<()>,
@@ -170,7 +172,9 @@ impl ConsensusNode {
             held_until: Instant::now(),
             flush_start: None,
         };
-        let driver = Driver::new(context, recovered.groups, log_files, options.disk_timeout)?;
+        let inbox = Arc::<CallInbox>::default();
+        let driver =
+            Driver::new(context, inbox.clone(), recovered.groups, log_files, options.disk_timeout)?;
         let exports = ExportService::start(environment, store);
         let pools = std::array::from_fn(|_| MemoryPool::new(options.pool_bytes));
         let create_quotas = |_| pools.each_ref().map(MemoryPool::create_quota);
@@ -184,6 +188,7 @@ impl ConsensusNode {
             is_leaving: AtomicBool::new(false),
             exports,
             events,
+            inbox,
             queue_quotas,
             creation_lock: Mutex::default(),
         });
@@ -278,7 +283,9 @@ impl ConsensusNode {
             responder,
             _memory: memory,
         };
-        self.events.send(Event::Call(group_id, call));
+        if self.inbox.push_call(group_id, call) {
+            self.events.send(Event::Wake);
+        }
     }
 
     /// Never returns if the node has failed.
