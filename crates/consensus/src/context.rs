@@ -1,5 +1,6 @@
 //! The node's resources, through which replicas start their effects.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ pub struct Context {
     pub is_degraded: bool,
     /// The number of groups that the node leads.
     pub leader_count: usize,
+    /// The groups that the node has agreed to lead and does not lead yet, with the tick of that.
+    pub accepted_offers: BTreeMap<RaftGroupId, u64>,
     /// The node gives up every leadership and accepts none.
     pub is_stopping: bool,
 }

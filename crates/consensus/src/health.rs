@@ -46,11 +46,9 @@ pub struct HealthReport {
     pub epochs: Option<EpochPair>,
 }
 
-impl HealthReport {
-    /// Whether a transfer from a node that leads `leader_count` groups would improve the balance.
-    pub fn leads_fewer_than(&self, leader_count: usize) -> bool {
-        self.leader_count + 2 <= leader_count
-    }
+/// Whether moving one leadership between nodes that lead these numbers of groups evens them out.
+pub fn improves_balance(source_leader_count: usize, target_leader_count: usize) -> bool {
+    target_leader_count + 2 <= source_leader_count
 }
 
 /// The follower follows the leader for as long as both nodes keep these epochs.
@@ -171,7 +169,7 @@ impl HealthTracker {
                         && *stable_ticks >= STABLE_TICKS_TO_REPLACE_SLOW_LEADER
                 }
                 TransferReason::Balance { leader_count } => {
-                    report.leads_fewer_than(leader_count)
+                    improves_balance(leader_count, report.leader_count)
                         && *stable_ticks >= STABLE_TICKS_TO_BALANCE
                         && is_as_fast(report)
                 }

@@ -28,6 +28,11 @@ pub enum GroupMessage {
     },
     /// Answers [`Self::Leading`].
     Health(HealthReport),
+    /// The sender's node leads `leader_count` groups, and would transfer this one for balance.
+    LeadershipOffer {
+        leader_count: usize,
+    },
+    LeadershipAcceptance,
     Handover(HandoverMessage),
     RejoinRequest(RejoinRequest),
     RejoinAnswer(Box<RejoinAnswer>),

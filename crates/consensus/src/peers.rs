@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 const MAX_TIMELY_TICKS: u32 = 3;
 /// Longer than an election. A peer that still sends after that is alive, though unreachable.
 const LATE_FRAME_TICKS: u64 = 8;
+/// The groups of a peer that has been silent for this long have elected other leaders.
+const FAILOVER_TICKS: u32 = 40;
 
 /// Changes whenever a replica of the node changes its term, leader, membership or ability to lead.
 /// Starts at a random value, so it also changes with a restart.
@@ -75,6 +77,11 @@ impl Peers {
             .values_mut()
             .for_each(|peer| peer.silent_ticks = peer.silent_ticks.saturating_add(1));
         self.0.values().any(|peer| peer.silent_ticks == MAX_TIMELY_TICKS + 1)
+    }
+
+    /// Whether some peer has failed so recently that its groups may still be electing.
+    pub fn has_recent_failure(&self) -> bool {
+        self.0.values().any(|peer| !peer.is_timely() && peer.silent_ticks <= FAILOVER_TICKS)
     }
 
     /// Whether some peer is catching up, or has been absent for at most `max_absent_ticks`.

@@ -78,7 +78,8 @@ pub enum LeaderAnswer {
 
 impl Method for FindLeader {
     const ID: u16 = 0x0204;
-    const LANE: Lane = Lane::Control;
+    /// The lane of [`Execute`], so that a failover waits for no handshake.
+    const LANE: Lane = Lane::Data;
     type Response = Option<LeaderAnswer>;
 }
 

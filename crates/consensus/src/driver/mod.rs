@@ -31,7 +31,7 @@ use self::replicas::Replicas;
 use crate::clock::ClusterClock;
 use crate::context::Context;
 use crate::events::{AppliedBatch, Event, GroupEvent};
-use crate::health::{SLOW_DELAY, TransferReason};
+use crate::health::SLOW_DELAY;
 use crate::inbox::{AddressedCall, CallInbox};
 use crate::messages::GroupMessage;
 use crate::peers::Epoch;
@@ -43,7 +43,7 @@ use crate::{RaftGroupId, TICK_INTERVAL};
 
 /// A node balances its leaderships this often, so each decision sees the last one's result.
 const BALANCE_INTERVAL_TICKS: u64 = 8;
-/// It gives away only one in this many of its excess, because other nodes may choose the same peer.
+/// It offers only one in this many of its excess, because each transfer delays a shard's commands.
 const BALANCE_DAMPING: usize = 8;
 const MAX_EVENTS_PER_ITERATION: usize = 4096;
 
@@ -169,15 +169,27 @@ impl Driver {
         }
         self.replicas.tick(&mut self.context);
         if self.context.tick_count.is_multiple_of(BALANCE_INTERVAL_TICKS) {
-            let mut leader_count = self.context.leader_count;
-            self.replicas.visit_unsteady(|replica| {
-                if replica.transfer_leadership(TransferReason::Balance { leader_count }) {
-                    leader_count = leader_count.saturating_sub(BALANCE_DAMPING);
-                }
-            });
+            self.balance_leaderships();
         }
         self.answer_leader_requests();
         self.start_log_truncation();
+    }
+
+    fn balance_leaderships(&mut self) {
+        let context = &mut self.context;
+        // By then the transfer has succeeded or timed out.
+        let oldest_tick = context.tick_count.saturating_sub(2 * BALANCE_INTERVAL_TICKS);
+        context.accepted_offers.retain(|_, tick| *tick >= oldest_tick);
+        // During elections, the numbers of leaders differ only for a moment.
+        if context.peers.has_recent_failure() {
+            return;
+        }
+        let mut leader_count = context.leader_count;
+        self.replicas.visit_unsteady(|replica| {
+            if replica.offer_leadership(context, leader_count) {
+                leader_count = leader_count.saturating_sub(BALANCE_DAMPING);
+            }
+        });
     }
 
     /// Recomputes what depends on the replicas' roles, and makes every group confirm its leader.
@@ -187,6 +199,8 @@ impl Driver {
         heartbeat.epoch = Epoch(heartbeat.epoch.0.wrapping_add(1));
         heartbeat.is_rejoining = replicas.list_all().any(Replica::is_rejoining);
         context.leader_count = replicas.list_all().filter_map(Replica::leader_term).count();
+        let is_led = |id| replicas.get(id).is_some_and(|replica| replica.leader_term().is_some());
+        context.accepted_offers.retain(|group_id, _| !is_led(*group_id));
         context.max_released_bytes =
             context.log_memory.capacity_bytes() / 4 / replicas.get_count().max(1);
         let mut peer_ids = BTreeSet::new();

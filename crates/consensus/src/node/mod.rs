@@ -3,6 +3,7 @@
 mod log_upkeep;
 mod rebuild;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -160,6 +161,7 @@ impl ConsensusNode {
             clock_correction_ms: 0,
             is_degraded: false,
             leader_count: 0,
+            accepted_offers: BTreeMap::new(),
             is_stopping: false,
         };
         let log_files = LogFiles {

@@ -84,10 +84,19 @@ impl Replica {
             && !self.is_congested()
             && let Some((data, calls)) = self.proposals.take_batch(|| context.get_unix_time_ms())
         {
+            self.resume_probes_of_new_term();
             match self.node.propose(Vec::new(), data) {
                 Ok(()) => self.proposals.record_proposal(self.get_last_entry(), calls),
                 Err(_) => fail_calls(calls, &GroupError::NotLeader),
             }
+        }
+    }
+
+    /// A new leader would send no second entry before a follower has synced the first, which
+    /// would add a sync to every failover.
+    fn resume_probes_of_new_term(&mut self) {
+        if !self.node.raft.commit_to_current_term() {
+            self.node.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
         }
     }
 

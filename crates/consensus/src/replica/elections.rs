@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// Follows a request for a vote from `rival`, whose log ends with `last_entry`. If this replica
-    /// has refused it, and the third voter is gone, only this replica's campaign can succeed.
+    /// has refused it, the rival may lack a majority, so this replica does not wait for its turn.
     pub(super) fn answer_rival(
         &mut self,
         context: &Context,
@@ -115,10 +115,16 @@ impl Replica {
                     && (last_entry, rival) < (own_entry, context.node_id)
                     && self.log().membership.voters.iter().any(is_absent)
             }
-            StateRole::PreCandidate | StateRole::Leader => false,
+            // Of those that started together, only the best one goes on, so no vote is split.
+            StateRole::PreCandidate => {
+                if (last_entry, rival) > (own_entry, context.node_id) {
+                    self.node.raft.become_follower(raft.term, raft::INVALID_ID);
+                }
+                false
+            }
+            StateRole::Leader => false,
         };
-        // With more voters, several replicas would start at once, and the rival may still win.
-        if is_better && self.log().membership.voters.len() <= 3 && self.can_lead(context) {
+        if is_better && self.can_lead(context) {
             self.start_campaign(context);
         }
     }

@@ -86,24 +86,28 @@ impl Replica {
             })
     }
 
-    /// Starts a transfer if a follower suits `reason`, and returns whether it did. A leader's
-    /// messages wait for no local write, so this works with a stuck disk.
-    pub fn transfer_leadership(&mut self, reason: TransferReason) -> bool {
-        let Some(successor_id) = self.select_successor(reason).filter(|_| self.can_propose())
-        else {
-            return false;
-        };
-        tracing::info!(group_id = self.group_id.0, %successor_id, ?reason, "transferring leadership");
-        metrics::get_event_counter("raft_leadership_transfer").inc();
-        self.node.transfer_leader(successor_id.0);
-        true
+    /// Starts a transfer if a follower suits `reason`. A leader's messages wait for no local
+    /// write, so this works with a stuck disk.
+    pub(super) fn transfer_leadership(&mut self, reason: TransferReason) {
+        if let Some(successor_id) = self.select_successor(reason) {
+            self.start_transfer(successor_id, &format!("{reason:?}"));
+        }
     }
 
-    fn select_successor(&self, reason: TransferReason) -> Option<NodeId> {
-        let voters = &self.log().membership.voters;
-        self.health.select_successor(reason, |node_id| {
-            voters.contains(&node_id) && self.is_follower_caught_up(node_id)
-        })
+    pub(super) fn start_transfer(&mut self, successor_id: NodeId, reason: &str) {
+        tracing::info!(group_id = self.group_id.0, %successor_id, reason, "transferring leadership");
+        metrics::get_event_counter("raft_leadership_transfer").inc();
+        self.node.transfer_leader(successor_id.0);
+    }
+
+    pub(super) fn can_transfer_to(&self, node_id: NodeId) -> bool {
+        self.can_propose()
+            && self.log().membership.voters.contains(&node_id)
+            && self.is_follower_caught_up(node_id)
+    }
+
+    pub(super) fn select_successor(&self, reason: TransferReason) -> Option<NodeId> {
+        self.health.select_successor(reason, |node_id| self.can_transfer_to(node_id))
     }
 
     /// Whether this replica leads, and some follower is willing to take over.

@@ -44,6 +44,10 @@ impl Replica {
             GroupMessage::ReadProbeResponse { round } => {
                 self.reads.record_response(sender_id, round)
             }
+            GroupMessage::LeadershipOffer { leader_count } => {
+                self.answer_leadership_offer(context, sender_id, leader_count)
+            }
+            GroupMessage::LeadershipAcceptance => self.transfer_for_balance(sender_id),
             GroupMessage::Health(report) => self.health.record_report(sender_id, report),
         }
     }
@@ -94,6 +98,10 @@ impl Replica {
             _ if is_vote_request => {
                 self.health.forget_epochs(sender_id);
                 self.is_at_floor(last_entry)
+            }
+            MessageType::MsgRequestVoteResponse if self.durable_term < self.node.raft.term => {
+                self.early_votes.insert(sender_id, message);
+                return;
             }
             MessageType::MsgTimeoutNow => self.can_lead(context),
             _ => true,

@@ -1,5 +1,6 @@
 //! One group's Raft state machine, and the effects that it asks for.
 
+mod balance;
 mod calls;
 mod elections;
 mod handover;
@@ -17,6 +18,7 @@ use std::io;
 
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
+use raft::eraftpb::Message;
 use raft::{Config, RawNode};
 use slog::Drain;
 use tokio::time::Instant;
@@ -51,6 +53,8 @@ pub struct Replica {
     /// The term in which this replica leads.
     leader_term: Option<u64>,
     election_timer: ElectionTimer,
+    /// The votes that arrived before this candidate had synced its own.
+    early_votes: BTreeMap<NodeId, Message>,
     steady: SteadyState,
     health: HealthTracker,
     /// `None` once the log has reached the floor.
@@ -117,6 +121,7 @@ impl Replica {
             reads: ReadQueue::new(context.environment.generate_bytes()),
             leader_term: None,
             election_timer: ElectionTimer::default(),
+            early_votes: BTreeMap::new(),
             steady: SteadyState::default(),
             health: HealthTracker::default(),
             barriers: BTreeMap::new(),

@@ -9,7 +9,7 @@ use raft::{Progress, ProgressState};
 
 use super::Replica;
 use crate::context::Context;
-use crate::health::EpochPair;
+use crate::health::{EpochPair, improves_balance};
 use crate::peers::{Epoch, PeerState};
 
 /// A follower must acknowledge an entry within one to two of these periods.
@@ -92,7 +92,7 @@ impl Replica {
         report.epochs.is_some_and(is_current)
             && peer.is_timely()
             && report.can_lead
-            && !report.leads_fewer_than(context.leader_count)
+            && !improves_balance(context.leader_count, report.leader_count)
             && progress.state == ProgressState::Replicate
             && progress.matched >= self.steady.overdue_index
     }
@@ -103,6 +103,12 @@ impl Replica {
             let last_index = self.log().get_last_index();
             self.steady.overdue_index =
                 std::mem::replace(&mut self.steady.recent_index, last_index);
+        }
+        // A quiescent follower got no ticks while its leader fell silent.
+        if self.steady.is_steady
+            && let Some(leader) = self.find_confirmed_leader(context)
+        {
+            self.node.raft.election_elapsed = leader.silent_ticks.saturating_sub(1) as usize;
         }
         self.steady.is_steady = !self.is_rejoining()
             && match self.leader_term {

@@ -106,8 +106,13 @@ impl Replica {
     }
 
     fn send_message(&mut self, context: &mut Context, message: Message, depends_on_log: bool) {
+        // A candidate syncs its own vote while its voters sync theirs, and counts their votes only
+        // after that. The request must describe only synced entries.
+        let is_early_vote_request = message.msg_type == MessageType::MsgRequestVote
+            && self.pending_writes.iter().all(|write| write.entry_ids.is_empty());
+        let must_wait = depends_on_log || message.term > self.durable_term;
         match self.pending_writes.back_mut() {
-            Some(write) if depends_on_log || message.term > self.durable_term => {
+            Some(write) if must_wait && !is_early_vote_request => {
                 if write.messages.len() < MAX_HELD_MESSAGES {
                     write.messages.push(message);
                 }
@@ -178,6 +183,11 @@ impl Replica {
             self.node.on_persist_ready(write.ready_number);
             for message in write.messages {
                 context.transport.queue_raft_message(self.group_id, message);
+            }
+        }
+        if self.durable_term == self.node.raft.term {
+            while let Some((_, vote)) = self.early_votes.pop_first() {
+                self.step_message(vote);
             }
         }
     }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use groupstore_consensus::{NodeOptions, RaftGroupId};
 
-use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, SHORT_LOG};
+use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, SHORT_LOG, read_test_seed};
 use crate::table::write_row;
 
 const GROUP_COUNT: u16 = 15;
+const SEED_COUNT: u64 = 10;
 
 impl Cluster {
     /// Writes to every group at once, and returns how long the slowest write takes.
@@ -27,11 +28,13 @@ impl Cluster {
     }
 }
 
-/// The simulated disks take up to 20 ms for each of the four syncs in a failover.
-#[test]
-fn closed_connection_starts_elections_at_once_and_silence_after_a_timeout() {
-    for (voter_count, is_silent) in [(3, false), (3, true), (5, false), (5, true)] {
-        let mut cluster = Cluster::start(voter_count, voter_count, GROUP_COUNT, LONG_LOG);
+/// The simulated disks take up to 20 ms for each sync.
+fn check_failover(voter_count: usize, is_silent: bool, limit: Duration) {
+    for seed in (0..SEED_COUNT).map(|offset| read_test_seed() * SEED_COUNT + offset) {
+        let mut cluster = Cluster::start_empty_with_seed(voter_count, LONG_LOG, seed);
+        for group_id in (0..GROUP_COUNT).map(RaftGroupId) {
+            cluster.create_group(group_id, &Vec::from_iter(0..voter_count));
+        }
         cluster.measure_writes();
         cluster.run_for(2 * SECOND);
         let old_terms = cluster.list_terms(1);
@@ -40,12 +43,42 @@ fn closed_connection_starts_elections_at_once_and_silence_after_a_timeout() {
             false => cluster.kill_node(0),
         }
         let latency = cluster.measure_writes();
-        let limit = Duration::from_millis(if is_silent { 400 } else { 150 });
-        assert!(latency <= limit, "voter_count={voter_count}: {latency:?} exceeds {limit:?}");
+        let case = format!("seed={seed} voter_count={voter_count}");
+        assert!(latency <= limit, "{case}: {latency:?} exceeds {limit:?}");
         let election_count =
             cluster.list_terms(1).iter().sum::<u64>() - old_terms.iter().sum::<u64>();
-        assert_eq!(election_count, u64::from(GROUP_COUNT) / voter_count as u64);
+        assert_eq!(election_count, u64::from(GROUP_COUNT) / voter_count as u64, "{case}");
     }
+}
+
+#[test]
+fn closed_connection_starts_one_election_per_group_at_once() {
+    for voter_count in [3, 5] {
+        check_failover(voter_count, false, Duration::from_millis(150));
+    }
+}
+
+#[test]
+fn silence_starts_one_election_per_group_after_a_timeout() {
+    for voter_count in [3, 5] {
+        check_failover(voter_count, true, Duration::from_millis(400));
+    }
+}
+
+/// Every node sees that the returned one leads too few groups, and all would transfer some to it.
+#[test]
+fn leaderships_move_to_a_restarted_node_without_overshooting() {
+    const NODE_COUNT: usize = 7;
+    let mut cluster = Cluster::start(NODE_COUNT, NODE_COUNT, 14, LONG_LOG);
+    cluster.kill_node(0);
+    cluster.run_for(6 * SECOND);
+    let old_terms = cluster.list_terms(1);
+    cluster.start_node(0);
+    cluster.run_for(10 * SECOND);
+    let leader_counts = Vec::from_iter((0..NODE_COUNT).map(|host| cluster.count_leaderships(host)));
+    assert_eq!(leader_counts, [2; NODE_COUNT]);
+    let transfer_count = cluster.list_terms(1).iter().sum::<u64>() - old_terms.iter().sum::<u64>();
+    assert!(transfer_count <= 4, "transfer_count={transfer_count}");
 }
 
 #[test]
@@ -72,6 +105,21 @@ fn retransmission_delays_cause_no_election() {
         cluster.run_for(SECOND / 10);
     }
     assert_eq!(cluster.list_terms(0), old_terms);
+}
+
+/// Only some followers get the leader's last entries, and the first candidate may be among the others.
+#[test]
+fn five_voters_with_unequal_logs_elect_without_waiting_for_their_turns() {
+    for lagging_host in 1..5 {
+        let mut cluster = Cluster::start(5, 5, 1, LONG_LOG);
+        let load = cluster.start_load(GROUP_ID, 150);
+        cluster.run_for(SECOND / 4);
+        cluster.fabric.lock().delay_packets((0, lagging_host), SECOND);
+        cluster.run_for(SECOND / 50);
+        cluster.kill_node(0);
+        let latency = cluster.join_task(load).into_iter().max().unwrap();
+        assert!(latency < SECOND / 4, "lagging_host={lagging_host}: {latency:?}");
+    }
 }
 
 #[test]

@@ -43,6 +43,10 @@ const STEP_DURATION: Duration = Duration::from_millis(2);
 const INITIAL_UNIX_TIME_MS: u64 = 1 << 40;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
+pub fn read_test_seed() -> u64 {
+    std::env::var("GROUPSTORE_TEST_SEED").map_or(0, |seed| seed.parse().unwrap())
+}
+
 pub fn create_deadline() -> Instant {
     Instant::now() + 2 * SECOND
 }
@@ -85,7 +89,10 @@ pub struct Cluster {
 impl Cluster {
     /// Starts `node_count` nodes without replicas.
     pub fn start_empty(node_count: usize, options: NodeOptions) -> Self {
-        let seed = std::env::var("GROUPSTORE_TEST_SEED").map_or(0, |seed| seed.parse().unwrap());
+        Self::start_empty_with_seed(node_count, options, read_test_seed())
+    }
+
+    pub fn start_empty_with_seed(node_count: usize, options: NodeOptions, seed: u64) -> Self {
         let (random, fabric) = (Random::new(seed), Arc::<Mutex<Fabric>>::default());
         fabric.lock().host_names = (0..=node_count).map(|host| get_peer(host).address).collect();
         let create_host = |host_index| {
