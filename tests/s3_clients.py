@@ -46,6 +46,20 @@ def list_keys(client, bucket, **arguments):
     return [item["Key"] for item in response.get("Contents", [])]
 
 
+def set_versioning(client, bucket, status):
+    client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": status})
+
+
+def put_version(client, bucket, key, body=b""):
+    return client.put_object(Bucket=bucket, Key=key, Body=body)["VersionId"]
+
+
+def list_versions(client, bucket):
+    """The key and ID of each version, without delete markers."""
+    response = client.list_object_versions(Bucket=bucket)
+    return [(item["Key"], item["VersionId"]) for item in response.get("Versions", [])]
+
+
 def send_unsigned_request(method, url, **arguments):
     return urllib3.request(method, url, retries=False, timeout=60, **arguments)
 

@@ -60,9 +60,9 @@ def test_lifecycle_expires_only_what_its_rules_cover(writer, reader, bucket):
     assert 'rule-id="recent"' in reader.head_object(Bucket=bucket, Key="recent/a")["Expiration"]
     wait_until(lambda: not list_keys(reader, bucket, Prefix="expired/"))
     assert list_keys(reader, bucket) == retained_keys
-    by_tag = {"Rules": [rules[2] | {"Filter": {"Tag": {"Key": "a", "Value": "b"}}}]}
+    archival = {"Rules": [rules[2] | {"Transitions": [{"Days": 1, "StorageClass": "GLACIER"}]}]}
     with expect_error("NotImplemented"):
-        writer.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration=by_tag)
+        writer.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration=archival)
 
 
 def test_abandoned_upload_expires(tmp_path, monkeypatch):

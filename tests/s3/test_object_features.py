@@ -147,7 +147,7 @@ def encode_deletion(key_count):
         ("PUT", "/photo", 0, {"Content-Length": str(6 << 30)}, "EntityTooLarge"),
         ("PUT", "/photo", 0, {"If-None-Match": '"a", "b"'}, "NotImplemented"),
         ("PUT", "?website=", 0, {}, "NotImplemented"),
-        ("DELETE", "/photo?versionId=7", 0, {}, "NotImplemented"),
+        ("DELETE", "/photo?versionId=7", 0, {}, "InvalidArgument"),
         ("POST", "?delete=", 1, {"x-amz-checksum-crc32": "AAAAAA=="}, "BadDigest"),
         ("POST", "?delete=", 1001, {}, "MalformedXML"),
         ("POST", "?delete=", 255_000, {}, "MaxMessageLengthExceeded"),

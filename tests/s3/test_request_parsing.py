@@ -150,8 +150,8 @@ def test_absent_key_meets_a_size_condition_of_a_deletion(writer, bucket):
 
 
 def test_unsupported_feature_is_named(writer, bucket):
-    with pytest.raises(ClientError, match="Versioning is not supported"):
-        writer.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    with pytest.raises(ClientError, match="Object Lock is not supported"):
+        writer.get_object_lock_configuration(Bucket=bucket)
 
 
 def test_completion_must_name_the_checksum_type_of_its_upload(writer, bucket):

@@ -5,9 +5,10 @@
 
 use std::{fmt, io};
 
+use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::object::{CannedAcl, Tags};
-use groupstore_types::{BucketId, Versioning};
+use groupstore_types::{BucketId, Versioning, codec};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -284,11 +285,30 @@ pub(super) fn change_bucket(
     Ok(Some(bucket))
 }
 
+/// Makes every bucket's revision exceed those that shards may have from before a recovery, and has
+/// its versioning state installed again. `epoch` must exceed that of every earlier recovery.
+pub fn raise_revisions(transaction: &mut Transaction, epoch: u32) -> io::Result<()> {
+    let mut buckets: Vec<Bucket> = Vec::new();
+    transaction.scan(b"b", b"c", &mut |_, row| {
+        buckets.push(codec::decode(row)?);
+        Ok(ScanStep::Next)
+    })?;
+    for mut bucket in buckets {
+        let settings = &mut bucket.settings;
+        settings.revision = (settings.revision + 1).max(u64::from(epoch) << 32);
+        // A shard that has versions must not return to `Unversioned`.
+        if settings.versioning == Versioning::Unversioned {
+            settings.installed_revision = settings.revision;
+        }
+        transaction.put(encode_row_key(&bucket.name), &bucket);
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use groupstore_consensus::Reader;
     use groupstore_consensus::store::MemoryStore;
-    use groupstore_types::codec;
 
     use super::*;
     use crate::catalog::Expiration;
@@ -317,6 +337,29 @@ mod tests {
             let bucket = change_bucket(&mut transaction, &mut counters, "a", id, change.clone());
             assert_eq!(bucket.unwrap().unwrap().deletion, expected, "change={change:?}");
         }
+    }
+
+    #[test]
+    fn change_is_installed_only_at_its_own_revision_and_again_after_a_recovery() {
+        let (store, mut counters) = (MemoryStore::default(), Counters::default());
+        let mut transaction = Transaction::new(Reader::new(&store, crate::CONTROLLER_GROUP_ID, 0));
+        let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
+        let id =
+            create_bucket(&mut transaction, &mut counters, time, "a".into()).unwrap().unwrap().id;
+        let mut apply_change = |transaction: &mut Transaction, change| {
+            change_bucket(transaction, &mut counters, "a", id, change).unwrap().unwrap().settings
+        };
+        let mark_installed = |revision| BucketChange::MarkInstalled { revision };
+        for versioning in [Versioning::Suspended, Versioning::Enabled, Versioning::Unversioned] {
+            apply_change(&mut transaction, BucketChange::SetVersioning(versioning));
+        }
+        assert!(!apply_change(&mut transaction, mark_installed(1)).is_installed());
+        assert!(apply_change(&mut transaction, mark_installed(2)).is_installed());
+        assert!(apply_change(&mut transaction, mark_installed(1)).is_installed());
+        raise_revisions(&mut transaction, 7).unwrap();
+        let settings = apply_change(&mut transaction, mark_installed(2));
+        assert!(!settings.is_installed());
+        assert_eq!((settings.versioning, settings.revision), (Versioning::Enabled, 7 << 32));
     }
 
     #[test]
