@@ -17,8 +17,6 @@ import pytest
 from local_cluster import BINARY, REPOSITORY
 
 LOAD = ("--rate=20", "--duration-seconds=1", "--warmup-seconds=0", "--connections=20")
-# A cluster may refuse requests while its host stalls.
-CLUSTER_LOAD = (*LOAD, "--retries=8")
 
 
 class RefuseOnceHandler(BaseHTTPRequestHandler):
@@ -86,7 +84,7 @@ def run_bench(server, *arguments):
 
 
 def test_puts_that_wait_for_continue_are_read_back(cluster):
-    report = cluster.run_bench(*CLUSTER_LOAD, "--expect-continue", "--read-back", "--threads=1")
+    report = cluster.run_bench(*LOAD, "--expect-continue", "--read-back", "--threads=1")
     assert report["put"]["success_count"] == report["get"]["success_count"] == 20
 
 
@@ -97,7 +95,7 @@ def test_puts_that_wait_for_continue_are_read_back(cluster):
 def test_each_operation_succeeds_and_no_key_is_deleted_twice(cluster, operation):
     arguments = [f"--operation={operation}", "--key-count=15", "--list-size=3", "--size=1KiB"]
     arguments += ["--form"] * (operation == "put")
-    summary = cluster.run_bench(*CLUSTER_LOAD, *arguments, "--threads=1")[operation]
+    summary = cluster.run_bench(*LOAD, *arguments, "--threads=1")[operation]
     assert summary["success_count"] == (15 if operation == "delete" else 20)
 
 
@@ -150,7 +148,7 @@ def test_object_that_outlives_its_delete_fails_the_run():
 
 def test_paced_downloads_take_their_time(cluster):
     arguments = ("--operation=get", "--key-count=2", "--size=600KB", "--download-rate=1MB")
-    report = cluster.run_bench(*CLUSTER_LOAD, *arguments)["get"]
+    report = cluster.run_bench(*LOAD, *arguments)["get"]
     assert report["success_count"] == 20
     # Only those that start in the first 0.4 s can end within the run.
     assert report["per_second"] <= 8
@@ -160,7 +158,7 @@ def test_cycles_keep_the_live_objects_through_a_spike(cluster, writer):
     arguments = ["--duration-seconds=3", "--window-seconds=2", "--spike-rate=50", "--size=1KiB"]
     arguments += ["--read-back", "--read-back-delay-ms=900", "--bucket=cycles"]
     arguments += ["--delete=uniform", "--live-objects=30", "--preload", "--threads=1"]
-    report = cluster.run_bench(*CLUSTER_LOAD, *arguments)
+    report = cluster.run_bench(*LOAD, *arguments)
     assert [report[name]["success_count"] for name in ("put", "get", "delete")] == [90] * 3
     assert report["spike"]["put"]["success_count"] == 50
     assert [window["put"]["success_count"] for window in report["windows"]] == [70, 20]

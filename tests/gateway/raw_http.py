@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 def open_connection(client, receive_buffer_size=None):
     target = urlsplit(client.meta.endpoint_url)
     connection = socket.socket()
-    connection.settimeout(120)
+    connection.settimeout(20)
     if receive_buffer_size:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_size)
     connection.connect((target.hostname, target.port))

@@ -41,7 +41,7 @@ def find_line(cluster, request_id):
         lines = map(json.loads, text.split("\n")[:-1])
         return [line for line in lines if line["request_id"] == request_id]
 
-    wait_until(list_lines)
+    wait_until(list_lines, timeout_seconds=10)
     [line] = list_lines()
     return line
 

@@ -91,7 +91,7 @@ def test_only_a_transfer_without_progress_times_out(tmp_path):
             slow_upload.sendall(b"x")
         assert receive_response(slow_upload).status == 200
         assert slow_download.result() is True
-        wait_until(lambda: count_stalls() >= 2)
+        wait_until(lambda: count_stalls() >= 2, timeout_seconds=4)
         assert receive_response(stalled_upload).status == 400
         with pytest.raises(IncompleteRead):
             receive_response(stalled_download).read()
@@ -122,17 +122,15 @@ def test_gateway_answers_beyond_its_descriptor_limit(tmp_path):
         restart_gateway(cluster, client, prefix=["prlimit", "--nofile=1024"])
         for _ in range(1100):
             stack.enter_context(open_connection(client))
-
-        # The idle connections would time out only after 120 s.
-        def put_object():
+        statuses = []
+        while statuses[-1:] != [200]:
+            assert len(statuses) < 20
             with open_connection(client) as connection:
-                connection.settimeout(30)
+                connection.settimeout(2)
                 connection.sendall(format_head(client, "PUT", "key", 1) + b"x")
-                status = receive_response(connection).status
-            assert status in (200, 503)
-            return status == 200
-
-        wait_until(put_object, timeout_seconds=30)
+                statuses.append(receive_response(connection).status)
+            time.sleep(0.1)
+        assert set(statuses) <= {200, 503}
 
 
 def test_sigterm_leaves_the_cluster_healthy_and_lets_a_long_upload_finish(tmp_path):
@@ -145,7 +143,7 @@ def test_sigterm_leaves_the_cluster_healthy_and_lets_a_long_upload_finish(tmp_pa
             connection.sendall(b"x")
         assert receive_response(connection).status == 200
         connection.close()
-        wait_until(lambda: not is_running(gateway["pid"]), timeout_seconds=50)
+        wait_until(lambda: not is_running(gateway["pid"]), timeout_seconds=10)
         assert read_object(create_client(cluster, 1), "photos", "key") == b"x" * 22
         command = [BINARY, "status", "--json", f"--cluster={cluster.directory}"]
         status = json.loads(subprocess.check_output(command))
@@ -161,8 +159,7 @@ def test_shutdown_timeout_ends_a_running_upload(tmp_path):
         start_upload(connection, client, "key", 2)
         connection.sendall(b"x")
         os.kill(pid, signal.SIGTERM)
-        # The stall timeout would end the upload only after 60 s.
-        wait_until(lambda: not is_running(pid), timeout_seconds=50)
+        wait_until(lambda: not is_running(pid), timeout_seconds=10)
         assert list_keys(create_client(cluster, 1), "photos") == ["video"]
 
 

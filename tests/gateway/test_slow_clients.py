@@ -152,8 +152,7 @@ def test_sigterm_lets_a_running_upload_finish(tmp_path):
             wait_until(is_port_closed)
             connection.sendall(PHOTO[1000:])
             assert receive_response(connection).status == 200
-            # The idle connection would time out only after 120 s.
-            wait_until(lambda: not is_running(pid), timeout_seconds=60)
+            wait_until(lambda: not is_running(pid), timeout_seconds=10)
         assert read_object(create_client(cluster, 1), "photos", "key") == PHOTO
 
 
@@ -167,11 +166,6 @@ def test_stalled_connections_at_the_limit_are_closed_for_new_clients(tmp_path):
         client.create_bucket(Bucket="photos")
         for _ in range(800):
             send_head(stack.enter_context(open_connection(client)), client, "PUT", "stalled", 1)
-
-        def put_object():
-            with open_connection(client) as connection:
-                send_head(connection, client, "PUT", "key")
-                return receive_response(connection).status == 200
-
-        # The stall timeout would close connections only after 60 s.
-        wait_until(put_object, timeout_seconds=30)
+        with open_connection(client) as connection:
+            send_head(connection, client, "PUT", "key")
+            assert receive_response(connection).status == 200
