@@ -43,7 +43,7 @@ pub struct Md5Batcher {
 impl Md5Batcher {
     /// Panics if this CPU's MD5 kernels are wrong.
     pub fn new(environment: Environment) -> Self {
-        check_kernels();
+        check_kernels(hash_bodies);
         Self {
             environment,
             size_classes: Default::default(),
@@ -79,7 +79,7 @@ impl Md5Batcher {
         let hash_batch = move || {
             let bodies: Vec<_> = jobs.iter().map(|(body, _)| &body[..]).collect();
             let mut digests = [Md5Digest::default(); MAX_BATCH_SIZE];
-            Md5Many::new().hash_many(&bodies, &mut digests);
+            hash_bodies(&bodies, &mut digests);
             for ((_, sender), digest) in jobs.into_iter().zip(digests) {
                 let _ = sender.send(digest);
             }
@@ -92,13 +92,17 @@ impl Md5Batcher {
     }
 }
 
+fn hash_bodies(bodies: &[&[u8]], digests: &mut [Md5Digest]) {
+    Md5Many::new().hash_many(bodies, digests);
+}
+
 /// Compares every lane and the streaming hasher with an independent implementation.
-fn check_kernels() {
+fn check_kernels(hash_bodies: impl Fn(&[&[u8]], &mut [Md5Digest])) {
     let bytes: Vec<u8> = (0..2000_u32).map(|index| (index * index / 7) as u8).collect();
     for body_count in [1, 3, 8, 16, MAX_BATCH_SIZE] {
         let bodies: Vec<_> = (0..body_count).map(|index| &bytes[index..500 + 37 * index]).collect();
         let mut digests = [Md5Digest::default(); MAX_BATCH_SIZE];
-        Md5Many::new().hash_many(&bodies, &mut digests);
+        hash_bodies(&bodies, &mut digests);
         for (body, digest) in bodies.into_iter().zip(digests) {
             let mut state = Md5State::new();
             state.update(body);
@@ -246,6 +250,15 @@ mod tests {
                 (0..body_count).map(|_| random.random_range(0..1 << bit_count)).collect();
             check_digests(lengths, random).await;
         }
+    }
+
+    #[test]
+    #[should_panic = "the MD5 self-test failed for body_count=32"]
+    fn self_test_finds_a_wrong_bit_in_the_last_lane() {
+        check_kernels(|bodies, digests| {
+            hash_bodies(bodies, digests);
+            digests[MAX_BATCH_SIZE - 1][0] ^= 1;
+        });
     }
 
     #[tokio::test]
