@@ -6,6 +6,8 @@ use md5::Md5;
 use sha1::Sha1;
 use sha2::{Digest, Sha256};
 
+use super::crc_combination::CrcCombiner;
+
 enum State {
     Crc(Box<crc_fast::Digest>, usize),
     Sha1(Box<Sha1>),
@@ -76,9 +78,10 @@ pub fn combine_checksums<'a>(
 ) -> Checksum {
     let value = match find_crc(scheme.algorithm).filter(|_| !scheme.is_composite) {
         Some((crc, length)) => {
+            let combiner = CrcCombiner::new(crc);
             let append_part = |combined, (part, size): (&Checksum, u64)| {
                 let value = part.value.iter().fold(0, |value, &byte| value << 8 | u64::from(byte));
-                crc_fast::checksum_combine(crc, combined, value, size)
+                combiner.append_part(combined, value, size)
             };
             encode_crc(parts.filter(|(_, size)| *size > 0).fold(0, append_part), length)
         }

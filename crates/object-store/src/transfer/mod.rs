@@ -5,6 +5,7 @@
 
 mod buffer;
 pub(crate) mod checksum;
+mod crc_combination;
 mod document;
 mod download;
 mod etag_check;
