@@ -128,9 +128,9 @@ def test_unfinished_documents_share_one_bounded_pool(small_cluster):
             connection.sendall(head.encode() + bytes(size - 100))
         refused, _, _ = select.select(connections, [], [], 20)
         assert {connection.recv(12) for connection in refused} == {b"HTTP/1.1 503"}
-        wait_until(lambda: post_xml(small_cluster, 100) == 200)
+        assert post_xml(small_cluster, 100) == 200
         # The stalled senders lose their memory.
-        wait_until(lambda: post_xml(small_cluster, size) == 200)
+        wait_until(lambda: post_xml(small_cluster, size) == 200, timeout_seconds=10)
         assert post_file(small_cluster, bytes(size)).status == 204
         client.put_object(Bucket="photos", Key="other", Body=bytes(size))
     wait_until(lambda: post_xml(small_cluster, MAX_XML_SIZE) == 200)

@@ -1,12 +1,18 @@
-"""An operation that outlasts the client's read timeout keeps its connection alive."""
+"""A copy may outlast the client's read timeout. A completion ends within its own timeout."""
 
 import random
 import time
 
 from local_cluster import LocalCluster
-from s3_clients import create_client, read_object
+from s3_clients import create_client, list_versions, read_object, set_versioning
 
 READ_TIMEOUT_SECONDS = 2.5
+
+
+def set_sync_latency(cluster, nodes, latency_ms):
+    for node in nodes:
+        arguments = f"--node={node['rpc_address']}", str(latency_ms)
+        cluster.run_admin("set-sync-latency", *arguments).check_returncode()
 
 
 def test_copy_outlasts_the_read_timeout(tmp_path):
@@ -15,9 +21,7 @@ def test_copy_outlasts_the_read_timeout(tmp_path):
         client.create_bucket(Bucket="videos")
         body = random.Random(0).randbytes(1 << 20) * 256
         client.put_object(Bucket="videos", Key="source", Body=body)
-        for node in cluster.list_nodes("storage") + cluster.list_nodes("index"):
-            arguments = f"--node={node['rpc_address']}", "150"
-            cluster.run_admin("set-sync-latency", *arguments).check_returncode()
+        set_sync_latency(cluster, cluster.list_nodes("storage") + cluster.list_nodes("index"), 150)
         options = {"read_timeout": READ_TIMEOUT_SECONDS, "retries": {"total_max_attempts": 1}}
         start = time.monotonic()
         create_client(cluster, **options).copy_object(
@@ -25,3 +29,25 @@ def test_copy_outlasts_the_read_timeout(tmp_path):
         )
         assert time.monotonic() - start > READ_TIMEOUT_SECONDS
         assert read_object(client, "videos", "copy") == body
+
+
+def test_slow_completion_is_refused_and_its_retry_gets_the_version_id(tmp_path):
+    with LocalCluster(tmp_path, "--shards=1", "--sync-latency-ms=1") as cluster:
+        client = create_client(cluster, retries={"total_max_attempts": 12})
+        client.create_bucket(Bucket="videos")
+        set_versioning(client, "videos", "Enabled")
+        upload = {"Bucket": "videos", "Key": "video"}
+        upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+        etag = client.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+        statuses = []
+
+        def end_latency(response, **_):
+            statuses.append(response[0].status_code)
+            set_sync_latency(cluster, cluster.list_nodes("index"), 0)
+
+        client.meta.events.register_first("needs-retry.s3.CompleteMultipartUpload", end_latency)
+        set_sync_latency(cluster, cluster.list_nodes("index"), 3000)
+        parts = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+        version_id = client.complete_multipart_upload(**upload, MultipartUpload=parts)["VersionId"]
+        assert statuses[0] == 503
+        assert list_versions(client, "videos") == [("video", version_id)]

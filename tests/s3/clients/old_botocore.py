@@ -8,7 +8,7 @@ from botocore.config import Config
 
 assert botocore.__version__.startswith("1.34."), botocore.__version__
 endpoint, bucket = sys.argv[1:]
-config = Config(read_timeout=60, retries={"total_max_attempts": 1})
+config = Config(read_timeout=5, retries={"total_max_attempts": 1})
 client = botocore.session.get_session().create_client("s3", endpoint_url=endpoint, config=config)
 client.put_object(Bucket=bucket, Key="empty", Body=io.BytesIO())
 client.put_object(Bucket=bucket, Key="photo", Body=io.BytesIO(b"photo"))

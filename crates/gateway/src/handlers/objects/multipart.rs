@@ -13,16 +13,15 @@ use groupstore_s3_protocol::checksums::{
 use groupstore_s3_protocol::conditions::parse_write_conditions;
 use groupstore_s3_protocol::headers::parse_value;
 use groupstore_s3_protocol::versions::insert_new_version_id;
-use groupstore_s3_protocol::xml::{Children, Document, Element};
+use groupstore_s3_protocol::xml::{Children, Element};
 use groupstore_s3_protocol::{Query, S3Result, s3_error};
 use hex::FromHex;
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 
 use super::extract_attributes;
 use crate::handlers::listing::{limit_page_size, write_upload};
 use crate::pipeline::response::{
-    LateResult, answer_with_keep_alive, create_empty_response, create_xml_response, write_etag,
-    write_time,
+    create_empty_response, create_xml_response, write_etag, write_time,
 };
 use crate::pipeline::{Request, RequestResult, Service};
 
@@ -122,24 +121,15 @@ pub async fn complete_multipart_upload(
     let mut write = request.create_write(service)?;
     write.conditions = parse_write_conditions(&head.headers)?;
     let is_encryption_known = check_upload(service, request, completion.upload_id).await?;
-    let objects = service.objects.clone();
-    let location = head.format_object_url(request.is_https);
-    let (bucket_name, key) = (head.bucket.to_string(), head.key.to_string());
-    let complete = async move {
-        let written = objects.complete_upload(write, completion).await?;
-        let digest = written.value.digest;
-        let document = Document::create("CompleteMultipartUploadResult", |xml| {
-            xml.write_text("Location", location);
-            xml.write_text("Bucket", bucket_name);
-            xml.write_text("Key", key);
-            write_etag(xml, digest.etag);
-            write_object_checksum(xml, &digest);
-        });
-        let mut headers = HeaderMap::new();
-        insert_new_version_id(&mut headers, written.version_id);
-        Ok(LateResult { document, headers })
-    };
-    let mut response = answer_with_keep_alive(request.request_id, complete).await?;
+    let written = service.objects.complete_upload(write, completion).await?;
+    let mut response = create_xml_response("CompleteMultipartUploadResult", |xml| {
+        xml.write_text("Location", head.format_object_url(request.is_https));
+        xml.write_text("Bucket", &head.bucket);
+        xml.write_text("Key", &head.key);
+        write_etag(xml, written.value.digest.etag);
+        write_object_checksum(xml, &written.value.digest);
+    });
+    insert_new_version_id(response.headers_mut(), written.version_id);
     if is_encryption_known {
         request.encryption.insert_headers(response.headers_mut());
     }
