@@ -234,66 +234,111 @@ impl FailureTimer {
     }
 }
 
-struct Pass {
+/// An erasure if `mode` is [`ScanMode::Headers`], and otherwise a scrub.
+pub(super) struct Pass {
+    index: MaintenanceIndex,
     controller: ControllerClient,
     maps: MapWatch,
     mode: ScanMode,
     store_request: RunStorePass,
 }
 
+/// What a finished erasure had to leave.
+pub(super) struct ErasureRemains {
+    /// A lower bound of the uploads that are neither completed nor aborted.
+    pub open_upload_count: usize,
+    /// The nodes with lost or replaced disks that do not answer.
+    pub unreachable_node_names: BTreeSet<String>,
+}
+
+impl ErasureRemains {
+    fn print_warnings(&self) {
+        if let count @ 1.. = self.open_upload_count {
+            println!(
+                "Not erased: the parts of at least {count} uploads, because they are neither \
+                 completed nor aborted."
+            );
+        }
+        for name in &self.unreachable_node_names {
+            println!(
+                "Not erased: the lost or replaced disks of {name}, because they do not answer."
+            );
+        }
+    }
+}
+
 impl PassOptions {
     async fn run(self, mode: ScanMode) -> anyhow::Result<()> {
-        let (controller, map) = self.cluster.connect().await?;
-        let index = MaintenanceIndex::for_operator(controller.create_index_client(&map));
-        let request_id = controller.rpc_client().environment().generate_in_range(0..u64::MAX);
-        let kind = if mode == ScanMode::Headers { PassKind::Erase } else { PassKind::Verify };
-        let store_request = RunStorePass { kind, trigger: PassTrigger::Requested { request_id } };
-        let pass =
-            Pass { maps: controller.watch_map(map.clone()), controller, mode, store_request };
-
+        let pass = Pass::connect(&self.cluster, mode).await?;
         let bytes_before = sum_allocated_bytes(&pass.fetch_status().await);
-        if kind == PassKind::Erase && map.reclamation_hold.is_none() {
-            index.remove_deleted_blobs().await.context("cannot remove deleted large objects")?;
-        }
-        request_pass(&pass.controller, &map, mode).await?;
-        // An erasure waits for the storage nodes, which remove the last rows with deleted names.
-        if kind == PassKind::Verify || self.no_wait {
+        pass.start().await?;
+        if self.no_wait {
             let blockers = pass.poll_index_nodes().await.blockers;
-            anyhow::ensure!(blockers.is_empty() || !self.no_wait, blockers.join("\n"));
+            anyhow::ensure!(blockers.is_empty(), blockers.join("\n"));
         }
         eprintln!("The pass has started. The storage nodes continue it if this command exits.");
         if self.no_wait {
             return Ok(());
         }
-        let status = pass.wait_for_storage_nodes().await?;
-        pass.wait_for_index_nodes().await?;
+        let status = pass.wait_until_finished().await?;
         println!(
             "Finished. Disk use went from {bytes_before} to {}.",
             sum_allocated_bytes(&status)
         );
-        if kind == PassKind::Erase {
-            print_remains(&pass.get_map(), &status, index.count_open_uploads().await?);
+        if mode == ScanMode::Headers {
+            pass.find_remains(&status).await?.print_warnings();
         }
         Ok(())
     }
 }
 
-fn print_remains(map: &ClusterMap, status: &MaintenanceStatus, open_upload_count: usize) {
-    if open_upload_count > 0 {
-        println!(
-            "Not erased: the parts of at least {open_upload_count} uploads, because they are \
-             neither completed nor aborted."
-        );
-    }
-    let disks = map.disks.iter().filter(|(disk_id, _)| !status.disks.contains_key(disk_id));
-    let silent_nodes = disks.map(|(_, disk)| &map.nodes[&disk.node_id]);
-    let index_nodes = map.list_nodes(Role::Index).map(|(_, node)| node).filter(|node| !node.is_up);
-    for name in BTreeSet::from_iter(silent_nodes.chain(index_nodes).map(|node| &node.name)) {
-        println!("Not erased: the lost or replaced disks of {name}, because they do not answer.");
-    }
-}
-
 impl Pass {
+    pub(super) async fn connect(cluster: &ClusterOptions, mode: ScanMode) -> anyhow::Result<Self> {
+        let (controller, map) = cluster.connect().await?;
+        let index = MaintenanceIndex::for_operator(controller.create_index_client(&map));
+        let request_id = controller.rpc_client().environment().generate_in_range(0..u64::MAX);
+        let kind = if mode == ScanMode::Headers { PassKind::Erase } else { PassKind::Verify };
+        let store_request = RunStorePass { kind, trigger: PassTrigger::Requested { request_id } };
+        Ok(Self { index, maps: controller.watch_map(map), controller, mode, store_request })
+    }
+
+    pub(super) async fn start(&self) -> anyhow::Result<()> {
+        let map = self.get_map();
+        if self.mode == ScanMode::Headers && map.reclamation_hold.is_none() {
+            let removal = self.index.remove_deleted_blobs();
+            removal.await.context("cannot remove deleted large objects")?;
+        }
+        request_pass(&self.controller, &map, self.mode).await?;
+        // An erasure starts on the index nodes only after the storage nodes have finished, because
+        // they remove the last rows with deleted names.
+        if self.mode == ScanMode::Payloads {
+            self.poll_index_nodes().await;
+        }
+        Ok(())
+    }
+
+    /// Returns the status at the end of the storage nodes' part. Prints nothing on stdout.
+    pub(super) async fn wait_until_finished(&self) -> anyhow::Result<MaintenanceStatus> {
+        let status = self.wait_for_storage_nodes().await?;
+        self.wait_for_index_nodes().await?;
+        Ok(status)
+    }
+
+    pub(super) async fn find_remains(
+        &self,
+        status: &MaintenanceStatus,
+    ) -> anyhow::Result<ErasureRemains> {
+        let map = self.get_map();
+        let disks = map.disks.iter().filter(|(disk_id, _)| !status.disks.contains_key(disk_id));
+        let storage_nodes = disks.map(|(_, disk)| &map.nodes[&disk.node_id]);
+        let index_nodes = map.list_nodes(Role::Index).map(|(_, node)| node);
+        let nodes = storage_nodes.chain(index_nodes.filter(|node| !node.is_up));
+        Ok(ErasureRemains {
+            unreachable_node_names: nodes.map(|node| node.name.clone()).collect(),
+            open_upload_count: self.index.count_open_uploads().await?,
+        })
+    }
+
     fn get_map(&self) -> Arc<ClusterMap> {
         self.maps.borrow().clone()
     }
