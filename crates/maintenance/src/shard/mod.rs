@@ -3,6 +3,7 @@
 //! Shards are divided among the storage nodes that are up. A worker keeps its progress in the
 //! shard, so any node can resume it. Two workers for one shard only repeat work.
 
+mod misses;
 mod page;
 mod pass;
 mod releases;

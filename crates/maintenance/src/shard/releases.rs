@@ -18,9 +18,10 @@ use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, GroupId, Location, ShardId};
 use tokio::time::{Instant, sleep_until};
 
+use super::misses::RetainedMisses;
 use crate::context::{Context, find_up_address};
 use crate::error::Result;
-use crate::protocol::{DeadRecord, DiskReleases, ReportReleases};
+use crate::protocol::{DeadRecord, DiskReleases, GroupReleases, ReportReleases};
 use crate::status::list_up_storage_nodes;
 
 /// The record prefix and a header with a short key.
@@ -49,12 +50,19 @@ struct Forwarder<'a> {
     unproven: Vec<UnprovenRelease>,
     /// Between rounds, it holds the byte counts for the disks that did not answer.
     outbox: BTreeMap<DiskId, DiskReleases>,
+    retained_misses: RetainedMisses,
 }
 
 pub async fn forward_releases(context: &Context, shard_id: ShardId) {
-    let (fences, unproven, outbox) = Default::default();
-    let mut forwarder =
-        Forwarder { context, shard_id, min_elapsed_ms: 0, fences, unproven, outbox };
+    let mut forwarder = Forwarder {
+        context,
+        shard_id,
+        min_elapsed_ms: 0,
+        fences: BTreeMap::new(),
+        unproven: Vec::new(),
+        outbox: BTreeMap::new(),
+        retained_misses: RetainedMisses::default(),
+    };
     loop {
         let map = context.get_map();
         let message_count =
@@ -73,30 +81,33 @@ pub async fn forward_releases(context: &Context, shard_id: ShardId) {
 impl Forwarder<'_> {
     /// Returns whether more releases are waiting.
     async fn run_round(&mut self, map: &ClusterMap) -> Result<bool> {
-        let (index, min_elapsed_ms) = (&self.context.index, self.min_elapsed_ms);
-        let page: ReleasePage =
-            index.run_query(self.shard_id, Query::ListReleases { min_elapsed_ms }).await?;
+        let index = &self.context.index;
+        let query = Query::ListReleases { min_elapsed_ms: self.min_elapsed_ms };
+        let page: ReleasePage = index.run_query(self.shard_id, query).await?;
         let confirmed = self.confirm_releases().await?;
         confirmed.iter().for_each(|chunk| self.add_fragments(chunk, true));
         self.add_new_releases(page.chunks);
+        self.retained_misses.check_shard(&page.missed);
         for disk_id in page.missed.disks.keys() {
-            self.outbox.entry(*disk_id).or_default().has_gap = true;
+            self.outbox.entry(*disk_id).or_default().has_gap |=
+                !self.retained_misses.contains(*disk_id);
         }
 
-        let (mut acknowledgement, mut notified) = (Acknowledgement::default(), page.missed.disks);
-        acknowledgement.fences = self.deliver_outbox(map).await;
-        acknowledgement.fences.retain(|disk_id, fence| self.fences.get(disk_id) < Some(fence));
-        if !page.row_ids.is_empty() {
-            acknowledgement.missed_disks = self.outbox.keys().copied().collect();
-        }
+        let mut fences = self.deliver_outbox(map).await;
+        fences.retain(|disk_id, fence| self.fences.get(disk_id) < Some(fence));
+        let undelivered_disks = Vec::from_iter(self.outbox.keys().copied());
+        let mut notified = page.missed.disks.clone();
         notified.retain(|disk_id, _| !self.outbox.contains_key(disk_id));
-        self.trim_outbox();
+        let truncated_disks = self.trim_outbox();
+        self.retained_misses.record_delivery(&page.missed, &undelivered_disks, &truncated_disks);
+        let missed_disks = if page.row_ids.is_empty() { Vec::new() } else { undelivered_disks };
         let acknowledgement =
-            Acknowledgement { row_ids: page.row_ids, notified, ..acknowledgement };
+            Acknowledgement { row_ids: page.row_ids, fences, missed_disks, notified };
         if acknowledgement != Acknowledgement::default() {
-            let fences = acknowledgement.fences.clone();
-            index.run_command(self.shard_id, Command::AcknowledgeReleases(acknowledgement)).await?;
-            self.fences.extend(fences);
+            let command = Command::AcknowledgeReleases(acknowledgement.clone());
+            index.run_command(self.shard_id, command).await?;
+            self.retained_misses.record_acknowledgement(&acknowledgement);
+            self.fences.extend(acknowledgement.fences);
         }
         self.min_elapsed_ms = page.last_elapsed_ms;
         Ok(page.is_truncated)
@@ -110,7 +121,8 @@ impl Forwarder<'_> {
         let due = self.unproven.extract_if(.., |release| {
             release.expires_at <= now || release.chunk.locations.iter().all(is_fenced)
         });
-        let (due, mut confirmed) = (Vec::from_iter(due.map(|release| release.chunk)), Vec::new());
+        let due = Vec::from_iter(due.map(|release| release.chunk));
+        let mut confirmed = Vec::new();
         for batch in due.chunks(MAX_CONFIRMATIONS_PER_QUERY) {
             let query = Query::ConfirmReleases(batch.into());
             confirmed.append(&mut self.context.index.run_query(self.shard_id, query).await?);
@@ -169,15 +181,20 @@ impl Forwarder<'_> {
         fences
     }
 
-    /// Drops the proofs, which the next round's incarnation would not describe, and bounds the rest.
-    fn trim_outbox(&mut self) {
-        let mut capacity = 0..MAX_UNDELIVERED_GROUPS;
-        self.outbox.retain(|_, releases| {
-            releases.groups.retain(|_, group| {
-                group.discard_proofs();
-                capacity.next().is_some()
-            });
+    /// Reduces the outbox to byte counts: a proof is valid only for the disk incarnation of its own
+    /// round. Keeps at most [`MAX_UNDELIVERED_GROUPS`], and returns the disks that lost any.
+    fn trim_outbox(&mut self) -> Vec<DiskId> {
+        let mut capacity = MAX_UNDELIVERED_GROUPS;
+        let mut truncated_disks = Vec::new();
+        self.outbox.retain(|disk_id, releases| {
+            if releases.groups.len() > capacity {
+                releases.groups = take(&mut releases.groups).into_iter().take(capacity).collect();
+                truncated_disks.push(*disk_id);
+            }
+            capacity -= releases.groups.len();
+            releases.groups.values_mut().for_each(GroupReleases::discard_proofs);
             !releases.groups.is_empty()
         });
+        truncated_disks
     }
 }
