@@ -66,8 +66,7 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
         |(context, workers), request: Request<RequestPass>| async move {
             *context.last_repair_error.lock() = None;
             for worker in workers.values() {
-                worker.lock_table(&context).request_pass(request.message.0);
-                worker.schedule_save();
+                worker.request_pass(&context, request.message.0).await;
             }
         },
     );

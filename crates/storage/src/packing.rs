@@ -148,6 +148,8 @@ pub async fn write_packed_file(
         if writer.buffer.len() >= MIN_WRITE_LENGTH {
             writer.write_buffer().await?;
         }
+        // I/O on cached pages never suspends, and appends share this thread.
+        tokio::task::yield_now().await;
     }
     writer.finish_pages_below(length.div_ceil(PAGE_SPAN));
     let PackedWriter { mut buffer, map, written_length, .. } = writer;

@@ -6,6 +6,7 @@
 
 use std::io::ErrorKind;
 
+use futures::future::join_all;
 use groupstore_controller::DiskState;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
@@ -17,7 +18,9 @@ use super::DiskWorker;
 use super::job::{Job, Purpose};
 use super::liveness::RecordLiveness;
 use super::reader::BatchReader;
-use super::scan_result::{Extent, GroupScanResult, ReclaimMethod, merge_overlapping};
+use super::scan_result::{
+    Extent, GroupScanResult, MIN_REMAINDER_DIVISOR, ReclaimMethod, merge_overlapping,
+};
 use super::table::compute_fence;
 use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
@@ -25,8 +28,6 @@ use crate::pacer::Pacer;
 
 /// The part of the file whose payloads one batch holds in memory.
 pub const MAX_BATCH_BYTES: u64 = 8 << 20;
-/// A group that deletions have shrunk to this fraction of its length is not worth a file.
-const MIN_REMAINDER_DIVISOR: u64 = 64;
 
 /// Returns the group's status afterward, or `None` if it no longer exists.
 pub async fn collect_group(
@@ -34,13 +35,14 @@ pub async fn collect_group(
     worker: &DiskWorker,
     job: &Job,
 ) -> Result<Option<GroupStatus>> {
-    let (&Job { group_id, purpose, .. }, volume) = (job, &worker.volume);
+    let Job { group_id, purpose, .. } = *job;
+    let volume = &worker.volume;
     if group_id >= volume.get_min_open_group_id() {
         volume.seal_open_group().await;
     }
     let is_sealed = group_id < volume.get_min_open_group_id();
     let before = worker.find_group_status(group_id).await?;
-    if !is_sealed {
+    if !is_sealed || (purpose == Purpose::Seal && before.is_some()) {
         return Ok(before);
     }
     sleep_until(job.sealed_at.unwrap_or_else(Instant::now) + context.options.fence_delay).await;
@@ -192,26 +194,20 @@ impl Collection<'_> {
         let mut scanned_offsets = Vec::new();
         while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
             scanned_offsets.extend(batch.iter().map(|record| record.extent.start));
-            for RecordLiveness { record, chunk } in self.classify_records(batch).await? {
-                let extent = record.extent.clone();
-                match chunk {
-                    None => scan.dead_extents.push(extent),
-                    Some(chunk) if record.is_corrupt => {
-                        let location = record.location;
-                        warn_rate_limited!(?location, "repairing a corrupt record");
-                        get_event_counter("corrupt_records").inc();
-                        match self
-                            .move_records(vec![RecordLiveness { record, chunk: Some(chunk) }])
-                            .await
-                        {
-                            Ok(()) => scan.dead_extents.push(extent),
-                            Err(error) => {
-                                scan.damage_error =
-                                    Some(MaintenanceError::CorruptRecord(location, error.into()));
-                            }
-                        }
+            let mut repairs = Vec::new();
+            for liveness in self.classify_records(batch).await? {
+                match liveness.chunk {
+                    None => scan.dead_extents.push(liveness.record.extent),
+                    Some(_) if liveness.record.is_corrupt => {
+                        repairs.push(self.repair_corrupt_record(liveness));
                     }
-                    Some(_) => scan.add_live_extent(&extent),
+                    Some(_) => scan.add_live_extent(&liveness.record.extent),
+                }
+            }
+            for result in join_all(repairs).await {
+                match result {
+                    Ok(extent) => scan.dead_extents.push(extent),
+                    Err(error) => scan.damage_error = Some(error),
                 }
             }
         }
@@ -223,11 +219,23 @@ impl Collection<'_> {
                     remains.extend(self.find_stale_list_entries(&scanned_offsets).await?);
                 }
                 scan.dead_extents.extend(merge_overlapping(remains));
-                scan.dead_extents.sort_by_key(|extent| extent.start);
             }
             Err(error) => scan.damage_error = scan.damage_error.or(Some(error)),
         }
+        scan.dead_extents.sort_by_key(|extent| extent.start);
         Ok(scan)
+    }
+
+    /// Rebuilds a live record elsewhere, and returns its extent, which is then dead.
+    async fn repair_corrupt_record(&self, liveness: RecordLiveness) -> Result<Extent> {
+        let location = liveness.record.location;
+        let extent = liveness.record.extent.clone();
+        warn_rate_limited!(?location, "repairing a corrupt record");
+        get_event_counter("corrupt_records").inc();
+        match self.move_records(vec![liveness]).await {
+            Ok(()) => Ok(extent),
+            Err(error) => Err(MaintenanceError::CorruptRecord(location, error.into())),
+        }
     }
 
     /// Returns the dead records that only the record list still names. A crash between the freeing

@@ -7,6 +7,12 @@ use tokio::time::Instant;
 /// The fixed cost of one collection, in bytes that it could process instead.
 const JOB_COST_BYTES: u64 = 1 << 20;
 
+/// A group that deletions have shrunk to this fraction of its length is searched once for the records
+/// of failed PUTs and hedges, which are never released. Each remaining record costs a lookup.
+const DEPLETED_DIVISOR: u64 = 16;
+/// A half-empty group is searched earlier if it has had no release for this fraction of its age.
+const QUIET_AGE_DIVISOR: u32 = 8;
+
 /// What survives a restart.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SavedGroup {
@@ -15,7 +21,8 @@ pub struct SavedGroup {
     /// No record whose release reached this disk before this time remains.
     pub collected_unix_ms: u64,
     pub scrubbed_unix_ms: u64,
-    /// Until then it may hold records of failed PUTs, which are never released.
+    /// Whether all its records were looked up once. Otherwise it may hold records of failed PUTs,
+    /// which are never released.
     pub was_collected: bool,
     pub requested_mode: Option<ScanMode>,
 }
@@ -51,6 +58,8 @@ pub struct Group {
     pub looked_up_gap_count: Option<u64>,
     pub sealed_at: Option<Instant>,
     pub released_at: Option<Instant>,
+    /// When a release that had arrived unproven was last confirmed.
+    pub confirmed_at: Option<Instant>,
     pub retry_at: Option<Instant>,
     pub failure_count: u32,
     /// Present while its collection keeps failing.
@@ -68,9 +77,10 @@ pub enum Queue {
     Copy,
     /// The groups that are at least half dead, by their last release.
     MostlyDead,
-    /// The groups that have lost half their bytes and were never looked up, by their last release.
-    /// Those that have lost seven eighths are first. The rest may be records of failed PUTs and hedges.
+    /// The groups that were never looked up and have lost nearly all their bytes.
     Depleted,
+    /// The groups that were never looked up and have lost half their bytes, by [`Group::get_quiet_at`].
+    HalfEmpty,
     Erasure,
     Scrub,
     Requested,
@@ -81,11 +91,12 @@ pub enum Queue {
 }
 
 impl Queue {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Punch,
         Self::Copy,
         Self::MostlyDead,
         Self::Depleted,
+        Self::HalfEmpty,
         Self::Erasure,
         Self::Scrub,
         Self::Requested,
@@ -115,8 +126,15 @@ impl Group {
     }
 
     /// Whether the bytes that are not known to be dead are under `1 / divisor` of the group's length.
-    pub fn is_depleted_below(&self, divisor: u64) -> bool {
+    fn is_depleted_below(&self, divisor: u64) -> bool {
         self.allocated_bytes - self.get_dead_bytes() < self.max_length / divisor
+    }
+
+    /// Returns when the time since the last release becomes a considerable part of the group's age.
+    /// A fixed time would not do: the releases of a group that lives for days are minutes apart.
+    pub fn get_quiet_at(&self) -> Option<Instant> {
+        let released_at = self.released_at?;
+        Some(released_at + (released_at - self.sealed_at?) / QUIET_AGE_DIVISOR)
     }
 
     /// The bytes that punching frees, per million that it costs.
@@ -134,7 +152,7 @@ impl Group {
     /// Returns `None` if the group is not in `queue`. Instants are ranked by their time since `epoch`.
     pub fn compute_rank(&self, queue: Queue, epoch: Instant) -> Option<u64> {
         let rank_instant = |instant: Instant| (instant - epoch).as_millis() as u64;
-        let (saved, is_sealed) = (&self.saved, self.sealed_at.is_some());
+        let saved = &self.saved;
         match queue {
             Queue::Retry => self.retry_at.map(rank_instant),
             Queue::Failing => self.error.as_ref().map(|_| 0),
@@ -146,12 +164,13 @@ impl Group {
             }
             Queue::Scrub => Some(saved.scrubbed_unix_ms),
             Queue::Requested => saved.requested_mode.map(|_| saved.collected_unix_ms),
-            _ if !is_sealed => None,
+            _ if self.sealed_at.is_none() => None,
             Queue::Uncollected => (!saved.was_collected).then_some(0),
-            Queue::Depleted if saved.was_collected || !self.is_depleted_below(2) => None,
-            Queue::Depleted => Some(
-                self.released_at.filter(|_| !self.is_depleted_below(8)).map_or(0, rank_instant),
-            ),
+            Queue::Depleted | Queue::HalfEmpty if saved.was_collected => None,
+            Queue::Depleted => self.is_depleted_below(DEPLETED_DIVISOR).then_some(0),
+            Queue::HalfEmpty => {
+                self.is_depleted_below(2).then(|| self.get_quiet_at().map_or(0, rank_instant))
+            }
             Queue::Punch => Some(self.compute_punch_benefit()).filter(|benefit| *benefit > 0),
             Queue::Copy => Some(self.compute_copy_benefit()).filter(|benefit| *benefit > 0),
             Queue::MostlyDead => {

@@ -8,6 +8,8 @@ use super::group::DeadList;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
+    /// Only seals the open group, so that it can be fenced and its releases proven.
+    Seal,
     /// Frees the large listed records, and reads no record.
     Punch,
     /// Frees all listed records by copying the others.
@@ -25,7 +27,12 @@ pub enum Purpose {
 impl Purpose {
     /// Whether deletions start it, and it runs as fast as they require.
     pub fn is_reclamation(self) -> bool {
-        matches!(self, Self::Punch | Self::Pack | Self::Scan)
+        matches!(self, Self::Seal | Self::Punch | Self::Pack | Self::Scan)
+    }
+
+    /// Whether deletions start it, and it may write a copy of the group.
+    pub fn is_copy(self) -> bool {
+        matches!(self, Self::Pack | Self::Scan)
     }
 
     /// Whether it also finds the dead records that are not listed.

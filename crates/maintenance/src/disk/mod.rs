@@ -1,5 +1,6 @@
 //! The worker of one disk: it tracks the groups and has them collected.
 
+mod backlog;
 mod collect;
 mod group;
 mod job;
@@ -24,11 +25,12 @@ use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_controller::{DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
-use groupstore_storage::{GroupStatus, Volume, VolumeOptions};
+use groupstore_storage::{GroupStatus, ScanMode, Volume, VolumeOptions};
 use groupstore_types::{GroupId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
 use scheduler::Scheduler;
-use table::GroupTable;
+use table::{GroupTable, compute_fence};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
@@ -37,8 +39,10 @@ use crate::protocol::{DiskReleases, GroupReleases};
 use crate::registration::DiskRegistration;
 
 const TABLE_FILE_NAME: &str = "maintenance";
+const GROUPS_PER_PAGE: usize = 1024;
 const POLLS_PER_SAVE: u32 = 240;
-/// Both lists of dead records, with their spare capacity, then take half as much memory as reads.
+/// Each of the two lists of dead records has one entry per this many bytes of `max_read_bytes`. An
+/// entry takes up to 16 bytes with its spare capacity, so the lists take half of that limit.
 const READ_BYTES_PER_LISTED_RECORD: usize = 64;
 /// One confirmation serves the jobs that start within this time, if their proofs preceded it.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(1);
@@ -57,7 +61,8 @@ pub struct DiskWorker {
     space: Mutex<DiskSpace>,
     /// The groups that may have lost records while the node was stopped.
     restart_suspects: Option<Range<GroupId>>,
-    /// The last fence seen in each shard. It only spares commands: answers carry their own fence.
+    /// The last fence seen in each shard. It only avoids redundant `RaiseFence` commands: liveness
+    /// is decided by the fence in each answer.
     fences: Mutex<BTreeMap<ShardId, GroupId>>,
     copied_bytes: IntCounter,
     /// An erasure syncs twice, and PUTs wait behind those syncs, so only one runs at a time.
@@ -164,7 +169,8 @@ impl DiskWorker {
         self.table.lock().reported_incarnation == self.volume.get_min_open_group_id().incarnation
     }
 
-    /// Spares the next start its scan of the index, unless this start's is not yet requested.
+    /// Writes the marker that lets the next start skip its scan of the index. Does nothing while
+    /// the scan for this start has not been requested.
     pub async fn record_shutdown(&self) -> io::Result<()> {
         if !self.is_restart_reported() {
             return Ok(());
@@ -187,7 +193,7 @@ impl DiskWorker {
         }
     }
 
-    /// Leaves reclamation the time to catch up before the disk is full.
+    /// Limits uploads during a backlog, so that reclamation can catch up before the disk is full.
     fn limit_appends(&self, context: &Context) {
         let mut table = self.table.lock();
         table.track_backlog(&context.options, self.max_group_bytes);
@@ -234,14 +240,38 @@ impl DiskWorker {
         Ok(())
     }
 
-    pub(crate) fn schedule_save(&self) {
+    /// Calls `visit` for each group in the table, and lets requests be served between pages.
+    async fn visit_groups(&self, mut visit: impl FnMut(&mut GroupTable, GroupId)) {
+        let mut first_id = GroupId::default();
+        loop {
+            {
+                let mut table = self.table.lock();
+                let groups = table.groups.get_all().range(first_id..).take(GROUPS_PER_PAGE);
+                let group_ids = Vec::from_iter(groups.map(|(group_id, _)| *group_id));
+                let Some(last_id) = group_ids.last() else { return };
+                first_id = compute_fence(*last_id);
+                group_ids.into_iter().for_each(|group_id| visit(&mut table, group_id));
+            }
+            yield_now().await;
+        }
+    }
+
+    /// Schedules every current group for a collection with lookups.
+    pub(crate) async fn request_pass(&self, context: &Context, mode: ScanMode) {
+        self.lock_table(context).start_pass();
+        self.visit_groups(|table, group_id| table.request_collection(group_id, mode)).await;
+        self.schedule_save();
+    }
+
+    fn schedule_save(&self) {
         *self.save_at.lock() = Instant::now();
     }
 
     async fn save_table(&self, context: &Context) {
         *self.save_at.lock() = Instant::now() + context.options.poll_interval * POLLS_PER_SAVE;
-        let table = self.lock_table(context).to_saved(context.get_unix_time_ms());
-        if let Err(error) = write_state_file(&*self.volume.disk(), TABLE_FILE_NAME, &table).await {
+        let mut saved = self.lock_table(context).start_saving(context.get_unix_time_ms());
+        self.visit_groups(|table, group_id| table.save_group(group_id, &mut saved)).await;
+        if let Err(error) = write_state_file(&*self.volume.disk(), TABLE_FILE_NAME, &saved).await {
             warn_rate_limited!(disk_id = self.volume.disk_id().0, %error, "cannot save the group table");
         }
     }

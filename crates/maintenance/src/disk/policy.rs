@@ -20,17 +20,18 @@ const SETTLED_POLL_COUNT: u32 = 2;
 /// Reclamation starts at this share of the limit of dead bytes. The rest is for the releases that
 /// have not arrived yet, and for the groups that are being collected.
 const START_SHARE_OF_LIMIT: f64 = 0.8;
-/// A half-empty group is searched for records of failed PUTs once it has had no release for this long.
+/// A half-empty group is searched for records of failed PUTs once it has had no release for this
+/// long, and not before [`Group::get_quiet_at`].
 const QUIET_POLL_COUNT: u32 = 40;
-/// This long after a group's fence, its earlier releases are proven. A copy before that needs lookups.
+/// A release that preceded the fences of its groups is confirmed this long after the last fence.
 const PROOF_POLL_COUNT: u32 = 3;
+/// Sealing for every few deletes would make many small files, so the open group is sealed early only
+/// once this fraction of `max_group_bytes` is dead.
+const MIN_OPEN_DEAD_DIVISOR: u64 = 64;
 /// How many of the best groups are checked for having enough dead bytes to be worth a copy.
 const MAX_COPY_CANDIDATES: usize = 8;
 /// After this many failures, a collection no longer relies on the group's record list.
 const MAX_LISTED_FAILURE_COUNT: u32 = 2;
-/// A backlog is twice the limit of dead bytes and several whole groups, for this many poll intervals.
-const BACKLOG_POLL_COUNT: u32 = 40;
-const MIN_BACKLOG_GROUP_COUNT: u64 = 4;
 
 /// What the choice depends on besides the table.
 pub struct Circumstances<'a> {
@@ -42,88 +43,118 @@ pub struct Circumstances<'a> {
 }
 
 impl Circumstances<'_> {
-    /// A time in the future also counts, so a clock that was wrong postpones nothing.
+    /// A `time_ms` that far in the future counts as old too, so that a clock that was once wrong
+    /// postpones nothing.
     fn is_older(&self, time_ms: u64, age: Duration) -> bool {
         u128::from(self.unix_time_ms.abs_diff(time_ms)) >= age.as_millis()
     }
 }
 
-/// Returns how to free the dead bytes of `group`, or only its large records if `is_punch`.
-fn choose_purpose(group: &Group, is_punch: bool) -> Purpose {
-    let is_nearly_dead = group.get_dead_fraction() > 7.0 / 8.0;
-    if is_nearly_dead
-        || group.sealed_at.is_none()
-        || group.failure_count >= MAX_LISTED_FAILURE_COUNT
-    {
-        Purpose::Scan
-    } else if is_punch {
-        Purpose::Punch
-    } else if group.small_records.byte_count > 4 * group.saved.unlisted_bytes {
-        Purpose::Pack
-    } else {
-        Purpose::Scan
+/// The time from a group's sealing until its earlier releases can be proven.
+pub fn compute_proof_delay(options: &MaintenanceOptions) -> Duration {
+    options.fence_delay + options.poll_interval * PROOF_POLL_COUNT
+}
+
+fn is_within(time: Option<Instant>, duration: Duration) -> bool {
+    time.is_some_and(|time| time.elapsed() < duration)
+}
+
+/// One way to free dead bytes of one group.
+struct Candidate {
+    group_id: GroupId,
+    purpose: Purpose,
+    benefit: u64,
+}
+
+impl Candidate {
+    fn new(group_id: GroupId, group: &Group, frees_only_large_records: bool) -> Self {
+        let is_nearly_dead = group.get_dead_fraction() > 7.0 / 8.0;
+        let purpose = if group.sealed_at.is_none() {
+            Purpose::Seal
+        } else if is_nearly_dead || group.failure_count >= MAX_LISTED_FAILURE_COUNT {
+            Purpose::Scan
+        } else if frees_only_large_records {
+            Purpose::Punch
+        } else if group.small_records.byte_count > 4 * group.saved.unlisted_bytes {
+            Purpose::Pack
+        } else {
+            Purpose::Scan
+        };
+        let benefit = match frees_only_large_records {
+            true => group.compute_punch_benefit(),
+            false => group.compute_copy_benefit(),
+        };
+        Self { group_id, purpose, benefit }
     }
 }
 
 impl GroupTable {
     /// Returns the collection that frees the most for the least work, among those worth starting.
     pub fn find_reclaimable(&self, circumstances: &Circumstances) -> Option<(GroupId, Purpose)> {
-        let &Circumstances { options, is_nearly_full, .. } = circumstances;
-        let groups = &self.groups;
-        if let Some((group_id, group)) = groups.iter_queue(Queue::Depleted).next()
-            && circumstances.can_start_copy
-            && (group.is_depleted_below(8)
-                || group
-                    .released_at
-                    .is_none_or(|time| time.elapsed() >= options.poll_interval * QUIET_POLL_COUNT))
-        {
+        let &Circumstances { options, is_nearly_full, can_start_copy, .. } = circumstances;
+        if can_start_copy && let Some(group_id) = self.find_possible_orphans(options) {
             return Some((group_id, Purpose::Scan));
         }
         let max_dead_fraction = START_SHARE_OF_LIMIT * options.max_dead_fraction
             / if is_nearly_full { 8.0 } else { 1.0 };
-        let is_over_limit = groups.get_total(Total::IdleDeadBytes) as f64
-            > groups.get_total(Total::AllocatedBytes) as f64 * max_dead_fraction;
-        let is_list_long = groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;
-        let is_worth_copying = |(_, group): &(GroupId, &Group)| {
-            let is_settled = (group.released_at)
-                .is_none_or(|time| time.elapsed() >= options.poll_interval * SETTLED_POLL_COUNT);
-            let min_fraction = if is_over_limit { max_dead_fraction } else { 0.5 };
-            let proof_delay = options.fence_delay + options.poll_interval * PROOF_POLL_COUNT;
-            let awaits_proofs = group.sealed_at.is_some_and(|time| time.elapsed() < proof_delay);
-            !awaits_proofs
-                && (is_over_limit || is_settled)
-                && group.get_dead_fraction() >= min_fraction
+        let is_over_limit = self.groups.get_total(Total::IdleDeadBytes) as f64
+            > self.groups.get_total(Total::AllocatedBytes) as f64 * max_dead_fraction;
+        let settling_time = options.poll_interval * SETTLED_POLL_COUNT;
+        let proof_delay = compute_proof_delay(options);
+        let whole_groups = self.list_dead_groups(circumstances).filter_map(|(group_id, group)| {
+            let has_enough_dead_bytes = match is_over_limit {
+                true => group.get_dead_fraction() >= max_dead_fraction,
+                false => {
+                    group.get_dead_fraction() >= 0.5 && !is_within(group.released_at, settling_time)
+                }
+            };
+            let is_mostly_large = group.large_records.byte_count * 2 > group.get_dead_bytes();
+            let candidate = Candidate::new(group_id, group, is_mostly_large);
+            // A release is confirmed only once the groups of its other fragments are fenced too.
+            // Waiting for that avoids a scan, which would look up every record of the group.
+            let awaits_proofs = is_within(group.sealed_at, proof_delay)
+                || (candidate.purpose == Purpose::Scan
+                    && is_within(group.confirmed_at, proof_delay));
+            (has_enough_dead_bytes && !awaits_proofs).then_some(candidate)
+        });
+        let is_list_long = self.groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;
+        let punch = (self.groups.iter_queue(Queue::Punch).next_back())
+            .filter(|_| is_over_limit || is_list_long)
+            .map(|(group_id, group)| Candidate::new(group_id, group, true));
+        let best = whole_groups
+            .chain(punch)
+            .filter(|candidate| can_start_copy || !candidate.purpose.is_copy())
+            .max_by_key(|candidate| candidate.benefit)?;
+        Some((best.group_id, best.purpose))
+    }
+
+    /// Returns a group whose remaining bytes may well be records that are never released.
+    fn find_possible_orphans(&self, options: &MaintenanceOptions) -> Option<GroupId> {
+        let quiet_time = options.poll_interval * QUIET_POLL_COUNT;
+        let quiet_group = (self.groups.iter_queue(Queue::HalfEmpty).next())
+            .filter(|(_, group)| !is_within(group.released_at, quiet_time))
+            .filter(|(_, group)| group.get_quiet_at() <= Some(Instant::now()));
+        let (group_id, _) = self.groups.iter_queue(Queue::Depleted).next().or(quiet_group)?;
+        Some(group_id)
+    }
+
+    /// Returns the few idle groups for which a copy or a sealing would free the most.
+    fn list_dead_groups(
+        &self,
+        circumstances: &Circumstances,
+    ) -> impl Iterator<Item = (GroupId, &Group)> {
+        let min_open_dead_bytes = match circumstances.is_nearly_full {
+            true => 1,
+            false => circumstances.max_group_bytes / MIN_OPEN_DEAD_DIVISOR,
         };
-        // Sealing for every few deletes would make many small files.
-        let min_open_dead_bytes =
-            if is_nearly_full { 1 } else { circumstances.max_group_bytes / 64 };
-        let open_groups =
-            groups.get_all().range(self.min_open_group_id..).filter_map(|(id, group)| {
-                (group.is_idle() && group.get_dead_bytes() >= min_open_dead_bytes)
-                    .then_some((*id, group))
+        let open_groups = (self.groups.get_all().range(self.min_open_group_id..))
+            .map(|(group_id, group)| (*group_id, group))
+            .filter(move |(_, group)| {
+                group.is_idle() && group.get_dead_bytes() >= min_open_dead_bytes
             });
-        let whole_groups = (groups.iter_queue(Queue::Copy).rev().take(MAX_COPY_CANDIDATES))
-            .chain(groups.iter_queue(Queue::MostlyDead).next())
+        (self.groups.iter_queue(Queue::Copy).rev().take(MAX_COPY_CANDIDATES))
+            .chain(self.groups.iter_queue(Queue::MostlyDead).next())
             .chain(open_groups)
-            .filter(is_worth_copying)
-            .map(|(id, group)| {
-                (id, group, group.large_records.byte_count * 2 > group.get_dead_bytes())
-            });
-        let punch =
-            groups.iter_queue(Queue::Punch).next_back().filter(|_| is_over_limit || is_list_long);
-        let candidates = whole_groups.chain(punch.map(|(id, group)| (id, group, true)));
-        let (group_id, purpose, _) = candidates
-            .map(|(group_id, group, is_punch)| {
-                let benefit = if is_punch {
-                    group.compute_punch_benefit()
-                } else {
-                    group.compute_copy_benefit()
-                };
-                (group_id, choose_purpose(group, is_punch), benefit)
-            })
-            .filter(|(_, purpose, _)| *purpose == Purpose::Punch || circumstances.can_start_copy)
-            .max_by_key(|(.., benefit)| *benefit)?;
-        Some((group_id, purpose))
     }
 
     /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing. Otherwise a
@@ -163,20 +194,6 @@ impl GroupTable {
         let mut groups = self.groups.get_all().iter();
         groups.find(|(_, group)| group.is_idle() && group.sealed_at.is_some()).map(|(id, _)| *id)
     }
-
-    pub fn track_backlog(&mut self, options: &MaintenanceOptions, max_group_bytes: u64) {
-        let dead_bytes = self.groups.get_total(Total::DeadBytes);
-        let max_fraction = (2.0 * options.max_dead_fraction).min(0.75);
-        let is_behind = dead_bytes > MIN_BACKLOG_GROUP_COUNT * max_group_bytes
-            && dead_bytes as f64
-                > self.groups.get_total(Total::AllocatedBytes) as f64 * max_fraction;
-        self.backlog_since = is_behind.then(|| self.backlog_since.unwrap_or_else(Instant::now));
-    }
-
-    pub fn has_backlog(&self, options: &MaintenanceOptions) -> bool {
-        self.backlog_since
-            .is_some_and(|time| time.elapsed() >= options.poll_interval * BACKLOG_POLL_COUNT)
-    }
 }
 
 #[cfg(test)]
@@ -190,17 +207,19 @@ mod tests {
         let [damaged_id, other_id] = [0, 1].map(GroupId::from);
         let mut table = GroupTable::restore(Default::default(), &[], damaged_id, 0, 0);
         table.add_new_groups(other_id, 0);
-        table.request_pass(ScanMode::Headers);
+        table.start_pass();
+        for group_id in [damaged_id, other_id] {
+            table.request_collection(group_id, ScanMode::Headers);
+        }
         let job = table.start_job(damaged_id, Purpose::Audit(ScanMode::Headers), 0);
         table.fail_job(job, &MaintenanceError::DamageNotVerified, &options);
         table.end_retry_delays();
         let find_group = |unix_time_ms| {
-            let (is_nearly_full, can_start_copy) = (false, true);
             let circumstances = Circumstances {
                 options: &options,
                 max_group_bytes: 0,
-                is_nearly_full,
-                can_start_copy,
+                is_nearly_full: false,
+                can_start_copy: true,
                 unix_time_ms,
             };
             table.find_audit(&circumstances).unwrap().0

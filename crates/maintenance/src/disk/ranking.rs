@@ -14,6 +14,8 @@ pub enum Total {
     DeadBytes,
     /// The dead bytes of the groups that no job is collecting or waiting to retry.
     IdleDeadBytes,
+    /// The dead bytes of the groups that no job is collecting.
+    WaitingDeadBytes,
     LargeRecords,
     SmallRecords,
     RequestedGroups,
@@ -36,6 +38,7 @@ impl Contribution {
             group.allocated_bytes,
             group.get_dead_bytes(),
             if group.is_idle() { group.get_dead_bytes() } else { 0 },
+            if group.running_bytes.is_none() { group.get_dead_bytes() } else { 0 },
             group.large_records.offsets.len() as u64,
             group.small_records.offsets.len() as u64,
             is_requested.into(),

@@ -8,6 +8,11 @@ use crate::MaintenanceError;
 
 /// The unit in which a hole frees space, and what a read of one head counts toward the scrub rate.
 pub const BLOCK_LENGTH: u64 = 4096;
+/// A group whose live bytes are below this fraction of its length is not worth a file. Each record
+/// that is then relocated costs three lookups and a row on every replica.
+pub const MIN_REMAINDER_DIVISOR: u64 = 64;
+/// A remainder of up to this size is cheap to relocate, and so already is below a sixteenth.
+const MAX_SMALL_REMAINDER_BYTES: u64 = 4 << 20;
 
 pub type Extent = Range<u64>;
 
@@ -85,7 +90,8 @@ impl GroupScanResult {
             self.dead_extents.iter().map(|extent| extent.end - extent.start + 2 * BLOCK_LENGTH);
         let punched_bytes =
             pinned_bytes.max(allocated_bytes.saturating_sub(max_hole_lengths.sum()));
-        if live_bytes < self.group_length / 16 {
+        let is_small_remainder = live_bytes < MAX_SMALL_REMAINDER_BYTES.min(self.group_length / 16);
+        if is_small_remainder || live_bytes < self.group_length / MIN_REMAINDER_DIVISOR {
             ReclaimMethod::Relocate
         } else if punched_bytes > live_bytes + live_bytes / 8 + 2 * BLOCK_LENGTH
             // A hole cannot remove damage to the map of a packed file.

@@ -64,18 +64,16 @@ impl Scheduler {
         self.running_purposes.iter().filter(|purpose| is_counted(**purpose)).count()
     }
 
-    /// Returns whether there was one.
+    /// Returns whether a job was started.
     fn start_next_job(&mut self) -> bool {
         let (worker, context) = (self.worker.clone(), self.context.clone());
         let space = *worker.space.lock();
-        let copy_count =
-            self.count_jobs(|purpose| matches!(purpose, Purpose::Pack | Purpose::Scan));
         let circumstances = Circumstances {
             options: &context.options,
             max_group_bytes: worker.max_group_bytes,
             is_nearly_full: space.free_bytes
                 < space.capacity_bytes / 100 * NEARLY_FULL_FREE_PERCENT,
-            can_start_copy: copy_count < MAX_COPY_JOBS,
+            can_start_copy: self.count_jobs(Purpose::is_copy) < MAX_COPY_JOBS,
             unix_time_ms: context.get_unix_time_ms(),
         };
         let mut table = worker.table.lock();

@@ -81,19 +81,19 @@ impl GroupTable {
         }
     }
 
+    /// Returns a [`SavedTable`] to which [`Self::save_group`] adds each group.
+    pub fn start_saving(&self, saved_unix_ms: u64) -> SavedTable {
+        let reported_incarnation = self.reported_incarnation;
+        SavedTable { groups: BTreeMap::new(), reported_incarnation, saved_unix_ms }
+    }
+
     /// Proofs are not saved: the index may be restored before the next start.
-    pub fn to_saved(&self, saved_unix_ms: u64) -> SavedTable {
-        let groups = self.groups.get_all().iter().map(|(group_id, group)| {
-            let unlisted_bytes = group.saved.unlisted_bytes
-                + group.get_listed_bytes()
-                + group.running_bytes.unwrap_or(0);
-            (*group_id, SavedGroup { unlisted_bytes, ..group.saved })
-        });
-        SavedTable {
-            groups: groups.collect(),
-            reported_incarnation: self.reported_incarnation,
-            saved_unix_ms,
-        }
+    pub fn save_group(&self, group_id: GroupId, table: &mut SavedTable) {
+        let group = &self.groups.get_all()[&group_id];
+        let unlisted_bytes = group.saved.unlisted_bytes
+            + group.get_listed_bytes()
+            + group.running_bytes.unwrap_or(0);
+        table.groups.insert(group_id, SavedGroup { unlisted_bytes, ..group.saved });
     }
 
     pub fn set_size(&mut self, status: GroupStatus) {
@@ -152,21 +152,29 @@ impl GroupTable {
             if releases.unproven_bytes > 0 {
                 group.looked_up_gap_count = None;
             }
+            if releases.confirmed_bytes > 0 {
+                group.confirmed_at = Some(Instant::now());
+            }
             group.saved.unlisted_bytes = unlisted_bytes;
             group.released_at = Some(Instant::now());
         });
     }
 
-    pub fn request_pass(&mut self, mode: ScanMode) {
+    /// Must precede the calls of [`Self::request_collection`] for one pass. A job that is running
+    /// now does not count toward that pass.
+    pub fn start_pass(&mut self) {
         self.request_count += 1;
-        for group_id in Vec::from_iter(self.groups.get_all().keys().copied()) {
-            self.groups.update_group(group_id, |group| {
-                (group.retry_at, group.failure_count, group.error) = (None, 0, None);
-                if group.saved.requested_mode != Some(ScanMode::Payloads) {
-                    group.saved.requested_mode = Some(mode);
-                }
-            });
-        }
+    }
+
+    pub fn request_collection(&mut self, group_id: GroupId, mode: ScanMode) {
+        self.groups.update_group(group_id, |group| {
+            group.retry_at = None;
+            group.failure_count = 0;
+            group.error = None;
+            if group.saved.requested_mode != Some(ScanMode::Payloads) {
+                group.saved.requested_mode = Some(mode);
+            }
+        });
     }
 
     pub fn get_progress(&self, options: &MaintenanceOptions) -> DiskProgress {
@@ -198,9 +206,12 @@ impl GroupTable {
     pub fn start_job(&mut self, group_id: GroupId, purpose: Purpose, start_unix_ms: u64) -> Job {
         let (request_count, gap_count) = (self.request_count, self.gap_count);
         let job = self.groups.update_group(group_id, |group| {
-            let large_records = take(&mut group.large_records);
+            let large_records = match purpose {
+                Purpose::Seal => DeadList::default(),
+                _ => take(&mut group.large_records),
+            };
             let small_records = match purpose {
-                Purpose::Punch => DeadList::default(),
+                Purpose::Seal | Purpose::Punch => DeadList::default(),
                 _ => take(&mut group.small_records),
             };
             let mut unlisted_bytes = 0;
@@ -234,14 +245,19 @@ impl GroupTable {
         let is_scrub = job.purpose == Purpose::Audit(ScanMode::Payloads);
         self.groups.update_group(job.group_id, |group| {
             group.allocated_bytes = status.allocated_bytes;
-            (group.running_bytes, group.error, group.failure_count) = (None, None, 0);
+            group.running_bytes = None;
+            group.error = None;
+            group.failure_count = 0;
+            // An empty group stays open.
+            if job.purpose == Purpose::Seal && status.length > 0 {
+                group.sealed_at.get_or_insert_with(Instant::now);
+            }
             let saved = &mut group.saved;
             if job.purpose.has_lookups() || job.purpose == Purpose::Erase {
                 saved.collected_unix_ms = job.start_unix_ms;
             }
             if job.purpose.has_lookups() {
                 group.awaits_verification = false;
-                // An empty group stays open.
                 saved.was_collected = status.length > 0;
                 (saved.requested_mode)
                     .take_if(|mode| covers_request && (is_scrub || *mode == ScanMode::Headers));
@@ -257,7 +273,8 @@ impl GroupTable {
             group.large_records.append(job.large_records);
             group.small_records.append(job.small_records);
             group.saved.unlisted_bytes += job.unlisted_bytes;
-            (group.running_bytes, group.looked_up_gap_count) = (None, None);
+            group.running_bytes = None;
+            group.looked_up_gap_count = None;
             group.retry_at =
                 Some(Instant::now() + options.compute_retry_delay(group.failure_count));
             group.failure_count += 1;

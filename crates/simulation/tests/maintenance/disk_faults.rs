@@ -25,6 +25,22 @@ fn hung_disk_is_reported_and_its_fragments_are_rebuilt() {
 }
 
 #[test]
+fn scrub_reports_the_error_of_a_disk_that_cannot_verify_its_fragments() {
+    let cluster = Cluster::start_replicated(5, 3);
+    let bodies = cluster.put_objects(10, 1000);
+    cluster.collect_all_groups();
+    let expected = format!("cannot verify the fragments on disk_id={}: ", cluster.find_disk_id(0));
+    assert_eq!(cluster.fetch_status().errors, Vec::<String>::new());
+    cluster.hosts.disks[0].set_condition(DiskCondition { hangs_io: true, ..Default::default() });
+    cluster.request_pass(ScanMode::Payloads);
+    cluster
+        .wait_until(|| cluster.fetch_status().errors.iter().any(|line| line.contains(&expected)));
+    // An unverified fragment is not a lost one.
+    assert_eq!(cluster.fetch_status().degraded_chunk_count, 0);
+    assert_eq!(cluster.hosts.run(cluster.find_chunk(&bodies[0].owner)), bodies[0].chunk);
+}
+
+#[test]
 fn periodic_scrub_repairs_unreadable_heads_and_payloads() {
     let options = MaintenanceOptions { scrub_period: Duration::from_secs(3), ..create_options() };
     let cluster = Cluster::start(2, 4, 1, options);

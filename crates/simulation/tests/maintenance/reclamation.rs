@@ -156,7 +156,11 @@ fn small_records_are_packed_repeatedly_without_changing_their_locations() {
         cluster.wait_until(|| !cluster.has_remains(&deleted));
         let live_bytes: u64 =
             live.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
-        assert!(cluster.count_group_bytes(0) < live_bytes * 5 / 4);
+        // Heads and record lists take up to a fifth, and each file a map page and a partial block.
+        let disk = &cluster.hosts.disks[0];
+        let file_count = cluster.hosts.run(disk.list_files()).unwrap().len() as u64;
+        let max_bytes = live_bytes * 6 / 5 + file_count * 1024;
+        cluster.wait_until(|| disk.count_allocated_bytes() < max_bytes);
     }
     for body in &live {
         assert_eq!(cluster.hosts.run(cluster.find_chunk(&body.owner)), body.chunk);

@@ -82,6 +82,23 @@ fn release_that_its_disk_never_receives_is_erased_within_the_period() {
 }
 
 #[test]
+fn release_that_its_disk_receives_late_is_erased_within_the_period() {
+    let cluster = start_with_erasure_period(7);
+    let mut live = cluster.put_objects(50, 20_000);
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS + 500);
+    let deleted = [live.remove(7)];
+    cluster.hosts.pause_node(2, || {
+        cluster.wait_until(|| cluster.fetch_map().list_down_nodes().count() == 1);
+        cluster.hosts.advance_time(500);
+        cluster.delete_objects(&deleted);
+        cluster.hosts.advance_time(1000);
+    });
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS);
+    assert!(!cluster.has_remains(&deleted) && !cluster.has_keys(&deleted));
+    cluster.assert_intact(&live);
+}
+
+#[test]
 fn backlog_is_reported_until_reclamation_catches_up() {
     let cluster = Cluster::start_replicated(3, 3);
     let bodies = cluster.put_objects(100, 20_000);
@@ -96,6 +113,22 @@ fn backlog_is_reported_until_reclamation_catches_up() {
     cluster.wait_until(|| !has_backlog());
     cluster.wait_until(|| cluster.count_group_bytes(0) < 25 * 20_000 * 14 / 10);
     cluster.assert_intact(&live);
+}
+
+#[test]
+fn dead_bytes_that_only_wait_for_their_fence_are_no_backlog() {
+    let options = MaintenanceOptions { fence_delay: Duration::from_secs(2), ..create_options() };
+    let cluster = Cluster::start(6, 3, 1, options);
+    let mut max_dead_bytes = 0;
+    for _ in 0..60 {
+        cluster.delete_objects(&cluster.put_objects(4, 20_000));
+        cluster.hosts.advance_time(50);
+        for disk in cluster.fetch_status().disks.values() {
+            assert!(!disk.has_backlog, "{disk:?}");
+            max_dead_bytes = max_dead_bytes.max(disk.dead_bytes);
+        }
+    }
+    assert!(max_dead_bytes > 1 << 20, "max_dead_bytes={max_dead_bytes} is too low for a backlog");
 }
 
 #[test]

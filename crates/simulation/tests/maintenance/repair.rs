@@ -127,9 +127,14 @@ fn periodic_scrub_repairs_bit_rot_and_removed_files() {
 
 #[test]
 fn damaged_groups_of_one_disk_share_index_scans() {
+    (0..8).for_each(repair_damaged_groups);
+}
+
+fn repair_damaged_groups(seed: u64) {
     const GROUP_COUNT: u64 = 40;
     let poll_interval = MaintenanceOptions::default().poll_interval;
-    let cluster = Cluster::start(7, 3, 1, MaintenanceOptions { poll_interval, ..create_options() });
+    let cluster =
+        Cluster::start(seed, 3, 1, MaintenanceOptions { poll_interval, ..create_options() });
     let bodies: Vec<_> = (0..GROUP_COUNT).flat_map(|_| cluster.put_objects(1, 128 << 10)).collect();
     let damaged_count = cluster.hosts.run(async {
         let (disk, mut damaged_count) = (&cluster.hosts.disks[0], 0);
@@ -153,7 +158,7 @@ fn damaged_groups_of_one_disk_share_index_scans() {
     let scan_count = state.repair.version / 2;
     assert!(
         scan_count <= GROUP_COUNT / 2 && duration < poll_interval * GROUP_COUNT as u32,
-        "scan_count={scan_count} duration={duration:?}"
+        "seed={seed} scan_count={scan_count} duration={duration:?}"
     );
     cluster.assert_intact(&bodies);
 }
