@@ -31,6 +31,7 @@ pub use damage::{ReportDamage, create_damage_handler};
 pub use error::{BlobError, BlobErrorKind, FragmentError};
 use groupstore_controller::MapWatch;
 use groupstore_rpc::Client;
+use groupstore_runtime::RunningMedian;
 use groupstore_types::{Chunk, ChunkOwner, Layout};
 use hedging::HedgePolicy;
 pub use keys::{ClusterKeys, KeySource};
@@ -59,6 +60,7 @@ pub struct BlobClient {
     topology: Arc<ArcSwap<Topology>>,
     append_hedging: Arc<HedgePolicy>,
     read_hedging: Arc<HedgePolicy>,
+    sync_latency: Arc<RunningMedian>,
     keys: Option<Arc<dyn KeySource>>,
     cache: Option<Arc<ChunkCache>>,
     damage_handler: Option<Arc<dyn Fn(DamageReport) + Send + Sync>>,
@@ -84,6 +86,7 @@ impl BlobClient {
             topology,
             append_hedging: Arc::new(HedgePolicy::new("append_hedge", MIN_APPEND_HEDGE_DELAY)),
             read_hedging: Arc::new(HedgePolicy::new("read_hedge", MIN_READ_HEDGE_DELAY)),
+            sync_latency: Arc::default(),
             keys: None,
             cache: None,
             damage_handler: None,
@@ -93,6 +96,12 @@ impl BlobClient {
     /// The layout that a new chunk of `chunk_length` bytes would get.
     pub fn choose_layout(&self, chunk_length: usize) -> Layout {
         self.topology.load().choose_layout(chunk_length)
+    }
+
+    /// The median duration of the syncs that covered recent foreground appends, without any time
+    /// in queues. Zero before the first one.
+    pub fn get_sync_latency(&self) -> Duration {
+        self.sync_latency.get()
     }
 
     /// Needed to seal and open chunks, but not to verify, repair or move them.

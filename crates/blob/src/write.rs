@@ -190,6 +190,9 @@ impl ChunkWrite<'_> {
                         if is_foreground && synced_count == fragment_count / 2 + 1 {
                             policy.record_chunk(fragment_count, *majority_latency.insert(received_at - start));
                         }
+                        if is_foreground && slot == 0 {
+                            client.sync_latency.record_sample(Duration::from_micros(receipt.sync_latency_us));
+                        }
                     }
                     Err(error) => appends.handle_failure(slot, disk, error)?,
                 },

@@ -200,7 +200,7 @@ impl CommitLoop {
 
     /// Syncs and completes the current batch, and meanwhile writes the next one.
     async fn sync_batch(&mut self, open: &mut OpenFile) -> io::Result<()> {
-        let batch = self.take_batch();
+        let mut batch = self.take_batch();
         if batch.is_empty() {
             return Ok(());
         }
@@ -212,8 +212,10 @@ impl CommitLoop {
         let sync = async move {
             let start = Instant::now();
             let result = file.sync_data().await;
-            let seconds = start.elapsed().as_secs_f64();
-            sync_latencies.iter().for_each(|histogram| histogram.observe(seconds));
+            let duration = start.elapsed();
+            sync_latencies.iter().for_each(|histogram| histogram.observe(duration.as_secs_f64()));
+            shared.last_sync_us.store(duration.as_micros() as u64, Ordering::Relaxed);
+            batch.iter_mut().for_each(|(_, record)| record.sync_duration = duration);
             match shared.is_stopped.load(Ordering::SeqCst) {
                 true => complete_batch(batch, &Err(io::Error::other("the node is shutting down"))),
                 false => complete_batch(batch, &result),

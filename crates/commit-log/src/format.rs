@@ -12,6 +12,7 @@
 //! may lie between two records.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use groupstore_types::{Payload, codec, compute_crc};
@@ -74,6 +75,8 @@ pub struct Record {
 /// A record at its position in a file.
 pub struct WrittenRecord {
     pub position: Position,
+    /// Of the sync that covered the record. Zero until that has ended.
+    pub sync_duration: Duration,
     start: Bytes,
 }
 
@@ -127,7 +130,7 @@ impl Record {
         let start = self.start.freeze();
         segments.push(start.clone());
         segments.extend(self.rest.into_segments());
-        WrittenRecord { position, start }
+        WrittenRecord { position, sync_duration: Duration::ZERO, start }
     }
 
     pub fn encoded_length(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -69,6 +70,7 @@ pub struct Shared {
     /// The files retired since the last successful sync, unless for lack of space or descriptors.
     pub consecutive_failure_count: AtomicU64,
     pub is_stopped: AtomicBool,
+    pub last_sync_us: AtomicU64,
 }
 
 impl Shared {
@@ -90,6 +92,7 @@ impl LogWriter {
             min_open_file_id,
             consecutive_failure_count: 0.into(),
             is_stopped: false.into(),
+            last_sync_us: 0.into(),
         });
         CommitLoop::start(disk, shared.clone()).await?;
         Ok(Self(shared))
@@ -144,6 +147,11 @@ impl LogWriter {
 
     pub fn get_queued_bytes(&self) -> usize {
         self.0.queue.get_foreground_bytes()
+    }
+
+    /// Zero before the first sync. It is updated before that sync's completions run.
+    pub fn get_last_sync_duration(&self) -> Duration {
+        Duration::from_micros(self.0.last_sync_us.load(Ordering::Relaxed))
     }
 
     /// No file with a lower ID is written again, and all their appends have completed.

@@ -6,6 +6,7 @@
 
 mod lazy_stream;
 pub mod logging;
+mod median;
 pub mod metrics;
 mod network;
 pub mod panics;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub use lazy_stream::{StreamResult, defer_handshake};
 pub use logging::TraceId;
+pub use median::RunningMedian;
 pub use network::{ClusterNetwork, FileRange, Listener, Network, Stream, TcpNetwork};
 pub use system::{OperatingSystem, System};
 pub use worker::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};

@@ -73,6 +73,8 @@ pub struct AppendReceipt {
     pub location: Location,
     /// How many more bytes of foreground appends the disk can take. Placement is weighted by it.
     pub writable_bytes: u64,
+    /// The duration of the one sync that covered the append, without its queueing and its write.
+    pub sync_latency_us: u64,
 }
 
 /// Reads one fragment into the response payload. The response is the CRC from its append, against

@@ -212,7 +212,11 @@ impl Volume {
                     };
                     recent.lock().insert_fragment(fragment, payload, payload_crc);
                 }
-                AppendReceipt { location, writable_bytes: space.get_writable_bytes() }
+                AppendReceipt {
+                    location,
+                    writable_bytes: space.get_writable_bytes(),
+                    sync_latency_us: record.sync_duration.as_micros() as u64,
+                }
             }));
         });
     }

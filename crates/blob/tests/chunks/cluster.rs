@@ -121,6 +121,8 @@ impl KeySource for TestKeys {
 pub struct TestNode {
     pub latency_ms: u64,
     pub writable_bytes: u64,
+    /// Only reported in receipts.
+    pub sync_latency_us: u64,
     /// The answer to every request.
     pub error: Option<StorageError>,
     /// Indexed by a location's offset. A read answers with the CRC of whatever this holds.
@@ -140,7 +142,8 @@ impl TestNode {
         let offset = self.fragments.len() as u64;
         self.fragments.push(Bytes::copy_from_slice(&payload));
         let location = Location { disk_id: message.disk_id, group_id: GroupId::default(), offset };
-        Ok((AppendReceipt { location, writable_bytes: self.writable_bytes }, Bytes::new()))
+        let (writable_bytes, sync_latency_us) = (self.writable_bytes, self.sync_latency_us);
+        Ok((AppendReceipt { location, writable_bytes, sync_latency_us }, Bytes::new()))
     }
 
     fn read_fragment(&mut self, message: ReadFragment, _: Bytes) -> Outcome<u32> {

@@ -97,6 +97,17 @@ async fn few_domains_lower_data_count_and_keep_parity_count() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sync_latency_is_what_most_disks_report() {
+    let cluster = TestCluster::start(8).await;
+    cluster.nodes.iter().for_each(|node| node.lock().sync_latency_us = 4000);
+    cluster.nodes[0].lock().sync_latency_us = 400_000;
+    assert_eq!(cluster.blobs.get_sync_latency(), Duration::ZERO);
+    run_load(&cluster.blobs, 500).await;
+    let latency = cluster.blobs.get_sync_latency();
+    assert!((4000..5000).contains(&latency.as_micros()), "{latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_fails_instead_of_lowering_fault_tolerance() {
     let cluster = TestCluster::start(3).await;
     cluster.nodes[0].lock().error = Some(AppendError::Io("EIO".into()).into());
