@@ -206,6 +206,9 @@ impl ChunkWrite<'_> {
                 }
             }
         }
+        if is_foreground {
+            client.client.record_commit(start.elapsed());
+        }
         Ok(appends.synced.iter().flatten().map(|(location, _)| *location).collect())
     }
 }

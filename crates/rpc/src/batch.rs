@@ -115,6 +115,10 @@ impl Batch {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.inline_bytes.is_empty()
+    }
+
     /// No part is empty.
     pub fn list_parts(&self) -> PerWrite<Part<'_>> {
         let (mut parts, mut start) = (PerWrite::with_capacity(2 * self.segments.len() + 1), 0);

@@ -1,24 +1,25 @@
 //! Sends requests, with one lazily opened connection per worker, lane and address.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use groupstore_runtime::{Environment, MAX_WORKER_COUNT, TraceId, get_worker_index};
+use groupstore_runtime::{Environment, MAX_WORKER_COUNT, RunningMedian, TraceId, get_worker_index};
 use groupstore_types::Payload;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::connection::{CallResult, Connection};
+use crate::connection::{CallResult, ClientContext, Connection};
+use crate::rounds::Rounds;
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
 #[derive(Clone)]
 pub struct Client(Arc<Pool>);
 
 struct Pool {
-    environment: Environment,
-    secret: ClusterSecret,
-    workers: Vec<WorkerLanes>,
+    context: Arc<ClientContext>,
+    workers: Vec<Worker>,
 }
 
 type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
@@ -26,20 +27,31 @@ type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 /// Aligned so that two workers share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct WorkerLanes([Connections; Lane::COUNT]);
+struct Worker {
+    lanes: [Connections; Lane::COUNT],
+    rounds: Arc<Rounds>,
+}
 
 impl Client {
     pub fn new(environment: Environment, secret: ClusterSecret) -> Self {
-        let workers = (0..MAX_WORKER_COUNT).map(|_| WorkerLanes::default()).collect();
-        Self(Arc::new(Pool { environment, secret, workers }))
+        let workers = (0..MAX_WORKER_COUNT).map(|_| Worker::default()).collect();
+        let context =
+            ClientContext { environment, secret, round_trip_time: RunningMedian::default() };
+        Self(Arc::new(Pool { context: Arc::new(context), workers }))
     }
 
     pub fn environment(&self) -> &Environment {
-        &self.0.environment
+        &self.0.context.environment
     }
 
     pub fn secret(&self) -> &ClusterSecret {
-        &self.0.secret
+        &self.0.context.secret
+    }
+
+    /// The median, over all connections, of their shortest round trips, which include no queueing.
+    /// Zero until a connection has measured one.
+    pub fn get_round_trip_time(&self) -> Duration {
+        self.0.context.round_trip_time.get()
     }
 
     pub async fn call<M: Method>(
@@ -121,8 +133,18 @@ impl Client {
         connections.get(address).map_or(0, |connection| connection.get_queued_bytes())
     }
 
+    /// Records that a durable write of the calling worker has just succeeded after `latency`.
+    /// While those are frequent, the worker's calls wait for a fraction of it, and share writes.
+    pub fn record_commit(&self, latency: Duration) {
+        self.get_worker().rounds.record_commit(latency, Instant::now());
+    }
+
+    fn get_worker(&self) -> &Worker {
+        &self.0.workers[get_worker_index()]
+    }
+
     fn get_lane(&self, lane: Lane) -> &Connections {
-        &self.0.workers[get_worker_index()].0[lane as usize]
+        &self.get_worker().lanes[lane as usize]
     }
 
     fn get_connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
@@ -135,8 +157,8 @@ impl Client {
         }
         let mut connections = connections.write();
         find_usable(&connections).unwrap_or_else(|| {
-            let connection =
-                Connection::open(self.0.environment.clone(), self.0.secret.clone(), address);
+            let rounds = self.get_worker().rounds.clone();
+            let connection = Connection::open(self.0.context.clone(), rounds, address);
             connections.insert(address.to_owned(), connection.clone());
             connection
         })

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_runtime::{Environment, Stream, TraceId, warn_rate_limited};
+use groupstore_runtime::{Environment, RunningMedian, Stream, TraceId, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::batch::FramePayload;
 use crate::frame::{CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
-use crate::outbox::{Delivery, Outbox};
-use crate::socket::{SocketReader, split_stream};
+use crate::outbox::{Outbox, OutgoingFrame};
+use crate::rounds::Rounds;
+use crate::socket::{ConnectionTasks, SocketReader, split_stream};
 use crate::tls::TlsSession;
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
@@ -30,10 +31,23 @@ const MAX_UNANSWERED_PINGS: u32 = 3;
 const MAX_CALL_COUNT: usize = 1 << 16;
 /// For this long after a failure, calls fail at once instead of reconnecting.
 pub const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// A connection is busy while it starts this many calls per [`RATE_WINDOW`].
+const MIN_BUSY_CALL_COUNT: u32 = 16;
+const RATE_WINDOW: Duration = Duration::from_millis(16);
+
+/// What all connections of a client share.
+pub struct ClientContext {
+    pub environment: Environment,
+    pub secret: ClusterSecret,
+    /// Each answered ping adds the shortest round trip of its connection so far.
+    pub round_trip_time: RunningMedian,
+}
 
 pub struct Connection {
+    context: Arc<ClientContext>,
     address: String,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
+    rounds: Arc<Rounds>,
     /// Set when the handshake has succeeded or the connection has failed.
     settled: SetOnce<()>,
     handshake_waiters: Semaphore,
@@ -59,16 +73,49 @@ struct Waiter {
     deadline: Instant,
 }
 
+struct SentPing {
+    call_id: u64,
+    sent_at: Instant,
+}
+
+struct Failure {
+    failed_at: Instant,
+    reason: String,
+}
+
+struct CallRate {
+    window_start: Instant,
+    call_count: u32,
+    busy_until: Instant,
+}
+
+impl CallRate {
+    /// Returns whether the connection is busy.
+    fn record_call(&mut self, now: Instant) -> bool {
+        self.call_count += 1;
+        if self.call_count == MIN_BUSY_CALL_COUNT {
+            if now < self.window_start + RATE_WINDOW {
+                self.busy_until = now + RATE_WINDOW;
+            }
+            (self.window_start, self.call_count) = (now, 0);
+        }
+        now < self.busy_until
+    }
+}
+
 struct State {
     last_call_id: u64,
     waiters: FxHashMap<u64, Waiter>,
     /// No later than the deadline of any waiter.
     next_expiry: Instant,
-    failure: Option<(Instant, String)>,
+    failure: Option<Failure>,
+    call_rate: CallRate,
     /// The server's clock read at least `server_time_us` at the local time `received_at`.
     server_time_us: u64,
     received_at: Instant,
     unanswered_ping_count: u32,
+    last_ping: Option<SentPing>,
+    min_round_trip_time: Duration,
     /// Set once the connection is established, if it has TLS.
     session: Option<Arc<TlsSession>>,
 }
@@ -86,27 +133,33 @@ fn decode_response<M: Method>(address: &str, frame: Frame) -> CallResult<M> {
 }
 
 impl Connection {
-    pub fn open(environment: Environment, secret: ClusterSecret, address: &str) -> Arc<Self> {
+    pub fn open(context: Arc<ClientContext>, rounds: Arc<Rounds>, address: &str) -> Arc<Self> {
+        let now = Instant::now();
         let connection = Arc::new(Self {
+            context,
             address: address.to_owned(),
-            outbox: Outbox::default(),
+            outbox: Arc::default(),
+            rounds,
             settled: SetOnce::new(),
             handshake_waiters: Semaphore::new(MAX_CALL_COUNT),
             expiry_advanced: Notify::new(),
             state: Mutex::new(State {
                 last_call_id: ONE_WAY_CALL_ID,
                 waiters: FxHashMap::default(),
-                next_expiry: Instant::now(),
+                next_expiry: now,
+                call_rate: CallRate { window_start: now, call_count: 0, busy_until: now },
                 failure: None,
                 server_time_us: 0,
-                received_at: Instant::now(),
+                received_at: now,
                 unanswered_ping_count: 0,
+                last_ping: None,
+                min_round_trip_time: Duration::MAX,
                 session: None,
             }),
         });
         let owner = connection.clone();
         tokio::spawn(async move {
-            if let Err(error) = owner.run(&environment, &secret).await {
+            if let Err(error) = owner.run().await {
                 if error.kind() == io::ErrorKind::InvalidData {
                     warn_rate_limited!(address = owner.address, %error, "closed an RPC connection");
                 }
@@ -117,11 +170,8 @@ impl Connection {
     }
 
     pub fn is_replaceable(&self) -> bool {
-        self.state
-            .lock()
-            .failure
-            .as_ref()
-            .is_some_and(|(time, _)| time.elapsed() >= RECONNECT_DELAY)
+        let state = self.state.lock();
+        state.failure.as_ref().is_some_and(|failure| failure.failed_at.elapsed() >= RECONNECT_DELAY)
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -168,12 +218,18 @@ impl Connection {
         }
         let server_time_us =
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
-        let delivery =
-            if M::LANE == Lane::Data { Delivery::Coalesced } else { Delivery::Immediate };
         let trace_id = TraceId::get_current();
         let envelope = Envelope { code: M::ID, call_id, server_time_us, trace_id, transport };
-        let (payload, session) = (FramePayload::Bytes(payload), state.session.as_deref());
-        self.outbox.push_frame(envelope, header, payload, delivery, session);
+        let payload = FramePayload::Bytes(payload);
+        let frame = OutgoingFrame { envelope, header, payload, session: state.session.as_deref() };
+        if !matches!(M::LANE, Lane::Data | Lane::Read) {
+            return self.outbox.send_frame(frame);
+        }
+        let (starts_batch, now) = (self.outbox.defer_frame(frame), Instant::now());
+        let is_busy = M::LANE == Lane::Data && state.call_rate.record_call(now);
+        if starts_batch {
+            self.rounds.schedule_flush(&self.outbox, is_busy, now);
+        }
     }
 
     pub fn send_one_way(
@@ -184,18 +240,13 @@ impl Connection {
     ) -> Result<(), RpcError> {
         self.check_writable(&self.state.lock())?;
         let envelope = Envelope::new(code, ONE_WAY_CALL_ID, 0);
-        self.outbox.push_frame(
-            envelope,
-            header,
-            FramePayload::Bytes(payload),
-            Delivery::Immediate,
-            None,
-        );
+        let payload = FramePayload::Bytes(payload);
+        self.outbox.send_frame(OutgoingFrame { envelope, header, payload, session: None });
         Ok(())
     }
 
     fn check_writable(&self, state: &State) -> Result<(), RpcError> {
-        if let Some((_, reason)) = &state.failure {
+        if let Some(Failure { reason, .. }) = &state.failure {
             Err(RpcError::Unreachable { address: self.address.clone(), reason: reason.clone() })
         } else if self.outbox.is_full() || state.waiters.len() >= MAX_CALL_COUNT {
             Err(RpcError::QueueFull { address: self.address.clone() })
@@ -204,7 +255,8 @@ impl Connection {
         }
     }
 
-    async fn run(&self, environment: &Environment, secret: &ClusterSecret) -> io::Result<()> {
+    async fn run(self: &Arc<Self>) -> io::Result<()> {
+        let ClientContext { environment, secret, .. } = &*self.context;
         let connect = async {
             let mut stream: Box<dyn Stream> = environment.network.connect(&self.address).await?;
             perform_handshake(&mut stream, Side::Client, secret, environment).await?;
@@ -215,17 +267,18 @@ impl Connection {
             let mut state = self.state.lock();
             (state.received_at, state.session) = (Instant::now(), link.session);
         }
+        // Before any call, so that the first round trip includes no queue.
+        self.send_ping()?;
         self.settled.set(()).expect("a connection is established once");
-        tokio::select! {
-            biased;
-            result = self.outbox.write_frames(writer) => result,
-            result = self.read_responses(reader) => result,
-            result = self.send_pings() => result,
-            result = self.expire_calls() => result,
-        }
+        let (mut tasks, outbox) = (ConnectionTasks::default(), self.outbox.clone());
+        tasks.spawn(async move { outbox.write_frames(writer).await });
+        tasks.spawn(self.clone().read_responses(reader));
+        tasks.spawn(self.clone().send_pings());
+        tasks.spawn(self.clone().expire_calls());
+        tasks.wait_for_first().await
     }
 
-    async fn read_responses(&self, mut reader: SocketReader) -> io::Result<()> {
+    async fn read_responses(self: Arc<Self>, mut reader: SocketReader) -> io::Result<()> {
         loop {
             let head = reader.read_head().await?;
             let payload = reader.read_payload(&head).await?;
@@ -240,6 +293,10 @@ impl Connection {
                 state.received_at = now;
             }
             state.unanswered_ping_count = 0;
+            if let Some(ping) = state.last_ping.take_if(|ping| ping.call_id == call_id) {
+                state.min_round_trip_time = state.min_round_trip_time.min(now - ping.sent_at);
+                self.context.round_trip_time.record_sample(state.min_round_trip_time);
+            }
             let waiter = state.waiters.remove(&call_id);
             drop(state);
             if let Some(waiter) = waiter {
@@ -251,7 +308,7 @@ impl Connection {
         }
     }
 
-    async fn expire_calls(&self) -> io::Result<()> {
+    async fn expire_calls(self: Arc<Self>) -> io::Result<()> {
         loop {
             let next_expiry = self.remove_expired_waiters();
             let _ = timeout_at(next_expiry, self.expiry_advanced.notified()).await;
@@ -284,30 +341,31 @@ impl Connection {
     }
 
     /// Detects a peer that vanished without closing the connection, and lets the peer detect that too.
-    async fn send_pings(&self) -> io::Result<()> {
+    async fn send_pings(self: Arc<Self>) -> io::Result<()> {
         loop {
             sleep(PING_INTERVAL).await;
-            let mut state = self.state.lock();
-            if state.unanswered_ping_count == MAX_UNANSWERED_PINGS {
-                return Err(io::Error::new(io::ErrorKind::TimedOut, "no response to pings"));
-            }
-            state.unanswered_ping_count += 1;
-            state.last_call_id += 1;
-            let envelope = Envelope::new(CODE_PING, state.last_call_id, 0);
-            self.outbox.push_frame(
-                envelope,
-                &(),
-                FramePayload::default(),
-                Delivery::Immediate,
-                None,
-            );
+            self.send_ping()?;
         }
+    }
+
+    fn send_ping(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.unanswered_ping_count == MAX_UNANSWERED_PINGS {
+            return Err(io::Error::new(io::ErrorKind::TimedOut, "no response to pings"));
+        }
+        state.unanswered_ping_count += 1;
+        state.last_call_id += 1;
+        state.last_ping = Some(SentPing { call_id: state.last_call_id, sent_at: Instant::now() });
+        let envelope = Envelope::new(CODE_PING, state.last_call_id, 0);
+        let payload = FramePayload::default();
+        self.outbox.send_frame(OutgoingFrame { envelope, header: &(), payload, session: None });
+        Ok(())
     }
 
     fn close(&self, reason: String) {
         tracing::debug!(address = self.address, reason, "connection closed");
         let mut state = self.state.lock();
-        state.failure = Some((Instant::now(), reason));
+        state.failure = Some(Failure { failed_at: Instant::now(), reason });
         let waiters = std::mem::take(&mut state.waiters);
         drop(state);
         self.fail_waiters(waiters, |address| RpcError::Disconnected { address });

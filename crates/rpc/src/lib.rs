@@ -11,6 +11,7 @@ mod frame;
 mod handshake;
 mod outbox;
 mod reader;
+mod rounds;
 mod server;
 mod socket;
 mod tls;
@@ -27,9 +28,9 @@ pub use server::{Request, Responder, Router};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Control,
-    /// Under load, a call waits up to about a millisecond to share a write with other calls.
+    /// Under load, a call waits a few milliseconds at most, to share a write with other calls.
     Data,
-    /// Reads of object data, which must not wait behind appends.
+    /// Reads of object data, which must not queue behind appends. They too share writes.
     Read,
     /// Snapshots, repair and compaction.
     Background,

@@ -1,15 +1,12 @@
 //! The send queue of one connection.
-//!
-//! A write costs both peers far more than a small frame does. So on a busy connection, a frame
-//! that is not urgent waits for the next timer tick and shares its write with other frames.
 
+use std::future::poll_fn;
 use std::io;
-use std::time::Duration;
+use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
 
 use crate::batch::{Batch, FramePayload};
 use crate::frame::Envelope;
@@ -18,25 +15,12 @@ use crate::tls::TlsSession;
 
 /// Above this many unsent bytes, a client refuses new calls and a server stops reading requests.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// This many queued bytes are worth a write of their own.
-const MAX_COALESCED_BYTES: usize = 256 << 10;
-/// Tokio rounds this up to its next millisecond tick.
-const COALESCING_DELAY: Duration = Duration::from_micros(1);
-/// A connection is busy while it sends this many frames per [`RATE_WINDOW`].
-const MIN_BUSY_FRAME_COUNT: u32 = 16;
-const RATE_WINDOW: Duration = Duration::from_millis(16);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Delivery {
-    Immediate,
-    Coalesced,
-}
+/// This many bytes are worth a write of their own.
+const MAX_DEFERRED_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
     queue: Mutex<Queue>,
-    filled: Notify,
-    flush_requested: Notify,
     drained: Notify,
 }
 
@@ -45,25 +29,25 @@ struct Queue {
     batch: Batch,
     /// Includes the batch that is being written.
     byte_count: usize,
-    frame_count: u32,
-    is_urgent: bool,
+    /// Whether `batch` is to be written as soon as the socket is free.
+    is_due: bool,
+    writer: Option<Waker>,
 }
 
-struct FrameRate {
-    window_start: Instant,
-    frame_count: u32,
-    busy_until: Instant,
+/// A message to encode.
+pub struct OutgoingFrame<'a, H> {
+    pub envelope: Envelope,
+    pub header: &'a H,
+    pub payload: FramePayload,
+    /// Needed only for a payload with a MAC.
+    pub session: Option<&'a TlsSession>,
 }
 
-impl FrameRate {
-    fn record_frames(&mut self, frame_count: u32, now: Instant) {
-        self.frame_count += frame_count;
-        if self.frame_count >= MIN_BUSY_FRAME_COUNT {
-            if now < self.window_start + RATE_WINDOW {
-                self.busy_until = now + RATE_WINDOW;
-            }
-            (self.window_start, self.frame_count) = (now, 0);
-        }
+impl Queue {
+    /// Returns the writer's waker, which the caller wakes after it has released the lock.
+    fn mark_due(&mut self) -> Option<Waker> {
+        self.is_due = !self.batch.is_empty();
+        self.writer.take_if(|_| self.is_due)
     }
 }
 
@@ -82,50 +66,56 @@ impl Outbox {
         }
     }
 
-    pub fn push_frame(
-        &self,
-        envelope: Envelope,
-        header: &impl Serialize,
-        payload: FramePayload,
-        delivery: Delivery,
-        session: Option<&TlsSession>,
-    ) {
+    /// Queues `frame`, to be written with all frames before it as soon as the socket is free.
+    pub fn send_frame(&self, frame: OutgoingFrame<impl Serialize>) {
+        self.push_frame(frame, 0);
+    }
+
+    /// Queues `frame`. Returns `true` if it starts a batch, for which the caller must arrange a
+    /// call of [`Self::flush`].
+    #[must_use]
+    pub fn defer_frame(&self, frame: OutgoingFrame<impl Serialize>) -> bool {
+        self.push_frame(frame, MAX_DEFERRED_BYTES)
+    }
+
+    fn push_frame(&self, frame: OutgoingFrame<impl Serialize>, max_deferred_bytes: usize) -> bool {
+        let OutgoingFrame { envelope, header, payload, session } = frame;
         let mut queue = self.queue.lock();
-        let was_empty = queue.frame_count == 0;
+        let starts_batch = queue.batch.is_empty();
         queue.byte_count += queue.batch.push_frame(envelope, header, payload, session);
-        queue.frame_count += 1;
-        let is_urgent = delivery == Delivery::Immediate || queue.byte_count >= MAX_COALESCED_BYTES;
-        let became_urgent = is_urgent && !std::mem::replace(&mut queue.is_urgent, true);
-        drop(queue);
-        if was_empty {
-            self.filled.notify_one();
-        } else if became_urgent {
-            self.flush_requested.notify_waiters();
+        if queue.byte_count <= max_deferred_bytes {
+            return starts_batch;
         }
+        let writer = queue.mark_due();
+        drop(queue);
+        writer.into_iter().for_each(Waker::wake);
+        false
+    }
+
+    pub fn flush(&self) {
+        let writer = self.queue.lock().mark_due();
+        writer.into_iter().for_each(Waker::wake);
     }
 
     /// Frees the unsent frames of a connection that has failed.
     pub fn discard_frames(&self) {
-        *self.queue.lock() = Queue::default();
+        self.queue.lock().batch = Batch::default();
     }
 
     /// Writes queued frames to `socket` until it fails.
     pub async fn write_frames(&self, mut socket: SocketWriter) -> io::Result<()> {
         let mut batch = Batch::default();
-        let now = Instant::now();
-        let mut rate = FrameRate { window_start: now, frame_count: 0, busy_until: now };
         loop {
-            self.filled.notified().await;
-            let (now, flush_requested) = (Instant::now(), self.flush_requested.notified());
-            if now < rate.busy_until && !self.queue.lock().is_urgent {
-                let _ = timeout(COALESCING_DELAY, flush_requested).await;
-            }
-            {
+            poll_fn(|context| {
                 let mut queue = self.queue.lock();
+                if !std::mem::take(&mut queue.is_due) {
+                    queue.writer = Some(context.waker().clone());
+                    return Poll::Pending;
+                }
                 std::mem::swap(&mut batch, &mut queue.batch);
-                queue.is_urgent = false;
-                rate.record_frames(std::mem::take(&mut queue.frame_count), now);
-            }
+                Poll::Ready(())
+            })
+            .await;
             let record_progress = |written_length| {
                 self.queue.lock().byte_count -= written_length;
                 self.drained.notify_one();

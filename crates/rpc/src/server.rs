@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::batch::FramePayload;
 use crate::frame::{CODE_FAILED, CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
-use crate::outbox::{Delivery, Outbox};
+use crate::outbox::{Outbox, OutgoingFrame};
 use crate::reader::Head;
-use crate::socket::{Link, SocketReader, split_stream};
+use crate::socket::{ConnectionTasks, Link, SocketReader, split_stream};
 use crate::{ClusterSecret, Method, Transport};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -41,6 +41,8 @@ struct Session {
     outbox: Outbox,
     accepted_at: Instant,
     link: Link,
+    /// Whether a request arrived since the last check for silence.
+    has_received: AtomicBool,
 }
 
 /// The obligation to answer one call. Dropping it sends an error, so no caller is left waiting.
@@ -59,13 +61,8 @@ impl Reply {
             let transport = self.transport;
             let envelope = Envelope { transport, ..Envelope::new(code, call_id, server_time_us) };
             let Session { outbox, link, .. } = &*self.session;
-            outbox.push_frame(
-                envelope,
-                header,
-                payload,
-                Delivery::Immediate,
-                link.session.as_deref(),
-            );
+            let session = link.session.as_deref();
+            outbox.send_frame(OutgoingFrame { envelope, header, payload, session });
         }
     }
 
@@ -231,7 +228,7 @@ impl Router {
     }
 
     async fn serve_connection(
-        &self,
+        self: Arc<Self>,
         mut stream: Box<dyn Stream>,
         environment: &Environment,
         secret: &ClusterSecret,
@@ -243,26 +240,24 @@ impl Router {
         )
         .await??;
         let (reader, writer, link) = split_stream(stream)?;
-        let session = Arc::new(Session { outbox: Outbox::default(), accepted_at, link });
-        let has_received = AtomicBool::new(false);
-        tokio::select! {
-            biased;
-            result = session.outbox.write_frames(writer) => result,
-            result = self.read_requests(reader, &session, &has_received) => result,
-            error = detect_silence(&has_received) => Err(error),
-        }
+        let (outbox, has_received) = (Outbox::default(), AtomicBool::new(false));
+        let session = Arc::new(Session { outbox, accepted_at, link, has_received });
+        let mut tasks = ConnectionTasks::default();
+        tasks.spawn(self.read_requests(reader, session.clone()));
+        tasks.spawn(detect_silence(session.clone()));
+        tasks.spawn(async move { session.outbox.write_frames(writer).await });
+        tasks.wait_for_first().await
     }
 
     async fn read_requests(
-        &self,
+        self: Arc<Self>,
         mut reader: SocketReader,
-        session: &Arc<Session>,
-        has_received: &AtomicBool,
+        session: Arc<Session>,
     ) -> io::Result<()> {
         loop {
             session.outbox.wait_for_capacity().await;
             let head = reader.read_head().await?;
-            has_received.store(true, Relaxed);
+            session.has_received.store(true, Relaxed);
             let Envelope { code, call_id, trace_id, transport, .. } = head.envelope;
             let route = self.routes.get(&code);
             let mut buffer = route
@@ -287,14 +282,14 @@ impl Router {
     }
 }
 
-/// Resolves when no request arrived for [`SILENCE_TIMEOUT`]. A live client pings every second, so
+/// Fails when no request arrived for [`SILENCE_TIMEOUT`]. A live client pings every second, so
 /// this one has vanished, or reads no responses.
-async fn detect_silence(has_received: &AtomicBool) -> io::Error {
+async fn detect_silence(session: Arc<Session>) -> io::Result<()> {
     loop {
         sleep(SILENCE_TIMEOUT).await;
-        if !has_received.swap(false, Relaxed) {
+        if !session.has_received.swap(false, Relaxed) {
             let message = format!("the client sent nothing for {SILENCE_TIMEOUT:?}");
-            return io::Error::new(io::ErrorKind::TimedOut, message);
+            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
     }
 }

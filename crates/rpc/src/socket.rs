@@ -9,6 +9,7 @@ use rustix::net::{SendFlags, sendmsg};
 use tokio::io::{AsyncRead, AsyncWriteExt, Interest, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
+use tokio::task::JoinSet;
 
 use crate::Transport;
 use crate::batch::{Batch, Part, PerWrite};
@@ -67,6 +68,22 @@ pub fn split_stream(stream: Box<dyn Stream>) -> io::Result<(SocketReader, Socket
     let link = Link { session: session.clone(), is_tcp: matches!(socket, Socket::Tcp(_)) };
     let reader = FrameReader::new(reader, session.clone());
     Ok((reader, SocketWriter { socket, session, section: Vec::new() }, link))
+}
+
+/// The reader, the writer and the timers of one connection. Each is a task of its own, so that an
+/// event polls only the one that it concerns. Dropping this cancels them.
+#[derive(Default)]
+pub struct ConnectionTasks(JoinSet<io::Result<()>>);
+
+impl ConnectionTasks {
+    pub fn spawn(&mut self, task: impl Future<Output = io::Result<()>> + Send + 'static) {
+        self.0.spawn(task);
+    }
+
+    /// Returns the result of the first task that ends, and cancels the others.
+    pub async fn wait_for_first(mut self) -> io::Result<()> {
+        self.0.join_next().await.expect("a task was spawned")?
+    }
 }
 
 impl SocketWriter {

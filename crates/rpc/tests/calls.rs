@@ -59,6 +59,16 @@ async fn concurrent_calls_receive_their_own_responses() {
 }
 
 #[tokio::test]
+async fn round_trip_time_is_known_after_the_first_call() {
+    let (client, address) = start_server().await;
+    assert_eq!(client.get_round_trip_time(), Duration::ZERO);
+    let start = Instant::now();
+    client.call(&address, &Probe::Echo(0), get_deadline()).await.unwrap();
+    let round_trip_time = client.get_round_trip_time();
+    assert!(Duration::ZERO < round_trip_time && round_trip_time <= start.elapsed());
+}
+
+#[tokio::test]
 async fn dropped_request_fails_its_caller() {
     let (client, address) = start_server().await;
     let result = client.call(&address, &Probe::Drop, get_deadline()).await;
