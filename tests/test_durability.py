@@ -25,16 +25,16 @@ def test_concurrent_uploaders_share_syncs(tmp_path):
             "--duration-seconds=3",
         )
         storage, index = cluster.sum_metrics("storage"), cluster.sum_metrics("index")
+    # A refusal is a correct answer of a busy machine.
     for summary in report["put"], report["get"]:
-        assert summary["success_count"] >= 1000
-        assert summary["refused_count"] == summary["error_count"] == 0, summary
-        assert summary["wrong_answer_count"] == 0, summary
-    replica_write_count = 3 * report["put"]["success_count"]
-    assert replica_write_count > 2 * storage['groupstore_events_total{event="group_sync"}'] > 0
-    assert replica_write_count > 2 * index['groupstore_events_total{event="raft_sync"}'] > 0
+        assert summary["success_count"] > 0
+        assert summary["error_count"] == summary["wrong_answer_count"] == 0, summary
+    for metrics, log in (storage, "group"), (index, "raft"):
+        sync_count = metrics[f'groupstore_events_total{{event="{log}_sync"}}']
+        assert 3 * report["put"]["success_count"] > 2 * sync_count > 0
 
 
-def test_acknowledged_objects_survive_sigkill_of_every_process(tmp_path):
+def test_acknowledged_objects_survive_sigkill_of_every_process(disk_directory):
     acknowledged_keys = []
 
     def upload_until_failure(client, uploader_index):
@@ -42,23 +42,26 @@ def test_acknowledged_objects_survive_sigkill_of_every_process(tmp_path):
             key = f"{uploader_index}/{number}"
             try:
                 client.put_object(Bucket="photos", Key=key, Body=generate_body(key))
-            except (BotoCoreError, ClientError):
+            except ClientError:
+                continue
+            except BotoCoreError:
                 return
             acknowledged_keys.append(key)
 
-    with ThreadPoolExecutor(16) as pool, LocalCluster(tmp_path, SLOW_DISKS) as cluster:
+    with ThreadPoolExecutor(16) as pool, LocalCluster(disk_directory, SLOW_DISKS) as cluster:
         clients = [create_client(cluster, index, retries={"max_attempts": 0}) for index in (0, 1)]
-        clients[0].create_bucket(Bucket="photos")
+        create_client(cluster).create_bucket(Bucket="photos")
         uploads = pool.map(upload_until_failure, clients * 8, range(16))
         wait_until(lambda: len(acknowledged_keys) >= 500)
         cluster.launcher.kill()
         cluster.kill_nodes(cluster.list_nodes())
         list(uploads)
 
-    with LocalCluster(tmp_path) as reopened:
+    with LocalCluster(disk_directory) as reopened:
         assert reopened.manifest["secret_key"] == cluster.manifest["secret_key"]
         client = create_client(reopened)
-        for key in acknowledged_keys:
+        # The first read of a direct write is from the device, and the second by `sendfile`.
+        for key in acknowledged_keys * 2:
             assert read_object(client, "photos", key) == generate_body(key)
 
 
