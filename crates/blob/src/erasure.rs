@@ -113,27 +113,31 @@ pub fn encode_chunk(data: &PaddedBytes, layout: Layout) -> PerFragment<Fragment>
 
 /// Checks the SIMD kernels that this CPU selects against known answers, once per process.
 pub fn verify_kernels() {
+    static VERIFICATION: Once = Once::new();
+    VERIFICATION.call_once(|| run_self_test(encode_chunk, reconstruct_fragments));
+}
+
+fn run_self_test(
+    encode: fn(&PaddedBytes, Layout) -> PerFragment<Fragment>,
+    reconstruct: fn(&mut [Option<Bytes>], &[u8], Layout),
+) {
     /// The CRCs of the fragments below, computed with bitwise arithmetic.
     const EXPECTED_CRCS: [u32; 6] =
         [0x8ec7_3e08, 0xbc8b_66ea, 0x664f_9769, 0x69c3_8a4a, 0xdb09_b568, 0x58e3_ece4];
-    static VERIFICATION: Once = Once::new();
-    VERIFICATION.call_once(|| {
-        // Fragments of 5,003 bytes run the vector loops and their scalar tails.
-        let data =
-            PaddedBytes::new((0..20_011u64).map(|index| (index * index % 251) as u8).collect());
-        let layout = Layout { data_count: 4, parity_count: 2 };
-        let encoded = encode_chunk(&data, layout);
-        let crcs: Vec<_> = encoded.iter().map(|fragment| fragment.crc).collect();
-        assert_eq!(crcs, EXPECTED_CRCS, "the erasure coding or CRC kernel fails its self-test");
-        let mut fragments: Vec<_> =
-            encoded.iter().map(|fragment| Some(fragment.bytes.clone())).collect();
-        fragments[..2].fill(None);
-        reconstruct_fragments(&mut fragments, &[0, 1], layout);
-        assert!(
-            fragments.iter().flatten().eq(encoded.iter().map(|fragment| &fragment.bytes)),
-            "the erasure decoding kernel fails its self-test"
-        );
-    });
+    // Fragments of 5,003 bytes run the vector loops and their scalar tails.
+    let data = PaddedBytes::new((0..20_011u64).map(|index| (index * index % 251) as u8).collect());
+    let layout = Layout { data_count: 4, parity_count: 2 };
+    let encoded = encode(&data, layout);
+    let crcs: Vec<_> = encoded.iter().map(|fragment| fragment.crc).collect();
+    assert_eq!(crcs, EXPECTED_CRCS, "the erasure coding or CRC kernel fails its self-test");
+    let mut fragments: Vec<_> =
+        encoded.iter().map(|fragment| Some(fragment.bytes.clone())).collect();
+    fragments[..2].fill(None);
+    reconstruct(&mut fragments, &[0, 1], layout);
+    assert!(
+        fragments.iter().flatten().eq(encoded.iter().map(|fragment| &fragment.bytes)),
+        "the erasure decoding kernel fails its self-test"
+    );
 }
 
 /// Fills in the absent `required_indexes`, from at least `data_count` present `fragments`.
@@ -165,6 +169,32 @@ pub fn reconstruct_fragments(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn invert_last_bit(bytes: &[u8]) -> Bytes {
+        let mut altered = bytes.to_vec();
+        *altered.last_mut().unwrap() ^= 1;
+        altered.into()
+    }
+
+    #[test]
+    #[should_panic = "coding or CRC kernel fails its self-test"]
+    fn self_test_detects_one_wrong_parity_bit() {
+        let encode_wrongly = |data: &PaddedBytes, layout| {
+            let mut fragments = encode_chunk(data, layout);
+            fragments[5] = Fragment::new(5, invert_last_bit(&fragments[5].bytes));
+            fragments
+        };
+        run_self_test(encode_wrongly, reconstruct_fragments);
+    }
+
+    #[test]
+    #[should_panic = "decoding kernel fails its self-test"]
+    fn self_test_detects_one_wrong_decoded_bit() {
+        run_self_test(encode_chunk, |fragments, indexes, layout| {
+            reconstruct_fragments(fragments, indexes, layout);
+            fragments[1] = fragments[1].as_deref().map(invert_last_bit);
+        });
+    }
 
     #[test]
     fn any_data_count_fragments_rebuild_all_others() {

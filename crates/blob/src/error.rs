@@ -109,6 +109,11 @@ impl FragmentError {
     }
 
     pub(crate) fn is_damage(&self) -> bool {
-        matches!(self, Self::Storage(StorageError::Missing(_) | StorageError::Corrupt(_)))
+        matches!(
+            self,
+            Self::Storage(
+                StorageError::Missing(_) | StorageError::Corrupt(_) | StorageError::Unreadable(_)
+            )
+        )
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use groupstore_rpc::Transport;
 use groupstore_storage::Priority;
 use groupstore_storage::protocol::{ReadFragment, StorageError};
-use groupstore_types::{Chunk, ChunkOwner, Payload, compute_crc};
+use groupstore_types::{Chunk, ChunkOwner, Location, Payload, compute_crc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::decode::{DecodedChunk, decode_chunk};
@@ -49,8 +49,11 @@ pub struct FragmentFetch<'a> {
     /// The bytes of each fragment to fetch, if not all.
     columns: Option<Range<u32>>,
     pub fragments: PerFragment<Option<Bytes>>,
-    /// Which fragments were found missing or corrupt.
+    /// Which fragments were found missing, corrupt or unreadable.
     pub is_damaged: PerFragment<bool>,
+    /// The damaged fragments that a client's retry may find intact. Empty in the background, where
+    /// they count as lost, so that bad sectors in too many fragments are reported.
+    unreadable_locations: Vec<Location>,
 }
 
 impl<'a> FragmentFetch<'a> {
@@ -72,6 +75,7 @@ impl<'a> FragmentFetch<'a> {
             columns: None,
             fragments: smallvec::smallvec![None; chunk.locations.len()],
             is_damaged: smallvec::smallvec![false; chunk.locations.len()],
+            unreadable_locations: Vec::new(),
         }
     }
 
@@ -116,10 +120,27 @@ impl<'a> FragmentFetch<'a> {
             }
             let present_count = self.fragments.iter().flatten().count();
             if present_count + self.count_damaged() == self.fragments.len() {
-                return Err(BlobError::FragmentsInconsistent);
+                return Err(self
+                    .find_unreadable_error()
+                    .unwrap_or(BlobError::FragmentsInconsistent));
             }
             self.fetch_fragments(Goal::Count(present_count + 1)).await?;
         }
+    }
+
+    fn find_unreadable_error(&self) -> Option<BlobError> {
+        let location = *self.unreadable_locations.first()?;
+        Some(BlobError::FragmentsUnavailable(StorageError::Unreadable(location).into()))
+    }
+
+    /// Fails if the fragments that are neither damaged nor on removed disks cannot be decoded.
+    fn check_decodable(&self, removed_count: usize) -> Result<(), BlobError> {
+        let parity_count = usize::from(self.chunk.layout.parity_count);
+        let absent_count = self.count_damaged() + removed_count;
+        if absent_count - self.unreadable_locations.len() > parity_count {
+            return Err(BlobError::FragmentsMissing);
+        }
+        self.find_unreadable_error().filter(|_| absent_count > parity_count).map_or(Ok(()), Err)
     }
 
     fn count_damaged(&self) -> usize {
@@ -192,9 +213,7 @@ impl<'a> FragmentFetch<'a> {
                 in_flight.start_request(index, disk, message, length, Payload::default(), now);
                 is_expected[index] = true;
             }
-            if self.count_damaged() + removed_count > self.chunk.layout.parity_count.into() {
-                return Err(BlobError::FragmentsMissing);
-            }
+            self.check_decodable(removed_count)?;
             if matches!(goal, Goal::CountIfAvailable(_))
                 && in_flight.iter().all(|(index, _)| !is_expected[index])
             {
@@ -214,6 +233,10 @@ impl<'a> FragmentFetch<'a> {
                         Ok(bytes) => {
                             self.fragments[index] = Some(bytes);
                             received_count += 1;
+                        }
+                        Err(FragmentError::Storage(StorageError::Unreadable(location))) if self.priority == Priority::Foreground => {
+                            self.unreadable_locations.push(location);
+                            self.record_damage(index);
                         }
                         Err(error) if error.is_damage() => self.record_damage(index),
                         Err(error) => {

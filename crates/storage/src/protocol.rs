@@ -157,7 +157,7 @@ pub enum StorageError {
     Missing(Location),
     #[error("the record at {0:?} is corrupt")]
     Corrupt(Location),
-    /// Says nothing about the fragment. A read that the device fails is [`Self::Corrupt`].
+    /// Says nothing about the fragment. A read that the device fails is [`Self::Unreadable`].
     #[error("read failed: {0}")]
     Io(String),
     #[error("the disk has too many reads in progress, or its reclamation is behind")]
@@ -166,4 +166,8 @@ pub enum StorageError {
     DiskFull(DiskId),
     #[error("fragment_count={0} exceeds {MAX_VERIFY_COUNT}")]
     TooManyFragments(usize),
+    /// The fragment needs repair, but is not known to be lost: a failing cable or controller gives
+    /// the same errors as a bad sector.
+    #[error("the device cannot read the record at {0:?}")]
+    Unreadable(Location),
 }

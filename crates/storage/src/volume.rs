@@ -247,7 +247,12 @@ impl Volume {
     /// is also verified.
     pub async fn read_fragment(&self, request: &ReadFragment) -> Result<Fragment, StorageError> {
         let Location { group_id, offset, .. } = request.location;
-        let convert_error = |error| convert_read_error(error, request.location);
+        let convert_error = |error| match error {
+            ReadError::Io(error) if is_media_error(&error) => {
+                StorageError::Unreadable(request.location)
+            }
+            error => convert_read_error(error, request.location),
+        };
         let _permit = self.descriptor_permits.acquire().await;
         let file = self.open_group(group_id).await.map_err(|error| convert_error(error.into()))?;
         if request.range.is_some() {

@@ -108,6 +108,28 @@ async fn sync_latency_is_what_most_disks_report() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn device_errors_on_every_fragment_are_retryable_for_a_client_and_loss_for_repair() {
+    for length in [REPLICATED_LENGTH, CODED_LENGTH] {
+        let cluster = TestCluster::start(8).await;
+        let (sender, reports) = mpsc::channel();
+        let blobs =
+            cluster.blobs.clone().with_damage_handler(move |report| sender.send(report).unwrap());
+        let chunk = write_chunk(&blobs, length).await.unwrap();
+        for location in &chunk.locations {
+            cluster.lock_node(*location).error = Some(StorageError::Unreadable(*location));
+        }
+        let error = read_range(&blobs, &chunk, 0..length).await.unwrap_err();
+        assert_eq!(error.get_kind(), BlobErrorKind::Unavailable, "{error}");
+        assert!(reports.try_iter().count() > chunk.layout.parity_count.into());
+        let repair = blobs.relocate_fragments(&OWNER, &chunk, &[0], &[], start_deadline());
+        assert_eq!(repair.await.unwrap_err().get_kind(), BlobErrorKind::DataLoss);
+
+        cluster.nodes.iter().for_each(|node| node.lock().error = None);
+        assert_readable(&blobs, &chunk, 0..length).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_fails_instead_of_lowering_fault_tolerance() {
     let cluster = TestCluster::start(3).await;
     cluster.nodes[0].lock().error = Some(AppendError::Io("EIO".into()).into());
