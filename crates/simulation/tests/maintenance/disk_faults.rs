@@ -41,6 +41,23 @@ fn scrub_reports_the_error_of_a_disk_that_cannot_verify_its_fragments() {
 }
 
 #[test]
+fn node_whose_only_disk_hangs_fails_to_start_and_starts_once_it_works() {
+    let cluster = Cluster::start_replicated(1, 3);
+    let bodies = cluster.put_objects(5, 1000);
+    cluster.hosts.cut_power(0);
+    cluster.hosts.disks[0].set_condition(DiskCondition { hangs_io: true, ..Default::default() });
+    cluster.hosts.start_node(0);
+    cluster.wait_until(|| !cluster.hosts.start_errors.lock().is_empty());
+    let error = cluster.hosts.start_errors.lock().remove(0);
+    assert!(error.contains("disk I/O has not returned"), "{error}");
+
+    cluster.hosts.disks[0].set_condition(DiskCondition::default());
+    cluster.hosts.start_node(0);
+    cluster.wait_until(|| cluster.run_fsck().is_clean());
+    cluster.assert_intact(&bodies);
+}
+
+#[test]
 fn periodic_scrub_repairs_unreadable_heads_and_payloads() {
     let options = MaintenanceOptions { scrub_period: Duration::from_secs(3), ..create_options() };
     let cluster = Cluster::start(2, 4, 1, options);

@@ -51,7 +51,8 @@ async fn unreadable_sectors_are_corruption_of_their_own_records_only() {
     test.disk.break_sector(&format_first_group_name(), get_offset(2) + 20_000);
     test.disk.break_sector(&format_first_group_name(), get_offset(6) + 600);
     for (index, request) in requests.iter().enumerate() {
-        let expected = [2, 6].contains(&index).then_some(StorageError::Corrupt(request.location));
+        let expected =
+            [2, 6].contains(&index).then_some(StorageError::Unreadable(request.location));
         assert_eq!(test.volume.read_fragment(request).await.err(), expected);
     }
 
