@@ -25,13 +25,13 @@ def test_concurrent_uploaders_share_syncs(tmp_path):
             "--duration-seconds=3",
         )
         storage, index = cluster.sum_metrics("storage"), cluster.sum_metrics("index")
-    # A refusal is a correct answer of a busy machine.
     for summary in report["put"], report["get"]:
-        assert summary["success_count"] > 0
-        assert summary["error_count"] == summary["wrong_answer_count"] == 0, summary
-    for metrics, log in (storage, "group"), (index, "raft"):
-        sync_count = metrics[f'groupstore_events_total{{event="{log}_sync"}}']
-        assert 3 * report["put"]["success_count"] > 2 * sync_count > 0
+        assert summary["success_count"] >= 1000
+        assert summary["refused_count"] == summary["error_count"] == 0, summary
+        assert summary["wrong_answer_count"] == 0, summary
+    replica_write_count = 3 * report["put"]["success_count"]
+    assert replica_write_count > 2 * storage['groupstore_events_total{event="group_sync"}'] > 0
+    assert replica_write_count > 2 * index['groupstore_events_total{event="raft_sync"}'] > 0
 
 
 def test_acknowledged_objects_survive_sigkill_of_every_process(disk_directory):

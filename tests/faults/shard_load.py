@@ -8,7 +8,6 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPResponse
-from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from checked_cluster import run_commands
@@ -19,29 +18,18 @@ from s3_clients import send_raw_request, send_unsigned_request
 STALL_THROTTLE = "--added-latency-ms=2200"
 
 
-class Sample(NamedTuple):
-    start: float
-    seconds: float
-    status: int
-
-
 def partition_keys(cluster, bucket):
     """Returns some keys of the first shard, and some keys of the other shards."""
     keys = [f"key-{index}" for index in range(64)]
-
-    def is_refused(key):
-        return send_raw_request(cluster, "DELETE", f"/{bucket}/{key}")[0] != 204
-
     with (
         cluster.throttle_first_shard(cluster.list_nodes("index"), STALL_THROTTLE),
         ThreadPoolExecutor(len(keys)) as pool,
     ):
-        # A busy machine can refuse any key, so this repeats until the same few are refused.
-        first_keys, previous_keys = keys, None
-        while first_keys != previous_keys or len(first_keys) > len(keys) // 2:
-            previous_keys = first_keys
-            first_keys = list(itertools.compress(first_keys, pool.map(is_refused, first_keys)))
-    return first_keys, [key for key in keys if key not in first_keys]
+        results = pool.map(
+            lambda key: send_raw_request(cluster, "DELETE", f"/{bucket}/{key}"), keys
+        )
+        other_keys = [key for key, (status, _) in zip(keys, results, strict=True) if status == 204]
+    return [key for key in keys if key not in other_keys], other_keys
 
 
 def presign_puts(clients, keys):
@@ -103,12 +91,12 @@ def send_backlog(urls, fault_commands):
 
 
 def sample_latencies(method, urls, start_barrier, is_stopped):
-    """Returns a `Sample` of each request until `is_stopped` is set."""
+    """Returns the start, the latency and the status of each request until `is_stopped` is set."""
     samples = []
     start_barrier.wait()
     for url in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.cycle(urls)):
         start = time.monotonic()
         status = send_unsigned_request(method, url, body=b"x" if method == "PUT" else None).status
-        samples.append(Sample(start, time.monotonic() - start, status))
+        samples.append((start, time.monotonic() - start, status))
         time.sleep(0.005)
     return samples

@@ -1,8 +1,4 @@
-"""One shard is slow, and then fails a backlog. Run with `-s` to see each phase's latencies.
-
-A busy machine may refuse any request, so this test requires that most succeed. That none fails is
-checked on simulated time, in `crates/simulation/tests/consensus/failover.rs`.
-"""
+"""One shard is slow, and then fails a backlog. Run with `-s` to see each phase's latencies."""
 
 import contextlib
 import itertools
@@ -19,19 +15,19 @@ from s3_clients import create_client
 BACKLOG_LENGTH = 15_000
 
 
-def select_samples(samples, start, end):
-    return [sample for sample in samples if start - sample.seconds <= sample.start < end]
-
-
-def print_phases(name, samples, phases):
-    for phase, interval in phases.items():
-        selected = select_samples(samples, *interval)
-        latencies_ms = sorted(round(sample.seconds * 1000) for sample in selected) or [0]
-        failure_count = sum(sample.status != 200 for sample in selected)
+def summarize_phases(name, samples, phases):
+    """Prints each phase's latencies, and returns its fraction of failed requests."""
+    failure_rates = {}
+    for phase, (start, end) in phases.items():
+        selected = [sample[1:] for sample in samples if start - sample[1] <= sample[0] < end]
+        latencies_ms = sorted(round(latency * 1000) for latency, _ in selected)
+        failure_count = sum(status != 200 for _, status in selected)
+        failure_rates[phase] = failure_count / len(selected)
         print(
             f"{name}, {phase}: count={len(selected)} {failure_count=} "
             f"median_ms={latencies_ms[len(selected) // 2]} max_ms={latencies_ms[-1]}"
         )
+    return failure_rates
 
 
 def test_slow_replicas_and_a_failed_backlog_spare_other_shards(tmp_path):
@@ -95,14 +91,11 @@ def test_slow_replicas_and_a_failed_backlog_spare_other_shards(tmp_path):
             wait_until(lambda: send_pending() == 0)
 
         is_stopped.set()
-        samples = {name: sampler.result() for name, sampler in samplers.items()}
-    for name in samples:
-        print_phases(name, samples[name], phases)
-    for name, first_phase, last_phase in [
-        *((name, "slow follower", "slow leader") for name in samples),
-        ("other shards", "backlog", "failed retry"),
-        ("health checks", "backlog", "failed retry"),
-    ]:
-        selected = select_samples(samples[name], phases[first_phase][0], phases[last_phase][1])
-        statuses = [sample.status for sample in selected]
-        assert statuses.count(200) > len(statuses) / 2, (name, first_phase)
+        failure_rates = {
+            name: summarize_phases(name, sampler.result(), phases)
+            for name, sampler in samplers.items()
+        }
+    assert not any(failure_rates["health checks"].values())
+    for name, phase in itertools.product(samplers, ["no fault", "slow follower", "slow leader"]):
+        assert failure_rates[name][phase] == 0, (name, phase)
+    assert not any(failure_rates["other shards"].values())
