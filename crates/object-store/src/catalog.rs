@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_controller::catalog::{
-    AccessKey, Bucket, BucketChange, BucketSummary, Command, Deletion, Query,
+    AccessKey, Bucket, BucketChange, BucketSummary, Command, Deletion, Query, Quota,
 };
 use groupstore_controller::{ControllerClient, protocol};
 use groupstore_types::BucketId;
@@ -67,6 +67,16 @@ impl Catalog {
             buckets: Cache { entries: RwLock::default(), create_query: Query::GetBucket },
             keys: Cache { entries: RwLock::default(), create_query: Query::GetKey },
         }
+    }
+
+    pub fn controller(&self) -> &ControllerClient {
+        &self.controller
+    }
+
+    /// Whether any bucket that this process has used has a quota.
+    pub fn has_cached_quota(&self) -> bool {
+        let entries = self.buckets.entries.read();
+        entries.values().any(|(_, bucket)| bucket.settings.quota != Quota::default())
     }
 
     /// May return a deleted bucket. Its shards then answer `Rejection::BucketDeleted`.

@@ -29,6 +29,11 @@ pub(crate) const CONTENT_HEADERS: [&str; 6] = [
 /// Lowercase names with their values.
 pub type StoredHeaders = Vec<(String, Vec<u8>)>;
 
+/// `name` is lowercase.
+pub fn is_stored_header(name: &str) -> bool {
+    name.starts_with(METADATA_PREFIX) || CONTENT_HEADERS.contains(&name)
+}
+
 /// Returns the headers to store, sorted by name so that a retry has the same fingerprint.
 pub fn extract_stored_headers(headers: &HeaderMap) -> S3Result<StoredHeaders> {
     let mut stored = Vec::new();

@@ -8,10 +8,12 @@
 //! | `b`, name | [`Bucket`] |
 //! | `c` | `Counters` |
 //! | `d` | every [`DataKeyEntry`] |
+//! | `f` | [`FeedDocument`] |
 //! | `k`, access key | [`AccessKey`] |
 
 mod buckets;
 mod data_keys;
+mod feeds;
 mod keys;
 mod lifecycle;
 
@@ -19,6 +21,7 @@ use std::io;
 
 pub use buckets::*;
 pub use data_keys::{DataKeyEntry, DataKeyPurpose, generate_data_key};
+pub use feeds::FeedDocument;
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::{BucketId, DataKey, codec};
@@ -46,6 +49,8 @@ pub enum Command {
     ExpireKeyAfter { access_key: String, sent_unix_ms: u64, delay_ms: u64 },
     /// Returns `Vec<DataKeyEntry>`, like [`Query::ListDataKeys`].
     AddDataKey { key: DataKey, purpose: DataKeyPurpose },
+    /// Stores `document` with a new revision, if it has the stored one's. Returns the stored one.
+    ReplaceFeeds { document: FeedDocument, min_revision: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,6 +67,8 @@ pub enum Query {
     ListKeys,
     /// Returns `Vec<DataKeyEntry>`, with the current key last.
     ListDataKeys,
+    /// Returns `Option<FeedDocument>`, which is `None` if it has `known_revision`.
+    GetFeeds { known_revision: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -98,6 +105,7 @@ pub fn raise_counters(transaction: &mut Transaction, raise: impl Fn(u32) -> u32)
     let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
     counters.last_bucket_id = raise(counters.last_bucket_id);
     counters.last_deletion_attempt = raise(counters.last_deletion_attempt);
+    buckets::raise_revisions(transaction, counters.last_deletion_attempt)?;
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(())
 }
@@ -137,6 +145,10 @@ pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             })?)
         }
         Query::ListKeys => encode_success(list_rows(reader, b'k', |key: AccessKey| key)?),
+        Query::GetFeeds { known_revision } => {
+            let document: FeedDocument = reader.get(feeds::ROW_KEY)?.unwrap_or_default();
+            encode_success((document.revision != known_revision).then_some(document))
+        }
         Query::ListDataKeys => {
             encode_success(reader.get::<Vec<DataKeyEntry>>(data_keys::ROW_KEY)?.unwrap_or_default())
         }
@@ -167,6 +179,9 @@ pub(crate) fn apply_command(
         Command::ExpireKeyAfter { access_key, sent_unix_ms, delay_ms } => {
             let expires_unix_ms = sent_unix_ms.max(time.unix_time_ms).saturating_add(delay_ms);
             encode_result(keys::expire_key(transaction, access_key, expires_unix_ms)?)
+        }
+        Command::ReplaceFeeds { document, min_revision } => {
+            encode_success(feeds::replace_document(transaction, time, document, min_revision)?)
         }
         Command::AddDataKey { key, purpose } => {
             encode_success(data_keys::add_data_key(transaction, time, key, purpose)?)

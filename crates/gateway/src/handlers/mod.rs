@@ -7,6 +7,7 @@ mod acl;
 mod buckets;
 mod listing;
 mod objects;
+mod origin;
 
 use futures::future::BoxFuture;
 use groupstore_http1::Response;
@@ -80,8 +81,8 @@ pub fn dispatch_request<'a>(
         DeleteBucketTagging => settings::delete_bucket_tagging,
         GetBucketVersioning => versioning::get_bucket_versioning,
         PutBucketVersioning => versioning::put_bucket_versioning,
-        GetBucketNotificationConfiguration => buckets::refuse_notification,
-        PutBucketNotificationConfiguration => buckets::refuse_notification,
-        ListenBucketNotification => buckets::refuse_notification,
+        GetBucketNotificationConfiguration => buckets::notification::get_notification,
+        PutBucketNotificationConfiguration => buckets::notification::put_notification,
+        ListenBucketNotification => buckets::notification::listen_notification,
     }
 }

@@ -175,6 +175,7 @@ impl<'a> Request<'a> {
         Ok(WriteRequest {
             customer_key: self.encryption.customer_key.clone(),
             source_customer_key: self.encryption.copy_source_key.clone(),
+            source: self.get_source(),
             ..WriteRequest::new(object, token)
         })
     }

@@ -2,6 +2,7 @@
 
 mod data_keys;
 mod faults;
+mod feed;
 mod keys;
 mod maintenance;
 mod membership;
@@ -17,6 +18,8 @@ pub enum Command {
     #[command(flatten)]
     DataKeys(data_keys::Command),
     #[command(flatten)]
+    Feed(feed::Command),
+    #[command(flatten)]
     Membership(membership::Command),
     #[command(flatten)]
     Maintenance(maintenance::Command),
@@ -31,6 +34,7 @@ impl Command {
         match self {
             Self::Keys(command) => command.run().await,
             Self::DataKeys(command) => command.run().await,
+            Self::Feed(command) => command.run().await,
             Self::Membership(command) => command.run().await,
             Self::Maintenance(command) => command.run().await,
             Self::Recovery(command) => command.run().await,

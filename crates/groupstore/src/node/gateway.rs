@@ -20,6 +20,7 @@ use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::NodeOptions;
+use super::feed::FeedOptions;
 use super::identity::generate_node_id;
 use super::lifecycle::is_stopping;
 
@@ -69,6 +70,8 @@ pub struct Options {
     /// The most requests and bytes per second that this gateway serves to an access key, as in KEY:requests=100,bytes=10MB
     #[arg(long, value_name = "LIMIT")]
     key_limit: Vec<KeyLimit>,
+    #[command(flatten)]
+    feed: FeedOptions,
     #[command(flatten)]
     pub tls: S3TlsOptions,
     #[command(flatten)]
@@ -146,6 +149,7 @@ impl Options {
         let maps = node.controller.start_heartbeats(node_id, map, Vec::new);
         let damage_handler = create_damage_handler(node.client().clone(), maps.clone());
         let objects = ObjectStore::start(&node.controller, maps.clone(), options, damage_handler);
+        self.feed.start_worker(&node, &objects, node_id, &maps, worker_count)?;
         let cleanup_worker = CleanupWorker {
             objects: objects.clone(),
             catalog: Catalog::new(node.controller.clone()),

@@ -2,6 +2,7 @@
 
 mod checks;
 pub mod faults;
+mod feed;
 pub mod gateway;
 mod identity;
 pub mod index;

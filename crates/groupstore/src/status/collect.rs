@@ -10,6 +10,7 @@ use groupstore_controller::{ClusterMap, ControllerClient, Role};
 use groupstore_maintenance::fetch_status;
 use tokio::time::{Instant, sleep};
 
+use super::feeds::fetch_feeds;
 use super::groups::{GroupReport, describe_groups};
 use super::node_health::fetch_node_health;
 use super::report::{ClusterReport, Health};
@@ -32,6 +33,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
             fetch_status(controller, map, deadline),
             controller.fetch_index_spaces(map, deadline),
             fetch_node_health(controller.rpc_client(), map, deadline),
+            fetch_feeds(controller, map, deadline),
         )
     }));
     let (index, details) = tokio::join!(fetch_groups(controller, map), details);
@@ -39,7 +41,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
 
     let mut report = ClusterReport::default();
     report.add_groups(groups);
-    let (Some(map), Some((maintenance, index_spaces, nodes))) = (map, details) else {
+    let (Some(map), Some((maintenance, index_spaces, nodes, feeds))) = (map, details) else {
         let description = "no index node has read the cluster map since its start";
         report.add_problem(Health::Unavailable, description.into());
         return Ok(report);
@@ -49,6 +51,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     report.add_storage(map, &nodes);
     report.add_maintenance(map, maintenance);
     report.add_node_health(map, &nodes);
+    report.add_feeds(feeds);
     let mut total = Sample::default();
     for (node_id, rates) in nodes.into_iter().filter_map(|(id, node)| Some((id, node.rates?))) {
         total.add_scaled(&rates, 1.0);

@@ -2,6 +2,7 @@
 
 mod collect;
 mod disks;
+mod feeds;
 mod findings;
 mod groups;
 mod node_health;

@@ -6,6 +6,7 @@ use groupstore_consensus::protocol::NodeStatus;
 use groupstore_controller::{
     ClusterMap, DiskSpace, DiskState, IndexSpaces, NodeDescriptor, NodeEntry, Role, find_leaders,
 };
+use groupstore_feed::SubscriptionStatus;
 use groupstore_maintenance::MaintenanceStatus;
 use groupstore_types::{DiskId, NodeId};
 use serde::Serialize;
@@ -43,6 +44,8 @@ pub struct ClusterReport {
     #[serde(flatten)]
     pub space: DiskSpace,
     pub maintenance: MaintenanceStatus,
+    /// The notifications and replications.
+    pub feeds: Vec<SubscriptionStatus>,
     pub nodes: Vec<NodeReport>,
     pub groups: Vec<GroupReport>,
     #[serde(skip)]

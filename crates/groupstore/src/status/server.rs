@@ -32,6 +32,7 @@ use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 use super::collect::collect_report;
+use super::feeds::publish_feeds;
 use super::report::{ClusterReport, Health};
 use crate::node::lifecycle::is_ready;
 
@@ -204,6 +205,7 @@ fn publish_health(report: Option<&ClusterReport>) {
     let groups = report.iter().flat_map(|report| &report.groups);
     let leaderless_count = groups.filter(|group| group.leader.is_none()).count();
     get_state_gauge("cluster_groups_without_quorum").set(leaderless_count as i64);
+    publish_feeds(report.map_or(&[], |report| &report.feeds));
 }
 
 impl StatusSource {

@@ -7,6 +7,7 @@ use comfy_table::{Cell, Color, Table, presets};
 use groupstore_controller::{DiskSpace, DiskState, Role};
 
 use super::disks::DiskHealth;
+use super::feeds::build_feed_table;
 use super::format_seconds;
 use super::groups::GroupReport;
 use super::report::{ClusterReport, NodeReport};
@@ -42,6 +43,7 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
     lines.extend(report.describe_repair().map(|repair| format!("Repair:    {repair}")));
     let tables = [
         build_operation_table(&report.activity.total),
+        build_feed_table(&report.feeds),
         build_node_table(nodes),
         build_disk_table(nodes, lists_all),
         build_group_table(groups, lists_all),
@@ -55,7 +57,7 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
     lines.join("\n")
 }
 
-fn create_table(columns: &[&str]) -> Table {
+pub fn create_table(columns: &[&str]) -> Table {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(columns);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));

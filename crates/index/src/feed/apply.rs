@@ -76,7 +76,10 @@ impl FeedWriter {
                     feed.append_entry(EntryContent::Request { consumer_id, request });
                 }
             }
-            Action::Trim { retention_ms } => receipt = feed.trim_entries(retention_ms)?,
+            Action::Trim { retention_ms } => {
+                receipt = feed.trim_entries(retention_ms, Sequence(0))?
+            }
+            Action::Discard { through } => receipt = feed.trim_entries(u64::MAX, through)?,
         }
         feed.store_state();
         Ok(receipt)
@@ -169,7 +172,11 @@ impl<'a, 'store> Feed<'a, 'store> {
         Ok(())
     }
 
-    fn trim_entries(&mut self, retention_ms: u64) -> io::Result<Receipt> {
+    fn trim_entries(
+        &mut self,
+        retention_ms: u64,
+        discard_through: Sequence,
+    ) -> io::Result<Receipt> {
         let (state, now_ms) = (&mut self.state, self.time.elapsed_ms);
         state.watch.take_if(|lease| lease.expires_elapsed_ms <= now_ms);
         let slowest_position = state.cursors.iter().map(|cursor| cursor.position).min();
@@ -183,8 +190,8 @@ impl<'a, 'store> Feed<'a, 'store> {
             let age_ms = now_ms.saturating_sub(entry.elapsed_ms);
             let is_needed = age_ms < watch_retention_ms
                 || slowest_position.is_some_and(|position| position < entry.sequence);
-            has_remainder =
-                is_needed && age_ms < retention_ms || due_sequences.len() == MAX_ENTRIES_PER_TRIM;
+            let is_kept = is_needed && age_ms < retention_ms && entry.sequence > discard_through;
+            has_remainder = is_kept || due_sequences.len() == MAX_ENTRIES_PER_TRIM;
             if has_remainder {
                 return Ok(ScanStep::Stop);
             }

@@ -72,6 +72,8 @@ pub enum ConsumerRequest {
     CheckKey(String),
     /// List the target, to find the keys whose deletions were lost in a gap.
     SweepTarget,
+    /// Compare every key with the target, as after a gap.
+    Resynchronize,
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +130,7 @@ pub struct ConsumerReport {
     /// How often an object could not be replicated and was given up.
     pub skipped_count: u64,
     pub last_skip_reason: Option<String>,
+    pub last_skip_unix_ms: Option<u64>,
     /// Why the latest attempt failed, if it did.
     pub error: Option<String>,
 }
@@ -165,6 +168,10 @@ pub enum Action {
     Trim {
         retention_ms: u64,
     },
+    /// Like `Trim`, for all entries up to `through`, whoever still needs them.
+    Discard {
+        through: Sequence,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +180,8 @@ pub struct FeedPage {
     pub revision: u64,
     /// Whether changes between the reader's cursor and `entries` may be missing.
     pub has_gap: bool,
+    /// The reader's cursor, or the end of the gap.
+    pub start_position: Sequence,
     pub entries: Vec<Entry>,
     /// The cursor from which to read on.
     pub next_position: Sequence,

@@ -120,11 +120,13 @@ fn read_feed(reader: &Reader, query: ReadFeed) -> io::Result<FeedPage> {
     let position = position.unwrap_or(state.head);
     // A position beyond the head was read before the index was restored from a backup.
     let has_gap = !state.is_recording() || !(state.complete_after..=state.head).contains(&position);
+    let start_position = position.clamp(state.complete_after, state.head);
     let mut page = FeedPage {
         revision: state.revision,
         has_gap,
+        start_position,
         entries: Vec::new(),
-        next_position: position.clamp(state.complete_after, state.head),
+        next_position: start_position,
         has_more: false,
     };
     let start = encode_entry_successor(bucket_id, page.next_position);

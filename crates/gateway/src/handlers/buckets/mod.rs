@@ -3,6 +3,7 @@
 pub mod cors;
 pub mod lifecycle;
 mod lifecycle_rules;
+pub mod notification;
 pub mod policy;
 pub mod settings;
 pub mod versioning;
@@ -103,15 +104,12 @@ pub async fn delete_bucket(
     }
 }
 
-pub async fn refuse_notification(_: &Service, _: &mut Request<'_>) -> RequestResult<Response> {
-    Err(s3_error!(NotImplemented, "Event notification is not supported.").into())
-}
-
 pub async fn head_bucket(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
     request.fetch_bucket(service).await?;
     let mut response = Response::default();
     let region = service.settings.region.as_bytes();
     insert_header(response.headers_mut(), "x-amz-bucket-region", region)?;
+    request.insert_origin(response.headers_mut(), None);
     Ok(response)
 }
 

@@ -138,6 +138,7 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
     *headers = restore_headers(std::mem::take(&mut row.value.attributes.headers), &head.query)?;
     insert_etag(headers, row.value.digest.etag);
     insert_last_modified(headers, &row);
+    request.insert_origin(headers, Some(&row));
     insert_version_id(headers, row.get_version_id());
     if !check_conditions(head, &row)? {
         headers.remove(header::CONTENT_TYPE);

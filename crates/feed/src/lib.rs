@@ -1,0 +1,28 @@
+//! The consumers of the change feed: notifications, replication and watching. It has no HTTP, so
+//! the simulation runs it.
+//!
+//! The controller holds the [`FeedSettings`], and each shard holds a cursor for each
+//! [`Subscription`]. Every gateway runs a [`FeedWorker`], which consumes its share of the shards and
+//! reaches targets through a [`Connector`].
+
+mod compare;
+mod consumer;
+mod event;
+mod notifier;
+mod progress;
+mod replication;
+mod settings;
+mod subscriptions;
+mod target;
+mod watch;
+mod worker;
+
+pub use compare::{Comparison, Difference, DifferenceKind, compare_buckets};
+pub use event::{Event, EventFilter, format_event_document, format_gap_document, is_event_name};
+pub use groupstore_index::feed::{ChangeKind, ConsumerId, Sequence};
+pub use progress::{SubscriptionStatus, fetch_statuses};
+pub use settings::*;
+pub use subscriptions::{SubscriptionError, Subscriptions};
+pub use target::*;
+pub use watch::{LISTENER_SLOTS, WatchCursor, WatchItem, Watcher};
+pub use worker::FeedWorker;

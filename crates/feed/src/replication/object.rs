@@ -1,0 +1,254 @@
+//! Makes one key of the target equal to the local one.
+//!
+//! Invariant: the target is read before the local row, and the write is conditional on what was
+//! read. So also a site without fences refuses a late write, unless its ETag is the same again.
+
+use std::sync::Arc;
+
+use groupstore_controller::MapWatch;
+use groupstore_index::feed::ObjectChange;
+use groupstore_index::rows::ObjectRow;
+use groupstore_object_store::{ObjectStore, get_deadline};
+use groupstore_runtime::metrics::get_event_counter;
+use groupstore_types::ObjectKey;
+use groupstore_types::object::ReplicaOrigin;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::{
+    RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription, TargetError,
+    TargetResult,
+};
+
+/// For all the shards of one gateway. It bounds the connections, and the memory of the downloads.
+const MAX_CONCURRENT_ATTEMPTS: usize = 256;
+
+/// Why a key is synchronized.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// The key was listed at one of the sites.
+    Scan,
+    Change {
+        /// When the latest change was made, at the site where it was made.
+        unix_time_ms: u64,
+        /// Set if every change came from this other site.
+        origin_site_id: Option<u64>,
+    },
+}
+
+impl Cause {
+    pub fn from_change(change: &ObjectChange, unix_time_ms: u64) -> Self {
+        Self::Change {
+            unix_time_ms: change.origin.map_or(unix_time_ms, |origin| origin.modified_unix_ms),
+            origin_site_id: change.origin.map(|origin| origin.site_id),
+        }
+    }
+
+    pub fn merge_later(self, later: Self) -> Self {
+        match (self, later) {
+            (_, _) if self == later => self,
+            (Self::Change { unix_time_ms, .. }, Self::Scan) => {
+                Self::Change { unix_time_ms, origin_site_id: None }
+            }
+            (
+                Self::Change { origin_site_id: earlier_id, .. },
+                Self::Change { origin_site_id, .. },
+            ) if earlier_id == origin_site_id => later,
+            (_, Self::Change { unix_time_ms, .. }) => {
+                Self::Change { unix_time_ms, origin_site_id: None }
+            }
+            (Self::Scan, Self::Scan) => Self::Scan,
+        }
+    }
+}
+
+pub enum AttemptResult {
+    Done,
+    /// The key stays different at the target, for this reason.
+    Skipped(String),
+    /// No write with the ID can take effect any more.
+    Fenced,
+    /// The site has no fences, so a write with the ID may still take effect.
+    Unfenced,
+    Failed {
+        description: String,
+        is_write_sent: bool,
+    },
+}
+
+/// What a key needs.
+enum Plan {
+    Nothing,
+    Skip(&'static str),
+    PutObject(RemoteWrite, Box<SourceObject>),
+    PutTags(RemoteWrite, Box<SourceObject>),
+    Delete(RemoteWrite),
+}
+
+/// What the shards of one replication share.
+pub struct Replication {
+    pub(super) objects: Arc<ObjectStore>,
+    pub(super) subscription: Arc<Subscription>,
+    pub(super) rule: ReplicationRule,
+    pub(super) site: Arc<dyn Site>,
+    maps: MapWatch,
+    /// The answer of [`Site::fetch_site_id`], until a request fails.
+    target_site_id: Mutex<Option<Option<u64>>>,
+    permits: Semaphore,
+}
+
+impl Replication {
+    pub fn new(
+        objects: Arc<ObjectStore>,
+        maps: MapWatch,
+        subscription: Arc<Subscription>,
+        rule: ReplicationRule,
+        site: Arc<dyn Site>,
+    ) -> Self {
+        let (target_site_id, permits) = (Mutex::default(), Semaphore::new(MAX_CONCURRENT_ATTEMPTS));
+        Self { objects, subscription, rule, site, maps, target_site_id, permits }
+    }
+
+    async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
+        if let Some(site_id) = *self.target_site_id.lock() {
+            return Ok(site_id);
+        }
+        let site_id = self.site.fetch_site_id().await?;
+        *self.target_site_id.lock() = Some(site_id);
+        Ok(site_id)
+    }
+
+    fn create_failure(&self, error: TargetError, is_write_sent: bool) -> AttemptResult {
+        *self.target_site_id.lock() = None;
+        AttemptResult::Failed { description: error.to_string(), is_write_sent }
+    }
+
+    pub(super) async fn fence_write(&self, key: &str, write_id: u64) -> AttemptResult {
+        let _permit = self.permits.acquire().await;
+        let fence = async {
+            match self.get_target_site_id().await? {
+                Some(_) => {
+                    self.site.fence_write(key, write_id).await.map(|()| AttemptResult::Fenced)
+                }
+                None => Ok(AttemptResult::Unfenced),
+            }
+        };
+        fence.await.unwrap_or_else(|error| self.create_failure(error, true))
+    }
+
+    pub(super) async fn synchronize_key(
+        &self,
+        key: &str,
+        write_id: u64,
+        cause: Cause,
+    ) -> AttemptResult {
+        let _permit = self.permits.acquire().await;
+        let plan = self.plan_write(key, write_id, cause).await;
+        let is_write_sent = plan.is_ok();
+        let result = match plan {
+            Ok(Plan::Nothing) => Ok(()),
+            Ok(Plan::Skip(reason)) => return AttemptResult::Skipped(reason.into()),
+            Ok(Plan::PutObject(write, source)) => self.site.put_object(&write, &source).await,
+            Ok(Plan::PutTags(write, source)) => {
+                self.site.put_tags(&write, &source.value.attributes.tags).await
+            }
+            Ok(Plan::Delete(write)) => self.site.delete_object(&write).await,
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(()) => AttemptResult::Done,
+            // A target that also refuses a request without a key is at fault, and not the object.
+            Err(TargetError::Rejected(reason)) => match self.site.fetch_site_id().await {
+                Ok(_) => AttemptResult::Skipped(reason),
+                Err(error) => self.create_failure(error, is_write_sent),
+            },
+            Err(error) => self.create_failure(error, is_write_sent),
+        }
+    }
+
+    pub(super) async fn find_row(&self, object: &ObjectKey) -> TargetResult<Option<ObjectRow>> {
+        let result = self.objects.index().get_object(object, get_deadline()).await;
+        result.map_err(|error| TargetError::Unavailable(format!("index: {error}")))
+    }
+
+    async fn plan_write(&self, key: &str, write_id: u64, cause: Cause) -> TargetResult<Plan> {
+        // A restored index may be older than the target.
+        if self.maps.borrow().reclamation_hold.is_some() {
+            let reason = "paused until `groupstore admin release-reclamation`";
+            return Err(TargetError::Unavailable(reason.into()));
+        }
+        let target_site_id = self.get_target_site_id().await?;
+        let changed_unix_ms = match cause {
+            Cause::Scan => None,
+            Cause::Change { origin_site_id: id @ Some(_), .. } if id == target_site_id => {
+                return Ok(Plan::Nothing);
+            }
+            Cause::Change { unix_time_ms, .. } => Some(unix_time_ms),
+        };
+        let remote = self.site.head_object(key).await?;
+        let object = ObjectKey { bucket_id: self.subscription.bucket_id, key: key.into() };
+        let row = self.find_row(&object).await?;
+        let written_unix_ms = row.as_ref().map(|row| {
+            row.request
+                .source
+                .get_origin()
+                .map_or(row.modified_unix_ms, |origin| origin.modified_unix_ms)
+        });
+        let origin = ReplicaOrigin {
+            site_id: self.subscription.site_id,
+            modified_unix_ms: written_unix_ms.max(changed_unix_ms).unwrap_or(0),
+        };
+        let expected_etag = remote.as_ref().map(|remote| remote.etag.clone());
+        let write = RemoteWrite { key: key.into(), write_id, expected_etag, origin };
+        let is_superseded = remote.as_ref().is_some_and(|remote| is_newer(remote, origin));
+        let plan = match (row, remote) {
+            (None, Some(remote))
+                if self.rule.replicates_deletions
+                    && (cause != Cause::Scan || self.is_own_replica(&remote)) =>
+            {
+                Plan::Delete(write)
+            }
+            (None, _) => Plan::Nothing,
+            (Some(row), _) if row.value.customer_key_check.is_some() => {
+                Plan::Skip("it is encrypted with a customer's key (SSE-C), which is not stored")
+            }
+            (Some(ObjectRow { value, .. }), remote) => {
+                let has_same_body = remote.is_some_and(|remote| remote.matches_value(&value));
+                let source =
+                    Box::new(SourceObject { objects: self.objects.clone(), object, value });
+                if !has_same_body {
+                    Plan::PutObject(write, source)
+                } else if self.site.get_tags(key).await? != source.value.attributes.tags {
+                    Plan::PutTags(write, source)
+                } else {
+                    Plan::Nothing
+                }
+            }
+        };
+        Ok(match plan {
+            Plan::Nothing | Plan::Skip(_) => plan,
+            _ if is_superseded => {
+                get_event_counter("replication_superseded").inc();
+                Plan::Nothing
+            }
+            _ => plan,
+        })
+    }
+
+    /// A site that stores no origins is taken to have no other writer.
+    fn is_own_replica(&self, remote: &RemoteObject) -> bool {
+        match remote.origin {
+            Some(origin) => origin.site_id == self.subscription.site_id,
+            None => remote.modified_unix_ms / 1000 >= self.subscription.created_unix_ms / 1000,
+        }
+    }
+}
+
+/// Between writes at different sites the later one wins. One site's writes are ordered by its feed.
+fn is_newer(remote: &RemoteObject, local: ReplicaOrigin) -> bool {
+    remote.origin.is_some_and(|origin| {
+        origin.site_id != local.site_id
+            && (origin.modified_unix_ms, origin.site_id) > (local.modified_unix_ms, local.site_id)
+    })
+}

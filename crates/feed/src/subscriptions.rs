@@ -1,0 +1,327 @@
+//! Changes the targets and subscriptions.
+//!
+//! Invariant: a call that adds a subscription returns only after every shard records the bucket's
+//! changes for it. If the call is interrupted, the workers finish the installation.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use groupstore_consensus::ExecuteError;
+use groupstore_controller::catalog::{self, Bucket, FeedDocument};
+use groupstore_controller::{ControllerClient, ControllerError, protocol};
+use groupstore_index::IndexClient;
+use groupstore_index::feed::{Action, ConsumerId, ConsumerRequest, ReadFeed, Sequence};
+use groupstore_index::protocol::Receipt;
+use groupstore_types::{BucketId, codec};
+use tokio::time::{Instant, sleep};
+
+use crate::consumer::run_action;
+use crate::{
+    FeedSettings, NotificationRule, ReplicationRule, Subscription, SubscriptionKind, Target,
+    fetch_statuses,
+};
+
+const MAX_DOCUMENT_BYTES: usize = 512 << 10;
+const MAX_SUBSCRIPTION_COUNT: usize = 1000;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// For the difference between the caller's clock and the index's.
+const CLOCK_MARGIN_SECONDS: f64 = 2.0;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SubscriptionError {
+    /// The request cannot succeed. The text is for the caller, and holds no secret.
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Controller(#[from] ControllerError),
+    #[error("index: {0}")]
+    Index(#[from] ExecuteError),
+}
+
+type Result<T = ()> = std::result::Result<T, SubscriptionError>;
+
+macro_rules! refuse {
+    ($($argument:tt)+) => { return Err(SubscriptionError::Invalid(format!($($argument)+))) };
+}
+
+/// Every change is idempotent, so a call that failed can be repeated.
+#[derive(Clone)]
+pub struct Subscriptions {
+    pub controller: ControllerClient,
+    pub index: IndexClient,
+    /// The limit of each call.
+    pub timeout: Duration,
+}
+
+fn decode_document(document: FeedDocument) -> Result<FeedSettings> {
+    if document.bytes.is_empty() {
+        return Ok(FeedSettings::default());
+    }
+    match codec::decode(&document.bytes) {
+        Ok(settings) => Ok(FeedSettings { revision: document.revision, ..settings }),
+        Err(error) => refuse!("cannot decode the targets and subscriptions: {error}"),
+    }
+}
+
+fn check_target(settings: &FeedSettings, name: &str, needs_webhook: bool) -> Result {
+    match settings.find_target(name) {
+        None => refuse!("target={name:?} does not exist; see `groupstore admin create-target`"),
+        Some(target) if target.is_webhook() == needs_webhook => Ok(()),
+        Some(_) if needs_webhook => refuse!("target={name:?} is an S3 endpoint, not a webhook"),
+        Some(_) => refuse!("target={name:?} is a webhook, not an S3 endpoint"),
+    }
+}
+
+impl Subscriptions {
+    fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.timeout
+    }
+
+    /// Linearizable.
+    pub async fn fetch_settings(&self) -> Result<FeedSettings> {
+        Ok(self.fetch_other_revision(0).await?.unwrap_or_default())
+    }
+
+    /// Returns `None` if `known_revision` is current.
+    pub(crate) async fn fetch_other_revision(
+        &self,
+        known_revision: u64,
+    ) -> Result<Option<FeedSettings>> {
+        let query = protocol::Query::Catalog(catalog::Query::GetFeeds { known_revision });
+        let document: Option<_> =
+            self.controller.run_query(&query, self.compute_deadline()).await?;
+        document.map(decode_document).transpose()
+    }
+
+    /// Stores `settings` unless another change followed their revision. Returns the current ones.
+    pub(crate) async fn store_settings(
+        &self,
+        settings: &FeedSettings,
+        min_revision: u64,
+        deadline: Instant,
+    ) -> Result<FeedSettings> {
+        let document = FeedDocument { revision: settings.revision, bytes: codec::encode(settings) };
+        if document.bytes.len() > MAX_DOCUMENT_BYTES
+            || settings.subscriptions.len() > MAX_SUBSCRIPTION_COUNT
+        {
+            refuse!(
+                "a cluster's targets and rules are limited to {MAX_DOCUMENT_BYTES} bytes, and to \
+                 {MAX_SUBSCRIPTION_COUNT} pairs of a bucket and a target"
+            );
+        }
+        let command =
+            protocol::Command::Catalog(catalog::Command::ReplaceFeeds { document, min_revision });
+        decode_document(self.controller.run_command(&command, deadline).await?)
+    }
+
+    /// Repeats `edit`, which must be idempotent, until it no longer changes the stored settings.
+    async fn edit_settings(
+        &self,
+        edit: impl Fn(&mut FeedSettings) -> Result,
+    ) -> Result<FeedSettings> {
+        let deadline = self.compute_deadline();
+        let mut stored = self.fetch_settings().await?;
+        loop {
+            let mut edited = stored.clone();
+            edit(&mut edited)?;
+            if edited == stored {
+                return Ok(stored);
+            }
+            stored = self.store_settings(&edited, 0, deadline).await?;
+        }
+    }
+
+    /// Changes an existing target only if `replaces` is set.
+    pub async fn create_target(&self, target: Target, replaces: bool) -> Result {
+        let name = &target.name;
+        let edit = |settings: &mut FeedSettings| {
+            match settings.targets.iter_mut().find(|stored| stored.name == *name) {
+                None => settings.targets.push(target.clone()),
+                Some(stored) if stored.is_webhook() != target.is_webhook() => {
+                    refuse!("target={name:?} exists with another protocol; delete it first")
+                }
+                Some(stored) if replaces || *stored == target => *stored = target.clone(),
+                Some(_) => refuse!("target={name:?} exists with other settings; add --replace"),
+            }
+            Ok(())
+        };
+        self.edit_settings(edit).await.map(drop)
+    }
+
+    /// Refuses while an existing bucket uses the target. What deleted buckets have not yet
+    /// delivered to it is discarded.
+    pub async fn delete_target(&self, name: &str, is_deleted: impl Fn(BucketId) -> bool) -> Result {
+        let edit = |settings: &mut FeedSettings| {
+            settings.targets.retain(|target| target.name != name);
+            for removed in settings.subscriptions.extract_if(.., |used| used.target_name == name) {
+                if !is_deleted(removed.bucket_id) {
+                    refuse!("bucket={:?} still uses target={name:?}", removed.bucket_name);
+                }
+            }
+            Ok(())
+        };
+        self.edit_settings(edit).await.map(drop)
+    }
+
+    /// Replaces all notification rules of `bucket`. A target that keeps a rule keeps its cursors.
+    pub async fn set_notifications(&self, bucket: &Bucket, rules: &[NotificationRule]) -> Result {
+        let edit = |settings: &mut FeedSettings| {
+            settings.subscriptions.retain(|subscription| {
+                subscription.bucket_id != bucket.id
+                    || matches!(subscription.kind, SubscriptionKind::Replication(_))
+                    || rules.iter().any(|rule| rule.target_name == subscription.target_name)
+            });
+            for NotificationRule { target_name, .. } in rules {
+                check_target(settings, target_name, true)?;
+                let own_rules = rules.iter().filter(|rule| rule.target_name == *target_name);
+                let kind = SubscriptionKind::Notification(own_rules.cloned().collect());
+                self.put_subscription(settings, bucket, target_name, kind);
+            }
+            Ok(())
+        };
+        self.install_consumers(&self.edit_settings(edit).await?, bucket.id).await
+    }
+
+    /// Starts a replication, or changes whether it replicates deletions.
+    pub async fn start_replication(
+        &self,
+        bucket: &Bucket,
+        target_name: &str,
+        rule: ReplicationRule,
+    ) -> Result<Subscription> {
+        let find_subscription = |settings: &FeedSettings| {
+            let mut subscriptions = settings.list_subscriptions(bucket.id);
+            subscriptions.find(|subscription| subscription.target_name == target_name).cloned()
+        };
+        let edit = |settings: &mut FeedSettings| {
+            check_target(settings, target_name, false)?;
+            for other in &settings.subscriptions {
+                let SubscriptionKind::Replication(other_rule) = &other.kind else { continue };
+                if other.target_name == target_name
+                    && (other.bucket_id == bucket.id)
+                        != (other_rule.target_bucket == rule.target_bucket)
+                {
+                    refuse!(
+                        "bucket={:?} already replicates to target_bucket={:?} of \
+                         target={target_name:?}",
+                        other.bucket_name,
+                        other_rule.target_bucket
+                    );
+                }
+            }
+            let kind = SubscriptionKind::Replication(rule.clone());
+            self.put_subscription(settings, bucket, target_name, kind);
+            Ok(())
+        };
+        let settings = self.edit_settings(edit).await?;
+        self.install_consumers(&settings, bucket.id).await?;
+        Ok(find_subscription(&settings).expect("the edit adds the subscription"))
+    }
+
+    /// Makes a replication compare every object with the target again, as it does after a gap.
+    pub async fn resynchronize(&self, subscription: &Subscription) -> Result {
+        let Subscription { bucket_id, id: consumer_id, .. } = *subscription;
+        let requests = vec![ConsumerRequest::Resynchronize];
+        self.run_in_shards(bucket_id, Action::AppendRequests { consumer_id, requests }).await
+    }
+
+    /// Discards what the subscription has not delivered yet.
+    pub async fn remove_subscription(&self, subscription: &Subscription) -> Result {
+        let edit = |settings: &mut FeedSettings| {
+            settings.subscriptions.retain(|other| other.id != subscription.id);
+            Ok(())
+        };
+        self.install_consumers(&self.edit_settings(edit).await?, subscription.bucket_id).await
+    }
+
+    /// Removes the bucket's present entries, which hold the names of keys. It first gives the
+    /// consumers `max_wait` to deliver them, and returns the targets that were not done by then.
+    /// Those get a gap, and so does a watcher that is behind.
+    pub async fn erase_changes(
+        &self,
+        bucket_id: BucketId,
+        max_wait: Duration,
+    ) -> Result<Vec<String>> {
+        let mut settings = self.fetch_settings().await?;
+        settings.subscriptions.retain(|subscription| subscription.bucket_id == bucket_id);
+        let reads = self.index.list_shards().map(|shard_id| {
+            let query = ReadFeed { bucket_id, position: None, max_entry_count: 0 };
+            self.index.query(shard_id, query, self.compute_deadline())
+        });
+        let (heads, start) = (try_join_all(reads).await?, Instant::now());
+        let late_targets = loop {
+            let elapsed = start.elapsed();
+            let statuses = fetch_statuses(&self.index, &settings, self.compute_deadline()).await;
+            let late_statuses = statuses.into_iter().filter(|status| {
+                status.lag_seconds > 0.0
+                    && status.lag_seconds + CLOCK_MARGIN_SECONDS >= elapsed.as_secs_f64()
+                    || status.unknown_shard_count > 0
+            });
+            let late_targets = Vec::from_iter(late_statuses.map(|status| status.target));
+            if late_targets.is_empty() || elapsed >= max_wait {
+                break late_targets;
+            }
+            sleep(PROGRESS_INTERVAL).await;
+        };
+        let discards = self.index.list_shards().zip(heads).map(|(shard_id, head)| async move {
+            let action = Action::Discard { through: head.next_position };
+            let run = || {
+                run_action(
+                    &self.index,
+                    shard_id,
+                    bucket_id,
+                    action.clone(),
+                    self.compute_deadline(),
+                )
+            };
+            while head.next_position != Sequence(0) && run().await? == Ok(Receipt::CleanupPending) {
+            }
+            Ok::<_, ExecuteError>(())
+        });
+        try_join_all(discards).await?;
+        Ok(late_targets)
+    }
+
+    fn put_subscription(
+        &self,
+        settings: &mut FeedSettings,
+        bucket: &Bucket,
+        target_name: &str,
+        kind: SubscriptionKind,
+    ) {
+        let is_same = |other: &&mut Subscription| {
+            other.bucket_id == bucket.id && other.target_name == target_name
+        };
+        let environment = self.controller.rpc_client().environment();
+        match settings.subscriptions.iter_mut().find(is_same) {
+            Some(subscription) => subscription.kind = kind,
+            None => settings.subscriptions.push(Subscription {
+                id: ConsumerId(u64::from_le_bytes(environment.generate_bytes())),
+                bucket_id: bucket.id,
+                bucket_name: bucket.name.clone(),
+                site_id: crate::compute_site_id(bucket),
+                target_name: target_name.into(),
+                created_unix_ms: environment.system.get_unix_time_ms(),
+                kind,
+            }),
+        }
+    }
+
+    async fn install_consumers(&self, settings: &FeedSettings, bucket_id: BucketId) -> Result {
+        let consumer_ids = settings.list_consumer_ids(bucket_id);
+        let action = Action::SetConsumers { revision: settings.revision, consumer_ids };
+        self.run_in_shards(bucket_id, action).await
+    }
+
+    async fn run_in_shards(&self, bucket_id: BucketId, action: Action) -> Result {
+        let deadline = self.compute_deadline();
+        let commands = (self.index.list_shards())
+            .map(|shard_id| run_action(&self.index, shard_id, bucket_id, action.clone(), deadline));
+        for outcome in try_join_all(commands).await? {
+            if let Err(rejection) = outcome {
+                refuse!("a shard refused the change: {rejection}");
+            }
+        }
+        Ok(())
+    }
+}

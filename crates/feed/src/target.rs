@@ -1,0 +1,161 @@
+//! What the consumers need from a webhook and from a second site.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use groupstore_index::rows::{Content, ObjectValue};
+use groupstore_object_store::{ByteStream, DownloadRequest, GatewayError, ObjectStore};
+use groupstore_types::ObjectKey;
+use groupstore_types::object::{ReplicaOrigin, Tags};
+
+use crate::{Event, Target};
+
+/// The texts appear in `status` and in logs, so they hold no secret.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TargetError {
+    /// The write's condition does not hold, or its ID was already used.
+    #[error("the target's object changed during the write")]
+    Conflict,
+    /// The target will never accept this object.
+    #[error("{0}")]
+    Rejected(String),
+    /// The request may still take effect.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+pub type TargetResult<T = ()> = Result<T, TargetError>;
+
+/// Creates clients. It sends nothing, and a client of an unusable target fails each call.
+pub trait Connector: Send + Sync {
+    fn connect_webhook(&self, target: &Target) -> Arc<dyn EventSink>;
+
+    fn connect_site(&self, target: &Target, bucket_name: &str) -> Arc<dyn Site>;
+}
+
+/// Each call ends within a timeout.
+#[async_trait]
+pub trait EventSink: Send + Sync {
+    /// Succeeds only if the receiver has acknowledged all `events`.
+    async fn deliver_events(&self, bucket_name: &str, events: &[Event]) -> TargetResult;
+
+    /// Tells the receiver that events were discarded before their delivery.
+    async fn deliver_gap(&self, bucket_name: &str) -> TargetResult;
+}
+
+/// One bucket of an S3 endpoint. Each call ends within a timeout.
+#[async_trait]
+pub trait Site: Send + Sync {
+    /// Fails unless the bucket exists. Returns its site ID if the endpoint is a groupstore, which
+    /// applies at most one write with each [`RemoteWrite::write_id`], and stores each origin.
+    async fn fetch_site_id(&self) -> TargetResult<Option<u64>>;
+
+    async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>>;
+
+    async fn get_tags(&self, key: &str) -> TargetResult<Tags>;
+
+    /// Lists the keys after `start_after`, in ascending order.
+    async fn list_objects(&self, start_after: &str) -> TargetResult<RemotePage>;
+
+    async fn put_object(&self, write: &RemoteWrite, source: &SourceObject) -> TargetResult;
+
+    async fn put_tags(&self, write: &RemoteWrite, tags: &Tags) -> TargetResult;
+
+    async fn delete_object(&self, write: &RemoteWrite) -> TargetResult;
+
+    /// Uses up `write_id` without a change, so that no write with it can take effect any more.
+    /// Only for a site that has an ID.
+    async fn fence_write(&self, key: &str, write_id: u64) -> TargetResult;
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RemoteWrite {
+    pub key: String,
+    pub write_id: u64,
+    /// The write's condition. `None` requires that the key is absent.
+    pub expected_etag: Option<String>,
+    pub origin: ReplicaOrigin,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RemoteObject {
+    pub size: u64,
+    /// Without quotes.
+    pub etag: String,
+    pub modified_unix_ms: u64,
+    /// As [`list_replicated_headers`] returns them.
+    pub headers: Vec<(String, Vec<u8>)>,
+    /// The site at which the object was written, and when. Only a groupstore reports it.
+    pub origin: Option<ReplicaOrigin>,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct RemotePage {
+    pub items: Vec<RemoteItem>,
+    pub is_truncated: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RemoteItem {
+    pub key: String,
+    pub size: u64,
+    /// Without quotes.
+    pub etag: String,
+}
+
+/// One version of a local object.
+pub struct SourceObject {
+    pub objects: Arc<ObjectStore>,
+    pub object: ObjectKey,
+    pub value: ObjectValue,
+}
+
+impl SourceObject {
+    /// `None` unless a multipart upload created the object. Equal parts give the copy an equal ETag.
+    pub fn list_part_sizes(&self) -> Option<Vec<u64>> {
+        match &self.value.content {
+            _ if self.value.multipart.is_none() => None,
+            Content::Blobs(extents) => Some(extents.iter().map(|extent| extent.size).collect()),
+            Content::Empty | Content::Inline { .. } => Some(vec![self.value.digest.size]),
+        }
+    }
+
+    pub async fn open_range(&self, range: Range<u64>) -> Result<ByteStream, GatewayError> {
+        let request = DownloadRequest::new(self.object.clone(), self.value.clone(), range);
+        self.objects.open_download(request).await
+    }
+}
+
+/// The headers that a HEAD of the object shows, sorted by name.
+pub fn list_replicated_headers(value: &ObjectValue) -> Vec<(String, Vec<u8>)> {
+    let mut headers = value.attributes.headers.clone();
+    if !headers.iter().any(|(name, _)| name == "content-type") {
+        headers.push(("content-type".into(), b"binary/octet-stream".into()));
+    }
+    headers.sort_by(|left, right| left.0.cmp(&right.0));
+    headers
+}
+
+impl RemoteObject {
+    /// Compares everything but the tags.
+    pub fn matches_value(&self, value: &ObjectValue) -> bool {
+        self.size == value.digest.size
+            && self.etag == value.digest.etag.to_string()
+            && self.headers == list_replicated_headers(value)
+    }
+}
+
+/// On a write, names the site and the time of the original. On a HEAD, asks for the same of the
+/// object, or of the bucket itself.
+pub const ORIGIN_HEADER: &str = "x-groupstore-origin";
+
+pub fn format_origin(origin: ReplicaOrigin) -> String {
+    format!("{:016x}:{}", origin.site_id, origin.modified_unix_ms)
+}
+
+pub fn parse_origin(text: &str) -> Option<ReplicaOrigin> {
+    let (site_id, modified_unix_ms) = text.split_once(':')?;
+    let site_id = u64::from_str_radix(site_id, 16).ok()?;
+    Some(ReplicaOrigin { site_id, modified_unix_ms: modified_unix_ms.parse().ok()? })
+}

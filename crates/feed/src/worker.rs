@@ -1,0 +1,311 @@
+//! Runs the consumers of the shards that this gateway owns, and keeps those shards' feeds in order.
+//!
+//! Ownership follows the cluster map and only divides the work. No promise depends on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join;
+use groupstore_consensus::ExecuteError;
+use groupstore_consensus::store::SpaceLevel;
+use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
+use groupstore_index::feed::{Action, BucketFeed, ConsumerId, FeedState, ListFeeds};
+use groupstore_index::get_shard_group_id;
+use groupstore_index::protocol::Receipt;
+use groupstore_object_store::{Catalog, ObjectStore, get_deadline};
+use groupstore_runtime::warn_rate_limited;
+use groupstore_types::{NodeId, ShardId};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::consumer::{Consumer, FeedSignal, OwnershipLost, retry_index_call, run_action};
+use crate::notifier::deliver_notifications;
+use crate::replication::{Replication, replicate_shard};
+use crate::{
+    Connector, EventSink, FeedSettings, NotificationRule, Subscription, SubscriptionError,
+    SubscriptionKind, Subscriptions, Target, fetch_statuses,
+};
+
+const SETTINGS_INTERVAL: Duration = Duration::from_millis(250);
+/// Adds up to this much to the delay of an event, and lets that many changes share a request.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// Applies while a shard's disks are nearly full, so that a slow consumer does not stop uploads.
+const LOW_SPACE_RETENTION: Duration = Duration::from_secs(60);
+
+pub struct FeedWorker {
+    pub objects: Arc<ObjectStore>,
+    pub controller: ControllerClient,
+    pub connector: Arc<dyn Connector>,
+    /// How long a change waits for its slowest consumer.
+    pub retention: Duration,
+}
+
+/// Aborts its task when it is dropped.
+struct TaskGuard(JoinHandle<()>);
+
+impl Drop for TaskGuard {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// A subscription with the client of its target, which all shards share.
+struct Connection {
+    subscription: Arc<Subscription>,
+    target: Target,
+    client: TargetClient,
+}
+
+enum TargetClient {
+    Webhook { rules: Vec<NotificationRule>, sink: Arc<dyn EventSink> },
+    Site(Arc<Replication>),
+}
+
+#[derive(Default)]
+struct ActiveSettings {
+    settings: FeedSettings,
+    connections: BTreeMap<ConsumerId, Arc<Connection>>,
+}
+
+struct Context {
+    worker: FeedWorker,
+    subscriptions: Subscriptions,
+    maps: MapWatch,
+    active: watch::Sender<Arc<ActiveSettings>>,
+    /// The highest revision that a shard has shown.
+    max_shard_revision: AtomicU64,
+}
+
+/// Rendezvous hashing: a gateway that starts or stops moves only its own share.
+fn find_owner(map: &ClusterMap, shard_id: ShardId) -> Option<NodeId> {
+    let gateways = map.list_nodes(Role::Gateway).filter(|(_, node)| node.is_up);
+    gateways.map(|(node_id, _)| node_id).max_by_key(|node_id| {
+        twox_hash::XxHash3_64::oneshot_with_seed(node_id.0, &shard_id.0.to_be_bytes())
+    })
+}
+
+impl FeedWorker {
+    pub async fn run(self, node_id: NodeId, mut maps: MapWatch) {
+        let index = self.objects.index().clone();
+        let controller = self.controller.clone();
+        let context = Arc::new(Context {
+            worker: self,
+            subscriptions: Subscriptions { controller, index, timeout: UPKEEP_INTERVAL },
+            maps: maps.clone(),
+            active: watch::Sender::default(),
+            max_shard_revision: AtomicU64::new(0),
+        });
+        let _refresh = TaskGuard(tokio::spawn(context.clone().refresh_periodically()));
+        let mut owned_shards = BTreeMap::new();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            for shard_id in context.subscriptions.index.list_shards() {
+                if find_owner(&map, shard_id) == Some(node_id) {
+                    let start = || TaskGuard(tokio::spawn(context.clone().serve_shard(shard_id)));
+                    owned_shards.entry(shard_id).or_insert_with(start);
+                } else {
+                    owned_shards.remove(&shard_id);
+                }
+            }
+            if maps.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+impl Context {
+    fn get_active(&self) -> Arc<ActiveSettings> {
+        self.active.borrow().clone()
+    }
+
+    async fn refresh_periodically(self: Arc<Self>) {
+        loop {
+            if let Err(error) = self.refresh_settings().await {
+                warn_rate_limited!(%error, "cannot refresh the targets and subscriptions");
+            }
+            sleep(SETTINGS_INTERVAL).await;
+        }
+    }
+
+    async fn refresh_settings(&self) -> Result<(), SubscriptionError> {
+        let (active, shard_revision) = (self.get_active(), self.max_shard_revision.load(Relaxed));
+        let changed = self.subscriptions.fetch_other_revision(active.settings.revision).await?;
+        let current = changed.as_ref().unwrap_or(&active.settings);
+        if current.revision < shard_revision {
+            // The controller was recovered from older state than the shards have seen.
+            self.subscriptions.store_settings(current, shard_revision + 1, get_deadline()).await?;
+        } else if let Some(settings) = changed {
+            let connections = settings.subscriptions.iter().filter_map(|subscription| {
+                let target = settings.find_target(&subscription.target_name)?;
+                let unchanged = active.connections.get(&subscription.id).filter(|connection| {
+                    *connection.subscription == *subscription && connection.target == *target
+                });
+                let connect = || Arc::new(self.connect_target(subscription, target));
+                Some((subscription.id, unchanged.cloned().unwrap_or_else(connect)))
+            });
+            let connections = connections.collect();
+            self.active.send_replace(Arc::new(ActiveSettings { settings, connections }));
+        }
+        Ok(())
+    }
+
+    fn connect_target(&self, subscription: &Subscription, target: &Target) -> Connection {
+        let FeedWorker { objects, connector, .. } = &self.worker;
+        let subscription = Arc::new(subscription.clone());
+        let client = match subscription.kind.clone() {
+            SubscriptionKind::Notification(rules) => {
+                TargetClient::Webhook { rules, sink: connector.connect_webhook(target) }
+            }
+            SubscriptionKind::Replication(rule) => {
+                let site = connector.connect_site(target, &rule.target_bucket);
+                let (objects, maps) = (objects.clone(), self.maps.clone());
+                let replication = Replication::new(objects, maps, subscription.clone(), rule, site);
+                TargetClient::Site(Arc::new(replication))
+            }
+        };
+        Connection { subscription, target: target.clone(), client }
+    }
+
+    async fn serve_shard(self: Arc<Self>, shard_id: ShardId) {
+        let maintain_periodically = async {
+            loop {
+                sleep(UPKEEP_INTERVAL).await;
+                if let Err(error) = self.maintain_feeds(shard_id).await {
+                    warn_rate_limited!(%shard_id, %error, "cannot maintain a shard's change feeds");
+                }
+                if shard_id == ShardId(0)
+                    && let Err(error) = self.remove_finished_subscriptions().await
+                {
+                    warn_rate_limited!(%error, "cannot remove the subscriptions of deleted buckets");
+                }
+            }
+        };
+        join(self.run_consumers(shard_id), maintain_periodically).await.0
+    }
+
+    async fn list_feeds(&self, shard_id: ShardId) -> Vec<BucketFeed> {
+        let attempt = |deadline| self.subscriptions.index.query(shard_id, ListFeeds, deadline);
+        let feeds = retry_index_call(attempt).await;
+        let revision = feeds.iter().map(|feed| feed.state.revision).max().unwrap_or(0);
+        self.max_shard_revision.fetch_max(revision, Relaxed);
+        feeds
+    }
+
+    /// One query finds the new entries of all the shard's consumers.
+    async fn run_consumers(&self, shard_id: ShardId) {
+        struct RunningConsumer {
+            connection: Arc<Connection>,
+            signal: watch::Sender<FeedSignal>,
+            _task: TaskGuard,
+        }
+        let mut running = BTreeMap::<ConsumerId, RunningConsumer>::new();
+        loop {
+            if self.get_active().connections.is_empty() {
+                running.clear();
+                let mut changes = self.active.subscribe();
+                drop(changes.wait_for(|active| !active.connections.is_empty()).await);
+            }
+            let feeds = self.list_feeds(shard_id).await;
+            let active = self.get_active();
+            running.retain(|id, consumer| {
+                let connection = active.connections.get(id);
+                connection.is_some_and(|connection| Arc::ptr_eq(connection, &consumer.connection))
+            });
+            for BucketFeed { state, .. } in feeds {
+                let signal = FeedSignal { head: state.head, revision: active.settings.revision };
+                for id in state.cursors.iter().map(|cursor| cursor.consumer_id) {
+                    let Some(connection) = active.connections.get(&id).cloned() else { continue };
+                    let consumer = running.entry(id).or_insert_with(|| {
+                        let (signal, receiver) = watch::channel(signal);
+                        let objects = self.worker.objects.clone();
+                        let task = connection.clone().consume_shard(objects, shard_id, receiver);
+                        RunningConsumer { connection, signal, _task: TaskGuard(tokio::spawn(task)) }
+                    });
+                    consumer
+                        .signal
+                        .send_if_modified(|old| std::mem::replace(old, signal) != signal);
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Finishes interrupted changes of subscriptions, and removes the entries that are due.
+    async fn maintain_feeds(&self, shard_id: ShardId) -> Result<(), ExecuteError> {
+        let (index, active) = (&self.subscriptions.index, self.get_active());
+        let feeds = self.list_feeds(shard_id).await;
+        let mut states = BTreeMap::from_iter(feeds.into_iter().map(|x| (x.bucket_id, x.state)));
+        for subscription in &active.settings.subscriptions {
+            states.entry(subscription.bucket_id).or_insert_with(FeedState::default);
+        }
+        let retention = match index.groups().get_space_level(get_shard_group_id(shard_id)) {
+            SpaceLevel::Normal => self.worker.retention,
+            _ => self.worker.retention.min(LOW_SPACE_RETENTION),
+        };
+        for (bucket_id, state) in states {
+            let run = |action| run_action(index, shard_id, bucket_id, action, get_deadline());
+            let (revision, consumer_ids) =
+                (active.settings.revision, active.settings.list_consumer_ids(bucket_id));
+            let installed_ids = BTreeSet::from_iter(state.cursors.iter().map(|x| x.consumer_id));
+            if state.revision < revision && !installed_ids.iter().eq(&consumer_ids) {
+                _ = run(Action::SetConsumers { revision, consumer_ids }).await?;
+            }
+            if state.trimmed_through < state.head || state.watch.is_some() {
+                let trim = Action::Trim { retention_ms: retention.as_millis() as u64 };
+                while run(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The subscriptions of a deleted bucket remain until they have delivered its last changes.
+    async fn remove_finished_subscriptions(
+        &self,
+    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+        let mut settings = self.get_active().settings.clone();
+        if settings.subscriptions.is_empty() {
+            return Ok(());
+        }
+        let buckets = Catalog::new(self.worker.controller.clone()).list_buckets().await?;
+        settings.subscriptions.retain(|x| buckets.iter().all(|bucket| bucket.id != x.bucket_id));
+        let statuses = fetch_statuses(&self.subscriptions.index, &settings, get_deadline()).await;
+        for (subscription, status) in settings.subscriptions.iter().zip(statuses) {
+            if status.is_caught_up {
+                self.subscriptions.remove_subscription(subscription).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Connection {
+    async fn consume_shard(
+        self: Arc<Self>,
+        objects: Arc<ObjectStore>,
+        shard_id: ShardId,
+        signal: watch::Receiver<FeedSignal>,
+    ) {
+        loop {
+            let (objects, subscription) = (objects.clone(), self.subscription.clone());
+            let Err(OwnershipLost) = async {
+                let consumer =
+                    Consumer::load(objects, subscription, shard_id, signal.clone()).await?;
+                match &self.client {
+                    TargetClient::Webhook { rules, sink } => {
+                        deliver_notifications(consumer, rules, &**sink).await
+                    }
+                    TargetClient::Site(replication) => replicate_shard(consumer, replication).await,
+                }
+            }
+            .await;
+            sleep(RESTART_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! A bucket of any S3 endpoint.
+
+mod sdk;
+mod upload;
+
+use async_trait::async_trait;
+use aws_sdk_s3::Client;
+use aws_sdk_s3::config::http::HttpRequest;
+use aws_sdk_s3::error::SdkError;
+use aws_sdk_s3::primitives::DateTime;
+use aws_sdk_s3::types::{EncodingType, Tag, Tagging};
+use aws_smithy_runtime_api::http::Headers;
+use groupstore_feed::{
+    ORIGIN_HEADER, RemoteItem, RemoteObject, RemotePage, RemoteWrite, Site, SourceObject, Target,
+    TargetError, TargetResult, format_origin, parse_origin,
+};
+use groupstore_s3_protocol::attributes::is_stored_header;
+use groupstore_types::object::{ReplicaOrigin, Tags};
+
+use self::sdk::{HeaderCapture, create_client, run_request};
+use crate::transport::describe_error;
+
+/// No object has this ETag.
+const IMPOSSIBLE_ETAG: &str = "fence";
+const UNKNOWN_ORIGIN: ReplicaOrigin = ReplicaOrigin { site_id: 0, modified_unix_ms: 0 };
+
+pub struct S3Site {
+    client: Client,
+    bucket_name: String,
+}
+
+impl S3Site {
+    pub fn new(target: &Target, bucket_name: &str) -> Self {
+        Self { client: create_client(target), bucket_name: bucket_name.into() }
+    }
+}
+
+/// Makes a groupstore name the origin of a bucket or an object in its response.
+fn request_origin(request: &mut HttpRequest) {
+    request.headers_mut().insert(ORIGIN_HEADER, format_origin(UNKNOWN_ORIGIN));
+}
+
+fn find_origin(headers: &Headers) -> Option<ReplicaOrigin> {
+    parse_origin(headers.get(ORIGIN_HEADER)?)
+}
+
+/// Adds the write's ID and origin, which endpoints other than a groupstore ignore.
+fn identify_write(write: &RemoteWrite) -> impl Fn(&mut HttpRequest) + Send + Sync + 'static {
+    let (write_id, origin) = (write.write_id, write.origin);
+    move |request| {
+        request.headers_mut().insert("idempotency-key", format!("replica-{write_id:016x}"));
+        request.headers_mut().insert(ORIGIN_HEADER, format_origin(origin));
+    }
+}
+
+fn format_if_match(write: &RemoteWrite) -> Option<String> {
+    write.expected_etag.as_ref().map(|etag| format!("\"{etag}\""))
+}
+
+fn format_if_none_match(write: &RemoteWrite) -> Option<String> {
+    write.expected_etag.is_none().then(|| "*".into())
+}
+
+fn unquote_etag(etag: Option<&str>) -> String {
+    etag.unwrap_or_default().trim_matches('"').into()
+}
+
+#[async_trait]
+impl Site for S3Site {
+    async fn fetch_site_id(&self) -> TargetResult<Option<u64>> {
+        let capture = HeaderCapture::default();
+        let request = self.client.head_bucket().bucket(&self.bucket_name).customize();
+        let request = request.mutate_request(request_origin).interceptor(capture.clone());
+        run_request(0, request.send()).await.map_err(|error| {
+            TargetError::Unavailable(format!("cannot use bucket={:?}: {error}", self.bucket_name))
+        })?;
+        Ok(find_origin(&capture.take_headers()).map(|origin| origin.site_id))
+    }
+
+    async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>> {
+        let capture = HeaderCapture::default();
+        let request = self.client.head_object().bucket(&self.bucket_name).key(key).customize();
+        let request = request.mutate_request(request_origin).interceptor(capture.clone());
+        // The answer to a HEAD has a status, but no error code.
+        let send = async {
+            match request.send().await {
+                Err(SdkError::ServiceError(error)) => match error.raw().status().as_u16() {
+                    404 => Ok(Ok(None)),
+                    400 => Ok(Err(TargetError::Rejected("the target refuses its key".into()))),
+                    _ => Err(SdkError::ServiceError(error)),
+                },
+                result => result.map(|output| Ok(Some(output))),
+            }
+        };
+        let Some(output) = run_request(0, send).await?? else { return Ok(None) };
+        let response_headers = capture.take_headers();
+        let stored_headers = response_headers.iter().filter(|(name, _)| is_stored_header(name));
+        let mut headers: Vec<(String, Vec<u8>)> =
+            stored_headers.map(|(name, value)| (name.into(), value.into())).collect();
+        headers.sort_by(|left, right| left.0.cmp(&right.0));
+        Ok(Some(RemoteObject {
+            size: output.content_length.unwrap_or(0) as u64,
+            etag: unquote_etag(output.e_tag()),
+            modified_unix_ms: output.last_modified().map_or(0, DateTime::secs).max(0) as u64 * 1000,
+            headers,
+            origin: find_origin(&response_headers),
+        }))
+    }
+
+    async fn get_tags(&self, key: &str) -> TargetResult<Tags> {
+        let request = self.client.get_object_tagging().bucket(&self.bucket_name).key(key);
+        let output = run_request(0, request.send()).await?;
+        let mut tags = Tags::from_iter(output.tag_set.into_iter().map(|tag| (tag.key, tag.value)));
+        tags.sort();
+        Ok(tags)
+    }
+
+    async fn list_objects(&self, start_after: &str) -> TargetResult<RemotePage> {
+        let request = (self.client.list_objects_v2().bucket(&self.bucket_name))
+            .encoding_type(EncodingType::Url)
+            .set_start_after((!start_after.is_empty()).then(|| start_after.into()));
+        let mut pages = request.into_paginator().send();
+        // A page may be empty although more follow.
+        while let Some(output) = run_request(0, pages.try_next()).await? {
+            let items = Vec::from_iter(output.contents().iter().map(|object| {
+                let mut key = object.key().unwrap_or_default().to_owned();
+                if output.encoding_type == Some(EncodingType::Url) {
+                    let encoded = key.replace('+', " ");
+                    key = percent_encoding::percent_decode_str(&encoded).decode_utf8_lossy().into();
+                }
+                let size = object.size.unwrap_or(0) as u64;
+                RemoteItem { key, size, etag: unquote_etag(object.e_tag()) }
+            }));
+            if !items.is_empty() {
+                return Ok(RemotePage { items, is_truncated: output.is_truncated == Some(true) });
+            }
+        }
+        Ok(RemotePage::default())
+    }
+
+    async fn put_object(&self, write: &RemoteWrite, source: &SourceObject) -> TargetResult {
+        match source.list_part_sizes() {
+            None => self.put_whole_object(write, source).await,
+            Some(part_sizes) => self.put_multipart_object(write, source, &part_sizes).await,
+        }
+    }
+
+    async fn put_tags(&self, write: &RemoteWrite, tags: &Tags) -> TargetResult {
+        let tags = tags.iter().map(|(key, value)| Tag::builder().key(key).value(value).build());
+        let tagging = (tags.collect::<Result<_, _>>())
+            .and_then(|tags| Tagging::builder().set_tag_set(Some(tags)).build())
+            .map_err(|error| describe_error(&error))?;
+        let request = self.client.put_object_tagging().bucket(&self.bucket_name).key(&write.key);
+        let request = request.tagging(tagging).customize().mutate_request(identify_write(write));
+        run_request(0, request.send()).await.map(drop)
+    }
+
+    async fn delete_object(&self, write: &RemoteWrite) -> TargetResult {
+        let request = self.client.delete_object().bucket(&self.bucket_name).key(&write.key);
+        let request = request.set_if_match(format_if_match(write)).customize();
+        run_request(0, request.mutate_request(identify_write(write)).send()).await.map(drop)
+    }
+
+    /// A groupstore records the failed condition as the outcome of the ID.
+    async fn fence_write(&self, key: &str, write_id: u64) -> TargetResult {
+        let expected_etag = Some(IMPOSSIBLE_ETAG.into());
+        let write =
+            RemoteWrite { key: key.into(), write_id, expected_etag, origin: UNKNOWN_ORIGIN };
+        match self.delete_object(&write).await {
+            Err(TargetError::Conflict) => Ok(()),
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Configures the AWS SDK, and translates its errors.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_sdk_s3::config::http::{HttpRequest, HttpResponse};
+use aws_sdk_s3::config::interceptors::BeforeDeserializationInterceptorContextRef;
+use aws_sdk_s3::config::retry::RetryConfig;
+use aws_sdk_s3::config::{
+    BehaviorVersion, ConfigBag, Credentials, Intercept, Region, RequestChecksumCalculation,
+    RuntimeComponents,
+};
+use aws_sdk_s3::error::{BoxError, ConnectorError, ProvideErrorMetadata, SdkError};
+use aws_sdk_s3::primitives::SdkBody;
+use aws_sdk_s3::{Client, Config};
+use aws_smithy_runtime_api::client::http::{
+    HttpConnector, HttpConnectorFuture, SharedHttpConnector, http_client_fn,
+};
+use aws_smithy_runtime_api::http::Headers;
+use groupstore_feed::{Target, TargetError, TargetProtocol, TargetResult};
+use http_body_util::Limited;
+use parking_lot::Mutex;
+
+use crate::transport::{
+    HttpClient, create_http_client, describe_error, limit_duration, sanitize_text,
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Extends the timeout of a request with a body. The SDK ends an upload that stalls altogether.
+const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
+/// Holds a listing of 1,000 encoded keys of the greatest length.
+const MAX_RESPONSE_BYTES: usize = 8 << 20;
+
+/// The write's condition does not hold, or its `Idempotency-Key` was used.
+const CONFLICT_CODES: [&str; 4] = [
+    "ConditionalRequestConflict",
+    "IdempotencyParameterMismatch",
+    "NoSuchKey",
+    "PreconditionFailed",
+];
+/// The object itself is beyond what the target accepts. Every other error is retried.
+const REJECTION_CODES: [&str; 9] = [
+    "EntityTooLarge",
+    "EntityTooSmall",
+    "InvalidObjectName",
+    "InvalidTag",
+    "KeyTooLongError",
+    "MetadataTooLarge",
+    "XMinioInvalidObjectName",
+    "XMinioInvalidResourceName",
+    "XMinioObjectExistsAsDirectory",
+];
+
+#[derive(Debug)]
+struct Transport(HttpClient);
+
+impl HttpConnector for Transport {
+    fn call(&self, request: HttpRequest) -> HttpConnectorFuture {
+        let client = self.0.clone();
+        HttpConnectorFuture::new(async move {
+            let request = request.try_into_http1x().map_err(|x| ConnectorError::user(x.into()))?;
+            let response =
+                client.request(request).await.map_err(|x| ConnectorError::io(x.into()))?;
+            let (mut head, body) = response.into_parts();
+            // The SDK would refuse the whole response because of such a header.
+            let headers = head.headers.iter().filter(|(_, x)| str::from_utf8(x.as_bytes()).is_ok());
+            head.headers = headers.map(|(name, value)| (name.clone(), value.clone())).collect();
+            let body = SdkBody::from_body_1_x(Limited::new(body, MAX_RESPONSE_BYTES));
+            let response = http::Response::from_parts(head, body).try_into();
+            response.map_err(|error| ConnectorError::other(Box::new(error), None))
+        })
+    }
+}
+
+/// The client sends each request once, because the replication decides what a retry needs.
+pub fn create_client(target: &Target) -> Client {
+    let transport = SharedHttpConnector::new(Transport(create_http_client(target)));
+    let mut config = Config::builder()
+        .behavior_version(BehaviorVersion::latest())
+        .http_client(http_client_fn(move |_, _| transport.clone()))
+        .endpoint_url(&target.url)
+        .force_path_style(true)
+        .disable_s3_express_session_auth(true)
+        .retry_config(RetryConfig::disabled())
+        .request_checksum_calculation(RequestChecksumCalculation::WhenRequired);
+    if let TargetProtocol::S3 { region, credential } = &target.protocol {
+        let credentials =
+            Credentials::new(&credential.access_key, &credential.secret_key, None, None, "target");
+        config = config.region(Region::new(region.clone())).credentials_provider(credentials);
+    }
+    Client::from_conf(config.build())
+}
+
+/// Keeps a response's headers, which the SDK's output has only in part.
+#[derive(Debug, Default, Clone)]
+pub struct HeaderCapture(Arc<Mutex<Headers>>);
+
+impl HeaderCapture {
+    pub fn take_headers(&self) -> Headers {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+impl Intercept for HeaderCapture {
+    fn name(&self) -> &'static str {
+        "HeaderCapture"
+    }
+
+    fn read_before_deserialization(
+        &self,
+        context: &BeforeDeserializationInterceptorContextRef<'_>,
+        _: &RuntimeComponents,
+        _: &mut ConfigBag,
+    ) -> Result<(), BoxError> {
+        *self.0.lock() = context.response().headers().clone();
+        Ok(())
+    }
+}
+
+/// Runs `request`, which makes the target read or write up to `byte_count` bytes.
+pub async fn run_request<T, E>(
+    byte_count: u64,
+    request: impl Future<Output = Result<T, SdkError<E, HttpResponse>>>,
+) -> TargetResult<T>
+where
+    E: ProvideErrorMetadata + std::error::Error + 'static,
+{
+    let timeout = REQUEST_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
+    // The SDK's futures have tens of kilobytes.
+    limit_duration(timeout, Box::pin(async { request.await.map_err(convert_error) })).await
+}
+
+/// Leaves out the target's own message, which can quote the request's credentials.
+fn convert_error<E>(error: SdkError<E, HttpResponse>) -> TargetError
+where
+    E: ProvideErrorMetadata + std::error::Error + 'static,
+{
+    let (SdkError::ServiceError(_), Some(response)) = (&error, error.raw_response()) else {
+        return describe_error(&error);
+    };
+    let (status, code) = (response.status().as_u16(), error.code().unwrap_or_default());
+    let description = sanitize_text(format!("the target answered {status} {code}").trim_end());
+    if REJECTION_CODES.contains(&code) {
+        TargetError::Rejected(description)
+    } else if CONFLICT_CODES.contains(&code) {
+        TargetError::Conflict
+    } else {
+        TargetError::Unavailable(description)
+    }
+}

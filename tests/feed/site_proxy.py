@@ -1,0 +1,99 @@
+"""An HTTP proxy on loopback that stands for the network between two sites."""
+
+import http.client
+import threading
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+TIMEOUT_SECONDS = 120
+
+
+@dataclass
+class Request:
+    method: str
+    path: str
+    headers: list
+    body: bytes
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def handle_request(self):
+        proxy = self.server
+        length = int(self.headers["Content-Length"] or 0)
+        request = Request(self.command, self.path, self.headers.items(), self.rfile.read(length))
+        if proxy.is_partitioned or len(request.body) < length or proxy.hold_request(request):
+            self.close_connection = True
+            return
+        response, body = proxy.forward_request(request)
+        self.send_response_only(response.status)
+        for name, value in response.getheaders():
+            is_hidden = proxy.hides_groupstore and name.lower().startswith("x-groupstore")
+            if not is_hidden and name.lower() not in ("transfer-encoding", "content-length"):
+                self.send_header(name, value)
+        is_head = request.method == "HEAD"
+        self.send_header(
+            "Content-Length", response.getheader("Content-Length", 0) if is_head else len(body)
+        )
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = handle_request
+
+
+class SiteProxy(ThreadingHTTPServer):
+    """A context manager. With `hides_groupstore`, the endpoint looks like any other S3 server."""
+
+    request_queue_size = 1024
+
+    def __init__(self, endpoint, hides_groupstore=False):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.upstream = urlsplit(endpoint).netloc
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.hides_groupstore = hides_groupstore
+        self.is_partitioned = False
+        self.held_method = None
+        self.held_request = None
+        self.is_hold_silent = False
+        self.is_closed = threading.Event()
+        self.forwarded_requests = []
+
+    def __enter__(self):
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        return self
+
+    def __exit__(self, *_):
+        self.is_closed.set()
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, *_):
+        """Either side may close its connection at any time."""
+
+    def hold_next(self, method, is_silent=False):
+        """Withholds the next such request. Its connection is closed, or stays silent."""
+        self.held_request, self.is_hold_silent, self.held_method = None, is_silent, method
+
+    def hold_request(self, request):
+        if request.method != self.held_method:
+            return False
+        self.held_method, self.held_request = None, request
+        if self.is_hold_silent:
+            self.is_closed.wait()
+        return True
+
+    def forward_request(self, request):
+        connection = http.client.HTTPConnection(self.upstream, timeout=TIMEOUT_SECONDS)
+        connection.putrequest(
+            request.method, request.path, skip_host=True, skip_accept_encoding=True
+        )
+        for name, value in request.headers:
+            connection.putheader(name, value)
+        connection.endheaders(request.body)
+        response = connection.getresponse()
+        body = response.read()
+        connection.close()
+        self.forwarded_requests.append((request.method, request.path))
+        return response, body
