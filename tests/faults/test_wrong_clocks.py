@@ -8,7 +8,7 @@ import pytest
 from cluster_health import wait_until_healthy
 from local_cluster import wait_until
 from operations.operated_cluster import OperatedCluster
-from s3_clients import create_client, list_keys
+from s3_clients import create_client, list_keys, list_versions, put_version, set_versioning
 
 KEYS = [f"photos/{number:02}" for number in range(40)]
 
@@ -29,20 +29,21 @@ def create_objects(client):
     client.create_multipart_upload(Bucket="bucket", Key="photos/video")
 
 
-def check_lifecycle_pass(client):
+def run_lifecycle_pass(client, photo_rule):
     """Rules run in order, so the sentinel's deletion ends a pass over the photos."""
-    photo_rule = {
-        "Filter": {"Prefix": "photos/"},
-        "Expiration": {"Days": 30},
-        "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 30},
-    }
     past = datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC)
     sentinel_rule = {"Filter": {"Prefix": "sentinel"}, "Expiration": {"Date": past}}
+    photo_rule = photo_rule | {"Filter": {"Prefix": "photos/"}}
     rules = [rule | {"Status": "Enabled"} for rule in (photo_rule, sentinel_rule)]
     client.put_bucket_lifecycle_configuration(
         Bucket="bucket", LifecycleConfiguration={"Rules": rules}
     )
     wait_until(lambda: "sentinel" not in list_keys(client, "bucket"), 30)
+
+
+def check_lifecycle_pass(client):
+    abort_rule = {"AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 30}}
+    run_lifecycle_pass(client, abort_rule | {"Expiration": {"Days": 30}})
     assert list_keys(client, "bucket") == KEYS
     assert len(client.list_multipart_uploads(Bucket="bucket")["Uploads"]) == 1
 
@@ -82,3 +83,26 @@ def test_machine_with_a_gateway_and_an_index_node_is_fast_at_expiry_time(tmp_pat
             restart_with_clock(cluster, gateways[1], "+0")
             restart_with_clock(cluster, gateways[0], "+60d")
         check_lifecycle_pass(create_client(cluster, 1))
+
+
+def test_noncurrent_versions_expire_only_once_most_clocks_agree(tmp_path):
+    def list_photo_versions():
+        return [entry for entry in list_versions(client, "bucket") if entry[0] != "sentinel"]
+
+    rule = {"NoncurrentVersionExpiration": {"NoncurrentDays": 30, "NewerNoncurrentVersions": 1}}
+    with OperatedCluster(tmp_path) as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="bucket")
+        set_versioning(client, "bucket", "Enabled")
+        for key in [*KEYS * 3, "sentinel"]:
+            put_version(client, "bucket", key)
+        versions = list_photo_versions()
+        first_node, *other_nodes = cluster.list_nodes("index")
+        restart_with_clock(cluster, first_node, "+60d")
+        run_lifecycle_pass(client, rule)
+        assert list_photo_versions() == versions
+
+        for node in other_nodes:
+            restart_with_clock(cluster, node, "+60d")
+        expected = [entry for index, entry in enumerate(versions) if index % 3 < 2]
+        wait_until(lambda: list_photo_versions() == expected)

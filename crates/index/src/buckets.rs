@@ -14,9 +14,10 @@ use groupstore_consensus::{Reader, Transaction};
 use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{BUCKET_TAG, COUNT_STATE_KEY, OBJECT_TAG, decode_bucket_id, encode_bucket_key};
-use crate::listing::decode_leading_fields;
-use crate::rows::{BucketRow, ObjectSummary, Usage};
+use crate::keys::{
+    BUCKET_TAG, COUNT_STATE_KEY, OBJECT_TAG, Table, decode_bucket_id, encode_bucket_key,
+};
+use crate::rows::{BucketRow, ObjectSummary, Usage, decode_leading_fields};
 
 /// Takes about half a millisecond.
 const MAX_COUNTED_ROWS_PER_COMMAND: usize = 1024;
@@ -118,6 +119,26 @@ impl BucketTable {
         transaction.put(COUNT_STATE_KEY.to_vec(), &state);
         Ok(*self.count_state.insert(state) == CountState::Complete)
     }
+}
+
+/// Whether the counts prove that the shard has no row of the bucket in `table`. That spares a scan,
+/// which would step over every row that was deleted since the last compaction.
+pub fn is_known_empty(reader: &Reader, bucket_id: BucketId, table: Table) -> io::Result<bool> {
+    let read_usage = || {
+        let bucket: Option<BucketRow> = reader.get(&encode_bucket_key(bucket_id))?;
+        io::Result::Ok(bucket.unwrap_or_default().usage)
+    };
+    Ok(match table {
+        Table::Objects => {
+            read_usage()?.object_count == 0
+                && reader.get(COUNT_STATE_KEY)? == Some(CountState::Complete)
+        }
+        Table::Versions => {
+            let usage = read_usage()?;
+            usage.noncurrent_count == 0 && usage.marker_count == 0
+        }
+        Table::Uploads => false,
+    })
 }
 
 /// Returns `None` while the count of old rows is incomplete.

@@ -7,9 +7,12 @@ use groupstore_consensus::store::ScanStep;
 use groupstore_types::{ObjectKey, codec};
 use serde::de::DeserializeOwned;
 
+use crate::buckets::is_known_empty;
 use crate::keys::{Table, encode_version_key, get_prefix_end};
 use crate::protocol::{ListItem, ListPage, ListQuery, Query};
-use crate::rows::{ObjectSummary, UploadSummary, VersionRow, VersionSummary};
+use crate::rows::{
+    ObjectSummary, UploadSummary, VersionRow, VersionSummary, decode_leading_fields,
+};
 use crate::versions::RowSource;
 
 /// What a listing returns for each row.
@@ -99,11 +102,6 @@ impl<T: Listable> ListItem<T> {
     }
 }
 
-pub fn decode_leading_fields<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
-    let result = postcard::take_from_bytes(row);
-    Ok(result.map_err(|error| io::Error::other(format!("cannot decode a row: {error:?}")))?.0)
-}
-
 pub fn list_objects(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<ObjectSummary>> {
     list_rows(reader, Table::Objects, query, Vec::new(), |_, row| decode_leading_fields(row))
 }
@@ -158,6 +156,9 @@ fn list_rows<T>(
     let range = table.encode_range(*bucket_id, prefix);
     let start_key = range.start.max(table.encode_bound(*bucket_id, start)).max(min_row_key);
     let mut page = ListPage { items: Vec::new(), is_truncated: false };
+    if is_known_empty(reader, *bucket_id, table)? {
+        return Ok(page);
+    }
     reader.scan(&start_key, &range.end, &mut |row_key, value| {
         let key = table.decode_key(row_key)?;
         let Some(rest) = key.strip_prefix(prefix) else { return Ok(ScanStep::Next) };

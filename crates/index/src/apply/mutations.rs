@@ -45,6 +45,9 @@ impl Applier<'_, '_> {
                 return self.replace_attributes(key, request, replace);
             }
             Mutation::RestoreVersion(version_id) => {
+                if self.get_versioning(object)? == Versioning::Unversioned {
+                    return Err(Rejection::NoSuchVersion.into());
+                }
                 let source = self.get_object_version(key, Some(version_id))?;
                 let value = self.share_value(key, source)?;
                 // A null version would replace the previous one, which an undelete must keep.

@@ -2,14 +2,23 @@
 //!
 //! Each follows a new value of an existing tag, so a row without it is encoded as before.
 
+use std::io;
+
 use groupstore_types::RequestId;
 use groupstore_types::object::RequestSource;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
     Attempt, Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, MultipartOrigin,
     ObjectRow, ObjectValue, RequestIdentity, UploadId, UploadSummary, Version,
 };
+
+/// Decodes a summary from the start of its row.
+pub fn decode_leading_fields<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
+    let result = postcard::take_from_bytes(row);
+    Ok(result.map_err(|error| io::Error::other(format!("cannot decode a row: {error:?}")))?.0)
+}
 
 /// The first two variants encode like `Option<T>`.
 #[derive(Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use groupstore_types::{BlobId, Chunk, ObjectKey, VersionId};
 use serde::{Deserialize, Serialize};
 
 pub use self::buckets::{BucketRow, BucketState, Usage};
+pub(crate) use self::encoding::decode_leading_fields;
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
 pub use self::identity::{Attempt, RequestIdentity};

@@ -2,9 +2,11 @@ use groupstore_index::protocol::{
     Command, Completion, IndexedChunk, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
 };
 use groupstore_index::rows::{BlobExtent, CleanupKind, Content, ObjectValue, UploadId};
+use groupstore_index::scan::{PrefixScan, ScanPage};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
 
-use crate::{Shard, create_object_key};
+use crate::versioned_shard::get_version_id;
+use crate::{BUCKET_ID, Shard, create_object_key};
 
 const MIN_AGE_MS: u64 = 1000;
 /// Blobs, chunks, cleanup tasks, parts and uploads.
@@ -164,4 +166,39 @@ fn chunks_of_several_units_are_found_by_any_unit_and_all_removed() {
     shard.mutate_object(2, Mutation::Delete).unwrap();
     shard.run_cleanup(1, MIN_AGE_MS);
     assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}
+
+#[test]
+fn blob_that_versions_share_is_removed_with_the_last_of_them() {
+    let mut shard = Shard::create_versioned();
+    shard.append_chunks(1, 0..3);
+    let first_id = get_version_id(shard.put_blob(1, 3));
+    let second_id = get_version_id(shard.mutate_object(2, Mutation::RestoreVersion(first_id)));
+    shard.mutate_object(3, Mutation::DeleteVersion(first_id)).unwrap();
+    shard.run_cleanup(2, MIN_AGE_MS);
+    assert_eq!(shard.count_rows(b"c"), 3);
+    shard.mutate_object(4, Mutation::DeleteVersion(second_id)).unwrap();
+    shard.run_cleanup(2, MIN_AGE_MS);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}
+
+#[test]
+fn finishing_the_tasks_of_a_prefix_removes_its_uploads_and_blobs_at_any_age() {
+    let mut shard = Shard::default();
+    shard.append_chunks(1, 0..600);
+    shard.put_blob(1, 600).unwrap();
+    shard.mutate_object(2, Mutation::Delete).unwrap();
+    let upload_id = shard.create_upload();
+    shard.put_part(3, upload_id, 1).unwrap();
+    shard.append_chunks(4, 0..2);
+    let row_count = shard.count_rows(BLOB_ROW_TAGS);
+    for (prefix, expected_row_count) in [("other", row_count), ("pho", 0)] {
+        for _ in 0..3 {
+            let scan = PrefixScan { bucket_id: BUCKET_ID, prefix: prefix.into(), cursor: vec![] };
+            let page: ScanPage<_> = shard.run_query(Query::ListPrefixTasks(scan));
+            let command = Command::FinishTasks(page.items);
+            while shard.run_command(command.clone()) == Ok(Receipt::CleanupPending) {}
+        }
+        assert_eq!(shard.count_rows(BLOB_ROW_TAGS), expected_row_count, "prefix={prefix}");
+    }
 }

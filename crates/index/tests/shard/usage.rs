@@ -33,6 +33,7 @@ fn new_shard_knows_its_counts_at_once() {
 fn log_of_format_2_writes_no_counts() {
     let shard = create_upgraded_shard();
     assert_eq!((shard.count_rows(b"ay"), shard.get_usage()), (0, None));
+    assert_eq!(shard.list_sizes().len() as u64, OLD_OBJECT_COUNT);
 }
 
 #[test]

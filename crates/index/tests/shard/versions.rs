@@ -74,6 +74,14 @@ fn duplicate_that_outlived_its_record_adds_no_second_reference() {
 }
 
 #[test]
+fn unversioned_bucket_has_nothing_to_restore() {
+    let mut shard = Shard::default();
+    shard.mutate_key("photo", create_chunk_put(1)).unwrap();
+    let outcome = shard.mutate_key("photo", Mutation::RestoreVersion(VersionId::Null));
+    assert_eq!(outcome, Err(Rejection::NoSuchVersion));
+}
+
+#[test]
 fn tags_of_a_noncurrent_version_change_only_that_version() {
     let mut shard = Shard::create_versioned();
     let version_id = shard.put_versions([1, 2])[0];
