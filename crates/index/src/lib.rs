@@ -2,6 +2,9 @@
 //!
 //! Each shard is one Raft group. Apply decides everything, deterministically, and all rows that
 //! belong to one key live in that key's shard.
+//!
+//! To read the crate, start with `protocol` (commands and queries) and `keys` (the rows). A write
+//! passes `apply::deduplication`, `apply::mutations` and `apply::versions`; a read passes `query`.
 
 mod apply;
 mod buckets;
@@ -13,10 +16,12 @@ pub mod feed;
 mod keys;
 mod listing;
 pub mod maintenance;
+mod outcome;
 mod preflight;
 pub mod protocol;
 pub mod queries;
 mod query;
+mod request_row;
 mod requests;
 pub mod rows;
 pub mod scan;

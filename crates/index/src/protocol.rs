@@ -7,10 +7,12 @@ use groupstore_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
+pub use crate::outcome::{Outcome, Receipt, Rejection, VersionReceipt};
+pub use crate::rows::KeyVersion;
 use crate::rows::{
-    Attributes, BodyDigest, BucketState, CannedAcl, ChecksumAlgorithm, ChecksumScheme, CleanupKey,
-    CleanupKind, Content, CustomerKeyCheck, ObjectSummary, ObjectValue, PartRow, RequestIdentity,
-    ShardSettings, Tags, UploadId, UploadRow,
+    Attributes, BodyDigest, BucketState, CannedAcl, ChecksumScheme, CleanupKey, CleanupKind,
+    Content, CustomerKeyCheck, ObjectSummary, ObjectValue, PartRow, RequestIdentity, ShardSettings,
+    Tags, UploadId, UploadRow,
 };
 use crate::scan::PrefixScan;
 
@@ -67,12 +69,6 @@ pub enum Command {
     FinishTasks(Vec<CleanupKey>),
     /// Changes the consumers of a bucket's feed, or trims it.
     Feed(crate::feed::Command),
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyVersion {
-    pub key: String,
-    pub version_id: VersionId,
 }
 
 /// A change that is applied at most once per request ID.
@@ -156,86 +152,6 @@ pub struct Completion {
     /// Ascending.
     pub part_numbers: Vec<u16>,
     pub value: ObjectValue,
-}
-
-/// The response to every command.
-pub type Outcome = Result<Receipt, Rejection>;
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Receipt {
-    Done,
-    /// What a request with [`RequestIdentity::needs_summary`] wrote.
-    Stored(ObjectSummary),
-    UploadCreated(UploadId),
-    /// A command that does a bounded amount of work may have more to do.
-    CleanupPending,
-    /// Replaces `Done` and `Stored` if the object has a version ID.
-    Version(VersionReceipt),
-}
-
-/// The version that a mutation created, changed or removed.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionReceipt {
-    pub version_id: VersionId,
-    pub is_delete_marker: bool,
-    /// As in [`Receipt::Stored`].
-    pub summary: Option<ObjectSummary>,
-}
-
-impl Receipt {
-    pub fn into_summary(self) -> Option<ObjectSummary> {
-        match self {
-            Self::Stored(summary) => Some(summary),
-            Self::Version(receipt) => receipt.summary,
-            _ => None,
-        }
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum Rejection {
-    #[error("the request ID was already used for a different request")]
-    RequestIdReused,
-    #[error("the body's upload was aborted or has expired")]
-    BlobClosed,
-    #[error("the command describes an impossible chunk or content")]
-    MalformedContent,
-    #[error("the key does not exist")]
-    NoSuchKey,
-    #[error("at least one of the preconditions does not hold")]
-    PreconditionFailed,
-    #[error("the upload does not exist; it may have been completed, aborted or expired")]
-    NoSuchUpload,
-    #[error("a part was overwritten during the completion; retry")]
-    PartOverwritten,
-    #[error("part_number={part_number} is missing, or has another ETag or checksum")]
-    InvalidPart { part_number: u16 },
-    #[error("part_number={part_number} is not the last part and is below min_size={min_size}")]
-    PartTooSmall { part_number: u16, min_size: u64 },
-    #[error("the parts do not have the expected checksum or total size")]
-    DigestMismatch,
-    #[error("the upload's checksum algorithm is {expected:?}")]
-    WrongChecksumAlgorithm { expected: ChecksumAlgorithm },
-    #[error("the range is outside the source object of size={size}")]
-    InvalidRange { size: u64 },
-    #[error("the copy source exceeds max_size={max_size}; use a multipart copy")]
-    SourceTooLarge { max_size: u64 },
-    #[error("the clock of the shard's leader has not reached the time of expiry")]
-    NotYetExpired,
-    #[error("a deletion of the bucket is in progress; retry")]
-    BucketFenced,
-    #[error("the bucket was deleted")]
-    BucketDeleted,
-    #[error("the body's fragments were fenced before they were committed; retry")]
-    LocationFenced,
-    #[error("the row changed after it was read; read it again")]
-    Conflict,
-    #[error("the object is encrypted with a customer's key, which the request must provide")]
-    CustomerKeyRequired,
-    #[error("the version does not exist")]
-    NoSuchVersion,
-    #[error("the version is a delete marker")]
-    DeleteMarker,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

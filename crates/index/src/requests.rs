@@ -15,11 +15,11 @@ use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::RequestId;
 use serde::{Deserialize, Serialize};
 
-use crate::duplicates::RequestRow;
 use crate::keys::{
     FORMAT_2_REQUEST_TAG, OBJECT_TAG, REQUEST_PREFIX_LENGTH, REQUEST_TABLE_KEY, REQUEST_TAG,
     SETTINGS_KEY, encode_format_2_request_key, encode_request_key,
 };
+use crate::request_row::RequestRow;
 use crate::rows::{Attempt, ObjectRow, RequestIdentity, ShardSettings};
 
 const PERIODS_PER_RETENTION: u64 = 4;

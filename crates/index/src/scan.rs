@@ -9,8 +9,7 @@ use groupstore_types::{BlobId, BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{CLEANUP_TAG, Table, decode_cleanup_key, encode_blob_key, encode_versions_end};
-use crate::protocol::KeyVersion;
-use crate::rows::{BlobRow, CleanupKey, CleanupTask, VersionRow};
+use crate::rows::{BlobRow, CleanupKey, CleanupTask, KeyVersion, VersionRow};
 use crate::versions::RowSource;
 
 const MAX_VISITED_ROW_COUNT: usize = 2048;

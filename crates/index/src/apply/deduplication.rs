@@ -8,8 +8,9 @@ use std::io;
 use groupstore_types::ObjectKey;
 
 use super::{Applier, ApplyError, ApplyResult};
-use crate::duplicates::{Alias, RequestHistory, RequestRow, create_retry_alias, find_history};
+use crate::duplicates::{Alias, RequestHistory, create_retry_alias, find_history};
 use crate::protocol::{Condition, Mutation, Outcome, Receipt, Rejection};
+use crate::request_row::RequestRow;
 use crate::requests::{compute_applied_minute, is_recent_first_attempt};
 use crate::rows::{ObjectRow, RequestIdentity};
 

@@ -21,20 +21,10 @@ use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
 use crate::feed::FeedWriter;
 use crate::keys::{SETTINGS_KEY, encode_data_key_key, encode_deletion_key};
 use crate::maintenance::LocationTracker;
+pub use crate::outcome::{ApplyError, ApplyResult};
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
 use crate::rows::{BucketState, ShardSettings};
-
-/// A rejection answers the command. An I/O error stops the node.
-#[derive(Debug, thiserror::Error)]
-pub enum ApplyError {
-    #[error(transparent)]
-    Rejected(#[from] Rejection),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-pub type ApplyResult<T = ()> = Result<T, ApplyError>;
 
 pub struct Applier<'a, 'store> {
     transaction: &'a mut Transaction<'store>,

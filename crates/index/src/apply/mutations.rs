@@ -11,8 +11,8 @@ use super::deletions::Deleter;
 use super::versions::OpenKey;
 use super::{Applier, ApplyResult};
 use crate::change::{Change, ChangeKind};
-use crate::duplicates::{RequestRow, create_object_receipt, create_receipt};
 use crate::protocol::{Condition, Mutation, Receipt, Rejection, VersionReceipt};
+use crate::request_row::{RequestRow, create_object_receipt, create_receipt};
 use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow};
 
 impl Applier<'_, '_> {

@@ -141,6 +141,10 @@ impl Applier<'_, '_> {
     /// Moves the newest version row, which is not above `max_sequence`, to the vacant object row.
     /// A delete marker stays where it is.
     fn promote_version(&mut self, key: &mut OpenKey, max_sequence: u64) -> io::Result<()> {
+        let bucket = self.buckets.load_bucket(self.transaction, key.object.bucket_id)?;
+        if bucket.usage.noncurrent_count == 0 {
+            return Ok(());
+        }
         let newest = self.transaction.list_version_rows(key.object, max_sequence, 1)?.pop();
         if let Some(row @ VersionRow::Object(_)) = newest {
             self.delete_version_row(key.object, &row)?;

@@ -13,9 +13,8 @@ use super::{
     RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedChunk, Relocation, RepairState,
     SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, encode_unreadable_key, find_index_id, locate_fence,
 };
-use crate::apply::{ApplyError, ApplyResult};
 use crate::keys::SETTINGS_KEY;
-use crate::protocol::Rejection;
+use crate::outcome::{ApplyError, ApplyResult, Rejection};
 use crate::rows::Content;
 
 /// Sees every location that one log entry introduces or releases.

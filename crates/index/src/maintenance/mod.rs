@@ -18,6 +18,7 @@
 //! | `ms` | empty; exists while a scrub is requested |
 
 mod apply;
+mod chunk_scan;
 #[cfg(test)]
 mod model;
 mod query;

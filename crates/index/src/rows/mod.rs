@@ -22,7 +22,7 @@ pub(crate) use self::encoding::decode_leading_fields;
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
 pub use self::identity::{Attempt, RequestIdentity};
-pub use self::versions::{DeleteMarker, Version, VersionRow, VersionSummary};
+pub use self::versions::{DeleteMarker, KeyVersion, Version, VersionRow, VersionSummary};
 
 /// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.
 pub const MAX_UNITS_PER_CHUNK: u32 = 256;

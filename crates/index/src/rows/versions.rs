@@ -81,3 +81,10 @@ impl VersionSummary {
         Self { version, is_latest, modified_unix_ms, digest }
     }
 }
+
+/// Names a version within a bucket.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyVersion {
+    pub key: String,
+    pub version_id: VersionId,
+}
