@@ -61,6 +61,10 @@ pub struct Body {
 }
 
 impl Body {
+    pub fn has_fragment_on(&self, disk_id: DiskId) -> bool {
+        self.chunk.locations.iter().any(|location| location.disk_id == disk_id)
+    }
+
     pub fn to_content(&self) -> Content {
         Content::Inline { blob_id: self.owner.blob_id, chunk: self.chunk.clone() }
     }
@@ -381,6 +385,16 @@ impl Cluster {
         let bodies = self.write_bodies(count, length);
         self.hosts
             .run(join_all(bodies.iter().map(|body| self.commit_body(body).map(Result::unwrap))));
+        bodies
+    }
+
+    /// Returns the bodies of as many calls of `write` as it takes to place a fragment on `disk_id`.
+    /// Placement sends a run of short chunks to the same disks, so one call may not.
+    pub fn write_until_placed(&self, disk_id: DiskId, write: impl Fn() -> Vec<Body>) -> Vec<Body> {
+        let mut bodies = Vec::<Body>::new();
+        while !bodies.iter().any(|body| body.has_fragment_on(disk_id)) {
+            bodies.extend(write());
+        }
         bodies
     }
 

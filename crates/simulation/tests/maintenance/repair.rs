@@ -49,10 +49,10 @@ fn concurrent_relocations_cannot_share_a_failure_domain() {
 #[test]
 fn location_on_a_lost_disk_is_rejected_after_the_repair() {
     let cluster = Cluster::start_replicated(2, 4);
-    let (live, mut paused) = (cluster.put_objects(20, 1000), cluster.write_bodies(20, 1000));
     let disk_id = cluster.find_disk_id(0);
-    paused.retain(|body| body.chunk.locations.iter().any(|location| location.disk_id == disk_id));
-    assert!(!paused.is_empty());
+    let live = cluster.write_until_placed(disk_id, || cluster.put_objects(20, 1000));
+    let mut paused = cluster.write_until_placed(disk_id, || cluster.write_bodies(20, 1000));
+    paused.retain(|body| body.has_fragment_on(disk_id));
     lose_disks(&cluster, &[0]);
     cluster.wait_until(|| is_repaired(&cluster));
     for body in &paused {

@@ -98,10 +98,10 @@ fn restart_scans_the_index_unless_the_disk_is_as_a_clean_shutdown_left_it() {
     }
     cluster.assert_intact(&bodies);
 
-    let (disk_id, mut newer) = (cluster.find_disk_id(2), cluster.put_objects(20, 1000));
+    let disk_id = cluster.find_disk_id(2);
+    let mut newer = cluster.write_until_placed(disk_id, || cluster.put_objects(20, 1000));
     bodies.extend(newer.clone());
-    newer.retain(|body| body.chunk.locations.iter().any(|location| location.disk_id == disk_id));
-    assert!(!newer.is_empty());
+    newer.retain(|body| body.has_fragment_on(disk_id));
     cluster.hosts.shut_down_node(2);
     restart_with_disk(&mut cluster, snapshot);
     for body in newer {
