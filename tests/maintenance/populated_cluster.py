@@ -37,7 +37,9 @@ class PopulatedCluster(LocalCluster):
 
     def __enter__(self):
         super().__enter__()
-        self.client, self.bodies = create_client(self), {}
+        # A stalled disk causes SlowDown for as long as it lasts.
+        self.client = create_client(self, retries={"mode": "standard", "max_attempts": 12})
+        self.bodies = {}
         self.client.create_bucket(Bucket=BUCKET)
         self.put_objects("first")
         return self
@@ -72,6 +74,17 @@ class PopulatedCluster(LocalCluster):
 
     def is_fully_redundant(self):
         return self.run_admin("fsck", "--read-data", "--strict").returncode == 0
+
+    def remove_unreferenced_records(self):
+        """Hedged and retried PUTs leave copies whose corruption nothing would report."""
+        self.check_admin("reclaim")
+
+    def restart_storage_nodes(self, *added_arguments):
+        nodes = self.list_nodes("storage")
+        self.kill_nodes(nodes)
+        for node in nodes:
+            node["command"] += added_arguments
+            self.restart_node(node)
 
     def find_on_disk(self, key):
         """Returns the path and offset of `key` in each group file with a record of the object."""

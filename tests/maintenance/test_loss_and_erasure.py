@@ -48,10 +48,9 @@ def test_chunk_that_a_read_finds_unreadable_is_a_problem_until_it_is_deleted(tmp
         wait_until(lambda: cluster.sum_metrics("storage")[metric] == 0)
 
 
-@pytest.mark.parametrize("erasure_period", ["7d", "10s"])
-def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, erasure_period):
-    arguments = f"--erasure-period={erasure_period}"
-    with PopulatedCluster(tmp_path, 3, arguments, download_grace="1h") as cluster:
+@pytest.mark.parametrize("is_periodic", [False, True])
+def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, is_periodic):
+    with PopulatedCluster(tmp_path, 3, download_grace="1h") as cluster:
         generator, markers, keys = random.Random(0), [], []
         for size in [100, 200 << 10, 9 << 20]:
             key, value, tag = (generator.randbytes(12).hex() for _ in range(3))
@@ -64,9 +63,7 @@ def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, erasure
             )
             markers += [key, value, tag]
             keys.append(key)
-        # A periodic pass moves live rows to compressed files, where a search may not find them.
-        visible_markers = markers if erasure_period == "7d" else keys
-        assert all(list_files_with(cluster, marker) for marker in visible_markers)
+        assert all(list_files_with(cluster, marker) for marker in markers)
         cluster.client.create_multipart_upload(Bucket=BUCKET, Key="unfinished")
         for key in keys:
             cluster.client.delete_object(Bucket=BUCKET, Key=key)
@@ -74,7 +71,11 @@ def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, erasure
         def list_remains():
             return [path for marker in markers for path in list_files_with(cluster, marker)]
 
-        if erasure_period == "10s":
+        if is_periodic:
+            # An earlier pass would have compressed the live rows, and so hidden them from the search.
+            assert all(list_files_with(cluster, marker) for marker in markers)
+            cluster.restart_storage_nodes("--erasure-period=10s")
+            wait_until_healthy(cluster)
             wait_until(lambda: not list_remains(), timeout_seconds=30)
         else:
             output = cluster.check_admin("reclaim")

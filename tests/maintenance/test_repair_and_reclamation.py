@@ -1,3 +1,4 @@
+import contextlib
 import os
 import random
 import shutil
@@ -14,16 +15,44 @@ from local_cluster import is_running, wait_until
 REBUILT_METRIC = 'groupstore_events_total{event="rebuilt_fragments"}'
 
 
+def count_rebuilt_fragments(cluster):
+    return cluster.sum_metrics("storage")[REBUILT_METRIC]
+
+
+def copy_if_present(source, destination):
+    with contextlib.suppress(FileNotFoundError):
+        shutil.copy(source, destination)
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+            stack.callback(os.kill, node["pid"], signal.SIGCONT)
+        yield
+
+
+def lose_nodes_and_wait_for_repair(cluster, nodes):
+    for node in nodes:
+        cluster.manifest["nodes"].remove(node)
+    initial_count = count_rebuilt_fragments(cluster)
+    cluster.kill_nodes(nodes)
+    report = cluster.run_fsck()
+    assert report["unreadable_chunk_count"] == 0
+    # Only a repair that was faster than the check can explain a clean report.
+    assert report["degraded_chunk_count"] > 0 or count_rebuilt_fragments(cluster) > initial_count
+    cluster.verify_objects()
+    wait_until(cluster.is_fully_redundant)
+    assert count_rebuilt_fragments(cluster) > initial_count
+
+
 def test_two_lost_nodes_are_repaired_and_two_more_lose_nothing(tmp_path):
     with PopulatedCluster(tmp_path, 8, repair_delay="1s") as cluster:
         nodes = cluster.list_nodes("storage")
         # Four nodes cannot hold six fragments, so the second repair also narrows the layout.
         for lost_nodes in nodes[:2], nodes[2:4]:
-            cluster.kill_nodes(lost_nodes)
-            report = cluster.run_fsck()
-            assert report["degraded_chunk_count"] > 0 == report["unreadable_chunk_count"]
-            cluster.verify_objects()
-            wait_until(cluster.is_fully_redundant)
+            lose_nodes_and_wait_for_repair(cluster, lost_nodes)
         cluster.kill_nodes(nodes[4:6])
         cluster.verify_objects()
 
@@ -39,6 +68,7 @@ def test_drain_moves_every_fragment(tmp_path):
 
 def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_path):
     with PopulatedCluster(tmp_path, 7) as cluster:
+        cluster.remove_unreferenced_records()
         cluster.corrupt_fragments("first/1")
         assert cluster.run_fsck()["corrupt_fragment_count"] == 1
         wait_until(lambda: cluster.verify_objects() or cluster.is_fully_redundant())
@@ -60,6 +90,7 @@ def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_pa
 
 def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path):
     with PopulatedCluster(tmp_path, 3, repair_delay="1s") as cluster, ThreadPoolExecutor() as pool:
+        cluster.remove_unreferenced_records()
         node = cluster.list_nodes("storage")[0]
         cluster.kill_nodes([node])
         shutil.rmtree(node["data_directory"])
@@ -76,21 +107,22 @@ def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path)
 
 def test_rolled_back_disk_is_repaired_after_its_restart(tmp_path):
     with PopulatedCluster(tmp_path / "cluster", 3) as cluster:
-        node = cluster.list_nodes("storage")[0]
-        directory = Path(node["data_directory"])
-        shutil.copytree(directory, tmp_path / "snapshot", ignore=shutil.ignore_patterns("*.tmp"))
+        node, *other_nodes = cluster.list_nodes("storage")
+        directory, snapshot = Path(node["data_directory"]), tmp_path / "snapshot"
+        temporary_files = shutil.ignore_patterns("*.tmp")
+        shutil.copytree(directory, snapshot, ignore=temporary_files, copy_function=copy_if_present)
         cluster.put_objects("second")
         cluster.kill_nodes([node])
         shutil.rmtree(directory)
-        (tmp_path / "snapshot").rename(directory)
-        cluster.restart_node(node)
-        wait_until(lambda: "under verification" in cluster.read_status())
+        snapshot.rename(directory)
+        # Without the other copies the verification cannot end, so the status cannot be missed.
+        with pause_nodes(other_nodes):
+            cluster.restart_node(node)
+            wait_until(lambda: "under verification" in cluster.read_status())
         wait_until_healthy(cluster)
         assert cluster.is_fully_redundant()
-        assert (
-            0 < cluster.sum_metrics("storage")[REBUILT_METRIC] < cluster.run_fsck()["chunk_count"]
-        )
-        cluster.kill_nodes(cluster.list_nodes("storage")[1:])
+        assert 0 < count_rebuilt_fragments(cluster) < cluster.run_fsck()["chunk_count"]
+        cluster.kill_nodes(other_nodes)
         cluster.verify_objects()
 
 
@@ -103,20 +135,20 @@ def test_brief_restart_records_its_shutdown_and_rebuilds_nothing(tmp_path):
         wait_until(lambda: '"is_up": false' in cluster.check_admin("show-map"))
         cluster.restart_node(node)
         wait_until(cluster.is_fully_redundant)
-        assert cluster.sum_metrics("storage")[REBUILT_METRIC] == 0
+        assert count_rebuilt_fragments(cluster) == 0
 
 
-def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_path):
+def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(disk_directory):
     def sum_allocated_bytes():
-        return sum(path.stat().st_blocks * 512 for path in tmp_path.rglob("*.group"))
+        return sum(path.stat().st_blocks * 512 for path in disk_directory.rglob("*.group"))
 
-    with PopulatedCluster(tmp_path, 3) as cluster:
+    with PopulatedCluster(disk_directory, 3) as cluster:
         for index in range(1, 40, 4):
             del cluster.bodies[f"first/{index}"]
             cluster.client.delete_object(Bucket=BUCKET, Key=f"first/{index}")
         cluster.check_admin("reclaim")
         sparse_bytes = sum_allocated_bytes()
-        for path in tmp_path.rglob("*.group"):
+        for path in disk_directory.rglob("*.group"):
             with path.open("r+b") as file:
                 file.write(path.read_bytes())
         zero_bytes = sum_allocated_bytes() - sparse_bytes
@@ -128,8 +160,8 @@ def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_pa
 
 
 @pytest.mark.parametrize("erasure_period", ["7d", "10s"])
-def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(tmp_path, erasure_period):
-    with PopulatedCluster(tmp_path, 5, f"--erasure-period={erasure_period}") as cluster:
+def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(disk_directory, erasure_period):
+    with PopulatedCluster(disk_directory, 5, f"--erasure-period={erasure_period}") as cluster:
         cluster.bodies["last-object"] = random.Random(0).randbytes(400)
         cluster.client.put_object(
             Bucket=BUCKET, Key="last-object", Body=cluster.bodies["last-object"]
