@@ -72,7 +72,7 @@ def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, is_peri
             return [path for marker in markers for path in list_files_with(cluster, marker)]
 
         if is_periodic:
-            # An earlier pass would have compressed the live rows, and so hidden them from the search.
+            # No pass has run yet. One would compress the live rows, and hide them from a search.
             assert all(list_files_with(cluster, marker) for marker in markers)
             cluster.restart_storage_nodes("--erasure-period=10s")
             wait_until_healthy(cluster)
