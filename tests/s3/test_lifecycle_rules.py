@@ -30,6 +30,7 @@ def test_rules_read_back_as_they_were_sent(writer, reader, bucket):
         bucket,
         CONJUNCTION | DAYS,
         {"Filter": {"And": {"Tags": [TAG]}}} | DAYS,
+        {"Filter": {"And": {"Tags": [TAG, {"Key": "album", "Value": "unsorted"}]}}} | DAYS,
         {"Filter": {"Tag": TAG}} | DAYS,
         {"Filter": {"ObjectSizeGreaterThan": 0}} | DAYS,
         {"Filter": {}, "NoncurrentVersionExpiration": noncurrent} | MARKERS,

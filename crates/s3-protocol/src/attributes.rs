@@ -2,6 +2,8 @@
 //!
 //! Stored headers are opaque bytes, whichever operation stores them.
 
+use std::collections::BTreeSet;
+
 use groupstore_types::object::{CannedAcl, Tags};
 use http::{HeaderMap, HeaderValue, header};
 
@@ -110,13 +112,18 @@ pub fn parse_acl(headers: &HeaderMap) -> S3Result<CannedAcl> {
     }
 }
 
-fn validate_tags(mut tags: Tags, max_tag_count: usize) -> S3Result<Tags> {
+fn sort_tags(mut tags: Tags) -> Tags {
     tags.sort();
+    tags
+}
+
+fn validate_tags(tags: Tags, max_tag_count: usize) -> S3Result<Tags> {
+    let keys = BTreeSet::from_iter(tags.iter().map(|(key, _)| key));
     let has_valid_length = |(key, value): &(String, String)| {
         (1..=MAX_TAG_KEY_LENGTH).contains(&key.chars().count())
             && value.chars().count() <= MAX_TAG_VALUE_LENGTH
     };
-    if tags.len() > max_tag_count || !tags.is_sorted_by(|left, right| left.0 < right.0) {
+    if tags.len() > max_tag_count || keys.len() < tags.len() {
         Err(s3_error!(InvalidTag, "Expected at most {max_tag_count} tags, with distinct keys."))
     } else if !tags.iter().all(has_valid_length) {
         Err(s3_error!(
@@ -141,10 +148,10 @@ pub fn parse_tagging_header(headers: &HeaderMap) -> S3Result<Tags> {
         .ok()
         .and_then(|text| text.split('&').filter(|pair| !pair.is_empty()).map(parse_tag).collect())
         .ok_or_else(|| s3_error!(InvalidTag, "x-amz-tagging is not UTF-8."))?;
-    validate_tags(tags, MAX_OBJECT_TAG_COUNT)
+    validate_tags(tags, MAX_OBJECT_TAG_COUNT).map(sort_tags)
 }
 
-/// Takes the `Tag` children of `parent`.
+/// Takes the `Tag` children of `parent`, in the order of the document.
 pub fn take_tags(parent: &mut Children, max_tag_count: usize) -> S3Result<Tags> {
     let parse_tag = |tag: Element| {
         tag.read_children(|tag| {
@@ -158,7 +165,7 @@ pub fn take_tags(parent: &mut Children, max_tag_count: usize) -> S3Result<Tags> 
 }
 
 pub fn parse_tag_set(tag_set: Element, max_tag_count: usize) -> S3Result<Tags> {
-    tag_set.read_children(|tags| take_tags(tags, max_tag_count))
+    tag_set.read_children(|tags| take_tags(tags, max_tag_count)).map(sort_tags)
 }
 
 pub fn parse_tagging_document(xml: &[u8], max_tag_count: usize) -> S3Result<Tags> {

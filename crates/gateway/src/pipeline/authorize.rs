@@ -243,7 +243,7 @@ impl Service {
         }
     }
 
-    /// Checks the options that need a permission of their own.
+    /// Checks the options that need a permission of their own, and the quota of an upload.
     pub(super) fn authorize_options(&self, request: &Request) -> RequestResult {
         let Request { operation, head, .. } = request;
         let Some(bucket) = &request.bucket else { return Ok(()) };
@@ -278,7 +278,7 @@ impl Service {
         {
             Err(s3_error!(AccessDenied, "The bucket's encryption settings block SSE-C."))?;
         }
-        Ok(())
+        Ok(self.quotas.check_bucket(bucket)?)
     }
 
     /// Checks `operation`, whose effect an upload includes. A bucket's ACL permits the whole upload.

@@ -7,6 +7,7 @@ mod authenticate;
 mod authorize;
 mod cors;
 mod errors;
+mod quota;
 mod request;
 pub mod response;
 
@@ -25,6 +26,7 @@ use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind, route_request}
 use groupstore_s3_protocol::request_id::is_retry;
 use groupstore_s3_protocol::{Domains, ErrorCode, Head, Operation, S3Error, s3_error};
 use http::request::Parts;
+use quota::QuotaMonitor;
 pub use request::{Request, Upload};
 use response::create_error_response;
 
@@ -48,6 +50,7 @@ pub struct Service {
     pub(crate) settings: Settings,
     domains: Domains,
     policies: PolicyCache,
+    quotas: Arc<QuotaMonitor>,
 }
 
 pub fn require_bucket<T>(bucket: Option<T>) -> RequestResult<T> {
@@ -60,7 +63,8 @@ impl Service {
         let catalog = Arc::new(catalog);
         tokio::spawn(catalog.clone().refresh_periodically());
         let domains = Domains::new(&settings.domains);
-        Self { objects, catalog, settings, domains, policies: PolicyCache::default() }
+        let quotas = QuotaMonitor::start(objects.clone(), Arc::downgrade(&catalog));
+        Self { objects, catalog, settings, domains, policies: PolicyCache::default(), quotas }
     }
 
     pub(crate) fn get_unix_time_ms(&self) -> u64 {

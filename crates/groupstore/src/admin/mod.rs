@@ -1,5 +1,6 @@
 //! `groupstore admin`.
 
+mod buckets;
 mod data_keys;
 mod faults;
 mod feed;
@@ -18,6 +19,8 @@ pub enum Command {
     #[command(flatten)]
     DataKeys(data_keys::Command),
     #[command(flatten)]
+    Buckets(buckets::Command),
+    #[command(flatten)]
     Feed(feed::Command),
     #[command(flatten)]
     Membership(membership::Command),
@@ -34,6 +37,7 @@ impl Command {
         match self {
             Self::Keys(command) => command.run().await,
             Self::DataKeys(command) => command.run().await,
+            Self::Buckets(command) => command.run().await,
             Self::Feed(command) => command.run().await,
             Self::Membership(command) => command.run().await,
             Self::Maintenance(command) => command.run().await,

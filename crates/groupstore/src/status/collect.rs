@@ -15,6 +15,7 @@ use super::groups::{GroupReport, describe_groups};
 use super::node_health::fetch_node_health;
 use super::report::{ClusterReport, Health};
 use super::sample::Sample;
+use super::usage::fetch_buckets;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A group without a leader is asked again for this long, which covers an election or a transfer.
@@ -34,6 +35,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
             controller.fetch_index_spaces(map, deadline),
             fetch_node_health(controller.rpc_client(), map, deadline),
             fetch_feeds(controller, map, deadline),
+            fetch_buckets(controller, map, deadline),
         )
     }));
     let (index, details) = tokio::join!(fetch_groups(controller, map), details);
@@ -41,7 +43,8 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
 
     let mut report = ClusterReport::default();
     report.add_groups(groups);
-    let (Some(map), Some((maintenance, index_spaces, nodes, feeds))) = (map, details) else {
+    let (Some(map), Some((maintenance, index_spaces, nodes, feeds, buckets))) = (map, details)
+    else {
         let description = "no index node has read the cluster map since its start";
         report.add_problem(Health::Unavailable, description.into());
         return Ok(report);
@@ -52,6 +55,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     report.add_maintenance(map, maintenance);
     report.add_node_health(map, &nodes);
     report.add_feeds(feeds);
+    report.buckets = buckets;
     let mut total = Sample::default();
     for (node_id, rates) in nodes.into_iter().filter_map(|(id, node)| Some((id, node.rates?))) {
         total.add_scaled(&rates, 1.0);

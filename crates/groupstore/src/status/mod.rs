@@ -10,6 +10,7 @@ mod report;
 mod sample;
 mod server;
 mod tables;
+mod usage;
 
 use std::io::Write;
 
@@ -25,7 +26,7 @@ pub struct Options {
     /// Print JSON instead of tables
     #[arg(long)]
     json: bool,
-    /// List every disk and shard, not only those that need attention
+    /// List every bucket, disk and shard, not only the largest and those that need attention
     #[arg(long)]
     all: bool,
     #[command(flatten)]

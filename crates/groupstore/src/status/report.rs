@@ -15,6 +15,7 @@ use super::disks::DiskHealth;
 use super::groups::GroupReport;
 use super::node_health::NodeHealth;
 use super::sample::Activity;
+use super::usage::BucketReport;
 
 /// A problem names at most this many shards.
 const MAX_LISTED_SHARD_COUNT: usize = 8;
@@ -46,6 +47,8 @@ pub struct ClusterReport {
     pub maintenance: MaintenanceStatus,
     /// The notifications and replications.
     pub feeds: Vec<SubscriptionStatus>,
+    /// `None` if the usage is unknown.
+    pub buckets: Option<Vec<BucketReport>>,
     pub nodes: Vec<NodeReport>,
     pub groups: Vec<GroupReport>,
     #[serde(skip)]

@@ -34,6 +34,7 @@ use tokio_rustls::TlsAcceptor;
 use super::collect::collect_report;
 use super::feeds::publish_feeds;
 use super::report::{ClusterReport, Health};
+use super::usage::publish_usage;
 use crate::node::lifecycle::is_ready;
 
 /// Any number of viewers cause at most one round of requests to the other nodes in this period.
@@ -206,6 +207,7 @@ fn publish_health(report: Option<&ClusterReport>) {
     let leaderless_count = groups.filter(|group| group.leader.is_none()).count();
     get_state_gauge("cluster_groups_without_quorum").set(leaderless_count as i64);
     publish_feeds(report.map_or(&[], |report| &report.feeds));
+    publish_usage(report.and_then(|report| report.buckets.as_deref()).unwrap_or_default());
 }
 
 impl StatusSource {

@@ -12,6 +12,9 @@ use super::format_seconds;
 use super::groups::GroupReport;
 use super::report::{ClusterReport, NodeReport};
 use super::sample::{Activity, Distribution};
+use super::usage::BucketReport;
+
+const MAX_LISTED_BUCKET_COUNT: usize = 10;
 
 /// Lists only the disks and groups that need attention, unless `lists_all` is set.
 pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
@@ -43,6 +46,7 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
     lines.extend(report.describe_repair().map(|repair| format!("Repair:    {repair}")));
     let tables = [
         build_operation_table(&report.activity.total),
+        build_bucket_table(report.buckets.as_deref().unwrap_or_default(), lists_all),
         build_feed_table(&report.feeds),
         build_node_table(nodes),
         build_disk_table(nodes, lists_all),
@@ -86,6 +90,31 @@ fn build_operation_table(total: &Activity) -> Table {
             format_seconds(*p50),
             format_seconds(*p99),
         ]);
+    }
+    table
+}
+
+/// Lists only the largest buckets, unless `lists_all` is set.
+fn build_bucket_table(buckets: &[BucketReport], lists_all: bool) -> Table {
+    let mut table =
+        create_table(&["BUCKET", "OBJECTS", "SIZE", "NONCURRENT", "NONCURRENT SIZE", "QUOTA"]);
+    let listed_count = if lists_all { buckets.len() } else { MAX_LISTED_BUCKET_COUNT };
+    for BucketReport { name, usage, quota } in buckets.iter().take(listed_count) {
+        let limits = [
+            quota.max_byte_count.map(|limit| ByteSize(limit).to_string()),
+            quota.max_version_count.map(|limit| format!("{limit} versions")),
+        ];
+        table.add_row([
+            name.clone(),
+            usage.object_count.to_string(),
+            ByteSize(usage.byte_count).to_string(),
+            usage.noncurrent_count.to_string(),
+            ByteSize(usage.noncurrent_byte_count).to_string(),
+            Vec::from_iter(limits.into_iter().flatten()).join(", "),
+        ]);
+    }
+    if let omitted_count @ 1.. = buckets.len().saturating_sub(listed_count) {
+        table.add_row([format!("and {omitted_count} more")]);
     }
     table
 }

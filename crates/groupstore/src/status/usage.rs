@@ -1,0 +1,71 @@
+//! The objects and bytes of each bucket.
+
+use std::cmp::Reverse;
+use std::sync::LazyLock;
+
+use groupstore_controller::catalog::{Deletion, Quota};
+use groupstore_controller::{ClusterMap, ControllerClient};
+use groupstore_index::rows::Usage;
+use groupstore_object_store::Catalog;
+use prometheus::{IntGaugeVec, register_int_gauge_vec};
+use serde::Serialize;
+use tokio::time::{Instant, timeout_at};
+
+#[derive(Serialize)]
+pub struct BucketReport {
+    pub name: String,
+    #[serde(flatten)]
+    pub usage: Usage,
+    pub quota: Quota,
+}
+
+/// Orders the buckets by size, largest first. Returns `None` if the controller or any shard does
+/// not answer, or while the objects of an older format are being counted.
+pub async fn fetch_buckets(
+    controller: &ControllerClient,
+    map: &ClusterMap,
+    deadline: Instant,
+) -> Option<Vec<BucketReport>> {
+    let (catalog, index) = (Catalog::new(controller.clone()), controller.create_index_client(map));
+    let queries = async { tokio::join!(catalog.list_buckets(), index.fetch_usage(deadline)) };
+    let (buckets, usage) = timeout_at(deadline, queries).await.ok()?;
+    let mut usage = usage.ok()??;
+    let mut reports: Vec<_> = (buckets.ok()?.into_iter())
+        .filter(|bucket| bucket.deletion != Some(Deletion::Committed))
+        .map(|bucket| BucketReport {
+            usage: usage.remove(&bucket.id).unwrap_or_default(),
+            name: bucket.name,
+            quota: bucket.quota,
+        })
+        .collect();
+    reports.sort_by_key(|report| {
+        Reverse(report.usage.byte_count + report.usage.noncurrent_byte_count)
+    });
+    Some(reports)
+}
+
+/// Replaces every series, so that a deleted bucket or an unknown usage has no sample.
+pub fn publish_usage(buckets: &[BucketReport]) {
+    static FAMILY: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+        let help = "The objects, bytes and quota of each bucket";
+        register_int_gauge_vec!("groupstore_bucket_usage", help, &["bucket", "name"])
+            .expect("the metric definition is valid")
+    });
+    FAMILY.reset();
+    for BucketReport { name: bucket_name, usage, quota } in buckets {
+        for (name, value) in [
+            ("object_count", Some(usage.object_count)),
+            ("byte_count", Some(usage.byte_count)),
+            ("noncurrent_count", Some(usage.noncurrent_count)),
+            ("noncurrent_byte_count", Some(usage.noncurrent_byte_count)),
+            ("marker_count", Some(usage.marker_count)),
+            ("max_version_count", quota.max_version_count),
+            ("max_byte_count", quota.max_byte_count),
+        ] {
+            if let Some(value) = value {
+                let gauge = FAMILY.with_label_values(&[bucket_name.as_str(), name]);
+                gauge.set(value.try_into().unwrap_or(i64::MAX));
+            }
+        }
+    }
+}
