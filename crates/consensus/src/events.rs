@@ -18,6 +18,7 @@ use crate::replica_log::FetchRequest;
 use crate::snapshot::SnapshotChunk;
 use crate::transport::MessageBatch;
 use crate::wire::EntryId;
+use crate::write_set::WriteSet;
 use crate::{CorruptionError, RaftGroupId};
 
 /// Dropped without a message if the request is refused.
@@ -61,9 +62,16 @@ pub enum Event {
 
 #[derive(Default)]
 pub struct AppliedBatch {
-    /// The last applied entry of each group in the write.
-    pub entries: Vec<(RaftGroupId, EntryId)>,
+    pub groups: Vec<AppliedEntries>,
     pub responses: Vec<(Call, Vec<u8>)>,
+}
+
+/// One group's part of a store write.
+pub struct AppliedEntries {
+    pub group_id: RaftGroupId,
+    pub last_entry: EntryId,
+    /// Present if the entries were applied for a leader.
+    pub write_set: Option<WriteSet>,
 }
 
 pub enum GroupEvent {

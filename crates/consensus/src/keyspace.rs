@@ -25,8 +25,11 @@ use crate::protocol::Peer;
 use crate::store::{Mutation, RowVisitor, ScanStep, StoreReader};
 use crate::transport::AddressBook;
 use crate::wire::{EntryId, Membership};
+use crate::write_set::RowChange;
 use crate::{RaftGroupId, RowCache};
 
+/// Enough for the tag and the lengths of nearly every encoded [`RowChange`].
+const CHANGE_OVERHEAD_BYTES: usize = 6;
 /// Never stored. Deleting it gives a flush something to write.
 pub const MANIFEST_ROTATION_KEY: &[u8] = b"x";
 
@@ -287,6 +290,23 @@ impl<'a> Transaction<'a> {
     pub fn delete_range(&mut self, range: Range<Vec<u8>>) {
         self.writes.retain(|key, _| !range.contains(key));
         self.deleted_ranges.push(range);
+    }
+
+    /// Encodes the writes as an element of [`WriteSet::transactions`](crate::write_set::WriteSet).
+    pub(crate) fn encode_changes(&self) -> Vec<u8> {
+        let mut changes = Vec::with_capacity(self.deleted_ranges.len() + self.writes.len());
+        let mut byte_count = 0;
+        for Range { start, end } in &self.deleted_ranges {
+            changes.push(RowChange::DeleteRange { start, end });
+        }
+        for (key, value) in &self.writes {
+            byte_count += key.len() + value.as_ref().map_or(0, Vec::len) + CHANGE_OVERHEAD_BYTES;
+            changes.push(match value {
+                Some(value) => RowChange::Put { key, value },
+                None => RowChange::Delete { key },
+            });
+        }
+        codec::encode_after(Vec::with_capacity(byte_count), &changes)
     }
 
     pub fn into_mutations(self) -> impl Iterator<Item = Mutation> + use<> {

@@ -34,6 +34,7 @@ pub mod store;
 mod throttle;
 mod transport;
 mod wire;
+mod write_set;
 
 use std::io;
 use std::time::Duration;

@@ -9,10 +9,12 @@ use crate::peers::Epoch;
 use crate::rejoin::handover::HandoverMessage;
 use crate::rejoin::{RejoinAnswer, RejoinRequest};
 use crate::wire::{EntryId, WireEntry};
+use crate::write_set::WriteSet;
 
 #[derive(Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft(WireMessage),
+    WriteSet(WriteSet),
     /// Asks a follower to confirm that it has seen no term after `term`.
     ReadProbe {
         term: u64,

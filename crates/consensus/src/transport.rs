@@ -13,6 +13,7 @@ use crate::RaftGroupId;
 use crate::messages::{GroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat};
 use crate::protocol::Peer;
+use crate::write_set::WriteSet;
 
 const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
 /// A read probe does not wait behind more entries than this.
@@ -107,6 +108,22 @@ impl Transport {
         message: GroupMessage,
     ) {
         self.read_probes.push((recipient_id, group_id, message));
+    }
+
+    /// It follows the appends of its entries on their connection.
+    pub fn queue_write_set(
+        &mut self,
+        group_id: RaftGroupId,
+        recipient_id: NodeId,
+        write_set: WriteSet,
+    ) {
+        let byte_count = write_set.count_bytes();
+        let frame = self.frames.entry((recipient_id, true)).or_default();
+        frame.messages.push((group_id, GroupMessage::WriteSet(write_set)));
+        frame.entry_bytes += byte_count;
+        if frame.entry_bytes >= MAX_FRAME_ENTRY_BYTES {
+            self.send_frames();
+        }
     }
 
     pub fn queue_raft_message(&mut self, group_id: RaftGroupId, message: Message) {

@@ -17,12 +17,14 @@ use tokio::time::Instant;
 
 pub use self::queue::Priority;
 use self::queue::{ApplyCache, GroupJobs, Job, JobQueue};
-use crate::events::{AppliedBatch, Event, EventSender};
-use crate::keyspace::GroupMeta;
+use crate::events::{AppliedBatch, AppliedEntries, Event, EventSender};
+use crate::keyspace::{GroupMeta, RowPrefix};
+use crate::memory::Reservation;
 use crate::proposals::Call;
 use crate::protocol::MembershipError;
 use crate::store::{Mutation, Store};
 use crate::wire::{CommandBatch, EntryId, Membership};
+use crate::write_set::WriteSet;
 use crate::{LogTime, RaftGroupId, Reader, RowCache, StateMachineSelector, Transaction};
 
 /// Between two ticks, the driver starts a worker only if fewer than this many of its priority run.
@@ -40,6 +42,18 @@ struct PoolState {
 struct Output {
     mutations: Vec<Mutation>,
     applied: AppliedBatch,
+}
+
+impl Output {
+    fn finish_group(
+        &mut self,
+        group_id: RaftGroupId,
+        meta: &GroupMeta,
+        write_set: Option<WriteSet>,
+    ) {
+        self.mutations.push(meta.to_mutation(group_id));
+        self.applied.groups.push(AppliedEntries { group_id, last_entry: meta.applied, write_set });
+    }
 }
 
 /// The queues are bounded by each replica's limit on unapplied bytes.
@@ -97,6 +111,17 @@ impl ApplyPool {
             job: Job::Apply(entry, calls),
             priority,
         });
+    }
+
+    /// `memory` is held until `write_set` is stored.
+    pub fn submit_write_set(
+        &mut self,
+        group_id: RaftGroupId,
+        write_set: WriteSet,
+        memory: Reservation,
+    ) {
+        let job = Job::Write(write_set, memory);
+        self.submitted_jobs.push(SubmittedJob { group_id, job, priority: Priority::Background });
     }
 
     /// Runs `task` after the group's earlier jobs. Its event is sent once its writes are durable.
@@ -168,9 +193,21 @@ impl Workers {
 
     fn run_jobs(&self, work: &mut GroupJobs, output: &mut Output) -> io::Result<()> {
         let mut entries = Vec::new();
+        let mut has_pending_write_set = false;
         for job in std::mem::take(&mut work.jobs) {
             match job {
-                Job::Apply(entry, calls) => entries.push((entry, calls)),
+                Job::Apply(entry, calls) => {
+                    // A transaction reads the store, which lacks the pending writes.
+                    if std::mem::take(&mut has_pending_write_set) {
+                        self.write_output(std::mem::take(output))?;
+                    }
+                    entries.push((entry, calls))
+                }
+                Job::Write(write_set, _memory) => {
+                    self.apply_entries(work, std::mem::take(&mut entries), output)?;
+                    self.store_write_set(work, &write_set, output)?;
+                    has_pending_write_set = true;
+                }
                 Job::Run(task) => {
                     self.apply_entries(work, std::mem::take(&mut entries), output)?;
                     self.write_output(std::mem::take(output))?;
@@ -197,13 +234,8 @@ impl Workers {
             return Ok(());
         }
         let group_id = work.group_id;
-        let ApplyCache { mut meta, rows } = match work.cache.take() {
-            Some(cache) => cache,
-            None => ApplyCache {
-                meta: GroupMeta::load(&*self.store, group_id)?,
-                rows: RowCache::default(),
-            },
-        };
+        let ApplyCache { mut meta, rows } = self.take_cache(work)?;
+        let first_index = meta.applied.index + 1;
         let reader = Reader::new(&*self.store, group_id, meta.generation);
         let mut transaction = Transaction::with_cache(reader, rows);
         for (entry, calls) in entries {
@@ -211,10 +243,40 @@ impl Workers {
             output.applied.responses.extend(calls.into_iter().zip(responses));
         }
         let rows = transaction.take_cache();
+        let write_set = (work.priority == Priority::Foreground).then(|| WriteSet {
+            first_index,
+            last_entry: meta.applied,
+            elapsed_ms: meta.elapsed_ms,
+            transactions: vec![transaction.encode_changes().into()],
+        });
         output.mutations.extend(transaction.into_mutations());
-        output.mutations.push(meta.to_mutation(group_id));
-        output.applied.entries.push((group_id, meta.applied));
+        output.finish_group(group_id, &meta, write_set);
         work.cache = Some(ApplyCache { meta, rows });
+        Ok(())
+    }
+
+    fn take_cache(&self, work: &mut GroupJobs) -> io::Result<ApplyCache> {
+        if let Some(cache) = work.cache.take() {
+            return Ok(cache);
+        }
+        let meta = GroupMeta::load(&*self.store, work.group_id)?;
+        Ok(ApplyCache { meta, rows: RowCache::default() })
+    }
+
+    fn store_write_set(
+        &self,
+        work: &mut GroupJobs,
+        write_set: &WriteSet,
+        output: &mut Output,
+    ) -> io::Result<()> {
+        let (group_id, mut meta) = (work.group_id, self.take_cache(work)?.meta);
+        assert_eq!(write_set.first_index, meta.applied.index + 1, "{group_id:?} has a gap");
+        let prefix = RowPrefix::new(group_id, meta.generation);
+        write_set.add_mutations(&mut output.mutations, |key| prefix.encode_key(key))?;
+        (meta.applied, meta.elapsed_ms) = (write_set.last_entry, write_set.elapsed_ms);
+        output.finish_group(group_id, &meta, None);
+        // The cached rows are outdated, and the memory of the filters is left to the leaders.
+        work.cache = Some(ApplyCache { meta, rows: RowCache::default() });
         Ok(())
     }
 

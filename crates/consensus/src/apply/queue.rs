@@ -10,14 +10,17 @@ use raft::eraftpb::Entry;
 
 use crate::events::Event;
 use crate::keyspace::GroupMeta;
+use crate::memory::Reservation;
 use crate::proposals::Call;
 use crate::store::Store;
+use crate::write_set::WriteSet;
 use crate::{RaftGroupId, RowCache};
 
 pub type StoreTask = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<Event>> + Send>;
 
 pub enum Job {
     Apply(Entry, Vec<Call>),
+    Write(WriteSet, Reservation),
     Run(StoreTask),
 }
 
@@ -25,6 +28,7 @@ impl Job {
     fn get_entry_bytes(&self) -> usize {
         match self {
             Self::Apply(entry, _) => entry.data.len(),
+            Self::Write(write_set, _) => write_set.count_bytes(),
             Self::Run(_) => 0,
         }
     }
@@ -60,6 +64,7 @@ pub struct ApplyCache {
 /// One Raft group's part of a batch.
 pub struct GroupJobs {
     pub group_id: RaftGroupId,
+    pub priority: Priority,
     pub jobs: Vec<Job>,
     pub cache: Option<ApplyCache>,
 }
@@ -124,7 +129,7 @@ impl JobQueue {
                 entry_bytes += job.get_entry_bytes();
                 jobs.push(job);
             }
-            batch.push(GroupJobs { group_id, jobs, cache: group.cache.take() });
+            batch.push(GroupJobs { group_id, priority, jobs, cache: group.cache.take() });
         }
         batch
     }
@@ -156,7 +161,7 @@ mod tests {
     fn list_indexes(batch: &[GroupJobs]) -> Vec<u64> {
         let get_index = |job: &Job| match job {
             Job::Apply(entry, _) => entry.index,
-            Job::Run(_) => unreachable!("the tests queue only entries"),
+            _ => unreachable!("the tests queue only entries"),
         };
         batch.iter().flat_map(|group| &group.jobs).map(get_index).collect()
     }

@@ -30,7 +30,7 @@ use self::pacing::Pacer;
 use self::replicas::Replicas;
 use crate::clock::ClusterClock;
 use crate::context::Context;
-use crate::events::{AppliedBatch, Event, GroupEvent};
+use crate::events::{AppliedBatch, AppliedEntries, Event, GroupEvent};
 use crate::health::SLOW_DELAY;
 use crate::inbox::{AddressedCall, CallInbox};
 use crate::messages::GroupMessage;
@@ -228,11 +228,11 @@ impl Driver {
                     replica.handle_event(&mut self.context, event);
                 }
             }
-            Event::Applied(AppliedBatch { entries, responses }) => {
+            Event::Applied(AppliedBatch { groups, responses }) => {
                 self.pacer.push_responses(responses);
-                for (group_id, applied) in entries {
+                for AppliedEntries { group_id, last_entry, write_set } in groups {
                     if let Some(replica) = self.replicas.activate(group_id) {
-                        replica.log_mut().applied = applied;
+                        replica.record_applied(&mut self.context, last_entry, write_set);
                     }
                 }
             }

@@ -45,6 +45,7 @@ impl Replica {
             let ready = self.node.ready();
             self.process_ready(context, ready)?;
         }
+        self.submit_write_sets(context);
         let released_index = self.log().applied.index.min(self.node.raft.raft_log.persisted);
         if released_index > self.node.raft.raft_log.applied {
             self.node.advance_apply_to(released_index);

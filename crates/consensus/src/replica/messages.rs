@@ -48,6 +48,7 @@ impl Replica {
                 self.answer_leadership_offer(context, sender_id, leader_count)
             }
             GroupMessage::LeadershipAcceptance => self.transfer_for_balance(sender_id),
+            GroupMessage::WriteSet(write_set) => self.receive_write_set(write_set),
             GroupMessage::Health(report) => self.health.record_report(sender_id, report),
         }
     }

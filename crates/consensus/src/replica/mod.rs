@@ -1,5 +1,6 @@
 //! One group's Raft state machine, and the effects that it asks for.
 
+mod applying;
 mod balance;
 mod calls;
 mod elections;
@@ -23,6 +24,7 @@ use raft::{Config, RawNode};
 use slog::Drain;
 use tokio::time::Instant;
 
+use self::applying::WriteSetState;
 use self::elections::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
 use self::handover::Handover;
 use self::steady::SteadyState;
@@ -41,8 +43,6 @@ use crate::wire::{EntryId, Membership};
 use crate::{RaftGroupId, ReplicaThrottle};
 
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
-/// A follower applies its entries this often, because nobody waits for them.
-const APPLY_INTERVAL_TICKS: u64 = 4;
 const MAX_IN_FLIGHT_MESSAGES: usize = 32;
 
 pub struct Replica {
@@ -71,6 +71,7 @@ pub struct Replica {
     scanned_index: u64,
     /// The last entry that was given to the apply worker.
     submitted_index: u64,
+    write_sets: WriteSetState,
     /// An index that was submitted at that time.
     apply_probe: (u64, Instant),
     next_snapshot_chunk: Option<ChunkId>,
@@ -113,6 +114,7 @@ impl Replica {
             group_id,
             scanned_index: log.applied.index,
             submitted_index: log.applied.index,
+            write_sets: WriteSetState::new(context.log_memory.create_quota()),
             durable_term: log.hard_state.term,
             durable_membership: memberships.committed.clone(),
             rejoin: Some(Rejoin::new(context.node_id, nonce, memberships)),
@@ -162,9 +164,7 @@ impl Replica {
     /// Returns whether [`Self::advance`] must follow.
     pub fn tick(&mut self, context: &mut Context, now: Instant) -> bool {
         self.health.tick(self.measure_delay(now).max(context.disk_delay));
-        if (context.tick_count + u64::from(self.group_id.0)).is_multiple_of(APPLY_INTERVAL_TICKS) {
-            self.submit_committed_entries(context);
-        }
+        self.tick_applying(context);
         if self.log().applied.index >= self.apply_probe.0 {
             self.apply_probe = (self.submitted_index, now);
         }

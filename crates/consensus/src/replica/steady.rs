@@ -154,6 +154,7 @@ impl Replica {
             && self.log().released_index == self.log().get_last_index()
             && self.proposals.is_empty()
             && self.reads.is_empty()
+            && !self.write_sets.has_unsent()
             && !self.has_running_effects()
             && !self.health.is_slow()
             && self.is_commit_announced();

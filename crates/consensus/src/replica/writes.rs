@@ -12,7 +12,6 @@ use raft::{ProgressState, Ready};
 use tokio::time::Instant;
 
 use super::Replica;
-use crate::apply::Priority;
 use crate::context::Context;
 use crate::events::{Event, GroupEvent};
 use crate::messages::GroupMessage;
@@ -56,7 +55,7 @@ impl Replica {
             || !memberships.is_empty()
             || self.log().exceeds_memory_quota()
         {
-            self.submit_committed_entries(context);
+            self.submit_entries(context, self.scanned_index);
         }
         // A restarted replica that forgot a committed removal would wait for the removed node.
         if ready.must_sync() || !memberships.is_empty() {
@@ -89,20 +88,6 @@ impl Replica {
             .take_while(|entry| entry.index <= commit_index)
             .filter_map(Membership::from_entry)
             .collect()
-    }
-
-    pub(super) fn submit_committed_entries(&mut self, context: &mut Context) {
-        // The snapshot is already queued, and replaces these entries.
-        if self.is_installing_snapshot {
-            return;
-        }
-        let submitted_index = std::mem::replace(&mut self.submitted_index, self.scanned_index);
-        let entries = self.node.store().list_entries_after(submitted_index);
-        for entry in entries.take_while(|entry| entry.index <= self.scanned_index) {
-            let calls = self.proposals.take_committed(EntryId::from(entry));
-            let priority = self.leader_term.map_or(Priority::Background, |_| Priority::Foreground);
-            context.apply_pool.submit_entry(self.group_id, entry.clone(), calls, priority);
-        }
     }
 
     fn send_message(&mut self, context: &mut Context, message: Message, depends_on_log: bool) {
