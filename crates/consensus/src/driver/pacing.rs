@@ -14,12 +14,14 @@ use crate::inbox::{AddressedCall, CallInbox};
 use crate::proposals::Call;
 use crate::protocol::Operation;
 
-const MAX_INTERVAL: Duration = Duration::from_millis(3);
 /// From this rate on, a round holds several commands, and may last a third of a log write.
 const MIN_PACED_COMMANDS_PER_TICK: u32 = 16;
-/// From this rate on, the interval grows even on a fast disk.
+/// From this rate on, a round may last two thirds of a log write, and grows even on a fast disk.
 const HIGH_COMMANDS_PER_TICK: u32 = 64;
 const INTERVAL_PER_COMMAND: Duration = Duration::from_micros(30);
+const MAX_INTERVAL: Duration = Duration::from_millis(3);
+/// Applies at a high rate on a slow disk.
+const MAX_SLOW_DISK_INTERVAL: Duration = Duration::from_millis(6);
 
 pub struct Pacer {
     inbox: Arc<CallInbox>,
@@ -53,11 +55,16 @@ impl Pacer {
 
     pub fn tick(&mut self, write_latency: Duration) {
         let command_count = std::mem::take(&mut self.command_count);
-        let rate_interval =
-            INTERVAL_PER_COMMAND * command_count.saturating_sub(HIGH_COMMANDS_PER_TICK);
         self.interval = match command_count {
             ..MIN_PACED_COMMANDS_PER_TICK => Duration::ZERO,
-            _ => MAX_INTERVAL.min(rate_interval.max(write_latency / 3)),
+            MIN_PACED_COMMANDS_PER_TICK..HIGH_COMMANDS_PER_TICK => {
+                MAX_INTERVAL.min(write_latency / 3)
+            }
+            HIGH_COMMANDS_PER_TICK.. => {
+                let rate_interval = INTERVAL_PER_COMMAND * (command_count - HIGH_COMMANDS_PER_TICK);
+                let disk_interval = MAX_SLOW_DISK_INTERVAL.min(write_latency * 2 / 3);
+                MAX_INTERVAL.min(rate_interval).max(disk_interval)
+            }
         };
     }
 

@@ -162,7 +162,7 @@ impl Replica {
             write.is_synced && write.throttled_until.is_none_or(|time| time <= Instant::now())
         };
         while let Some(write) = self.pending_writes.pop_front_if(is_complete) {
-            context.write_latency = write.started_at.elapsed();
+            context.record_write_latency(write.started_at.elapsed());
             self.durable_term = write.term;
             self.record_durable_commit(write.commit_index);
             self.node.on_persist_ready(write.ready_number);
