@@ -34,6 +34,16 @@ pub enum RowChange<'a> {
     },
 }
 
+impl<'a> RowChange<'a> {
+    /// `None` for a range.
+    fn get_row_key(&self) -> Option<&'a [u8]> {
+        match self {
+            Self::Put { key, .. } | Self::Delete { key } => Some(key),
+            Self::DeleteRange { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct WriteSet {
     pub first_index: u64,
@@ -65,16 +75,70 @@ impl WriteSet {
         mutations: &mut Vec<Mutation>,
         encode_key: impl Fn(&[u8]) -> Vec<u8>,
     ) -> io::Result<()> {
+        let mut changes: Vec<RowChange> = Vec::new();
         for transaction in &self.transactions {
-            let changes: Vec<RowChange> = codec::decode(transaction)?;
-            mutations.extend(changes.into_iter().map(|change| match change {
-                RowChange::Put { key, value } => Mutation::Put(encode_key(key), value.to_vec()),
-                RowChange::Delete { key } => Mutation::Delete(encode_key(key)),
-                RowChange::DeleteRange { start, end } => {
-                    Mutation::DeleteRange(encode_key(start)..encode_key(end))
-                }
-            }));
+            changes.append(&mut codec::decode(transaction)?);
         }
+        // The store inserts sorted rows faster. The sort is stable, and moves no row across a
+        // range deletion.
+        for rows in changes.split_mut(|change| change.get_row_key().is_none()) {
+            rows.sort_by_key(RowChange::get_row_key);
+        }
+        mutations.extend(changes.into_iter().map(|change| match change {
+            RowChange::Put { key, value } => Mutation::Put(encode_key(key), value.to_vec()),
+            RowChange::Delete { key } => Mutation::Delete(encode_key(key)),
+            RowChange::DeleteRange { start, end } => {
+                Mutation::DeleteRange(encode_key(start)..encode_key(end))
+            }
+        }));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::store::{MemoryStore, ScanStep, Store, StoreReader};
+    use crate::{RaftGroupId, Reader, RowPrefix, Transaction};
+
+    fn list_rows(store: &MemoryStore) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let mut rows = Vec::new();
+        let result = store.scan(&[], &[0xff], &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            Ok(ScanStep::Next)
+        });
+        result.map(|()| rows).unwrap()
+    }
+
+    #[test]
+    fn write_set_of_random_transactions_makes_the_same_rows() {
+        const GROUP_ID: RaftGroupId = RaftGroupId(1);
+        let (leader_store, follower_store) = (MemoryStore::default(), MemoryStore::default());
+        let mut random = SmallRng::seed_from_u64(0);
+        for _ in 0..200 {
+            let mut transactions = Vec::new();
+            for _ in 0..random.random_range(1..6) {
+                let mut transaction = Transaction::new(Reader::new(&leader_store, GROUP_ID, 0));
+                for _ in 0..8 {
+                    let key = random.random_range(0..24);
+                    match random.random_range(0..10) {
+                        0 => transaction.delete_range(vec![key]..vec![key + 4]),
+                        1..4 => transaction.delete(vec![key]),
+                        _ => transaction.put(vec![key], &random.random::<u32>()),
+                    }
+                }
+                transactions.push(transaction.encode_changes().into());
+                leader_store.write(transaction.into_mutations().collect()).unwrap();
+            }
+            let last_entry = EntryId::default();
+            let write_set = WriteSet { first_index: 0, last_entry, elapsed_ms: 0, transactions };
+            let (mut mutations, prefix) = (Vec::new(), RowPrefix::new(GROUP_ID, 0));
+            write_set.add_mutations(&mut mutations, |key| prefix.encode_key(key)).unwrap();
+            follower_store.write(mutations).unwrap();
+            assert_eq!(list_rows(&follower_store), list_rows(&leader_store));
+        }
     }
 }
