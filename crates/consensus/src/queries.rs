@@ -31,10 +31,17 @@ const MAX_LONG_THREAD_COUNT: usize = 4;
 /// Longer than any caller waits, so a thread that runs for this long is waiting for the disk.
 const OVERDUE_DURATION: Duration = Duration::from_secs(3);
 
+/// Where a group's rows are, and which entries they reflect at least.
+#[derive(Clone, Copy)]
+pub struct StoredState {
+    pub applied_index: u64,
+    pub generation: u8,
+}
+
 pub struct RunnableQuery {
     pub group_id: RaftGroupId,
-    /// An index that the store has reached, unless the replica was destroyed meanwhile.
-    pub applied_index: u64,
+    /// Holds until the driver's next iteration, which may destroy the replica or replace its rows.
+    pub state: StoredState,
     pub call: Call,
 }
 
@@ -174,23 +181,39 @@ impl RunnableQuery {
         limit: ReadLimit,
         select_state_machine: StateMachineSelector,
     ) -> QueryResult {
-        let Self { group_id, applied_index, call } = self;
+        let Self { group_id, call, .. } = self;
         if call.deadline <= Instant::now() {
             return Ok(Err(GroupError::Expired));
         }
-        let meta = GroupMeta::find(snapshot, *group_id)?;
-        let Some(meta) = meta.filter(|meta| meta.applied.index >= *applied_index) else {
+        let Some(state) = self.find_state(snapshot, limit)? else {
             return Ok(Err(GroupError::NotLeader));
         };
         if call.operation == Operation::ReadIndex {
-            return Ok(Ok(codec::encode(&meta.applied.index)));
+            return Ok(Ok(codec::encode(&state.applied_index)));
         }
-        let reader = Reader::new(snapshot, *group_id, meta.generation)
+        let reader = Reader::new(snapshot, *group_id, state.generation)
             .with_scan_deadline((limit == ReadLimit::Long).then_some(call.deadline));
         match select_state_machine(*group_id).query(&reader, &call.input) {
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Ok(Err(GroupError::Expired)),
             result => result.map(Ok),
         }
+    }
+
+    /// `None` if the replica was destroyed after the query was confirmed.
+    fn find_state(
+        &self,
+        snapshot: &dyn StoreReader,
+        limit: ReadLimit,
+    ) -> io::Result<Option<StoredState>> {
+        // Only the driver makes nonblocking reads, in the iteration that confirmed the query.
+        if limit == ReadLimit::NonBlocking {
+            return Ok(Some(self.state));
+        }
+        let state = GroupMeta::find(snapshot, self.group_id)?.map(|meta| StoredState {
+            applied_index: meta.applied.index,
+            generation: meta.generation,
+        });
+        Ok(state.filter(|state| state.applied_index >= self.state.applied_index))
     }
 
     fn complete(self, result: QueryResult, events: &EventSender) {

@@ -58,6 +58,8 @@ pub struct FetchRequest {
 pub struct ReplicaLog {
     pub hard_state: HardState,
     pub incarnation: [u8; 8],
+    /// The generation of the group's rows in the store.
+    pub generation: u8,
     /// The latest committed membership, which may not be applied yet.
     pub membership: Membership,
     pub applied: EntryId,
@@ -88,8 +90,15 @@ fn get_memory_size(entry: &Entry) -> usize {
 impl ReplicaLog {
     /// A log without entries, to be replayed and then reconciled with the store.
     pub fn new(meta: &GroupMeta) -> Self {
-        let GroupMeta { incarnation, applied, membership, .. } = meta.clone();
-        Self { incarnation, applied, released_index: applied.index, membership, ..Self::default() }
+        let GroupMeta { incarnation, generation, applied, membership, .. } = meta.clone();
+        Self {
+            incarnation,
+            generation,
+            applied,
+            released_index: applied.index,
+            membership,
+            ..Self::default()
+        }
     }
 
     /// Whether the replica still waits for its first snapshot.

@@ -194,17 +194,18 @@ pub fn stage_rows(store: &dyn Store, prefix: RowPrefix, id: ChunkId, rows: Rows)
     store.write(mutations)
 }
 
-/// Atomically replaces the group's rows with the staged ones. Blocks.
+/// Atomically replaces the group's rows with the staged ones, and returns the new metadata. Blocks.
 pub fn install_snapshot(
     store: &dyn Store,
     group_id: RaftGroupId,
     local: &GroupMeta,
     received: GroupMeta,
-) -> io::Result<()> {
+) -> io::Result<GroupMeta> {
     let meta =
         GroupMeta { incarnation: local.incarnation, generation: local.generation ^ 1, ..received };
     store.write(vec![
         meta.to_mutation(group_id),
         RowPrefix::new(group_id, local.generation).to_deletion(),
-    ])
+    ])?;
+    Ok(meta)
 }

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::messages::GroupMessage;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{GroupError, Operation};
-use crate::queries::RunnableQuery;
+use crate::queries::{RunnableQuery, StoredState};
 
 const MAX_PENDING_WRITES: usize = 256;
 
@@ -117,10 +117,13 @@ impl Replica {
                 self.reads.confirm_round(voters);
             }
         }
-        let applied_index = self.log().applied.index;
-        for call in self.reads.take_runnable(applied_index) {
+        let state = StoredState {
+            applied_index: self.log().applied.index,
+            generation: self.log().generation,
+        };
+        for call in self.reads.take_runnable(state.applied_index) {
             context.has_answered_queries = true;
-            context.queries.push(RunnableQuery { group_id: self.group_id, applied_index, call });
+            context.queries.push(RunnableQuery { group_id: self.group_id, state, call });
         }
     }
 

@@ -46,7 +46,7 @@ impl Replica {
             responder.respond(&true);
             match chunk.meta {
                 Some(meta) if is_accepted => {
-                    snapshot::install_snapshot(store, group_id, &local, meta.clone())?;
+                    let meta = snapshot::install_snapshot(store, group_id, &local, meta)?;
                     Ok(Some(Event::Group(group_id, GroupEvent::SnapshotInstalled(Box::new(meta)))))
                 }
                 Some(_) => store.write(vec![staging.to_deletion()]).map(|()| None),
@@ -81,7 +81,7 @@ impl Replica {
 
     pub(super) fn finish_snapshot_installation(
         &mut self,
-        GroupMeta { applied, membership, .. }: GroupMeta,
+        GroupMeta { applied, membership, generation, .. }: GroupMeta,
     ) {
         tracing::info!(group_id = self.group_id.0, ?applied, "installed a snapshot");
         self.is_installing_snapshot = false;
@@ -90,6 +90,7 @@ impl Replica {
         let log = self.log_mut();
         log.reset(applied);
         log.applied = applied;
+        log.generation = generation;
         log.membership = membership;
     }
 }
