@@ -115,3 +115,15 @@ fn replica_must_advance_to_the_last_state() {
         assert_eq!(violation, Some(ViolationKind::WrongReplica));
     }
 }
+
+#[test]
+fn gap_excuses_missing_events_but_not_a_stale_replica() {
+    for (state_count, expected) in [(3, None), (2, Some(ViolationKind::WrongReplica))] {
+        let violation = find_violation(|history| {
+            history.has_gap = true;
+            history.deliveries.clear();
+            history.replica_states.truncate(state_count);
+        });
+        assert_eq!(violation, expected);
+    }
+}

@@ -15,7 +15,7 @@ use groupstore_controller::catalog::DAY_MS;
 
 use crate::disk::DiskCondition;
 use crate::network::{Link, NetworkCondition};
-use crate::production::Operator;
+use crate::production::{Operator, TargetCondition};
 use crate::random::Random;
 use crate::world::{Directory, Host, INITIAL_UNIX_TIME_MS, World};
 
@@ -78,6 +78,10 @@ pub enum Fault {
     StoreFlush,
     /// The operator starts to move a node's replicas or fragments away, and then cancels.
     Drain,
+    /// The webhook and the second site lose requests and responses.
+    TargetOutage,
+    /// Requests reach the webhook and the second site late, also after their timeouts.
+    TargetDelay,
 }
 
 type Action = Box<dyn FnOnce(&mut World)>;
@@ -174,6 +178,18 @@ impl FaultInjector {
                 }
                 self.schedule_action(world.now + duration, |world| {
                     world.fabric.lock().condition = NetworkCondition::default();
+                });
+                true
+            }
+            Fault::TargetOutage | Fault::TargetDelay => {
+                let probability = self.random.choose_value(&[0.1, 0.3, 1.0]);
+                let condition = &mut world.targets.state.lock().condition;
+                match fault {
+                    Fault::TargetOutage => condition.loss_probability = probability,
+                    _ => condition.delay_probability = probability,
+                }
+                self.schedule_action(world.now + duration, |world| {
+                    world.targets.state.lock().condition = TargetCondition::default();
                 });
                 true
             }

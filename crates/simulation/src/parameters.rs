@@ -3,11 +3,15 @@
 
 use std::time::Duration;
 
+use groupstore_types::Versioning::{self, Enabled, Suspended};
+
 use crate::random::Random;
 
 pub const ERASURE_PERIOD: Duration = Duration::from_secs(10);
 /// Within the range of fault durations, and above the longest I/O of a slow disk.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than any run, so no consumer may get a gap.
+pub const LONG_FEED_RETENTION: Duration = Duration::from_hours(1);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Parameters {
@@ -29,6 +33,12 @@ pub struct Parameters {
     pub repair_delay: Duration,
     /// The delays before unreferenced bytes are freed, on which safety must not depend.
     pub grace_period: Duration,
+    /// Whether the main bucket keeps versions, which its clients do not notice.
+    pub is_main_bucket_versioned: bool,
+    /// The states that the bucket with a feed passes through during the load.
+    pub versioning_states: &'static [Versioning],
+    /// [`LONG_FEED_RETENTION`], or so short that a fault causes a gap.
+    pub feed_retention: Duration,
 }
 
 impl Parameters {
@@ -53,6 +63,9 @@ impl Parameters {
             repair_delay: random.draw_duration(128..8192),
             grace_period: random.draw_duration(32..1024),
             hot_key_count: random.choose_value(&[1, 3, 10]),
+            feed_retention: if random.draw_bool(0.2) { random.draw_duration(16..256) } else { LONG_FEED_RETENTION },
+            is_main_bucket_versioned: random.draw_bool(0.2),
+            versioning_states: random.choose_value(&[&[], &[Enabled], &[Enabled], &[Enabled, Suspended, Enabled], &[Suspended, Enabled, Suspended]]),
         }
     }
 }

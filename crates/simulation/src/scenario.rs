@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use groupstore_checker::{Rules, ViolationKind, check_history};
 use groupstore_controller::Role;
+use groupstore_types::Versioning;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::faults::{Fault, FaultInjector};
-use crate::parameters::{ERASURE_PERIOD, Parameters};
-use crate::production::{Operator, list_event_counts};
+use crate::parameters::{ERASURE_PERIOD, LONG_FEED_RETENTION, Parameters};
+use crate::production::{BUCKET, BUCKET_ID, FEED_BUCKET_ID, Gateway, Operator, list_event_counts};
 use crate::random::Random;
 use crate::workload::Workload;
 use crate::world::{Directory, World};
@@ -71,6 +72,15 @@ impl Scenario {
             Operator(scenario.world.create_node(0)).create_expiring_bucket()
         })?;
         self.wait_for_service()?;
+        self.wait_for_gateway("cannot create the bucket with a feed", Gateway::create_feed_bucket)?;
+        if self.world.parameters.is_main_bucket_versioned {
+            self.wait_for_gateway("cannot enable versioning", |gateway| {
+                gateway.set_versioning(BUCKET, BUCKET_ID, Versioning::Enabled)
+            })?;
+        }
+        let states = self.world.parameters.versioning_states;
+        let configuration =
+            self.world.spawn_client_task(self.workload.clone().configure_feed_bucket(states));
         for _ in 0..FAULT_ROUND_COUNT {
             let load = self.world.spawn_client_task(self.workload.clone().run_load());
             self.injector.run_faults(&mut self.world, FAULT_ROUND_DURATION)?;
@@ -79,6 +89,9 @@ impl Scenario {
             self.world.run_client_task(load)??;
             self.wait_for_redundancy()?;
         }
+        self.run_with_timeout(async { Ok(configuration.await?) })
+            .flatten()
+            .context("cannot configure the bucket with a feed")?;
         if self.injector.fault_counts.contains_key(&Fault::Reinitialization) {
             self.reinitialize_index()?;
         }
@@ -88,7 +101,24 @@ impl Scenario {
         }
         self.wait_for_service()?;
         self.wait_until("a key is unreadable", |scenario| scenario.workload.clone().sweep_keys())?;
+        self.check_feed_bucket()?;
         self.wait_for_redundancy()
+    }
+
+    fn check_feed_bucket(&mut self) -> anyhow::Result<()> {
+        self.wait_until("a write gets no answer", |scenario| {
+            scenario.workload.clone().resolve_versioned_writes()
+        })?;
+        self.wait_for_gateway("a subscription did not catch up", Gateway::check_subscriptions)?;
+        // What `status` shows as delivered must have arrived by now.
+        self.check_records(true)?;
+        self.wait_until("a version is unreadable", |scenario| {
+            scenario.workload.clone().sweep_versions()
+        })?;
+        for bucket_id in [BUCKET_ID, FEED_BUCKET_ID] {
+            self.wait_for_gateway("wrong usage", move |gateway| gateway.check_usage(bucket_id))?;
+        }
+        Ok(())
     }
 
     /// Lets the running storage nodes meet an empty index with the cluster's secret, for longer
@@ -183,15 +213,41 @@ impl Scenario {
         Ok(())
     }
 
-    fn check_records(&self, has_swept: bool) -> anyhow::Result<Summary> {
-        let records = self.workload.records.lock();
+    fn wait_for_gateway<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
+        &mut self,
+        failure_message: &'static str,
+        operation: impl FnOnce(Gateway) -> F + Copy + Send + 'static,
+    ) -> anyhow::Result<()> {
+        self.wait_until(failure_message, |scenario| {
+            let workload = scenario.workload.clone();
+            async move { workload.call_any_gateway(operation).await }
+        })
+    }
+
+    /// Without `is_complete`, keys may be unread, and writes may lack answers and events.
+    fn check_records(&self, is_complete: bool) -> anyhow::Result<Summary> {
+        let (mut records, targets) = (self.workload.records.lock(), self.world.targets.state.lock());
+        let versioned_keys = &mut records.history.versioned_keys;
+        for (key, deliveries) in &targets.deliveries {
+            versioned_keys.entry(key.clone()).or_default().deliveries = deliveries.clone();
+        }
+        for (key, states) in &targets.replica_states {
+            versioned_keys.entry(key.clone()).or_default().replica_states = states.clone();
+        }
+        let has_gap = targets.gap_count > 0;
+        versioned_keys.values_mut().for_each(|history| history.has_gap = has_gap);
+        if !is_complete {
+            versioned_keys.clear();
+        }
+        let allows_gaps = self.world.parameters.feed_retention < LONG_FEED_RETENTION;
+        ensure!(!has_gap || allows_gaps, "the webhook got a gap within the feed's retention");
         let rules = Rules {
             forbids_late_commits: self.injector.forbids_late_commits,
             max_answer_time: None,
         };
         let report = check_history(&records.history, rules);
         if let Some(violation) = report.violations.first()
-            && (has_swept || violation.kind != ViolationKind::Unreadable)
+            && (is_complete || violation.kind != ViolationKind::Unreadable)
         {
             bail!("{violation}");
         }
@@ -202,6 +258,17 @@ impl Scenario {
             counters.insert(format!("{name} succeeded"), summary.success_count);
             counters.insert(format!("{name} failed"), summary.failure_count);
         }
+        for history in records.history.versioned_keys.values() {
+            for (name, count) in [
+                ("versioned writes", history.writes.len()),
+                ("versioned reads", history.reads.len()),
+                ("deliveries", history.deliveries.len()),
+                ("replicated changes", history.replica_states.len()),
+            ] {
+                *counters.entry(name.into()).or_default() += count as u64;
+            }
+        }
+        counters.insert("gaps".into(), targets.gap_count);
         counters.extend(list_event_counts());
         counters.retain(|_, count| *count > 0);
         // A read that meets EIO on every fragment cannot tell that the errors will end.

@@ -18,7 +18,7 @@ use crate::disk::SimulatedDisk;
 use crate::network::{Fabric, SimulatedNetwork};
 use crate::parameters::Parameters;
 use crate::process::{Process, SimulatedSystem, check_for_panic};
-use crate::production::{GatewaySlot, Node, needs_empty_directory};
+use crate::production::{GatewaySlot, Node, Targets, needs_empty_directory};
 use crate::random::Random;
 
 const STEP_DURATION: Duration = Duration::from_millis(4);
@@ -27,6 +27,13 @@ pub const INITIAL_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 thread_local! {
     /// The simulated time, for log lines and histories.
     pub static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static LAST_TIMESTAMP_US: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Strictly increasing, so that a history keeps the order of events within one step.
+pub fn take_timestamp() -> u64 {
+    LAST_TIMESTAMP_US.set((NOW.get().as_micros() as u64).max(LAST_TIMESTAMP_US.get() + 1));
+    LAST_TIMESTAMP_US.get()
 }
 
 /// Everything that a host stores.
@@ -73,6 +80,7 @@ pub struct World {
     /// The clients' host is first.
     pub hosts: Vec<Host>,
     pub now: Duration,
+    pub targets: Targets,
     secret: ClusterSecret,
 }
 
@@ -113,9 +121,12 @@ impl World {
         }
         fabric.lock().host_names = hosts.iter().map(|host| host.name.clone()).collect();
         let secret = ClusterSecret::generate(&hosts[0].get_environment());
-        hosts[0].process = Some(Process::start(std::future::pending()));
+        let clients = hosts[0].process.insert(Process::start(std::future::pending()));
+        let runtime = clients.runtime.handle().clone();
+        let targets = Targets { random: random.clone(), runtime, state: Arc::default() };
         NOW.set(Duration::ZERO);
-        Self { random, parameters, fabric, hosts, now: Duration::ZERO, secret }
+        LAST_TIMESTAMP_US.set(0);
+        Self { random, parameters, fabric, hosts, now: Duration::ZERO, targets, secret }
     }
 
     pub fn list_hosts(&self, role: Role) -> Vec<usize> {
@@ -133,6 +144,7 @@ impl World {
             directory: host.directory.clone(),
             gateway: host.gateway.clone(),
             termination: host.termination.clone(),
+            targets: self.targets.clone(),
             parameters: self.parameters,
         }
     }

@@ -34,7 +34,8 @@ fn the_promises_hold_under_every_kind_of_fault() {
     let events = ["collected_groups", "compaction_copied_bytes", "rebuilt_fragments"];
     let names = (Fault::value_variants().iter().map(|fault| format!("fault {fault:?}")))
         .chain(operations.map(|operation| format!("{operation} succeeded")))
-        .chain(events.map(|event| format!("event {event}")));
+        .chain(events.map(|event| format!("event {event}")))
+        .chain(["versioned reads", "deliveries", "gaps", "replicated changes"].map(String::from));
     for name in names {
         let count = totals.lines().find_map(|line| line.strip_suffix(&name)?.trim().parse().ok());
         assert!(count > Some(0_u64), "no seed covers {name}: {totals}");

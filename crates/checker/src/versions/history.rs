@@ -74,6 +74,9 @@ pub struct VersionedKeyHistory {
     pub reads: Vec<VersionedRead>,
     /// In the order of their arrival, with repetitions.
     pub deliveries: Vec<Delivery>,
+    /// Whether the target was told that events were discarded.
+    #[serde(default)]
+    pub has_gap: bool,
     /// The key's successive states at the second site, where it starts as `Absent`.
     pub replica_states: Vec<ReplicaState>,
 }

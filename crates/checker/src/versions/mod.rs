@@ -36,6 +36,9 @@ enum Operation<'a> {
 
 pub(crate) fn check_versions(history: &VersionedKeyHistory) -> Result<(), Finding> {
     let writes = list_acknowledged_writes(history)?;
+    if history.has_gap {
+        return check_convergence(history);
+    }
     let log = CommitLog::build(&history.deliveries)?;
     log.check_event_counts(&Vec::from_iter(writes.iter().map(|(_, change)| *change)))?;
 
@@ -47,6 +50,27 @@ pub(crate) fn check_versions(history: &VersionedKeyHistory) -> Result<(), Findin
     });
     log.check_order(writes.chain(reads).chain(deliveries).collect())?;
     log.check_replica(&history.replica_states)
+}
+
+/// Without all events, only a listing after the last write shows what the replica must end as.
+fn check_convergence(history: &VersionedKeyHistory) -> Result<(), Finding> {
+    let first_answers = history.writes.iter().filter_map(|write| write.answers.first());
+    let last_write_us = first_answers.map(|answer| answer.end_us).max();
+    let actual = history.replica_states.last().map_or(State::Absent, |state| state.content);
+    for read in history.reads.iter().filter(|read| Some(read.interval.start_us) > last_write_us) {
+        if let VersionObservation::Listing(versions) = &read.observation {
+            check_final_content(actual, get_visible_content(&Vec::from_iter(versions)))?;
+        }
+    }
+    Ok(())
+}
+
+fn check_final_content(actual: State, expected: State) -> Result<(), Finding> {
+    if actual == expected {
+        return Ok(());
+    }
+    let description = format!("the replica ended as {actual:?}, and not as {expected:?}");
+    Err((ViolationKind::WrongReplica, description))
 }
 
 fn list_acknowledged_writes(
@@ -192,11 +216,6 @@ impl<'a> CommitLog<'a> {
             };
             remaining = &remaining[index..];
         }
-        let (actual, expected) = (remaining[0], remaining[remaining.len() - 1]);
-        if actual != expected {
-            let description = format!("the replica ended as {actual:?}, and not as {expected:?}");
-            return Err((ViolationKind::WrongReplica, description));
-        }
-        Ok(())
+        check_final_content(remaining[0], remaining[remaining.len() - 1])
     }
 }

@@ -15,6 +15,7 @@ use groupstore_controller::{
     ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
     add_space_handler, select_state_machine,
 };
+use groupstore_feed::FeedWorker;
 use groupstore_maintenance::{MaintenanceError, MaintenanceOptions};
 use groupstore_object_store::Catalog;
 use groupstore_object_store::CleanupWorker;
@@ -26,7 +27,7 @@ use groupstore_types::NodeId;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
-use super::{Gateway, GatewaySlot};
+use super::{Gateway, GatewaySlot, Targets};
 use crate::parameters::{DISK_TIMEOUT, ERASURE_PERIOD, Parameters};
 use crate::world::Directory;
 
@@ -39,6 +40,7 @@ pub struct Node {
     pub directory: Directory,
     pub gateway: GatewaySlot,
     pub termination: Arc<Notify>,
+    pub targets: Targets,
     pub parameters: Parameters,
 }
 
@@ -204,12 +206,18 @@ impl Node {
             upload_timeout: Duration::from_secs(5),
             download_grace: self.parameters.grace_period,
         };
-        tokio::spawn(cleanup_worker.run_when_first(node_id, maps));
+        tokio::spawn(cleanup_worker.run_when_first(node_id, maps.clone()));
+        let feed_worker = FeedWorker {
+            objects: objects.clone(),
+            controller: controller.clone(),
+            connector: Arc::new(self.targets.clone()),
+            retention: self.parameters.feed_retention,
+        };
+        tokio::spawn(feed_worker.run(node_id, maps));
         self.start_server(Router::default()).await?;
-        self.gateway.lock().running = Some((
-            Handle::current(),
-            Gateway { objects, catalog: Arc::new(Catalog::new(controller.clone())) },
-        ));
+        let catalog = Arc::new(Catalog::new(controller.clone()));
+        let gateway = Gateway { objects, catalog, controller: controller.clone() };
+        self.gateway.lock().running = Some((Handle::current(), gateway));
         controller.wait_for_restart_request().await;
         Ok(())
     }

@@ -20,7 +20,7 @@ use groupstore_types::NodeId;
 use tokio::time::Instant;
 
 use super::Node;
-use super::requests::BUCKET_ID;
+use super::requests::{BUCKET, BUCKET_ID};
 use crate::faults::EXPIRATION_DAYS;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,7 +79,7 @@ impl Operator {
     pub async fn create_expiring_bucket(self) -> anyhow::Result<()> {
         let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
         let catalog = Catalog::new(controller);
-        let Bucket { id, name, .. } = catalog.create_bucket("photos".into()).await?;
+        let Bucket { id, name, .. } = catalog.create_bucket(BUCKET.into()).await?;
         ensure!(id == BUCKET_ID, "the first bucket has id={id:?}");
         let expiration = Some(Expiration::Days(EXPIRATION_DAYS));
         let rule = LifecycleRule { is_enabled: true, expiration, ..Default::default() };

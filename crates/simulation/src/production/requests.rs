@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use groupstore_checker::history::{Outcome, State, Version};
+use groupstore_controller::ControllerClient;
 use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
 use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
 use groupstore_object_store::{
@@ -18,6 +19,7 @@ use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+pub const BUCKET: &str = "photos";
 /// The first bucket that a cluster creates.
 pub const BUCKET_ID: BucketId = BucketId(1);
 /// A bucket that is deleted and created again. It holds the keys that start with its name.
@@ -27,6 +29,7 @@ pub const EPHEMERAL_BUCKET: &str = "ephemeral";
 pub struct Gateway {
     pub objects: Arc<ObjectStore>,
     pub catalog: Arc<Catalog>,
+    pub controller: ControllerClient,
 }
 
 /// How clients reach the current process of a gateway host.
@@ -62,7 +65,7 @@ pub enum Change {
     },
 }
 
-fn create_version(etag: ETag, size: u64) -> Version {
+pub(super) fn create_version(etag: ETag, size: u64) -> Version {
     Version { digest: (&etag.md5[..]).get_u64(), size }
 }
 
@@ -114,7 +117,7 @@ impl Gateway {
         Ok(ObjectKey { bucket_id, key: key.into() })
     }
 
-    async fn admit_request(&self, class: RequestClass, key: &str) -> Result<(), GatewayError> {
+    pub(super) async fn admit_request(&self, class: RequestClass, key: &str) -> Result<(), GatewayError> {
         let request =
             AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
         self.objects.admit_request(request).await

@@ -3,6 +3,8 @@
 //! Hot keys expose stale reads and repeated writes. Keys that are written once expose lost data,
 //! which an overwrite would hide.
 
+mod versions;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,11 +21,14 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::versions::VersionRecords;
 use crate::production::{Change, EPHEMERAL_BUCKET, Gateway, GatewaySlot, WriteRequest};
 use crate::random::Random;
-use crate::world::NOW;
+use crate::world::{NOW, take_timestamp};
 
-const MAX_CONCURRENT_OPERATIONS: usize = 48;
+const MAX_CONCURRENT_OPERATIONS: usize = 64;
+const MAX_CONCURRENT_SWEEP_REQUESTS: usize = 32;
+const VERSIONED_OPERATION_PROBABILITY: f64 = 0.3;
 const MAX_ANSWER_TIME: Duration = Duration::from_secs(2);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -36,7 +41,7 @@ pub struct Records {
     sent_writes: Vec<(WriteId, WriteRequest)>,
     /// The latest state that a client saw, which conditional writes then require.
     known_states: BTreeMap<String, State>,
-    last_timestamp_us: u64,
+    versions: VersionRecords,
 }
 
 impl Records {
@@ -63,6 +68,14 @@ struct Route {
     timeout: Duration,
 }
 
+/// Runs all `requests`, and then returns the first error.
+async fn run_concurrently(
+    requests: impl Iterator<Item: Future<Output = anyhow::Result<()>>>,
+) -> anyhow::Result<()> {
+    let results: Vec<_> = stream::iter(requests).buffered(MAX_CONCURRENT_SWEEP_REQUESTS).collect().await;
+    results.into_iter().collect()
+}
+
 impl Workload {
     /// Starts operations at random times until `is_stopping`, and then waits for them.
     pub async fn run_load(self: Arc<Self>) {
@@ -75,6 +88,9 @@ impl Workload {
             }
             if operations.len() < MAX_CONCURRENT_OPERATIONS {
                 operations.spawn(self.clone().run_operation());
+                if self.random.draw_bool(VERSIONED_OPERATION_PROBABILITY) {
+                    operations.spawn(self.clone().run_versioned_operation());
+                }
             }
             sleep(self.random.draw_duration(1..64)).await;
         }
@@ -97,11 +113,10 @@ impl Workload {
     pub async fn sweep_keys(self: Arc<Self>) -> anyhow::Result<()> {
         let keys: Vec<_> = self.records.lock().history.keys.keys().cloned().collect();
         let read_key = async |key: String| {
-            let route = Route { timeout: CLIENT_TIMEOUT, ..self.choose_route() };
+            let route = self.choose_full_timeout_route();
             self.read_key(route, &key, ReadMethod::Sweep).await.context(format!("GET {key}"))
         };
-        let results: Vec<_> = stream::iter(keys).map(read_key).buffered(32).collect().await;
-        results.into_iter().collect()
+        run_concurrently(keys.into_iter().map(read_key)).await
     }
 
     async fn run_operation(self: Arc<Self>) -> anyhow::Result<()> {
@@ -158,6 +173,10 @@ impl Workload {
         }
     }
 
+    fn choose_full_timeout_route(&self) -> Route {
+        Route { timeout: CLIENT_TIMEOUT, ..self.choose_route() }
+    }
+
     fn choose_sent_write(&self) -> anyhow::Result<(WriteId, WriteRequest)> {
         self.random.choose_item(&self.records.lock().sent_writes).cloned().context("no write yet")
     }
@@ -175,11 +194,12 @@ impl Workload {
         body.into()
     }
 
-    /// Strictly increasing, so that the history keeps the order of events within one step.
-    fn take_timestamp(&self) -> u64 {
-        let last_us = &mut self.records.lock().last_timestamp_us;
-        *last_us = (NOW.get().as_micros() as u64).max(*last_us + 1);
-        *last_us
+    pub async fn call_any_gateway<F>(&self, operation: impl FnOnce(Gateway) -> F) -> anyhow::Result<()>
+    where
+        F: Future<Output = anyhow::Result<()>> + Send + 'static,
+    {
+        let (_, result) = self.call_gateway(self.choose_full_timeout_route(), false, operation).await;
+        result.context("no answer")?
     }
 
     /// Runs `operation` in a gateway's process. The result is `None` if no answer arrived.
@@ -192,7 +212,7 @@ impl Workload {
     where
         F: Future<Output = anyhow::Result<T>> + Send + 'static,
     {
-        let (start, start_us) = (NOW.get(), self.take_timestamp());
+        let (start, start_us) = (NOW.get(), take_timestamp());
         let slot = &self.gateways[route.gateway_index];
         let running = slot.lock().running.clone();
         let mut result = None;
@@ -210,7 +230,7 @@ impl Workload {
             let description = format!("gateway{gateway_index} took {duration:?} from {start:?}");
             self.records.lock().slow_answers.push(description);
         }
-        (Interval { start_us, end_us: self.take_timestamp() }, result)
+        (Interval { start_us, end_us: take_timestamp() }, result)
     }
 
     fn add_write(
