@@ -41,31 +41,28 @@ def create_state(etag, size):
     return {"Present": {"digest": int(etag.strip('"')[:16], 16), "size": size}}
 
 
-class OperationRecorder:
+def read_clock_us():
+    return time.monotonic_ns() // 1000
+
+
+class RequestSender:
+    """Sends each request once, through either gateway, with a chosen request ID."""
+
     def __init__(self, cluster):
         options = {"retries": {"total_max_attempts": 1}, "read_timeout": 5}
         self.clients = [create_client(cluster, index, **options) for index in (0, 1)]
         self.current_request = threading.local()
         for client in self.clients:
             client.meta.events.register("before-sign.s3", self.add_request_id)
-        self.bucket, self.recreated_bucket = f"mixed-{uuid.uuid4()}", f"recreated-{uuid.uuid4()}"
-        self.histories = defaultdict(lambda: {"writes": [], "reads": []})
-        self.history_lock = threading.Lock()
-        self.body_parameters = {}
         self.success_counts = Counter()
-        wait_until(lambda: self.send_request("create_bucket", Bucket=self.bucket)[0])
 
     def add_request_id(self, request, **_):
         request.headers["Idempotency-Key"] = self.current_request.id
 
-    def append_event(self, bucket, key, kind, event):
-        with self.history_lock:
-            self.histories[f"{bucket}/{key}"][kind].append(event)
-
     def send_request(self, operation, request_id=None, expected_codes=(), **arguments):
         """Returns the response or `None`, the error code or `None`, and the interval."""
         self.current_request.id = request_id or str(uuid.uuid4())
-        start_us, code = time.monotonic_ns() // 1000, None
+        start_us, code = read_clock_us(), None
         try:
             response = getattr(random.choice(self.clients), operation)(**arguments)
             if "Body" in response:
@@ -78,9 +75,23 @@ class OperationRecorder:
             raise
         except BotoCoreError:
             code = "NoAnswer"
-        interval = {"start_us": start_us, "end_us": time.monotonic_ns() // 1000}
+        interval = {"start_us": start_us, "end_us": read_clock_us()}
         self.success_counts[operation] += code is None
         return None if code else response, code, interval
+
+
+class OperationRecorder(RequestSender):
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.bucket, self.recreated_bucket = f"mixed-{uuid.uuid4()}", f"recreated-{uuid.uuid4()}"
+        self.histories = defaultdict(lambda: {"writes": [], "reads": []})
+        self.history_lock = threading.Lock()
+        self.body_parameters = {}
+        wait_until(lambda: self.send_request("create_bucket", Bucket=self.bucket)[0])
+
+    def append_event(self, bucket, key, kind, event):
+        with self.history_lock:
+            self.histories[f"{bucket}/{key}"][kind].append(event)
 
     def read_key(self, bucket, key, method="Get"):
         """Returns the key's state and ETag. The state is `None` if the GET failed."""

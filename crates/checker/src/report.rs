@@ -6,6 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::history::{History, Interval, Observation, Outcome, ReadMethod, State};
+use crate::versions::{VersionChange, VersionObservation, VersionedKeyHistory};
 
 const MAX_PRINTED_VIOLATIONS: usize = 20;
 
@@ -87,7 +88,33 @@ impl Report {
             };
             report.count_request(name, read.interval, read.observation == Observation::Failed);
         }
+        history
+            .versioned_keys
+            .values()
+            .for_each(|history| report.count_versioned_requests(history));
         report
+    }
+
+    /// Such a history has only the attempts that were answered.
+    fn count_versioned_requests(&mut self, history: &VersionedKeyHistory) {
+        for write in &history.writes {
+            self.repeated_attempt_count += write.answers.len().saturating_sub(1);
+            let Some(answer) = write.answers.first() else { continue };
+            let name = match &answer.change {
+                Some(VersionChange::Add(version)) if version.content != State::Absent => "put",
+                Some(_) => "delete",
+                None => continue,
+            };
+            self.count_request(
+                name,
+                Interval { start_us: write.start_us, end_us: answer.end_us },
+                false,
+            );
+        }
+        for read in &history.reads {
+            let is_listing = matches!(read.observation, VersionObservation::Listing(_));
+            self.count_request(if is_listing { "list" } else { "get" }, read.interval, false);
+        }
     }
 
     fn count_request(&mut self, name: &'static str, interval: Interval, has_failed: bool) {

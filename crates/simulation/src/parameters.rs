@@ -63,9 +63,19 @@ impl Parameters {
             repair_delay: random.draw_duration(128..8192),
             grace_period: random.draw_duration(32..1024),
             hot_key_count: random.choose_value(&[1, 3, 10]),
-            feed_retention: if random.draw_bool(0.2) { random.draw_duration(16..256) } else { LONG_FEED_RETENTION },
+            feed_retention: if random.draw_bool(0.2) {
+                random.draw_duration(16..256)
+            } else {
+                LONG_FEED_RETENTION
+            },
             is_main_bucket_versioned: random.draw_bool(0.2),
-            versioning_states: random.choose_value(&[&[], &[Enabled], &[Enabled], &[Enabled, Suspended, Enabled], &[Suspended, Enabled, Suspended]]),
+            versioning_states: random.choose_value(&[
+                &[],
+                &[Enabled],
+                &[Enabled],
+                &[Enabled, Suspended, Enabled],
+                &[Suspended, Enabled, Suspended],
+            ]),
         }
     }
 }

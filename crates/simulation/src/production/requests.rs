@@ -117,7 +117,11 @@ impl Gateway {
         Ok(ObjectKey { bucket_id, key: key.into() })
     }
 
-    pub(super) async fn admit_request(&self, class: RequestClass, key: &str) -> Result<(), GatewayError> {
+    pub(super) async fn admit_request(
+        &self,
+        class: RequestClass,
+        key: &str,
+    ) -> Result<(), GatewayError> {
         let request =
             AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
         self.objects.admit_request(request).await

@@ -45,8 +45,10 @@ impl Gateway {
 
     pub async fn start_replication(self) -> anyhow::Result<()> {
         let credential = Credential { access_key: "site".into(), secret_key: "site".into() };
-        let target = create_target("site", TargetProtocol::S3 { region: "site".into(), credential });
-        let rule = ReplicationRule { target_bucket: FEED_BUCKET.into(), replicates_deletions: true };
+        let target =
+            create_target("site", TargetProtocol::S3 { region: "site".into(), credential });
+        let rule =
+            ReplicationRule { target_bucket: FEED_BUCKET.into(), replicates_deletions: true };
         let subscriptions = self.create_subscriptions();
         subscriptions.create_target(target, false).await?;
         subscriptions.start_replication(&self.fetch_feed_bucket().await?, "site", rule).await?;

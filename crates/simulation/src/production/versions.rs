@@ -32,14 +32,21 @@ pub struct VersionedRequest {
 pub enum VersionedAction {
     Put(Bytes),
     /// A copy onto itself. Of the current version, it shares the bytes with its source.
-    Copy { source_version_id: Option<VersionId> },
-    Delete { version_id: Option<VersionId> },
+    Copy {
+        source_version_id: Option<VersionId>,
+    },
+    Delete {
+        version_id: Option<VersionId>,
+    },
 }
 
 /// `digest` is `None` for a delete marker.
 fn create_stored_version(version_id: VersionId, digest: Option<&BodyDigest>) -> StoredVersion {
     let version = digest.map(|digest| create_version(digest.etag, digest.size));
-    StoredVersion { id: version_id.to_string(), content: version.map_or(State::Absent, State::Present) }
+    StoredVersion {
+        id: version_id.to_string(),
+        content: version.map_or(State::Absent, State::Present),
+    }
 }
 
 fn describe_write<T>(written: &Written<T>, digest: Option<&BodyDigest>) -> VersionChange {
@@ -72,7 +79,8 @@ impl Gateway {
         let result = match write.action {
             VersionedAction::Put(body) => {
                 let source = BodySource::from_bytes(body);
-                let put = self.objects.put_object(request, Attributes::default(), source, |_| Ok(()));
+                let put =
+                    self.objects.put_object(request, Attributes::default(), source, |_| Ok(()));
                 put.await.map(|written| describe_write(&written, Some(&written.value)))
             }
             VersionedAction::Copy { source_version_id } => {
@@ -114,7 +122,8 @@ impl Gateway {
         let mut version = create_stored_version(row.get_version().id, None);
         if let VersionRow::Object(row) = row {
             let range = 0..row.value.digest.size;
-            let download = self.objects.open_download(DownloadRequest::new(object, row.value, range));
+            let download =
+                self.objects.open_download(DownloadRequest::new(object, row.value, range));
             let body = download.await?.try_collect::<Vec<_>>().await?.concat();
             version.content = Change::Put(body.into()).compute_state();
         }

@@ -72,7 +72,8 @@ struct Route {
 async fn run_concurrently(
     requests: impl Iterator<Item: Future<Output = anyhow::Result<()>>>,
 ) -> anyhow::Result<()> {
-    let results: Vec<_> = stream::iter(requests).buffered(MAX_CONCURRENT_SWEEP_REQUESTS).collect().await;
+    let results: Vec<_> =
+        stream::iter(requests).buffered(MAX_CONCURRENT_SWEEP_REQUESTS).collect().await;
     results.into_iter().collect()
 }
 
@@ -194,11 +195,15 @@ impl Workload {
         body.into()
     }
 
-    pub async fn call_any_gateway<F>(&self, operation: impl FnOnce(Gateway) -> F) -> anyhow::Result<()>
+    pub async fn call_any_gateway<F>(
+        &self,
+        operation: impl FnOnce(Gateway) -> F,
+    ) -> anyhow::Result<()>
     where
         F: Future<Output = anyhow::Result<()>> + Send + 'static,
     {
-        let (_, result) = self.call_gateway(self.choose_full_timeout_route(), false, operation).await;
+        let (_, result) =
+            self.call_gateway(self.choose_full_timeout_route(), false, operation).await;
         result.context("no answer")?
     }
 

@@ -84,7 +84,8 @@ impl Workload {
             41..49 => VersionedAction::Delete { version_id: None },
             49..64 => VersionedAction::Delete { version_id },
             64..70 => {
-                let write = self.random.choose_item(&self.records.lock().versions.sent_writes).cloned();
+                let write =
+                    self.random.choose_item(&self.records.lock().versions.sent_writes).cloned();
                 return self.attempt_versioned_write(route, &write.context("no write yet")?).await;
             }
             70..80 => return self.read_version(route, &key, None).await,
@@ -105,7 +106,9 @@ impl Workload {
     pub async fn resolve_versioned_writes(self: Arc<Self>) -> anyhow::Result<()> {
         let mut writes = self.records.lock().versions.sent_writes.clone();
         writes.retain(|write| get_answers(&mut self.records.lock().history, write).is_empty());
-        let resend = async |write| self.attempt_versioned_write(self.choose_full_timeout_route(), &write).await;
+        let resend = async |write| {
+            self.attempt_versioned_write(self.choose_full_timeout_route(), &write).await
+        };
         run_concurrently(writes.into_iter().map(resend)).await
     }
 
@@ -115,7 +118,8 @@ impl Workload {
         for key in &keys {
             let version_ids = self.list_versions(self.choose_full_timeout_route(), key).await?;
             let read = async |id| {
-                let result = self.read_version(self.choose_full_timeout_route(), key, Some(id)).await;
+                let result =
+                    self.read_version(self.choose_full_timeout_route(), key, Some(id)).await;
                 result.context(format!("GET {key} with version_id={id}"))
             };
             run_concurrently(version_ids.into_iter().map(read)).await?;
@@ -154,7 +158,10 @@ impl Workload {
         let records = &mut *self.records.lock();
         if let Some(VersionChange::Add(version)) = &change {
             let is_null = version.id == NULL_VERSION_ID;
-            assert!(!(is_null && write.needs_version_id), "versioning is on, but {key} got {version:?}");
+            assert!(
+                !(is_null && write.needs_version_id),
+                "versioning is on, but {key} got {version:?}"
+            );
             let ids = records.versions.version_ids.entry(key.clone()).or_default();
             ids.push(parse_version_id(&version.id));
         }
@@ -192,7 +199,12 @@ impl Workload {
         Ok(ids)
     }
 
-    fn record_versioned_read(&self, key: &str, interval: Interval, observation: VersionObservation) {
+    fn record_versioned_read(
+        &self,
+        key: &str,
+        interval: Interval,
+        observation: VersionObservation,
+    ) {
         tracing::debug!(interval.start_us, key, ?observation);
         let keys = &mut self.records.lock().history.versioned_keys;
         keys.entry(key.into()).or_default().reads.push(VersionedRead { interval, observation });
