@@ -9,10 +9,10 @@ from urllib.parse import urlsplit
 
 from checked_cluster import CheckedCluster, pause_nodes
 from shard_load import open_connection, presign_puts, raise_file_limit
-from test_memory_budgets import read_peak_memory_mib
 
 from cluster_health import wait_until_healthy
 from local_cluster import BINARY, LocalCluster, wait_until
+from measure import read_peak_mebibytes
 from s3_clients import create_client
 
 BUDGET_MIB = 384
@@ -74,7 +74,7 @@ def test_overload_with_a_paused_follower_and_then_a_slow_one(tmp_path):
 
         wait_until_healthy(cluster)
         wait_until(is_caught_up)
-        peaks_mib = [read_peak_memory_mib(node) for node in nodes]
+        peaks_mib = [read_peak_mebibytes(node["pid"]) for node in nodes]
     assert 503 in stalled_statuses
     assert set(statuses + stalled_statuses) == {200, 503}
     assert max(peaks_mib) <= BUDGET_MIB, peaks_mib
@@ -86,6 +86,6 @@ def test_saturating_load_of_small_objects(tmp_path):
         command = [BINARY, "bench", f"--cluster={cluster.manifest_file}", "--json", "--size=24"]
         command += ["--connections=8000", "--duration-seconds=10"]
         report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
-        peaks_mib = [read_peak_memory_mib(node) for node in cluster.list_nodes("index")]
+        peaks_mib = [read_peak_mebibytes(node["pid"]) for node in cluster.list_nodes("index")]
     assert report["put"]["per_second"] > 0
     assert max(peaks_mib) <= BUDGET_MIB, peaks_mib
