@@ -32,6 +32,7 @@ mod snapshot;
 mod space;
 pub mod store;
 mod throttle;
+mod transaction;
 mod transport;
 mod wire;
 mod write_set;
@@ -40,11 +41,14 @@ use std::io;
 use std::time::Duration;
 
 pub use client::{ExecuteError, GroupClient};
-pub use keyspace::{GroupMeta, Reader, RowPrefix, Transaction};
-pub use node::{ConsensusNode, NodeCondition, NodeOptions, NodeResources};
+pub use keyspace::{GroupMeta, Reader, RowPrefix};
+pub use node::{
+    ConsensusNode, ErasureHook, NodeCondition, NodeOptions, NodeResources, StorePasses,
+};
 pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};
 pub use throttle::ReplicaThrottle;
+pub use transaction::Transaction;
 
 /// Group IDs are below this bound.
 pub const MAX_GROUP_COUNT: usize = 1025;

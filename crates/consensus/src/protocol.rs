@@ -12,6 +12,8 @@ pub struct Peer {
     pub address: String,
 }
 
+pub(crate) type AddressBook = std::collections::BTreeMap<NodeId, String>;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     Command,

@@ -12,15 +12,13 @@ use tokio::time::Instant;
 use crate::RaftGroupId;
 use crate::messages::{GroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat};
-use crate::protocol::Peer;
+use crate::protocol::{AddressBook, Peer};
 use crate::write_set::WriteSet;
 
 const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
 /// A read probe does not wait behind more entries than this.
 const MAX_SHARED_FRAME_BYTES: usize = 128 << 10;
 const ADDRESS_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
-
-pub type AddressBook = BTreeMap<NodeId, String>;
 
 /// Log replication travels with `IS_DATA`; heartbeats and votes have their own connection.
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::ExecuteError;
+use crate::RaftGroupId;
 use crate::store::SpaceLevel;
 
 const REFUSAL_PERIOD: Duration = Duration::from_millis(50);
@@ -86,5 +88,16 @@ impl Drop for TrackedCommand<'_> {
             }
             None => state.failed_at = now,
         }
+    }
+}
+
+impl SpaceLevel {
+    /// Refuses a command that needs the disks of `group_id` to be at most at `max_level`.
+    pub fn check_at_most(self, max_level: Self, group_id: RaftGroupId) -> Result<(), ExecuteError> {
+        if self <= max_level {
+            return Ok(());
+        }
+        let reason = format!("its index disks are full: space_level={self:?}");
+        Err(ExecuteError::Unavailable { group_id, reason })
     }
 }

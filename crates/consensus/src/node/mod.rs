@@ -2,6 +2,7 @@
 
 mod log_upkeep;
 mod rebuild;
+mod store_passes;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,6 +19,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::store_passes::{ErasureHook, StorePasses};
 use crate::apply::ApplyPool;
 use crate::context::Context;
 pub use crate::driver::NodeCondition;

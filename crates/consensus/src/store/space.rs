@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ExecuteError, RaftGroupId};
-
 const MAX_RESERVE_BYTES: u64 = 4 << 30;
 
 /// The free space that deletions, the Raft log and compactions need. The store sizes its files
@@ -33,14 +31,5 @@ impl SpaceLevel {
             _ if free_bytes < reserve_bytes => Self::Low,
             _ => Self::Normal,
         }
-    }
-
-    /// Refuses a command that needs the disks of `group_id` to be at most at `max_level`.
-    pub fn check_at_most(self, max_level: Self, group_id: RaftGroupId) -> Result<(), ExecuteError> {
-        if self <= max_level {
-            return Ok(());
-        }
-        let reason = format!("its index disks are full: space_level={self:?}");
-        Err(ExecuteError::Unavailable { group_id, reason })
     }
 }

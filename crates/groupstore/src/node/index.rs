@@ -10,10 +10,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
-use groupstore_consensus::store::passes::{ErasureHook, StorePasses};
 use groupstore_consensus::{
-    ConsensusNode, CorruptionError, NodeCondition, NodeOptions as ConsensusOptions, NodeResources,
-    RowCache,
+    ConsensusNode, CorruptionError, ErasureHook, NodeCondition, NodeOptions as ConsensusOptions,
+    NodeResources, RowCache, StorePasses,
 };
 use groupstore_controller::{
     ControllerClient, ControllerService, Role, ServiceOptions, add_space_handler,

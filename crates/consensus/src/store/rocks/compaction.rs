@@ -9,9 +9,10 @@ use rocksdb::properties;
 use rocksdb::{BottommostLevelCompaction, CompactOptions};
 
 use super::{Database, convert_error, read_space};
-use crate::keyspace::MANIFEST_ROTATION_KEY;
 use crate::store::{Mutation, SpaceLevel, TaskStep, compute_space_reserve};
 
+/// Never stored. Deleting it gives a flush something to write.
+const MANIFEST_ROTATION_KEY: &[u8] = b"x";
 const MAX_REQUESTED_RANGE_COUNT: usize = 1024;
 /// A full disk is compacted after this many rows per deletion, which bounds the cost of a deletion.
 const ROWS_PER_DELETION: u64 = 32;

@@ -1,16 +1,15 @@
-//! Verifies and erases a node's store and log on request.
+//! The requests to verify and to erase a node's store and log.
 //!
 //! An index node has no periods of its own. Storage nodes ask for passes as their
 //! `--scrub-period` and `--erasure-period` require.
-
-mod runner;
 
 use std::time::Duration;
 
 use groupstore_rpc::{Lane, Method};
 use groupstore_types::NodeId;
-pub use runner::{ErasureHook, StorePasses};
 use serde::{Deserialize, Serialize};
+
+pub use crate::node::StorePasses;
 
 /// Starts a pass unless one satisfies `trigger`, and reports on it. May be repeated.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

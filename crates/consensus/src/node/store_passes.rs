@@ -13,11 +13,12 @@ use groupstore_types::{NodeId, codec};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{PassKind, PassStatus, PassTrigger, RunStorePass};
+use super::ConsensusNode;
 use crate::keyspace::encode_pass_key;
 use crate::protocol::Operation;
+use crate::store::passes::{PassKind, PassStatus, PassTrigger, RunStorePass};
 use crate::store::{Mutation, Store, StoreTask, TaskStep};
-use crate::{ConsensusNode, CorruptionError, GroupClient, RaftGroupId};
+use crate::{CorruptionError, GroupClient, RaftGroupId};
 
 const KINDS: [PassKind; 2] = [PassKind::Verify, PassKind::Erase];
 const MAX_REQUEST_ID_COUNT: usize = 64;
@@ -28,6 +29,11 @@ const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBLEM_DELAY: Duration = Duration::from_secs(60);
 const PROBLEM_NAME: &str = "index_pass_blocked";
 
+struct PassRequest {
+    request_id: u64,
+    required_number: u64,
+}
+
 /// The passes of one kind. They are numbered from 1 at each start of the node.
 #[derive(Default)]
 struct PassState {
@@ -36,8 +42,8 @@ struct PassState {
     required_number: u64,
     /// When the last finished pass began, also before a restart.
     finished_start_unix_ms: Option<u64>,
-    /// The pass number that each recent request needs.
-    requests: VecDeque<(u64, u64)>,
+    /// The recent ones, newest first.
+    requests: VecDeque<PassRequest>,
     done_bytes: u64,
     total_bytes: u64,
     blocker: Option<String>,
@@ -57,12 +63,14 @@ impl PassState {
                     + u64::from(!self.finished_start_unix_ms.is_some_and(is_recent))
             }
             PassTrigger::Requested { request_id } => {
-                if let Some((_, number)) = self.requests.iter().find(|(id, _)| *id == request_id) {
-                    return *number;
+                let is_same = |request: &&PassRequest| request.request_id == request_id;
+                if let Some(request) = self.requests.iter().find(is_same) {
+                    return request.required_number;
                 }
+                let required_number = self.started_number + 1;
                 self.requests.truncate(MAX_REQUEST_ID_COUNT - 1);
-                self.requests.push_front((request_id, self.started_number + 1));
-                self.started_number + 1
+                self.requests.push_front(PassRequest { request_id, required_number });
+                required_number
             }
         }
     }
