@@ -19,6 +19,20 @@ from s3_clients import (
     set_versioning,
 )
 
+# Without repetitions, so that compressed files hold them as they are.
+NAME = "Xq7vK2pZ9wLm"
+METADATA = "Jd4Rt8bN3cYh"
+
+
+def list_roles_with(directory, text):
+    roles = set()
+    for role in "storage", "index":
+        for path in directory.glob(f"{role}-*/**/*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                if text.encode() in path.read_bytes():
+                    roles.add(role)
+    return roles
+
 
 def try_admin(cluster, *arguments):
     return cluster.run_admin(*arguments, f"--cluster={cluster.directory}")
@@ -75,35 +89,25 @@ def test_undelete_restores_an_album_and_removes_nothing(cluster, writer, reader,
 
 
 def test_erase_leaves_no_name_or_metadata_on_any_node(tmp_path):
-    def list_nodes_with(marker):
-        paths = [*tmp_path.glob("storage-*/**/*"), *tmp_path.glob("index-*/**/*")]
-        names = set()
-        for path in filter(lambda path: path.is_file(), paths):
-            with contextlib.suppress(FileNotFoundError):
-                if marker.encode() in path.read_bytes():
-                    names.add(path.relative_to(tmp_path).parts[0].partition("-")[0])
-        return names
-
-    name, metadata = "Xq7vK2pZ9wLm", "Jd4Rt8bN3cYh"
     with LocalCluster(tmp_path, "--shards=2") as cluster:
-        client, photo = create_client(cluster), {"Bucket": "photos", "Key": f"users/1/{name}"}
+        client, photo = create_client(cluster), {"Bucket": "photos", "Key": f"users/1/{NAME}"}
         client.create_bucket(Bucket="photos")
         set_versioning(client, "photos", "Enabled")
         sizes = 100, 200_000, 5 << 20
         for size in sizes:
-            client.put_object(**photo, Body=bytes(size), Metadata={"place": metadata})
+            client.put_object(**photo, Body=bytes(size), Metadata={"location": METADATA})
         client.delete_object(**photo)
         upload_id = client.create_multipart_upload(**photo)["UploadId"]
         client.upload_part(**photo, UploadId=upload_id, PartNumber=1, Body=bytes(1000))
         kept_id = put_version(client, "photos", "users/10/photo", b"kept")
         put_version(client, "photos", "users/10/photo")
-        assert list_nodes_with(name) == {"index", "storage"}
-        assert list_nodes_with(metadata) == {"index"}
+        assert list_roles_with(tmp_path, NAME) == {"index", "storage"}
+        assert list_roles_with(tmp_path, METADATA) == {"index"}
         for scope in "photos", "photos/", "photos/users/*", "absent/users/":
             assert try_admin(cluster, "erase", scope).returncode != 0
 
         receipt = run_admin(cluster, "erase", "photos/users/1/")
-        assert list_nodes_with(name) == list_nodes_with(metadata) == set()
+        assert list_roles_with(tmp_path, NAME) == list_roles_with(tmp_path, METADATA) == set()
         expected = {"version_count": 3, "delete_marker_count": 1, "upload_count": 1}
         assert receipt.items() >= (expected | {"byte_count": sum(sizes)}).items()
         assert receipt["not_reached"]["nodes"] == []
@@ -113,6 +117,25 @@ def test_erase_leaves_no_name_or_metadata_on_any_node(tmp_path):
         result = try_admin(cluster, "erase", "photos/users/10/")
         assert (result.returncode, result.stdout) == (1, "")
         assert "not yet erased" in result.stderr
+
+
+def test_erase_empties_the_change_feed_and_names_the_other_site(cluster, writer, bucket, tmp_path):
+    with LocalCluster(tmp_path, "--shards=2") as source:
+        client = create_client(source)
+        client.create_bucket(Bucket=bucket)
+        credential_file = tmp_path / "site.json"
+        key = run_admin(cluster, "create-key", "site", f"--read={bucket}", f"--write={bucket}")
+        credential_file.write_text(json.dumps(key))
+        endpoint = f"--s3-endpoint={cluster.manifest['endpoints'][0]}"
+        run_admin(source, "create-target", "site", endpoint, f"--credential-file={credential_file}")
+        run_admin(source, "replicate", bucket, "--target=site")
+        for key in f"erased/{NAME}", "kept":
+            client.put_object(Bucket=bucket, Key=key, Body=b"photo")
+        wait_until(lambda: len(list_keys(writer, bucket)) == 2)
+        receipt = run_admin(source, "erase", f"{bucket}/erased/")
+        assert list_roles_with(tmp_path, NAME) == set()
+        assert (receipt["not_reached"]["sites"], receipt["targets_with_a_gap"]) == (["site"], [])
+        wait_until(lambda: list_keys(writer, bucket) == ["kept"])
 
 
 def test_quota_counts_noncurrent_versions_and_permits_deletion(cluster, writer, reader, bucket):

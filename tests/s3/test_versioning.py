@@ -8,7 +8,9 @@ import sys
 import pytest
 from botocore.exceptions import ClientError
 
+from local_cluster import LocalCluster, wait_until
 from s3_clients import (
+    create_client,
     create_environment,
     expect_error,
     list_keys,
@@ -48,6 +50,28 @@ def test_state_is_reported_and_obeyed_by_every_gateway_at_once(writer, reader, b
     with expect_error("NotImplemented"):
         configuration = {"Status": "Enabled", "MFADelete": "Enabled"}
         writer.put_bucket_versioning(Bucket=bucket, VersioningConfiguration=configuration)
+
+
+def test_state_is_not_reported_before_every_shard_has_it(tmp_path):
+    with LocalCluster(tmp_path, "--shards=2", "--fault-injection") as cluster:
+
+        def delay_first_shard(latency_ms):
+            arguments = f"--cluster={tmp_path}", "--shard=0", f"--added-latency-ms={latency_ms}"
+            cluster.run_admin("throttle", *arguments).check_returncode()
+
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        delay_first_shard(5000)
+        single_attempt_client = create_client(cluster, retries={"total_max_attempts": 1})
+        with expect_error("SlowDown"):
+            set_versioning(single_attempt_client, "photos", "Enabled")
+        with expect_error("SlowDown"):
+            single_attempt_client.get_bucket_versioning(Bucket="photos")
+        delay_first_shard(0)
+        wait_until(lambda: send_raw_request(cluster, "GET", "/photos?versioning")[0] == 200)
+        assert client.get_bucket_versioning(Bucket="photos")["Status"] == "Enabled"
+        for index in range(20):
+            assert put_version(client, "photos", str(index)) != "null"
 
 
 def test_suspension_replaces_only_the_null_version(writer, reader, bucket, photo):

@@ -22,9 +22,14 @@ use crate::{GatewayError, get_deadline};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REFRESHES: usize = 64;
 
+struct CacheEntry<T> {
+    /// The catalog's version at which `value` was read.
+    version: u64,
+    value: Arc<T>,
+}
+
 struct Cache<T> {
-    /// Each value with the catalog version at which it was read.
-    entries: RwLock<BTreeMap<String, (u64, Arc<T>)>>,
+    entries: RwLock<BTreeMap<String, CacheEntry<T>>>,
     create_query: fn(String) -> Query,
 }
 
@@ -36,13 +41,13 @@ impl<T> Cache<T> {
         name: String,
         query: impl Future<Output = Result<(u64, Option<Arc<T>>), GatewayError>>,
     ) -> Result<Option<Arc<T>>, GatewayError> {
-        let initial_version = self.entries.read().get(&name).map(|entry| entry.0);
+        let initial_version = self.entries.read().get(&name).map(|entry| entry.version);
         let (version, value) = query.await?;
         let mut entries = self.entries.write();
-        let cached_version = entries.get(&name).map(|entry| entry.0);
+        let cached_version = entries.get(&name).map(|entry| entry.version);
         if cached_version == initial_version || cached_version <= Some(version) {
             match &value {
-                Some(value) => entries.insert(name, (version, value.clone())),
+                Some(value) => entries.insert(name, CacheEntry { version, value: value.clone() }),
                 None => entries.remove(&name),
             };
         }
@@ -76,12 +81,12 @@ impl Catalog {
     /// Whether any bucket that this process has used has a quota.
     pub fn has_cached_quota(&self) -> bool {
         let entries = self.buckets.entries.read();
-        entries.values().any(|(_, bucket)| bucket.settings.quota != Quota::default())
+        entries.values().any(|entry| entry.value.settings.quota != Quota::default())
     }
 
     /// May return a deleted bucket. Its shards then answer `Rejection::BucketDeleted`.
     pub async fn find_bucket(&self, name: &str) -> Result<Option<Arc<Bucket>>, GatewayError> {
-        if let Some((_, bucket)) = self.buckets.entries.read().get(name)
+        if let Some(CacheEntry { value: bucket, .. }) = self.buckets.entries.read().get(name)
             && is_present(bucket)
         {
             return Ok(Some(bucket.clone()));
@@ -95,7 +100,7 @@ impl Catalog {
     }
 
     pub async fn find_key(&self, access_key: &str) -> Result<Option<Arc<AccessKey>>, GatewayError> {
-        if let Some((_, key)) = self.keys.entries.read().get(access_key) {
+        if let Some(CacheEntry { value: key, .. }) = self.keys.entries.read().get(access_key) {
             return Ok(Some(key.clone()));
         }
         Box::pin(self.fetch_entry(&self.keys, access_key.into())).await
@@ -141,7 +146,7 @@ impl Catalog {
         version: u64,
     ) -> Result<(), GatewayError> {
         let stale_names: Vec<_> = (cache.entries.read().iter())
-            .filter(|(_, (entry_version, _))| *entry_version != version)
+            .filter(|(_, entry)| entry.version != version)
             .map(|(name, _)| name.clone())
             .collect();
         let refresh = |name| async { self.fetch_entry(cache, name).await.map(drop) };
@@ -181,7 +186,7 @@ async fn delayed_answer_does_not_replace_a_newer_entry() {
         create_answer(1).await
     };
     cache.update_entry("key".into(), delayed_query).await.unwrap();
-    assert_eq!(cache.entries.read()["key"].0, 2);
+    assert_eq!(cache.entries.read()["key"].version, 2);
     cache.update_entry("key".into(), create_answer(1)).await.unwrap();
-    assert_eq!(cache.entries.read()["key"].0, 1);
+    assert_eq!(cache.entries.read()["key"].version, 1);
 }

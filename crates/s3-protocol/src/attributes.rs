@@ -88,7 +88,9 @@ pub fn restore_headers(stored: StoredHeaders, query: &Query) -> S3Result<HeaderM
     headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("binary/octet-stream"));
     if has_response_overrides(query) {
         for name in CONTENT_HEADERS {
-            if let Some(value) = query.find_bytes(|x| x.strip_prefix("response-") == Some(name))? {
+            if let Some(value) =
+                query.find_bytes(|parameter| parameter.strip_prefix("response-") == Some(name))?
+            {
                 insert_header(&mut headers, name, value)?;
             }
         }
@@ -169,7 +171,8 @@ pub fn parse_tag_set(tag_set: Element, max_tag_count: usize) -> S3Result<Tags> {
 }
 
 pub fn parse_tagging_document(xml: &[u8], max_tag_count: usize) -> S3Result<Tags> {
-    let tag_set = Element::parse(xml, &["Tagging"])?.read_children(|x| x.require_element("TagSet"));
+    let tag_set =
+        Element::parse(xml, &["Tagging"])?.read_children(|root| root.require_element("TagSet"));
     parse_tag_set(tag_set?, max_tag_count)
 }
 

@@ -51,7 +51,7 @@ pub fn parse_read_conditions(
         let append_etags = |etags: &mut Option<Vec<_>>, allows_weak| {
             etags
                 .get_or_insert_default()
-                .extend(text.split(',').map(|x| parse_etag(x, allows_weak)));
+                .extend(text.split(',').map(|etag| parse_etag(etag, allows_weak)));
         };
         let parse_time = || match parse_date(text) {
             None if subject == ConditionSubject::CopySource => {

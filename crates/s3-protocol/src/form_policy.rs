@@ -188,7 +188,8 @@ impl FormFields {
         match condition {
             // A policy that spells out `${filename}` accepts whatever it expands to.
             PolicyCondition::Equals { name, value } => {
-                get_value(name) == *value || self.templates.get(name).is_some_and(|x| x == value)
+                get_value(name) == *value
+                    || self.templates.get(name).is_some_and(|template| template == value)
             }
             // A browser uses the last type in a list, so each must match.
             PolicyCondition::StartsWith { name, prefix } if name == "content-type" => {

@@ -313,13 +313,25 @@ mod tests {
     use super::*;
     use crate::catalog::Expiration;
 
+    /// A catalog that holds the bucket `a`.
+    struct Fixture<'a> {
+        transaction: Transaction<'a>,
+        counters: Counters,
+        id: BucketId,
+    }
+
+    fn create_fixture(store: &MemoryStore) -> Fixture<'_> {
+        let mut transaction = Transaction::new(Reader::new(store, crate::CONTROLLER_GROUP_ID, 0));
+        let mut counters = Counters::default();
+        let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
+        let bucket = create_bucket(&mut transaction, &mut counters, time, "a".into());
+        Fixture { transaction, counters, id: bucket.unwrap().unwrap().id }
+    }
+
     #[test]
     fn only_the_latest_uncancelled_attempt_commits() {
-        let (store, mut counters) = (MemoryStore::default(), Counters::default());
-        let mut transaction = Transaction::new(Reader::new(&store, crate::CONTROLLER_GROUP_ID, 0));
-        let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
-        let id =
-            create_bucket(&mut transaction, &mut counters, time, "a".into()).unwrap().unwrap().id;
+        let store = MemoryStore::default();
+        let Fixture { mut transaction, mut counters, id } = create_fixture(&store);
         let decide = |attempt, is_empty| BucketChange::DecideDeletion { attempt, is_empty };
         let tentative = |attempt| Some(Deletion::Tentative { attempt });
         for (change, expected) in [
@@ -341,11 +353,8 @@ mod tests {
 
     #[test]
     fn change_is_installed_only_at_its_own_revision_and_again_after_a_recovery() {
-        let (store, mut counters) = (MemoryStore::default(), Counters::default());
-        let mut transaction = Transaction::new(Reader::new(&store, crate::CONTROLLER_GROUP_ID, 0));
-        let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
-        let id =
-            create_bucket(&mut transaction, &mut counters, time, "a".into()).unwrap().unwrap().id;
+        let store = MemoryStore::default();
+        let Fixture { mut transaction, mut counters, id } = create_fixture(&store);
         let mut apply_change = |transaction: &mut Transaction, change| {
             change_bucket(transaction, &mut counters, "a", id, change).unwrap().unwrap().settings
         };

@@ -341,6 +341,7 @@ impl Service {
     /// Whether the bucket's policy or its ACL names everyone.
     pub(crate) fn is_bucket_public(&self, bucket: &Arc<Bucket>) -> RequestResult<bool> {
         let has_public_acl = bucket.acl != CannedAcl::Private && self.is_acl_effective(bucket);
-        Ok(has_public_acl || self.policies.find_policy(bucket)?.is_some_and(|x| x.is_public()))
+        Ok(has_public_acl
+            || self.policies.find_policy(bucket)?.is_some_and(|policy| policy.is_public()))
     }
 }

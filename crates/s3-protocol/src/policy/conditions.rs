@@ -146,7 +146,9 @@ impl Condition {
             Test::EqualsIgnoringCase(values) => {
                 values.iter().any(|value| value.to_lowercase() == text.to_lowercase())
             }
-            Test::MatchesPattern(patterns) => patterns.iter().any(|x| matches_pattern(x, &text)),
+            Test::MatchesPattern(patterns) => {
+                patterns.iter().any(|pattern| matches_pattern(pattern, &text))
+            }
             Test::InNetwork(networks) => {
                 networks.iter().any(|network| network.contains(&requester.address.to_canonical()))
             }

@@ -138,7 +138,8 @@ impl Policy {
         if !matches!(document.version.as_deref(), None | Some("2008-10-17" | "2012-10-17")) {
             return Err(create_error("Version must be 2012-10-17"));
         }
-        let statements = document.statement.0.into_iter().map(|x| parse_statement(x, bucket));
+        let statements =
+            document.statement.0.into_iter().map(|statement| parse_statement(statement, bucket));
         Ok(Self { statements: statements.collect::<S3Result<_>>()? })
     }
 }

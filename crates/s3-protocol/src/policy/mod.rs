@@ -113,7 +113,9 @@ impl Policy {
         let mut effect = None;
         for statement in &self.statements {
             let covers_resource = match resource {
-                Some(resource) => statement.resources.is_selected(|x| matches_pattern(x, resource)),
+                Some(resource) => {
+                    statement.resources.is_selected(|pattern| matches_pattern(pattern, resource))
+                }
                 None => statement.effect == Effect::Allow,
             };
             if covers_resource

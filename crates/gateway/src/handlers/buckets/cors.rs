@@ -58,7 +58,9 @@ pub async fn put_bucket_cors(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let rules: Vec<_> = Element::parse(request.get_document(), &["CORSConfiguration"])?
-        .read_children(|x| x.take_all("CORSRule").map(|x| x.read_children(parse_rule)).collect())?;
+        .read_children(|root| {
+            root.take_all("CORSRule").map(|rule| rule.read_children(parse_rule)).collect()
+        })?;
     if !(1..=MAX_RULE_COUNT).contains(&rules.len()) {
         Err(s3_error!(MalformedXML, "Expected 1 to {MAX_RULE_COUNT} rules."))?;
     }

@@ -76,7 +76,8 @@ fn parse_completed_part(part: &mut Children) -> S3Result<CompletedPart> {
 fn parse_completed_parts(xml: &[u8]) -> S3Result<Vec<CompletedPart>> {
     let root = Element::parse(xml, &["CompleteMultipartUpload", "CompletedMultipartUpload"])?;
     let parse_element = |part: Element| part.read_children(parse_completed_part);
-    let parts: Vec<_> = root.read_children(|x| x.take_all("Part").map(parse_element).collect())?;
+    let parts: Vec<_> =
+        root.read_children(|root| root.take_all("Part").map(parse_element).collect())?;
     if parts.is_empty() {
         return Err(s3_error!(MalformedXML, "Expected at least one part."));
     }

@@ -35,7 +35,10 @@ pub struct Part<'a> {
 pub fn list_parts(value: &ObjectValue) -> Vec<Part<'_>> {
     match (&value.multipart, &value.content) {
         (Some(origin), Content::Blobs(extents)) => (extents.iter().enumerate())
-            .map(|(index, x)| Part { size: x.size, checksum: origin.part_checksums.get(index) })
+            .map(|(index, extent)| Part {
+                size: extent.size,
+                checksum: origin.part_checksums.get(index),
+            })
             .collect(),
         _ => vec![Part { size: value.digest.size, checksum: value.digest.checksum.as_ref() }],
     }
