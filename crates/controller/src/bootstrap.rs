@@ -10,16 +10,13 @@ use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer
 use groupstore_index::maintenance::{self, IndexId};
 use groupstore_index::protocol::Command as ShardCommand;
 use groupstore_rpc::{Client, RpcError};
-use groupstore_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Credential;
+use crate::placement::set_index_nodes;
 use crate::protocol::{Command, Rejection};
-use crate::reconciler::placement::place_groups;
 use crate::service::DescribeNode;
-use crate::{
-    ClusterMap, ClusterSettings, ControllerClient, NodeDescriptor, Role, retry_until_available,
-};
+use crate::{ClusterMap, ClusterSettings, ControllerClient, retry_until_available};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -128,19 +125,6 @@ async fn wait_for_status(client: &Client, address: &str) -> Result<NodeStatus, R
             result => return result,
         }
     }
-}
-
-/// A placeholder, which the node replaces when it registers.
-pub fn describe_peer(peer: &Peer) -> NodeDescriptor {
-    NodeDescriptor::new(Role::Index, &peer.address, &peer.address)
-}
-
-/// Forgets all index nodes and gateways, and places every group on `nodes`.
-pub fn set_index_nodes(map: &mut ClusterMap, nodes: Vec<(NodeId, NodeDescriptor)>) {
-    let node_ids = nodes.iter().map(|(node_id, _)| *node_id).collect();
-    map.nodes.retain(|_, node| node.role == Role::Storage);
-    map.nodes.extend(nodes.into_iter().map(|(node_id, descriptor)| (node_id, descriptor.into())));
-    map.groups = place_groups(map, node_ids);
 }
 
 async fn create_initial_map(

@@ -7,11 +7,14 @@ mod bootstrap;
 pub mod catalog;
 mod client;
 mod heartbeat;
+mod heartbeat_loop;
 mod index_space;
 mod map;
 mod membership;
+mod placement;
 pub mod protocol;
 mod reconciler;
+mod rejection;
 mod service;
 mod state_machine;
 #[cfg(test)]

@@ -7,7 +7,7 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::Rejection;
+use crate::rejection::Rejection;
 use crate::{ClusterMap, DiskEntry, DiskReport, DiskState, NodeDescriptor, NodeEntry, Role};
 
 /// How many identifiers a restore assumes were issued after its backup.

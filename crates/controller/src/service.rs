@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::heartbeat::{Heartbeat, HeartbeatResponse};
-use crate::protocol::Rejection;
 use crate::{ClusterMap, ControllerClient, NodeDescriptor};
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
@@ -69,7 +68,7 @@ pub struct ControllerService {
     pub(crate) node_id: NodeId,
     pub(crate) options: ServiceOptions,
     pub(crate) state: Mutex<SoftState>,
-    descriptor: NodeDescriptor,
+    pub(crate) descriptor: NodeDescriptor,
 }
 
 impl ControllerService {
@@ -101,24 +100,6 @@ impl ControllerService {
         });
         router
             .add_handler(move |_: Request<DescribeNode>, responder| responder.respond(&descriptor));
-    }
-
-    /// Registers the node, and reconciles the cluster whenever it leads the controller. Returns
-    /// only if the cluster rejects or removes the node.
-    pub async fn run(self: Arc<Self>) -> Rejection {
-        let descriptor = self.descriptor.clone();
-        let map = match self.controller.register_node(self.node_id, descriptor, Vec::new()).await {
-            Ok(map) => map,
-            Err(rejection) => return rejection,
-        };
-        let maps = self.controller.start_heartbeats(self.node_id, map, Vec::new);
-        let map = maps.borrow().clone();
-        tokio::select! {
-            biased;
-            () = self.controller.wait_for_restart_request() => Rejection::NodeRemoved(self.node_id),
-            never = self.run_liveness_loop(map) => match never {},
-            never = self.run_replica_loop() => match never {},
-        }
     }
 
     fn receive_heartbeat(&self, heartbeat: Heartbeat) -> HeartbeatResponse {

@@ -14,12 +14,12 @@ use std::io;
 use groupstore_consensus::{LogTime, Reader, StateMachine, Transaction};
 use groupstore_index::maintenance::IndexId;
 use groupstore_types::{NodeId, codec};
-use serde::Serialize;
 
-use crate::bootstrap::{describe_peer, set_index_nodes};
 use crate::catalog::{self, Credential};
 use crate::membership::{Counters, mark_evacuated, raise_identifier};
+use crate::placement::{describe_peer, set_index_nodes};
 use crate::protocol::{Command, DirectoryRegistration, Query, Rejection};
+use crate::rejection::{encode_rejection, encode_success};
 use crate::{ClusterMap, Registration, Role};
 
 const MAP_KEY: &[u8] = b"m";
@@ -30,14 +30,6 @@ const INDEX_ID_KEY: &[u8] = b"x";
 
 fn encode_removed_node_key(node_id: NodeId) -> Vec<u8> {
     codec::encode_after(b"o".to_vec(), &node_id)
-}
-
-pub fn encode_success(value: impl Serialize) -> Vec<u8> {
-    codec::encode(&Ok::<_, Rejection>(value))
-}
-
-pub fn encode_rejection(rejection: Rejection) -> Vec<u8> {
-    codec::encode(&Err::<(), _>(rejection))
 }
 
 pub struct ControllerStateMachine;

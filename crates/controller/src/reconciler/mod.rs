@@ -5,7 +5,6 @@
 
 pub(crate) mod liveness;
 mod metrics;
-pub(crate) mod placement;
 pub(crate) mod replicas;
 
 use std::convert::Infallible;
@@ -16,12 +15,31 @@ use groupstore_types::Payload;
 use liveness::{LivenessTracker, PASSES_PER_TIMEOUT};
 use tokio::time::{Instant, sleep};
 
+use crate::protocol::Rejection;
 use crate::service::AnnounceMap;
 use crate::{CONTROLLER_GROUP_ID, ClusterMap, ControllerError, ControllerService, MapChange, Role};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ControllerService {
+    /// Registers the node, and reconciles the cluster whenever it leads the controller. Returns
+    /// only if the cluster rejects or removes the node.
+    pub async fn run(self: Arc<Self>) -> Rejection {
+        let descriptor = self.descriptor.clone();
+        let map = match self.controller.register_node(self.node_id, descriptor, Vec::new()).await {
+            Ok(map) => map,
+            Err(rejection) => return rejection,
+        };
+        let maps = self.controller.start_heartbeats(self.node_id, map, Vec::new);
+        let map = maps.borrow().clone();
+        tokio::select! {
+            biased;
+            () = self.controller.wait_for_restart_request() => Rejection::NodeRemoved(self.node_id),
+            never = self.run_liveness_loop(map) => match never {},
+            never = self.run_replica_loop() => match never {},
+        }
+    }
+
     fn get_pass_interval(&self) -> Duration {
         self.options.down_timeout / PASSES_PER_TIMEOUT
     }
@@ -30,7 +48,7 @@ impl ControllerService {
         self.state.lock().leader_id == Some(self.node_id)
     }
 
-    pub(crate) async fn run_liveness_loop(&self, mut map: Arc<ClusterMap>) -> Infallible {
+    async fn run_liveness_loop(&self, mut map: Arc<ClusterMap>) -> Infallible {
         let mut tracker = LivenessTracker::default();
         let mut previous_version = 0;
         loop {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::REQUEST_TIMEOUT;
 use super::liveness::Timers;
-use super::placement::{GroupMembers, Planner, Step};
+use crate::placement::{GroupMembers, Planner, Step};
 use crate::{ClusterMap, ControllerError, ControllerService, MapChange, Role};
 
 /// Passes are this many times more frequent while replicas move.

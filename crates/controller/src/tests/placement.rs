@@ -6,8 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::TestState;
-use crate::bootstrap::set_index_nodes;
-use crate::reconciler::placement::{GroupMembers, Planner, Step};
+use crate::placement::{GroupMembers, Planner, Step, set_index_nodes};
 use crate::{ClusterMap, NodeDescriptor, Role};
 
 fn describe_node(id: u64, rack: Option<u64>) -> (NodeId, NodeDescriptor) {

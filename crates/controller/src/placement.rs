@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::Peer;
 use groupstore_types::NodeId;
 
-use crate::{ClusterMap, NodeEntry};
+use crate::{ClusterMap, NodeDescriptor, NodeEntry, Role};
 
 /// Bounds the snapshots that one node receives at a time.
 const MAX_LEARNERS_PER_NODE: usize = 2;
@@ -41,7 +42,7 @@ pub struct Planner<'a> {
 }
 
 /// Returns the voters of the controller and of each shard, for a cluster of empty `nodes`.
-pub fn place_groups(map: &ClusterMap, nodes: Vec<NodeId>) -> Vec<Vec<NodeId>> {
+fn place_groups(map: &ClusterMap, nodes: Vec<NodeId>) -> Vec<Vec<NodeId>> {
     let mut planner = Planner::new(map, nodes, BTreeSet::new());
     let mut groups = vec![Vec::new(); usize::from(map.settings.shard_count) + 1];
     for voters in &mut groups {
@@ -54,6 +55,19 @@ pub fn place_groups(map: &ClusterMap, nodes: Vec<NodeId>) -> Vec<Vec<NodeId>> {
         voters.sort_unstable();
     }
     groups
+}
+
+/// A placeholder, which the node replaces when it registers.
+pub fn describe_peer(peer: &Peer) -> NodeDescriptor {
+    NodeDescriptor::new(Role::Index, &peer.address, &peer.address)
+}
+
+/// Forgets all index nodes and gateways, and places every group on `nodes`.
+pub fn set_index_nodes(map: &mut ClusterMap, nodes: Vec<(NodeId, NodeDescriptor)>) {
+    let node_ids = nodes.iter().map(|(node_id, _)| *node_id).collect();
+    map.nodes.retain(|_, node| node.role == Role::Storage);
+    map.nodes.extend(nodes.into_iter().map(|(node_id, descriptor)| (node_id, descriptor.into())));
+    map.groups = place_groups(map, node_ids);
 }
 
 impl<'a> Planner<'a> {
