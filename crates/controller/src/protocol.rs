@@ -2,10 +2,11 @@
 
 use groupstore_consensus::protocol::Peer;
 use groupstore_index::maintenance::IndexId;
-use groupstore_types::{DiskId, NodeId};
+use groupstore_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential};
+pub use crate::rejection::Rejection;
 use crate::{ClusterMap, DiskEntry, MapChange, Registration};
 
 #[derive(Serialize, Deserialize)]
@@ -67,24 +68,4 @@ pub struct DirectoryRegistration {
     pub reclamation_hold: Option<String>,
     /// `None` if the directory is not in the map.
     pub disk: Option<(DiskId, DiskEntry)>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum Rejection {
-    #[error("the cluster is not initialized; run `groupstore cluster init`")]
-    NotInitialized,
-    #[error("the cluster is already initialized")]
-    AlreadyInitialized,
-    #[error("the cluster map changed after it was read; retry")]
-    StaleMap,
-    #[error("the node or disk still holds fragments or index replicas; drain it first")]
-    NotEmpty,
-    #[error("the next disk ID or incarnation exceeds 32 bits")]
-    IdentifiersExhausted,
-    #[error("node_id={0} was removed from the cluster; to rejoin, start it with empty directories")]
-    NodeRemoved(NodeId),
-    #[error(transparent)]
-    Catalog(#[from] catalog::Rejection),
-    #[error("a restored cluster creates no bucket until one of its storage nodes has started")]
-    StorageNotStarted,
 }

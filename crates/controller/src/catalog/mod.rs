@@ -30,7 +30,8 @@ pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::state_machine::{encode_rejection, encode_success};
+pub use crate::rejection::CatalogRejection as Rejection;
+use crate::rejection::{encode_rejection, encode_success};
 
 const COUNTERS_KEY: &[u8] = b"c";
 
@@ -69,14 +70,6 @@ pub enum Query {
     ListDataKeys,
     /// Returns `Option<FeedDocument>`, which is `None` if it has `known_revision`.
     GetFeeds { known_revision: u64 },
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum Rejection {
-    #[error("the cluster has reached max_bucket_count={max_bucket_count}")]
-    TooManyBuckets { max_bucket_count: u32 },
-    #[error("access_key={access_key:?} does not exist")]
-    UnknownKey { access_key: String },
 }
 
 /// A [`Bucket`] without its rules, which can be large.
