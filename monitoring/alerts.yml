@@ -104,6 +104,19 @@ groups:
         annotations:
           summary: Deleted objects are not erased until `groupstore admin release-reclamation` runs.
 
+      - alert: GroupstoreFeedLag
+        expr: max by (bucket, target, kind) (groupstore_feed_lag_seconds) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.kind }} of {{ $labels.bucket }} to {{ $labels.target }} is {{ $value | humanizeDuration }} behind."
+
+      - alert: GroupstoreFeedGap
+        expr: max by (bucket, target, kind) (delta(groupstore_feed_gaps[1h])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.kind }} of {{ $labels.bucket }} to {{ $labels.target }} fell behind --feed-retention, and has missed changes."
+
       - alert: GroupstoreSlowStage
         expr: >-
           histogram_quantile(0.99, sum by (stage, le) (

@@ -55,7 +55,9 @@ class FeedCluster(LocalCluster):
         matches = []
 
         def find_match():
-            feeds = self.read_json("status", "--json")["feeds"]
+            # The command fails if no index node answers within its own timeout.
+            result = self.run("status", "--json")
+            feeds = json.loads(result.stdout)["feeds"] if result.returncode == 0 else []
             matches.extend(feed for feed in feeds if feed["bucket"] == bucket and condition(feed))
             return matches
 

@@ -173,8 +173,8 @@ def test_a_failing_webhook_delays_no_other_and_shows_no_secret(
         for number in range(40):
             client.put_object(Bucket=bucket, Key=str(number))
         wait_until(lambda: len(receiver.list_records()) == 40)
-        status = cluster.wait_for_feed(other_bucket, lambda feed: feed["error"])
-        assert "401" in status["error"] and status["lag_seconds"] > 0
+        status = cluster.wait_for_feed(other_bucket, lambda feed: "401" in str(feed["error"]))
+        assert status["state"] == "failing" and not status["is_caught_up"]
 
         def is_lag_exported():
             metrics = cluster.sum_metrics("index").items()
@@ -324,9 +324,10 @@ def test_listen_operation_streams_filtered_events_until_its_key_is_revoked(clust
 
     assert open_stream("").status == 403
     records = (record for line in open_stream("a%2F") for record in json.loads(line)["Records"])
-    for name in ["b/hidden", "a/visible"]:
+    for name in ["b/hidden", "a/visible é+"]:
         client.put_object(Bucket=bucket, Key=name)
     record = next(records)
-    assert (record["eventName"], get_key(record)) == ("s3:ObjectCreated:Put", "a/visible")
+    assert record["eventName"] == "s3:ObjectCreated:Put"
+    assert record["s3"]["object"]["key"] == "a/visible é+"
     cluster.read_json("admin", "revoke-key", key["access_key"])
     assert list(records) == []

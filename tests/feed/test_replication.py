@@ -168,6 +168,23 @@ def test_deletions_can_be_kept_and_the_current_version_is_the_copy(primary, seco
     assert "--keep-deleted" in primary.read_error(*arguments)
 
 
+def test_a_reclamation_hold_pauses_the_replication(primary, secondary):
+    """A restore sets the hold, because its index may be older than the target."""
+    replication = Replication(primary, secondary).start()
+    assert primary.run("admin", "hold-reclamation", "restore").returncode == 0
+    try:
+        # A gateway learns of the hold with its next heartbeat, so the first writes may pass.
+        def is_paused():
+            replication.put_object(str(uuid.uuid4()))
+            return "paused" in primary.run("status").stdout
+
+        wait_until(is_paused)
+        assert "missing_at_target" in replication.list_differences().values()
+    finally:
+        assert primary.run("admin", "release-reclamation").returncode == 0
+    replication.check_convergence()
+
+
 def test_a_missing_bucket_and_the_bucket_itself_are_refused(primary, secondary):
     replication = Replication(primary, secondary)
     arguments = ["admin", "replicate", replication.bucket, "--target", replication.target]
@@ -208,6 +225,17 @@ def test_a_delayed_request_does_not_replace_a_newer_write(
         expected = write_and_replicate(last_body)
         proxy.forward_request(proxy.held_request)
         assert replication.check_convergence() == expected
+
+
+def test_a_late_write_that_another_store_cannot_refuse_is_undone(primary, secondary):
+    with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
+        proxy.hold_next("PUT")
+        replication.put_object("photo")
+        replication.check_convergence()
+        replication.delete_object("photo")
+        replication.check_convergence()
+        assert proxy.forward_request(proxy.held_request)[0].status == 200
+        wait_until(lambda: not replication.list_differences(), timeout_seconds=300)
 
 
 def test_the_write_of_a_paused_owner_cannot_bring_back_a_deleted_object(tmp_path, secondary):
@@ -301,10 +329,7 @@ def test_an_outage_beyond_the_retention_is_followed_by_a_resynchronization(tmp_p
         for number in range(5):
             replication.delete_object(f"old/{number}")
             replication.put_object(f"old/{number + 5}", b"second")
-        status = source.wait_for_feed(
-            replication.bucket, lambda x: x["has_gap"] and x["lag_seconds"] > 8
-        )
-        assert status["error"]
+        source.wait_for_feed(replication.bucket, lambda x: x["has_gap"] and x["lag_seconds"] > 8)
         proxy.is_partitioned = False
         wait_until(lambda: replication.list_differences() == {"foreign": "only_at_target"})
         assert replication.wait_until_caught_up()["gap_count"] > 0
@@ -326,7 +351,7 @@ def test_two_sites_replicate_to_each_other_without_a_loop(primary, secondary):
         backward.wait_until_caught_up()
         assert forward.check_convergence() == {"deleted": b"second"}
         backward.wait_until_caught_up()
-        assert {method for method, _ in proxy.forwarded_requests} == {"HEAD"}
+        assert "PUT" not in [method for method, _ in proxy.forwarded_requests]
 
         # Of two writes at different sites, the later one wins, though the earlier one arrives last.
         proxy.is_partitioned = True

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from operated_cluster import OperatedCluster, run_command
 
+from cluster_health import wait_until_healthy
 from local_cluster import wait_until
 
 REMOVED_EXIT_CODE = 78
@@ -77,6 +78,7 @@ def test_node_starts_without_an_unopenable_disk_and_takes_it_back(tmp_path):
 
 def test_wiped_node_degrades_the_status_before_its_old_identity_times_out(tmp_path):
     with OperatedCluster(tmp_path, "--index-args=--down-timeout=5m") as cluster:
+        wait_until_healthy(cluster)
         for wiped_count, node in enumerate(cluster.list_nodes("storage")[:2], 1):
             cluster.stop_node(node)
             shutil.rmtree(node["data_directory"])

@@ -52,7 +52,8 @@ struct ListedKey {
     is_listed_alike: bool,
 }
 
-async fn retry_request<T, F: Future<Output = TargetResult<T>>>(
+/// For a command, which should outlast a target's brief refusals.
+pub async fn retry_request<T, F: Future<Output = TargetResult<T>>>(
     request: impl Fn() -> F,
 ) -> TargetResult<T> {
     for failure_count in 1..MAX_ATTEMPT_COUNT {

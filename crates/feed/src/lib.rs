@@ -17,7 +17,7 @@ mod target;
 mod watch;
 mod worker;
 
-pub use compare::{Comparison, Difference, DifferenceKind, compare_buckets};
+pub use compare::{Comparison, Difference, DifferenceKind, compare_buckets, retry_request};
 pub use event::{Event, EventFilter, format_event_document, format_gap_document, is_event_name};
 pub use groupstore_index::feed::{ChangeKind, ConsumerId, Sequence};
 pub use progress::{SubscriptionStatus, fetch_statuses};

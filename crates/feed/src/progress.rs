@@ -12,6 +12,10 @@ use crate::{FeedSettings, Subscription, SubscriptionKind};
 pub struct SubscriptionStatus {
     pub bucket: String,
     pub target: String,
+    /// `notification` or `replication`.
+    pub kind: &'static str,
+    /// `following`, `scanning`, `failing` or `unknown`.
+    pub state: &'static str,
     /// `None` for notifications.
     pub target_bucket: Option<String>,
     /// Whether every shard answered, and has delivered everything.
@@ -63,6 +67,13 @@ pub async fn fetch_statuses(
         }
         status.is_caught_up &=
             status.unknown_shard_count == 0 && !status.is_scanning && !status.has_gap;
+        status.kind = if status.target_bucket.is_some() { "replication" } else { "notification" };
+        status.state = match status {
+            SubscriptionStatus { error: Some(_), .. } => "failing",
+            SubscriptionStatus { unknown_shard_count: 1.., .. } => "unknown",
+            _ if status.is_scanning || status.has_gap => "scanning",
+            _ => "following",
+        };
         status
     };
     settings.subscriptions.iter().map(summarize).collect()

@@ -8,6 +8,7 @@
 //! of a former owner, or a delayed one, cannot follow a later write of its key.
 
 mod object;
+mod recheck;
 mod sweep;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::object::Replication;
 use self::object::{AttemptResult, Cause};
+use self::recheck::{DueRecheck, Rechecks};
 use self::sweep::Sweep;
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call, run_action};
 
@@ -34,11 +36,8 @@ const MAX_TASK_COUNT: usize = 256;
 const MAX_SCAN_TASK_COUNT: usize = MAX_TASK_COUNT / 2;
 /// The changes of this period share a checkpoint.
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a failing target gets another attempt.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// Exceeds the 15 minutes for which S3 accepts a signed request.
-const RECHECK_DELAY: Duration = Duration::from_mins(20);
-/// Further keys are left to a scan of the whole shard.
-const MAX_RECHECK_COUNT: usize = MAX_TASK_COUNT;
 /// The shard whose consumer lists the target for all shards.
 const SWEEP_SHARD_ID: ShardId = ShardId(0);
 
@@ -48,7 +47,7 @@ struct State {
     /// The start of the next page of existing objects, while they are scanned.
     scan_start: Option<Vec<u8>>,
     sweep: Option<Sweep>,
-    recheck: Option<Recheck>,
+    rechecks: Rechecks,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,13 +86,6 @@ struct Failure {
     retry_at: Instant,
 }
 
-/// Keys with a write that a site without fences may still apply.
-#[derive(Default, Serialize, Deserialize)]
-struct Recheck {
-    due_unix_ms: u64,
-    keys: Vec<String>,
-}
-
 struct Replicator {
     consumer: Consumer,
     replication: Arc<Replication>,
@@ -114,7 +106,7 @@ pub async fn replicate_shard(
         tasks: BTreeMap::new(),
         scan_start: Some(Vec::new()),
         sweep: None,
-        recheck: None,
+        rechecks: Rechecks::default(),
     });
     let mut replicator = Replicator {
         consumer,
@@ -268,26 +260,16 @@ impl Replicator {
         }
     }
 
-    fn schedule_recheck(&mut self, key: &str) {
-        let due_unix_ms = self.get_unix_time_ms() + RECHECK_DELAY.as_millis() as u64;
-        let recheck = self.state.recheck.get_or_insert_default();
-        recheck.due_unix_ms = due_unix_ms;
-        if recheck.keys.len() <= MAX_RECHECK_COUNT && !recheck.keys.iter().any(|other| other == key)
-        {
-            recheck.keys.push(key.into());
-        }
-    }
-
     async fn start_rechecks(&mut self) {
         let now_unix_ms = self.get_unix_time_ms();
-        let Some(recheck) = self.state.recheck.take_if(|x| x.due_unix_ms <= now_unix_ms) else {
-            return;
-        };
-        if recheck.keys.len() > MAX_RECHECK_COUNT {
-            return self.resynchronize().await;
+        match self.state.rechecks.take_due(now_unix_ms) {
+            DueRecheck::Nothing => {}
+            DueRecheck::Keys(keys) => {
+                let requests = keys.into_iter().map(ConsumerRequest::CheckKey).collect();
+                self.append_requests(self.consumer.shard_id, requests).await;
+            }
+            DueRecheck::Everything => self.resynchronize().await,
         }
-        let requests = recheck.keys.into_iter().map(ConsumerRequest::CheckKey).collect();
-        self.append_requests(self.consumer.shard_id, requests).await;
     }
 
     async fn save_state(&mut self) -> Result<(), OwnershipLost> {
@@ -347,7 +329,7 @@ impl Replicator {
             warn_rate_limited!(key, reason, "an object is not replicated");
             self.consumer.report.skipped_count += 1;
             self.consumer.report.last_skip_unix_ms = Some(self.get_unix_time_ms());
-            self.consumer.report.last_skip_reason = Some(format!("key={key:?}: {reason}"));
+            self.consumer.report.last_skip_reason = Some(reason.clone());
         }
         match result {
             AttemptResult::Done | AttemptResult::Skipped(_) => {
@@ -363,7 +345,8 @@ impl Replicator {
             }
             AttemptResult::Fenced | AttemptResult::Unfenced => {
                 if matches!(result, AttemptResult::Unfenced) {
-                    self.schedule_recheck(&key);
+                    let now_unix_ms = self.get_unix_time_ms();
+                    self.state.rechecks.add_key(&key, now_unix_ms);
                 }
                 (task.write_id, task.phase) = (self.generate_write_id(), Phase::Unsaved);
             }

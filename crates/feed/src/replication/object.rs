@@ -211,7 +211,7 @@ impl Replication {
             }
             (None, _) => Plan::Nothing,
             (Some(row), _) if row.value.customer_key_check.is_some() => {
-                Plan::Skip("it is encrypted with a customer's key (SSE-C), which is not stored")
+                Plan::Skip("it is encrypted with a customer's key (SSE-C)")
             }
             (Some(ObjectRow { value, .. }), remote) => {
                 let has_same_body = remote.is_some_and(|remote| remote.matches_value(&value));

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use groupstore_controller::catalog::Bucket;
+use groupstore_controller::catalog::{Bucket, BucketSummary, Query};
+use groupstore_controller::protocol;
 use groupstore_feed::{
     Comparison, Connector, ReplicationRule, Site, Subscription, SubscriptionKind, Subscriptions,
     TARGET_ARN_PREFIX, Target, TargetProtocol, WatchCursor, WatchItem, Watcher, compare_buckets,
-    compute_site_id,
+    compute_site_id, retry_request,
 };
-use groupstore_object_store::Catalog;
 use groupstore_targets::{HttpConnector, check_target, describe_url};
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -207,7 +208,7 @@ fn describe_item(item: WatchItem, bucket_name: &str) -> Value {
 
 /// A bucket, and its counterpart at a target.
 struct Pair {
-    bucket: Arc<Bucket>,
+    bucket: Bucket,
     target_bucket: String,
     site: Arc<dyn Site>,
     running_rule: Option<ReplicationRule>,
@@ -215,13 +216,18 @@ struct Pair {
 
 struct FeedClient {
     subscriptions: Subscriptions,
-    catalog: Catalog,
     connector: HttpConnector,
 }
 
 impl FeedClient {
-    async fn fetch_bucket(&self, name: &str) -> anyhow::Result<Arc<Bucket>> {
-        let bucket = self.catalog.fetch_bucket(name).await?;
+    async fn query_catalog<R: DeserializeOwned>(&self, query: Query) -> anyhow::Result<R> {
+        let (query, deadline) = (protocol::Query::Catalog(query), Instant::now() + REQUEST_TIMEOUT);
+        Ok(self.subscriptions.controller.run_query(&query, deadline).await?)
+    }
+
+    async fn fetch_bucket(&self, name: &str) -> anyhow::Result<Bucket> {
+        let (_, bucket): (u64, Option<Bucket>) =
+            self.query_catalog(Query::GetBucket(name.into())).await?;
         bucket.with_context(|| format!("bucket={name:?} does not exist"))
     }
 
@@ -240,7 +246,7 @@ impl FeedClient {
         let target = settings
             .find_target(name)
             .with_context(|| format!("target={name:?} does not exist"))?;
-        let buckets = self.catalog.list_buckets().await?;
+        let buckets: Vec<BucketSummary> = self.query_catalog(Query::ListBuckets).await?;
         // A bucket that `settings` does not know may be newer than `buckets`.
         let is_deleted = |id| {
             settings.list_subscriptions(id).next().is_some() && buckets.iter().all(|x| x.id != id)
@@ -300,7 +306,7 @@ impl FeedClient {
         resync: bool,
     ) -> anyhow::Result<Value> {
         let Pair { bucket, target_bucket, site, running_rule } = self.connect_pair(options).await?;
-        let site_id = site.fetch_site_id().await.with_context(|| {
+        let site_id = retry_request(|| site.fetch_site_id()).await.with_context(|| {
             format!("target={:?} must answer, and have the bucket", options.target)
         })?;
         ensure!(site_id != Some(compute_site_id(&bucket)), "a bucket cannot replicate to itself");
@@ -377,7 +383,6 @@ impl Command {
         let (controller, map) = cluster.connect().await?;
         let index = controller.create_index_client(&map);
         let client = FeedClient {
-            catalog: Catalog::new(controller.clone()),
             connector: HttpConnector { region: map.settings.region.clone() },
             subscriptions: Subscriptions { controller, index, timeout: REQUEST_TIMEOUT },
         };

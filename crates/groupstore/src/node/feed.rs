@@ -51,12 +51,14 @@ impl FeedOptions {
             connector: Arc::new(HttpConnector { region: maps.borrow().settings.region.clone() }),
             retention: self.feed_retention,
         };
-        runtime.spawn(worker.run(node_id, maps.clone()));
+        let task = runtime.spawn(worker.run(node_id, maps.clone()));
         // The threads run until the process exits.
         std::mem::forget(runtime);
         let shutdown = node.wait_for_shutdown();
-        tokio::spawn(async {
+        tokio::spawn(async move {
             shutdown.await;
+            // The gateway leaves the cluster map, so others take over its shards.
+            task.abort();
             LISTENER_SLOTS.close();
         });
         Ok(())

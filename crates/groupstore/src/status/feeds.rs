@@ -32,10 +32,6 @@ pub async fn fetch_feeds(
     fetch_statuses(&subscriptions.index, &settings, deadline).await
 }
 
-fn get_kind(feed: &SubscriptionStatus) -> &'static str {
-    if feed.target_bucket.is_some() { "replication" } else { "notification" }
-}
-
 impl ClusterReport {
     pub(super) fn add_feeds(&mut self, feeds: Vec<SubscriptionStatus>) {
         for feed @ SubscriptionStatus { bucket, target, error, .. } in &feeds {
@@ -48,12 +44,12 @@ impl ClusterReport {
             } else if let Some(reason) = &feed.last_skip_reason
                 && feed.last_skip_age_seconds < Some(SKIP_REPORT_SECONDS)
             {
-                format!("has left out objects, such as {reason}")
+                format!("has left out objects, the latest because {reason}")
             } else {
                 continue;
             };
             let cause = error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
-            let subject = format!("the {} of bucket {bucket} to {target}", get_kind(feed));
+            let subject = format!("the {} of bucket {bucket} to {target}", feed.kind);
             self.add_problem(Health::Degraded, format!("{subject} {condition}{cause}"));
         }
         self.feeds = feeds;
@@ -63,19 +59,13 @@ impl ClusterReport {
 pub fn build_feed_table(feeds: &[SubscriptionStatus]) -> Table {
     let mut table = create_table(&["BUCKET", "TARGET", "KIND", "STATE", "LAG", "GAPS", "NOTE"]);
     for feed in feeds {
-        let state = match feed {
-            SubscriptionStatus { error: Some(_), .. } => "failing",
-            SubscriptionStatus { unknown_shard_count: 1.., .. } => "unknown",
-            _ if feed.is_scanning || feed.has_gap => "scanning",
-            _ => "following",
-        };
         let skips = (feed.last_skip_reason.as_ref())
-            .map(|reason| format!("{} skipped, such as {reason}", feed.skipped_count));
+            .map(|reason| format!("{} skipped, the latest because {reason}", feed.skipped_count));
         table.add_row([
             feed.bucket.clone(),
             feed.target.clone(),
-            get_kind(feed).into(),
-            state.into(),
+            feed.kind.into(),
+            feed.state.into(),
             format_seconds(feed.lag_seconds),
             feed.gap_count.to_string(),
             feed.error.clone().or(skips).unwrap_or_default(),
@@ -115,8 +105,10 @@ pub fn publish_feeds(feeds: &[SubscriptionStatus]) {
     });
     for Metric { gauges, get_value } in &*METRICS {
         gauges.reset();
+        // A query then has a result also without a subscription.
+        gauges.with_label_values(&[""; 3]).set(0.0);
         for feed in feeds {
-            let labels = [&*feed.bucket, &*feed.target, get_kind(feed)];
+            let labels = [&*feed.bucket, &*feed.target, feed.kind];
             gauges.with_label_values(&labels).set(get_value(feed));
         }
     }

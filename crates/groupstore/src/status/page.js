@@ -236,6 +236,12 @@ function drawDisks(nodes) {
   drawTable("disks", ["Disk", "Node", "State", "Directory", "Device", "#Sync", "#Free"], rows);
 }
 
+function drawFeeds(feeds) {
+  document.getElementById("feed-section").hidden = feeds.length === 0;
+  const rows = feeds.map((feed) => [feed.bucket, feed.target, feed.kind, feed.state, formatSeconds(feed.lag_seconds), feed.error ?? ""]);
+  drawTable("feeds", ["Bucket", "Target", "Kind", "State", "#Lag", "Error"], rows);
+}
+
 function drawHealth(health, problems) {
   document.body.classList.toggle("stale", health === "unreachable");
   setContents("health", createBadge(health));
@@ -259,6 +265,7 @@ function drawStatus({ cluster, activity, repair }) {
   drawStages(rankNodes(nodes, total), total);
   drawBatchesAndEvents(total);
   drawGroups(cluster.groups);
+  drawFeeds(cluster.feeds);
   drawNodes(nodes);
   drawDisks(nodes);
 }

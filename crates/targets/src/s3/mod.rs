@@ -92,8 +92,15 @@ impl Site for S3Site {
                 result => result.map(|output| Ok(Some(output))),
             }
         };
-        let Some(output) = run_request(0, send).await?? else { return Ok(None) };
+        let output = run_request(0, send).await??;
         let response_headers = capture.take_headers();
+        // MinIO drops a key's empty segments, so a write would change another object.
+        if response_headers.get("server").is_some_and(|server| server.starts_with("MinIO"))
+            && (key.starts_with('/') || key.contains("//"))
+        {
+            return Err(TargetError::Rejected("the target cannot store its key unchanged".into()));
+        }
+        let Some(output) = output else { return Ok(None) };
         let stored_headers = response_headers.iter().filter(|(name, _)| is_stored_header(name));
         let mut headers: Vec<(String, Vec<u8>)> =
             stored_headers.map(|(name, value)| (name.into(), value.into())).collect();

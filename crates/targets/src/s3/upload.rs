@@ -24,9 +24,10 @@ const MAX_CONCURRENT_PARTS: usize = 4;
 const ASSEMBLY_SPEEDUP: u64 = 1000;
 
 async fn open_body(source: &SourceObject, range: Range<u64>) -> TargetResult<ByteStream> {
-    let blocks = source.open_range(range).await.map_err(|error| {
-        TargetError::Unavailable(format!("cannot read key={:?}: {error}", source.object.key))
-    })?;
+    let blocks = source
+        .open_range(range)
+        .await
+        .map_err(|error| TargetError::Unavailable(format!("cannot read an object: {error}")))?;
     Ok(ByteStream::from_body_1_x(StreamBody::new(SyncStream::new(blocks.map_ok(Frame::data)))))
 }
 
@@ -36,9 +37,8 @@ fn describe_object(
 ) -> TargetResult<impl Fn(&mut HttpRequest) + Send + Sync + 'static> {
     let mut headers = Vec::new();
     for (name, value) in list_replicated_headers(&source.value) {
-        let create_error = |_| {
-            TargetError::Rejected(format!("its header {name} is not UTF-8, so it cannot be signed"))
-        };
+        let create_error =
+            |_| TargetError::Rejected("a header is not UTF-8, so it cannot be signed".into());
         let value = String::from_utf8(value).map_err(create_error)?;
         headers.push((name, value));
     }

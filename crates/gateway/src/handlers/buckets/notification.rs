@@ -176,8 +176,10 @@ impl Listener {
         while records.is_empty() && Instant::now() < self.next_ping_at {
             match timeout_at(self.next_ping_at, self.watcher.read_item()).await {
                 Ok(WatchItem::Event(event)) if self.filter.matches_event(&event) => {
+                    // Unlike a webhook's, these records have a prefixed name and a plain key.
                     let mut record = event.create_record(&self.bucket_name, &self.region);
                     record["eventName"] = format!("s3:{}", event.get_name()).into();
+                    record["s3"]["object"]["key"] = event.change.key.into();
                     records.push(record);
                 }
                 Ok(WatchItem::Gap(_)) => return None,

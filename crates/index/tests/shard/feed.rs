@@ -1,0 +1,154 @@
+//! The change feed: its entries, cursors, trimming and gaps.
+
+use groupstore_index::feed::{
+    self, Action, Checkpoint, ConsumerId, Cursor, EntryContent, FeedPage, ReadFeed, Sequence,
+};
+use groupstore_index::protocol::Receipt;
+
+use super::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+impl Shard {
+    fn run_action(&mut self, action: Action) -> Outcome {
+        self.run_command(Command::Feed(feed::Command { bucket_id: BUCKET_ID, action }))
+    }
+
+    fn set_consumers(&mut self, revision: u64, ids: &[u64]) {
+        let consumer_ids = ids.iter().copied().map(ConsumerId).collect();
+        self.run_action(Action::SetConsumers { revision, consumer_ids }).unwrap();
+    }
+
+    fn read_feed(&self, position: Option<Sequence>) -> FeedPage {
+        let query = ReadFeed { bucket_id: BUCKET_ID, position, max_entry_count: 100 };
+        self.run_query(Query::Feed(feed::Query::ReadFeed(query)))
+    }
+
+    fn get_head(&self) -> Sequence {
+        self.read_feed(None).next_position
+    }
+
+    fn save_cursor(
+        &mut self,
+        id: u64,
+        position: Sequence,
+        [expected_token, token]: [u64; 2],
+    ) -> Outcome {
+        let cursor = Cursor { consumer_id: ConsumerId(id), position };
+        let checkpoint = Checkpoint { token, ..Default::default() };
+        self.run_action(Action::SaveCheckpoint { cursor, expected_token, checkpoint })
+    }
+
+    /// Returns the number of remaining entries.
+    fn trim_feed(&mut self, retention_ms: u64) -> usize {
+        while self.run_action(Action::Trim { retention_ms }) == Ok(Receipt::CleanupPending) {}
+        self.count_rows(b"j")
+    }
+
+    fn put_sizes(&mut self, sizes: impl IntoIterator<Item = u8>) {
+        for size in sizes {
+            self.mutate_object(size, create_put(size.into())).unwrap();
+        }
+    }
+}
+
+fn list_sizes(page: &FeedPage) -> Vec<u64> {
+    let sizes = page.entries.iter().filter_map(|entry| match &entry.content {
+        EntryContent::Change(change) => Some(change.body?.size),
+        EntryContent::Request { .. } => None,
+    });
+    sizes.collect()
+}
+
+#[test]
+fn only_committed_changes_of_a_consumed_bucket_have_entries() {
+    let mut shard = Shard::default();
+    shard.put_sizes([1]);
+    assert_eq!(shard.count_rows(b"ej"), 0);
+    shard.set_consumers(1, &[7]);
+    let start = shard.get_head();
+    shard.put_sizes([2, 2, 3, 2]);
+    shard.mutate_if(4, &[Condition::Absent], create_put(4)).unwrap_err();
+    assert_eq!(list_sizes(&shard.read_feed(Some(start))), [2, 3]);
+}
+
+#[test]
+fn sequences_rise_when_the_clock_goes_back() {
+    let mut shard = Shard { unix_time_ms: HOUR_MS, ..Default::default() };
+    shard.set_consumers(1, &[7]);
+    let start = shard.get_head();
+    shard.put_sizes([1]);
+    shard.unix_time_ms = 0;
+    shard.put_sizes([2]);
+    assert_eq!(list_sizes(&shard.read_feed(Some(start))), [1, 2]);
+}
+
+#[test]
+fn an_entry_stays_until_its_slowest_consumer_or_the_retention_has_passed_it() {
+    let mut shard = Shard::default();
+    shard.set_consumers(1, &[7, 8]);
+    let start = shard.get_head();
+    shard.put_sizes([1]);
+    let middle = shard.get_head();
+    shard.put_sizes([2]);
+    shard.save_cursor(7, shard.get_head(), [0, 1]).unwrap();
+    assert_eq!(shard.trim_feed(HOUR_MS), 2);
+    shard.save_cursor(8, middle, [0, 1]).unwrap();
+    assert_eq!(shard.trim_feed(HOUR_MS), 1);
+    assert!(shard.read_feed(Some(start)).has_gap && !shard.read_feed(Some(middle)).has_gap);
+
+    shard.elapsed_ms += HOUR_MS;
+    shard.put_sizes([3]);
+    assert_eq!(shard.trim_feed(HOUR_MS), 1);
+    let page = shard.read_feed(Some(middle));
+    assert_eq!((page.has_gap, list_sizes(&page)), (true, vec![3]));
+    assert!(!shard.read_feed(Some(page.start_position)).has_gap);
+}
+
+#[test]
+fn a_former_owner_and_a_delayed_installation_change_nothing() {
+    let mut shard = Shard::default();
+    shard.set_consumers(2, &[7]);
+    let head = shard.get_head();
+    for tokens in [[0, 1], [0, 1], [1, 2]] {
+        shard.save_cursor(7, head, tokens).unwrap();
+    }
+    assert_eq!(shard.save_cursor(7, head, [1, 3]), Err(Rejection::Conflict));
+    shard.set_consumers(1, &[8]);
+    assert_eq!(shard.save_cursor(8, head, [0, 1]), Err(Rejection::Conflict));
+    shard.put_sizes([1]);
+    shard.set_consumers(3, &[]);
+    assert_eq!((shard.trim_feed(HOUR_MS), shard.count_rows(b"e")), (0, 1));
+}
+
+#[test]
+fn a_watcher_that_returns_after_its_lease_gets_a_gap() {
+    let mut shard = Shard::default();
+    let watch = |retention_ms| Action::Watch { retention_ms };
+    shard.run_action(watch(HOUR_MS)).unwrap();
+    shard.run_action(watch(1)).unwrap();
+    shard.put_sizes([1]);
+    let position = shard.get_head();
+    shard.elapsed_ms += HOUR_MS - 1;
+    assert_eq!(shard.trim_feed(24 * HOUR_MS), 1);
+    shard.elapsed_ms += 1;
+    assert_eq!(shard.trim_feed(24 * HOUR_MS), 0);
+    shard.put_sizes([2]);
+    shard.run_action(watch(HOUR_MS)).unwrap();
+    let page = shard.read_feed(Some(position));
+    assert_eq!((page.has_gap, page.entries.len()), (true, 0));
+}
+
+#[test]
+fn discarding_removes_needed_entries_in_bounded_steps() {
+    let mut shard = Shard::default();
+    shard.set_consumers(1, &[7]);
+    let requests = vec![feed::ConsumerRequest::SweepTarget; 3000];
+    shard.run_action(Action::AppendRequests { consumer_id: ConsumerId(7), requests }).unwrap();
+    let through = shard.get_head();
+    shard.put_sizes([1]);
+    shard.max_write_count = 0;
+    while shard.run_action(Action::Discard { through }) == Ok(Receipt::CleanupPending) {}
+    assert_eq!(shard.count_rows(b"j"), 1);
+    assert!(shard.max_write_count < 1100, "max_write_count={}", shard.max_write_count);
+}
