@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_rpc::{RECONNECT_DELAY, RpcError};
+use groupstore_runtime::polling;
 use groupstore_storage::Priority;
 use groupstore_storage::protocol::{
     AppendFragment, AppendReceipt, ChunkDescription, FragmentHeader, StorageError,
@@ -207,7 +208,7 @@ impl ChunkWrite<'_> {
             }
         }
         if is_foreground {
-            client.client.record_commit(start.elapsed());
+            polling::record_commit(start.elapsed());
         }
         Ok(appends.synced.iter().flatten().map(|(location, _)| *location).collect())
     }

@@ -11,7 +11,6 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::connection::{CallResult, ClientContext, Connection};
-use crate::rounds::Rounds;
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
 #[derive(Clone)]
@@ -29,7 +28,6 @@ type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 #[repr(align(128))]
 struct Worker {
     lanes: [Connections; Lane::COUNT],
-    rounds: Arc<Rounds>,
 }
 
 impl Client {
@@ -133,18 +131,8 @@ impl Client {
         connections.get(address).map_or(0, |connection| connection.get_queued_bytes())
     }
 
-    /// Records that a durable write of the calling worker has just succeeded after `latency`.
-    /// While those are frequent, the worker's calls wait for a fraction of it, and share writes.
-    pub fn record_commit(&self, latency: Duration) {
-        self.get_worker().rounds.record_commit(latency, Instant::now());
-    }
-
-    fn get_worker(&self) -> &Worker {
-        &self.0.workers[get_worker_index()]
-    }
-
     fn get_lane(&self, lane: Lane) -> &Connections {
-        &self.get_worker().lanes[lane as usize]
+        &self.0.workers[get_worker_index()].lanes[lane as usize]
     }
 
     fn get_connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
@@ -157,8 +145,7 @@ impl Client {
         }
         let mut connections = connections.write();
         find_usable(&connections).unwrap_or_else(|| {
-            let rounds = self.get_worker().rounds.clone();
-            let connection = Connection::open(self.0.context.clone(), rounds, address);
+            let connection = Connection::open(self.0.context.clone(), address);
             connections.insert(address.to_owned(), connection.clone());
             connection
         })

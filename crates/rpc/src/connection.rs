@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_runtime::{Environment, RunningMedian, Stream, TraceId, warn_rate_limited};
+use groupstore_runtime::{Environment, RunningMedian, Stream, TraceId, polling, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,10 +17,10 @@ use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::batch::FramePayload;
+use crate::call_rate::CallRate;
 use crate::frame::{CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Outbox, OutgoingFrame};
-use crate::rounds::Rounds;
 use crate::socket::{ConnectionTasks, SocketReader, split_stream};
 use crate::tls::TlsSession;
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
@@ -31,9 +31,6 @@ const MAX_UNANSWERED_PINGS: u32 = 3;
 const MAX_CALL_COUNT: usize = 1 << 16;
 /// For this long after a failure, calls fail at once instead of reconnecting.
 pub const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-/// A connection is busy while it starts this many calls per [`RATE_WINDOW`].
-const MIN_BUSY_CALL_COUNT: u32 = 16;
-const RATE_WINDOW: Duration = Duration::from_millis(16);
 
 /// What all connections of a client share.
 pub struct ClientContext {
@@ -47,7 +44,6 @@ pub struct Connection {
     context: Arc<ClientContext>,
     address: String,
     outbox: Arc<Outbox>,
-    rounds: Arc<Rounds>,
     /// Set when the handshake has succeeded or the connection has failed.
     settled: SetOnce<()>,
     handshake_waiters: Semaphore,
@@ -83,26 +79,6 @@ struct Failure {
     reason: String,
 }
 
-struct CallRate {
-    window_start: Instant,
-    call_count: u32,
-    busy_until: Instant,
-}
-
-impl CallRate {
-    /// Returns whether the connection is busy.
-    fn record_call(&mut self, now: Instant) -> bool {
-        self.call_count += 1;
-        if self.call_count == MIN_BUSY_CALL_COUNT {
-            if now < self.window_start + RATE_WINDOW {
-                self.busy_until = now + RATE_WINDOW;
-            }
-            (self.window_start, self.call_count) = (now, 0);
-        }
-        now < self.busy_until
-    }
-}
-
 struct State {
     last_call_id: u64,
     waiters: FxHashMap<u64, Waiter>,
@@ -133,13 +109,12 @@ fn decode_response<M: Method>(address: &str, frame: Frame) -> CallResult<M> {
 }
 
 impl Connection {
-    pub fn open(context: Arc<ClientContext>, rounds: Arc<Rounds>, address: &str) -> Arc<Self> {
+    pub fn open(context: Arc<ClientContext>, address: &str) -> Arc<Self> {
         let now = Instant::now();
         let connection = Arc::new(Self {
             context,
             address: address.to_owned(),
             outbox: Arc::default(),
-            rounds,
             settled: SetOnce::new(),
             handshake_waiters: Semaphore::new(MAX_CALL_COUNT),
             expiry_advanced: Notify::new(),
@@ -147,7 +122,7 @@ impl Connection {
                 last_call_id: ONE_WAY_CALL_ID,
                 waiters: FxHashMap::default(),
                 next_expiry: now,
-                call_rate: CallRate { window_start: now, call_count: 0, busy_until: now },
+                call_rate: CallRate::new(now),
                 failure: None,
                 server_time_us: 0,
                 received_at: now,
@@ -220,15 +195,16 @@ impl Connection {
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
         let trace_id = TraceId::get_current();
         let envelope = Envelope { code: M::ID, call_id, server_time_us, trace_id, transport };
+        // A thread that polls at intervals already queues many calls before its writers run.
+        let is_deferred = M::LANE == Lane::Data
+            && !polling::has_interval()
+            && state.call_rate.record_call(Instant::now());
         let payload = FramePayload::Bytes(payload);
         let frame = OutgoingFrame { envelope, header, payload, session: state.session.as_deref() };
-        if !matches!(M::LANE, Lane::Data | Lane::Read) {
-            return self.outbox.send_frame(frame);
-        }
-        let (starts_batch, now) = (self.outbox.defer_frame(frame), Instant::now());
-        let is_busy = M::LANE == Lane::Data && state.call_rate.record_call(now);
-        if starts_batch {
-            self.rounds.schedule_flush(&self.outbox, is_busy, now);
+        if is_deferred {
+            self.outbox.defer_frame(frame);
+        } else {
+            self.outbox.send_frame(frame);
         }
     }
 

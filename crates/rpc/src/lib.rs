@@ -5,13 +5,13 @@
 //! Each request is answered separately, in any order.
 
 mod batch;
+mod call_rate;
 mod client;
 mod connection;
 mod frame;
 mod handshake;
 mod outbox;
 mod reader;
-mod rounds;
 mod server;
 mod socket;
 mod tls;
@@ -28,9 +28,9 @@ pub use server::{Request, Responder, Router};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Control,
-    /// Under load, a call waits a few milliseconds at most, to share a write with other calls.
+    /// Under load, a call waits up to about a millisecond to share a write with other calls.
     Data,
-    /// Reads of object data, which must not queue behind appends. They too share writes.
+    /// Reads of object data, which must not queue behind appends.
     Read,
     /// Snapshots, repair and compaction.
     Background,

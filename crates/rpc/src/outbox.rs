@@ -1,8 +1,12 @@
 //! The send queue of one connection.
+//!
+//! A write costs both peers far more than a short frame does, so one write takes all queued frames.
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -16,7 +20,9 @@ use crate::tls::TlsSession;
 /// Above this many unsent bytes, a client refuses new calls and a server stops reading requests.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// This many bytes are worth a write of their own.
-const MAX_DEFERRED_BYTES: usize = 512 << 10;
+const MAX_DEFERRED_BYTES: usize = 256 << 10;
+/// Tokio rounds this up to its next millisecond tick.
+const DEFERRAL: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
 pub struct Outbox {
@@ -71,13 +77,18 @@ impl Outbox {
         self.push_frame(frame, 0);
     }
 
-    /// Queues `frame`. Returns `true` if it starts a batch, for which the caller must arrange a
-    /// call of [`Self::flush`].
-    #[must_use]
-    pub fn defer_frame(&self, frame: OutgoingFrame<impl Serialize>) -> bool {
-        self.push_frame(frame, MAX_DEFERRED_BYTES)
+    /// Queues `frame`, to share a write with the frames that follow until the next timer tick.
+    pub fn defer_frame(self: &Arc<Self>, frame: OutgoingFrame<impl Serialize>) {
+        if self.push_frame(frame, MAX_DEFERRED_BYTES) {
+            let (outbox, deferral) = (self.clone(), tokio::time::sleep(DEFERRAL));
+            tokio::spawn(async move {
+                deferral.await;
+                outbox.flush();
+            });
+        }
     }
 
+    /// Returns whether `frame` starts a batch that is not yet due.
     fn push_frame(&self, frame: OutgoingFrame<impl Serialize>, max_deferred_bytes: usize) -> bool {
         let OutgoingFrame { envelope, header, payload, session } = frame;
         let mut queue = self.queue.lock();
@@ -92,7 +103,7 @@ impl Outbox {
         false
     }
 
-    pub fn flush(&self) {
+    fn flush(&self) {
         let writer = self.queue.lock().mark_due();
         writer.into_iter().for_each(Waker::wake);
     }

@@ -10,6 +10,7 @@ mod median;
 pub mod metrics;
 mod network;
 pub mod panics;
+pub mod polling;
 pub mod problems;
 mod system;
 mod worker;

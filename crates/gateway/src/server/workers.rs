@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use groupstore_runtime::metrics::get_state_gauge;
-use groupstore_runtime::{MAX_WORKER_COUNT, get_worker_index, set_worker_index};
+use groupstore_runtime::{MAX_WORKER_COUNT, get_worker_index, polling, set_worker_index};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{Instant, sleep};
@@ -45,8 +45,11 @@ impl Workers {
     pub fn start(count: NonZeroUsize) -> io::Result<Self> {
         let start_worker = |(worker_index, queue): (usize, &Arc<HandshakeQueue>)| {
             // New connections arrive in the global queue, which by default gets 1 of 31 polls.
-            let runtime =
-                Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+            let runtime = Builder::new_current_thread()
+                .global_queue_interval(2)
+                .on_thread_park(polling::wait_for_next_poll)
+                .enable_all()
+                .build()?;
             let (handle, queue) = (runtime.handle().clone(), queue.clone());
             runtime.spawn(async move { queue.grant_turns().await });
             std::thread::Builder::new().name(format!("s3-{worker_index}")).spawn(move || {
