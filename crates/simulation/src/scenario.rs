@@ -151,16 +151,18 @@ impl Scenario {
     }
 
     fn wait_for_replicas(&mut self) -> anyhow::Result<()> {
-        let intervention_time = self.world.now + OPERATOR_DELAY;
-        self.wait_until("the index did not recover", |Self { world, .. }| {
-            let hosts = world.hosts.iter().filter(|host| host.role == Some(Role::Index));
-            if world.now > intervention_time && hosts.clone().any(|host| host.is_damaged) {
-                let addresses = hosts.filter(|host| !host.is_damaged).map(|host| host.name.clone());
-                let operator = Operator(world.create_node(0));
-                world.spawn_client_task(operator.resolve_double_faults(addresses.collect()));
-            }
-            Operator(world.create_node(0)).check_replicas()
+        self.wait_until("the index did not recover", |scenario| {
+            Operator(scenario.world.create_node(0)).check_replicas()
         })
+    }
+
+    fn resolve_double_faults(&self) {
+        let hosts = self.world.hosts.iter().filter(|host| host.role == Some(Role::Index));
+        if hosts.clone().any(|host| host.is_damaged) {
+            let addresses = hosts.filter(|host| !host.is_damaged).map(|host| host.name.clone());
+            let operator = Operator(self.world.create_node(0));
+            self.world.spawn_client_task(operator.resolve_double_faults(addresses.collect()));
+        }
     }
 
     /// Renews the failure budget, once nothing remains of the damage.
@@ -204,10 +206,14 @@ impl Scenario {
         failure_message: &'static str,
         check: impl Fn(&Self) -> F,
     ) -> anyhow::Result<()> {
-        let deadline = self.world.now + RECOVERY_TIMEOUT;
+        let start = self.world.now;
         while let Err(error) = self.run_with_timeout(check(self))? {
             tracing::info!("waiting for recovery: {error:#}");
-            ensure!(self.world.now < deadline, error.context(failure_message));
+            ensure!(self.world.now < start + RECOVERY_TIMEOUT, error.context(failure_message));
+            // A node can stop, or meet its damage, after an earlier wait has seen all replicas.
+            if self.world.now > start + OPERATOR_DELAY {
+                self.resolve_double_faults();
+            }
             self.world.run_for(POLL_INTERVAL)?;
         }
         Ok(())

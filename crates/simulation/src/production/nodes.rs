@@ -8,8 +8,9 @@ use anyhow::Context;
 use groupstore_blob::create_damage_handler;
 use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_consensus::protocol::Peer;
-use groupstore_consensus::store::passes::StorePasses;
-use groupstore_consensus::{ConsensusNode, CorruptionError, NodeOptions, NodeResources};
+use groupstore_consensus::{
+    ConsensusNode, CorruptionError, NodeOptions, NodeResources, StorePasses,
+};
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
     ControllerClient, ControllerError, ControllerService, NodeDescriptor, Role, ServiceOptions,
