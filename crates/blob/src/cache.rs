@@ -25,8 +25,22 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// A second read counts if it follows within this many misses.
 const MAX_CANDIDATE_COUNT: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 
-/// A blob ID and a chunk index.
-type ChunkKey = (BlobId, u32);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ChunkKey {
+    blob_id: BlobId,
+    chunk_index: u32,
+}
+
+impl From<&ChunkOwner> for ChunkKey {
+    fn from(owner: &ChunkOwner) -> Self {
+        Self { blob_id: owner.blob_id, chunk_index: owner.chunk_index }
+    }
+}
+
+struct Expiry {
+    expires_at: Instant,
+    key: ChunkKey,
+}
 
 /// Returns how many bytes the cache may hold now.
 pub type CapacityFn = Box<dyn Fn() -> usize + Send + Sync>;
@@ -42,7 +56,7 @@ struct State {
     entries: LruCache<ChunkKey, Bytes>,
     byte_count: usize,
     /// One element per admission, oldest first.
-    expiries: VecDeque<(Instant, ChunkKey)>,
+    expiries: VecDeque<Expiry>,
     /// The chunks that were read once.
     candidates: LruCache<ChunkKey, ()>,
 }
@@ -90,21 +104,23 @@ impl ChunkCache {
 
     fn sweep_entries(&self) {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        while let Some((_, key)) = state.expiries.pop_front_if(|(expiry, _)| *expiry <= now) {
+        while let Some(Expiry { key, .. }) =
+            state.expiries.pop_front_if(|oldest| oldest.expires_at <= now)
+        {
             state.remove_entry(&key);
         }
         state.shrink_to((self.get_capacity)());
     }
 
     pub fn find_chunk(&self, owner: &ChunkOwner) -> Option<Bytes> {
-        let bytes = self.state.lock().entries.get(&(owner.blob_id, owner.chunk_index)).cloned();
+        let bytes = self.state.lock().entries.get(&owner.into()).cloned();
         if bytes.is_some() { &self.hit_count } else { &self.miss_count }.inc();
         bytes
     }
 
     /// Records a verified read of the whole chunk from the storage nodes.
     pub fn record_read(&self, owner: &ChunkOwner, data: &[u8]) {
-        let key = (owner.blob_id, owner.chunk_index);
+        let key = ChunkKey::from(owner);
         if self.state.lock().candidates.put(key, ()).is_none() {
             return;
         }
@@ -115,7 +131,7 @@ impl ChunkCache {
         }
         state.byte_count += bytes.len() + ENTRY_OVERHEAD_BYTES;
         state.entries.put(key, bytes);
-        state.expiries.push_back((Instant::now() + ENTRY_LIFETIME, key));
+        state.expiries.push_back(Expiry { expires_at: Instant::now() + ENTRY_LIFETIME, key });
         state.shrink_to((self.get_capacity)());
     }
 }

@@ -1,5 +1,6 @@
 //! Fetches fragments of one chunk. A failed or late read is replaced by that of another fragment.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
@@ -37,6 +38,21 @@ pub enum Goal<'a> {
 fn is_disk_removed(topology: &Topology, error: &FragmentError) -> bool {
     let FragmentError::Storage(StorageError::UnknownDisk(disk_id)) = error else { return false };
     topology.find_disk(*disk_id).is_some_and(|disk| disk.is_lost)
+}
+
+/// A fragment that can be requested.
+struct Candidate<'a> {
+    index: usize,
+    disk: &'a DiskTarget,
+    rank: CandidateRank,
+}
+
+/// Greater is better, and an earlier field outweighs the later ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CandidateRank {
+    is_usable: bool,
+    is_preferred: bool,
+    in_flight_bytes: Reverse<u64>,
 }
 
 pub struct FragmentFetch<'a> {
@@ -169,7 +185,7 @@ impl<'a> FragmentFetch<'a> {
         topology: &'t Topology,
         goal: Goal,
         now: Instant,
-    ) -> PerFragment<(usize, &'t DiskTarget)> {
+    ) -> PerFragment<Candidate<'t>> {
         let rank_fragment = |index: usize| {
             let disk = topology.find_disk(self.chunk.locations[index].disk_id)?;
             let is_usable = disk.accepts_reads(now);
@@ -178,22 +194,28 @@ impl<'a> FragmentFetch<'a> {
                 Goal::CountIfAvailable(_) if !is_usable => return None,
                 _ => index < self.chunk.layout.data_count.into(),
             };
-            let load = std::cmp::Reverse(disk.observed.reads.get_in_flight_bytes());
-            Some(((is_usable, is_preferred, load), index, disk))
+            let in_flight_bytes = Reverse(disk.observed.reads.get_in_flight_bytes());
+            Some(Candidate {
+                index,
+                disk,
+                rank: CandidateRank { is_usable, is_preferred, in_flight_bytes },
+            })
         };
         let is_absent =
             |index: &usize| self.fragments[*index].is_none() && !self.is_damaged[*index];
         let absent_indexes = (0..self.fragments.len()).filter(is_absent);
         let mut ranked: PerFragment<_> = absent_indexes.rev().filter_map(rank_fragment).collect();
-        ranked.sort_by_key(|(rank, ..)| *rank);
-        ranked.into_iter().map(|(_, index, disk)| (index, disk)).collect()
+        ranked.sort_by_key(|candidate| candidate.rank);
+        ranked
     }
 
     /// Adds fragments until `goal` is reached, asking each disk at most once.
     async fn run_pass(&mut self, goal: Goal<'_>) -> Result<(), BlobError> {
         let client = self.client;
-        let (topology, policy) = (client.topology.load_full(), &client.read_hedging);
-        let (length, start) = (self.get_fetched_length(), Instant::now());
+        let topology = client.topology.load_full();
+        let policy = &client.read_hedging;
+        let length = self.get_fetched_length();
+        let start = Instant::now();
         let mut candidates = self.rank_candidates(&topology, goal, start);
         let mut in_flight =
             RequestSet::new(&client.client, self.priority, self.transport, self.deadline, |disk| {
@@ -202,11 +224,13 @@ impl<'a> FragmentFetch<'a> {
         // A fragment is expected if it is present, or requested and neither failed nor late.
         let mut is_expected: PerFragment<_> = self.fragments.iter().map(Option::is_some).collect();
         let mut hedge_timer = pin!(sleep_until(start + policy.compute_delay(length)));
-        let (mut now, mut last_error, mut received_count) = (start, None, 0);
+        let mut now = start;
+        let mut last_error = None;
+        let mut received_count = 0;
         let mut removed_count = 0;
         while !self.is_reached(goal, |index| self.fragments[index].is_some()) {
             while !self.is_reached(goal, |index| is_expected[index])
-                && let Some((index, disk)) = candidates.pop()
+                && let Some(Candidate { index, disk, .. }) = candidates.pop()
             {
                 let message = ReadFragment::new(self.owner, self.chunk, index as u8);
                 let message = ReadFragment { range: self.columns.clone(), ..message };

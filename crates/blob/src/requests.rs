@@ -45,11 +45,17 @@ pub struct Response<'a, T> {
     pub result: Outcome<T>,
 }
 
+struct ReceivedOutcome<T> {
+    request_index: usize,
+    received_at: Instant,
+    result: Outcome<T>,
+}
+
 struct Inbox<T> {
     /// One per request. `None` once it is answered or cancelled.
     guards: PerFragment<Option<InFlightGuard>>,
-    /// Request indexes, arrival times and outcomes, oldest first.
-    responses: PerFragment<(usize, Instant, Outcome<T>)>,
+    /// Oldest first.
+    responses: PerFragment<ReceivedOutcome<T>>,
     waker: Option<Waker>,
     wakes_on_each_response: bool,
 }
@@ -70,7 +76,7 @@ fn deliver_response<T>(
     }
     let should_wake =
         result.is_err() || inbox.wakes_on_each_response || inbox.guards.iter().all(Option::is_none);
-    inbox.responses.push((request_index, now, result));
+    inbox.responses.push(ReceivedOutcome { request_index, received_at: now, result });
     let waker = inbox.waker.take_if(|_| should_wake);
     drop((guard, inbox));
     if let Some(waker) = waker {
@@ -160,7 +166,8 @@ impl<'a, T: Send + 'static> RequestSet<'a, T> {
                 .and_then(|(response, payload)| Ok((response?, payload)));
             deliver_response(&inbox, request_index, started_at, result);
         };
-        let (Self { client, transport, deadline, .. }, address) = (&*self, &disk.address);
+        let Self { client, transport, deadline, .. } = &*self;
+        let address = &disk.address;
         match self.priority {
             Priority::Foreground => {
                 client.start_transfer(address, message, payload, *transport, *deadline, completion)
@@ -182,7 +189,8 @@ impl<'a, T: Send + 'static> RequestSet<'a, T> {
         poll_fn(|context| {
             let mut inbox = self.inbox.0.lock();
             while !inbox.responses.is_empty() {
-                let (request_index, received_at, result) = inbox.responses.remove(0);
+                let ReceivedOutcome { request_index, received_at, result } =
+                    inbox.responses.remove(0);
                 let mut requests = self.requests.iter();
                 let Some(index) =
                     requests.position(|request| request.request_index == request_index)

@@ -105,7 +105,8 @@ impl BlobClient {
     ) -> Result<Chunk, BlobError> {
         let topology = self.topology.load_full();
         let mut layout = topology.choose_layout(length as usize);
-        let (mut excluded_disks, mut has_reconnected) = (ExcludedDisks::default(), false);
+        let mut excluded_disks = ExcludedDisks::default();
+        let mut has_reconnected = false;
         loop {
             let chunk = Chunk { length, layout, locations: PerFragment::new(), seal };
             let write = ChunkWrite {
@@ -132,7 +133,8 @@ impl BlobClient {
                         && Instant::now() + RECONNECT_DELAY < deadline =>
                 {
                     sleep(RECONNECT_DELAY).await;
-                    (excluded_disks, has_reconnected) = (ExcludedDisks::default(), true);
+                    excluded_disks = ExcludedDisks::default();
+                    has_reconnected = true;
                 }
                 Err(error) => return Err(excluded_disks.explain_error(error)),
                 Ok(locations) => return Ok(Chunk { locations, ..chunk }),
@@ -141,21 +143,28 @@ impl BlobClient {
     }
 }
 
+#[derive(Clone)]
+struct SyncedFragment<'a> {
+    location: Location,
+    disk: &'a DiskTarget,
+}
+
 /// The progress of a [`ChunkWrite`]. A slot is an index into its `fragments`.
 struct Appends<'a> {
     write: ChunkWrite<'a>,
     description: ChunkDescription,
     chooser: DiskChooser<'a>,
     in_flight: RequestSet<'a, AppendReceipt>,
-    synced: PerFragment<Option<(Location, &'a DiskTarget)>>,
+    synced: PerFragment<Option<SyncedFragment<'a>>>,
 }
 
 impl ChunkWrite<'_> {
     /// Returns the locations in the order of `fragments`.
     pub async fn append_fragments(self) -> Result<PerFragment<Location>, BlobError> {
-        let (client, fragment_count) = (self.client, self.fragments.len());
-        let (policy, is_foreground) =
-            (&client.append_hedging, self.priority == Priority::Foreground);
+        let client = self.client;
+        let policy = &client.append_hedging;
+        let fragment_count = self.fragments.len();
+        let is_foreground = self.priority == Priority::Foreground;
         let hedge_delay = policy.compute_delay(self.fragments[0].bytes.len());
         let start = Instant::now();
         let unix_time_ms = client.client.environment().system.get_unix_time_ms();
@@ -179,7 +188,9 @@ impl ChunkWrite<'_> {
         };
         appends.start_first_appends(start)?;
         let mut hedge_timer = pin!(sleep_until(start + hedge_delay));
-        let (mut synced_count, mut majority_latency) = (0, None::<Duration>);
+        let mut synced_count = 0;
+        // The time after which more than half of the fragments were synced.
+        let mut majority_latency = None::<Duration>;
         while synced_count < fragment_count {
             tokio::select! {
                 biased;
@@ -210,13 +221,13 @@ impl ChunkWrite<'_> {
         if is_foreground {
             polling::record_commit(start.elapsed());
         }
-        Ok(appends.synced.iter().flatten().map(|(location, _)| *location).collect())
+        Ok(appends.synced.iter().flatten().map(|synced| synced.location).collect())
     }
 }
 
 impl<'a> Appends<'a> {
     fn choose_disk(&self, now: Instant) -> Result<&'a DiskTarget, BlobError> {
-        let synced_disks = self.synced.iter().flatten().map(|(_, disk)| *disk);
+        let synced_disks = self.synced.iter().flatten().map(|synced| synced.disk);
         let disks = self.in_flight.iter().map(|(_, disk)| disk).chain(synced_disks);
         let occupied_domains: PerFragment<_> = disks
             .chain(self.write.kept_disks.iter().copied())
@@ -261,7 +272,7 @@ impl<'a> Appends<'a> {
     }
 
     fn complete_slot(&mut self, slot: usize, location: Location, disk: &'a DiskTarget) {
-        self.synced[slot] = Some((location, disk));
+        self.synced[slot] = Some(SyncedFragment { location, disk });
         self.in_flight.cancel_requests(self.write.topology, |other_slot| other_slot == slot);
     }
 
@@ -302,7 +313,8 @@ impl<'a> Appends<'a> {
     /// An append to a stalled disk is hedged outside the budget. If it has no spare domain, this
     /// fails so that the caller narrows the layout.
     fn hedge_late_appends(&mut self, stall_duration: Duration) -> Result<(), BlobError> {
-        let (policy, now) = (&self.write.client.append_hedging, Instant::now());
+        let policy = &self.write.client.append_hedging;
+        let now = Instant::now();
         let fragment_count = self.synced.len();
         for slot in 0..fragment_count {
             if self.synced[slot].is_some() {

@@ -45,6 +45,12 @@ struct OpenFile {
     space_error: Option<io::Error>,
 }
 
+/// An append that waits for its sync.
+struct WrittenAppend {
+    record: WrittenRecord,
+    completion: Completion,
+}
+
 struct Metrics {
     queue_delay: Histogram,
     write_latency: Histogram,
@@ -78,7 +84,7 @@ pub struct CommitLoop {
     /// Created ahead of time, so that rotation does not wait for a directory sync.
     next_file: Option<JoinHandle<io::Result<OpenFile>>>,
     /// The written appends that the next sync will cover.
-    batch: Vec<(Completion, WrittenRecord)>,
+    batch: Vec<WrittenAppend>,
     /// How many more bytes `batch` may take.
     batch_budget_bytes: usize,
     /// Answered when the open file has been closed.
@@ -100,9 +106,9 @@ fn add_padding(segments: &mut Vec<Bytes>, offset: u64, alignment: u64) -> u64 {
     end_offset
 }
 
-fn complete_batch(batch: Vec<(Completion, WrittenRecord)>, result: &io::Result<()>) {
+fn complete_batch(batch: Vec<WrittenAppend>, result: &io::Result<()>) {
     let result = result.as_ref().map_err(AppendError::from);
-    for (completion, record) in batch {
+    for WrittenAppend { record, completion } in batch {
         completion(result.clone().map(|()| record));
     }
 }
@@ -206,8 +212,10 @@ impl CommitLoop {
         }
         self.metrics.records_per_sync.observe(batch.len() as f64);
         self.metrics.sync_count.inc();
-        let (file, end_offset) = (open.file.clone(), open.written_length);
-        let (sync_latencies, shared) = (self.metrics.sync_latencies.clone(), self.shared.clone());
+        let file = open.file.clone();
+        let end_offset = open.written_length;
+        let sync_latencies = self.metrics.sync_latencies.clone();
+        let shared = self.shared.clone();
         let (sync_guard, mut sync_ended) = oneshot::channel::<()>();
         let sync = async move {
             let start = Instant::now();
@@ -215,7 +223,7 @@ impl CommitLoop {
             let duration = start.elapsed();
             sync_latencies.iter().for_each(|histogram| histogram.observe(duration.as_secs_f64()));
             shared.last_sync_us.store(duration.as_micros() as u64, Ordering::Relaxed);
-            batch.iter_mut().for_each(|(_, record)| record.sync_duration = duration);
+            batch.iter_mut().for_each(|append| append.record.sync_duration = duration);
             match shared.is_stopped.load(Ordering::SeqCst) {
                 true => complete_batch(batch, &Err(io::Error::other("the node is shutting down"))),
                 false => complete_batch(batch, &result),
@@ -242,7 +250,7 @@ impl CommitLoop {
         write_result
     }
 
-    fn take_batch(&mut self) -> Vec<(Completion, WrittenRecord)> {
+    fn take_batch(&mut self) -> Vec<WrittenAppend> {
         self.batch_budget_bytes = self.shared.options.max_batch_bytes;
         let next_batch = Vec::with_capacity(self.batch.len());
         std::mem::replace(&mut self.batch, next_batch)
@@ -312,7 +320,8 @@ impl CommitLoop {
                 position.offset = add_padding(&mut segments, position.offset, BLOCK_LENGTH);
             }
             let length = record.encoded_length() as u64;
-            self.batch.push((completion, record.assign_position(position, &mut segments)));
+            let record = record.assign_position(position, &mut segments);
+            self.batch.push(WrittenAppend { record, completion });
             position.offset += length;
         }
         if self.batch.len() == previous_count {
@@ -329,7 +338,7 @@ impl CommitLoop {
                 return Err(error);
             }
             warn_rate_limited!(%error, "the disk is full; refusing appends");
-            for (completion, _) in self.batch.drain(previous_count..) {
+            for WrittenAppend { completion, .. } in self.batch.drain(previous_count..) {
                 completion(Err((&error).into()));
             }
             open.space_error = Some(error);

@@ -32,13 +32,18 @@ struct Fifo {
     byte_count: usize,
 }
 
+struct Waiter {
+    waker: Waker,
+    /// See [`State::has_work`].
+    min_bytes: usize,
+}
+
 #[derive(Default)]
 struct State {
     /// Indexed by [`Priority`].
     fifos: [Fifo; 2],
     seal_requests: Vec<oneshot::Sender<()>>,
-    /// The waiting task, and the number of queued bytes that it waits for.
-    waiter: Option<(Waker, usize)>,
+    waiter: Option<Waiter>,
 }
 
 impl State {
@@ -57,10 +62,10 @@ impl AppendQueue {
     fn update_and_wake<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.0.lock();
         let output = update(&mut state);
-        let is_ready = state.waiter.as_ref().is_some_and(|waiter| state.has_work(waiter.1));
+        let is_ready = state.waiter.as_ref().is_some_and(|waiter| state.has_work(waiter.min_bytes));
         let waiter = state.waiter.take_if(|_| is_ready);
         drop(state);
-        if let Some((waker, _)) = waiter {
+        if let Some(Waiter { waker, .. }) = waiter {
             waker.wake();
         }
         output
@@ -122,7 +127,7 @@ impl AppendQueue {
             if state.has_work(min_bytes) {
                 return Poll::Ready(());
             }
-            state.waiter = Some((context.waker().clone(), min_bytes));
+            state.waiter = Some(Waiter { waker: context.waker().clone(), min_bytes });
             Poll::Pending
         })
         .await;

@@ -35,6 +35,13 @@ enum Segment {
     File(FileRange),
 }
 
+/// A segment that is sent from its own buffer or file.
+struct SharedSegment {
+    /// The offset in [`Batch::inline_bytes`] that it precedes.
+    inline_offset: usize,
+    segment: Segment,
+}
+
 /// Consecutive bytes of a batch.
 #[derive(Clone, Copy)]
 pub enum Part<'a> {
@@ -57,8 +64,7 @@ impl Part<'_> {
 pub struct Batch {
     /// Frame heads, MACs and short segments.
     inline_bytes: Vec<u8>,
-    /// Each with the offset in `inline_bytes` that it precedes.
-    segments: Vec<(usize, Segment)>,
+    segments: Vec<SharedSegment>,
 }
 
 impl Batch {
@@ -94,12 +100,11 @@ impl Batch {
                     "the payload of call_id={} must stay inside TLS",
                     envelope.call_id
                 );
-                self.segments.push((head_end, Segment::File(range)));
+                self.push_segment(Segment::File(range));
             }
-            FramePayload::Bytes(payload) if is_detached => {
-                let segments = payload.into_segments();
-                self.segments.extend(segments.map(|bytes| (head_end, Segment::Detached(bytes))));
-            }
+            FramePayload::Bytes(payload) if is_detached => payload
+                .into_segments()
+                .for_each(|bytes| self.push_segment(Segment::Detached(bytes))),
             FramePayload::Bytes(payload) => {
                 payload.into_segments().for_each(|bytes| self.push_stream_bytes(bytes))
             }
@@ -107,9 +112,13 @@ impl Batch {
         head_end - start + length
     }
 
+    fn push_segment(&mut self, segment: Segment) {
+        self.segments.push(SharedSegment { inline_offset: self.inline_bytes.len(), segment });
+    }
+
     fn push_stream_bytes(&mut self, bytes: Bytes) {
         if bytes.len() >= MIN_SHARED_LENGTH {
-            self.segments.push((self.inline_bytes.len(), Segment::Stream(bytes)));
+            self.push_segment(Segment::Stream(bytes));
         } else {
             self.inline_bytes.extend_from_slice(&bytes);
         }
@@ -122,14 +131,14 @@ impl Batch {
     /// No part is empty.
     pub fn list_parts(&self) -> PerWrite<Part<'_>> {
         let (mut parts, mut start) = (PerWrite::with_capacity(2 * self.segments.len() + 1), 0);
-        for (offset, segment) in &self.segments {
-            parts.push(Part::Stream(&self.inline_bytes[start..*offset]));
+        for SharedSegment { inline_offset, segment } in &self.segments {
+            parts.push(Part::Stream(&self.inline_bytes[start..*inline_offset]));
             parts.push(match segment {
                 Segment::Stream(bytes) => Part::Stream(bytes),
                 Segment::Detached(bytes) => Part::Detached(bytes),
                 Segment::File(range) => Part::File(range),
             });
-            start = *offset;
+            start = *inline_offset;
         }
         parts.push(Part::Stream(&self.inline_bytes[start..]));
         parts.retain(|part| part.len() > 0);

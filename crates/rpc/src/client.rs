@@ -18,7 +18,7 @@ pub struct Client(Arc<Pool>);
 
 struct Pool {
     context: Arc<ClientContext>,
-    workers: Vec<Worker>,
+    workers: Vec<WorkerConnections>,
 }
 
 type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
@@ -26,13 +26,13 @@ type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 /// Aligned so that two workers share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
-struct Worker {
+struct WorkerConnections {
     lanes: [Connections; Lane::COUNT],
 }
 
 impl Client {
     pub fn new(environment: Environment, secret: ClusterSecret) -> Self {
-        let workers = (0..MAX_WORKER_COUNT).map(|_| Worker::default()).collect();
+        let workers = (0..MAX_WORKER_COUNT).map(|_| WorkerConnections::default()).collect();
         let context =
             ClientContext { environment, secret, round_trip_time: RunningMedian::default() };
         Self(Arc::new(Pool { context: Arc::new(context), workers }))

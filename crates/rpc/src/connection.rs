@@ -21,7 +21,7 @@ use crate::call_rate::CallRate;
 use crate::frame::{CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Outbox, OutgoingFrame};
-use crate::socket::{ConnectionTasks, SocketReader, split_stream};
+use crate::socket::{ConnectionTasks, SocketReader, SplitStream, split_stream};
 use crate::tls::TlsSession;
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
@@ -238,7 +238,8 @@ impl Connection {
             perform_handshake(&mut stream, Side::Client, secret, environment).await?;
             io::Result::Ok(stream)
         };
-        let (reader, writer, link) = split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??)?;
+        let SplitStream { reader, writer, link } =
+            split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??)?;
         {
             let mut state = self.state.lock();
             (state.received_at, state.session) = (Instant::now(), link.session);

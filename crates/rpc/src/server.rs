@@ -21,7 +21,7 @@ use crate::frame::{CODE_FAILED, CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Outbox, OutgoingFrame};
 use crate::reader::Head;
-use crate::socket::{ConnectionTasks, Link, SocketReader, split_stream};
+use crate::socket::{ConnectionTasks, Link, SocketReader, SplitStream, split_stream};
 use crate::{ClusterSecret, Method, Transport};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -239,7 +239,7 @@ impl Router {
             perform_handshake(&mut stream, Side::Server, secret, environment),
         )
         .await??;
-        let (reader, writer, link) = split_stream(stream)?;
+        let SplitStream { reader, writer, link } = split_stream(stream)?;
         let (outbox, has_received) = (Outbox::default(), AtomicBool::new(false));
         let session = Arc::new(Session { outbox, accepted_at, link, has_received });
         let mut tasks = ConnectionTasks::default();

@@ -51,8 +51,14 @@ enum Socket {
     Simulated(WriteHalf<Box<dyn Stream>>),
 }
 
+pub struct SplitStream {
+    pub reader: SocketReader,
+    pub writer: SocketWriter,
+    pub link: Link,
+}
+
 /// Takes a stream whose handshakes have ended.
-pub fn split_stream(stream: Box<dyn Stream>) -> io::Result<(SocketReader, SocketWriter, Link)> {
+pub fn split_stream(stream: Box<dyn Stream>) -> io::Result<SplitStream> {
     let (session, stream) = match stream.downcast_established::<InternalTlsStream>() {
         Ok(stream) => {
             let (session, stream) = TlsSession::take_over(stream)?;
@@ -67,7 +73,7 @@ pub fn split_stream(stream: Box<dyn Stream>) -> io::Result<(SocketReader, Socket
         };
     let link = Link { session: session.clone(), is_tcp: matches!(socket, Socket::Tcp(_)) };
     let reader = FrameReader::new(reader, session.clone());
-    Ok((reader, SocketWriter { socket, session, section: Vec::new() }, link))
+    Ok(SplitStream { reader, writer: SocketWriter { socket, session, section: Vec::new() }, link })
 }
 
 /// The reader, the writer and the timers of one connection. Each is a task of its own, so that an
