@@ -85,8 +85,10 @@ impl IndexClient {
                 (self.query(shard_id, query, deadline).await?)
                     .is_ok_and(|row| check_conditions(conditions, row.as_object()).is_ok())
             }
-            _ => (self.query(shard_id, GetObject(object.clone()), deadline).await?)
-                .is_ok_and(|row| check_conditions(conditions, Some(&row)).is_ok()),
+            // Deleting a versioned object keeps its row, and adds a marker.
+            _ => (self.query(shard_id, GetObject(object.clone()), deadline).await?).is_ok_and(
+                |row| row.version.is_none() && check_conditions(conditions, Some(&row)).is_ok(),
+            ),
         };
         let query = FindOutcome { object: object.clone(), request: *request };
         Ok(removes_row || self.query(shard_id, query, deadline).await?.is_some())

@@ -4,6 +4,7 @@ mod buckets;
 mod cleanup;
 mod customer_keys;
 mod deduplication;
+mod feed;
 mod periods;
 mod repeated_ids;
 mod usage;
