@@ -7,6 +7,7 @@ to `groupstore bench`, and override the defaults: try --size-sigma=0.8, --sign-p
 """
 
 import argparse
+import contextlib
 import json
 import os
 import signal
@@ -18,6 +19,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from event_counter import count_events
 from local_cluster import BINARY, is_running, pin_command, read_process_stat
 from measure import warm_memory
 from systems import PEERS, SYSTEMS, RunningSystem, Setup, list_cpus, start_system
@@ -259,6 +261,7 @@ def parse_options(arguments: list[str] | None = None) -> tuple[argparse.Namespac
     add("--parent-directory", default=Setup.parent_directory, help="of the cluster's data")
     add("--cluster-directory", default="", help="reopen and keep this cluster, such as an aged one")
     add("--versioning", action="store_true", help="enable it, and delete each object's version")
+    add("--events", action="store_true", help="send each PUT and DELETE to a local webhook")
     add("--server-cpus", default=Setup.server_cpus)
     add("--client-cpus", default=Setup.client_cpus)
     add("--sync-latency-ms", default=Setup.sync_latency_ms)
@@ -274,10 +277,10 @@ def parse_options(arguments: list[str] | None = None) -> tuple[argparse.Namespac
 
 
 def configure_bucket(system: RunningSystem, options: argparse.Namespace) -> None:
+    client = system.create_client()
+    if BUCKET not in [bucket["Name"] for bucket in client.list_buckets()["Buckets"]]:
+        client.create_bucket(Bucket=BUCKET)
     if options.versioning:
-        client = system.create_client()
-        if BUCKET not in [bucket["Name"] for bucket in client.list_buckets()["Buckets"]]:
-            client.create_bucket(Bucket=BUCKET)
         client.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
 
 
@@ -286,13 +289,18 @@ def run_lifecycle(options: argparse.Namespace, bench_arguments: list[str]) -> Wi
     fields = {name: value for name, value in vars(options).items() if name in asdict(Setup())}
     fields["cluster_arguments"] = f"--storage-args=--group-size=256MiB {options.cluster_arguments}"
     setup = Setup(**fields, uses_tls=not options.plaintext)
-    with start_system(setup) as system:
+    with start_system(setup) as system, contextlib.ExitStack() as stack:
         print(f"cluster: {system.manifest_file}", file=sys.stderr)
         initial_bytes = measure_disk_bytes(system) if options.cluster_directory else 0
-        configure_bucket(system, options)
+        if options.versioning or options.events:
+            configure_bucket(system, options)
+        event_counts = stack.enter_context(count_events(system, BUCKET)) if options.events else []
         warm_memory(options.warm_gibibytes)
         arguments = list_bench_arguments(options) + bench_arguments
         report, samples = run_bench(system, setup, options, arguments)
+        if options.events:
+            counts = {"event_count": sum(event_counts), "delivery_count": len(event_counts)}
+            print("events", format_fields(counts))
     samples = [replace(sample, disk_bytes=sample.disk_bytes - initial_bytes) for sample in samples]
     return print_results(report, samples, options)
 

@@ -172,6 +172,8 @@ def test_lifecycle_script_ends_with_a_summary(tmp_path):
     command += [f"--server-cpus={cpus}", f"--client-cpus={cpus}", f"--parent-directory={tmp_path}"]
     command += ["--live-objects=50", "--warm-gibibytes=0", "--connections=10"]
     command += ["--warmup-seconds=0", "--duration-seconds=2", "--window-seconds=1"]
-    *windows, summary = subprocess.check_output(command, text=True).splitlines()
+    command += ["--versioning", "--events"]
+    events, *windows, summary = subprocess.check_output(command, text=True).splitlines()
+    assert re.match(r"events event_count=[1-9]", events)
     assert [line.split()[0] for line in windows] == ["seconds=0-1", "seconds=1-2"]
     assert re.fullmatch(r"summary .* wrong_answers=0 .* cpu_us_per_cycle=[1-9][0-9]+", summary)
