@@ -79,8 +79,12 @@ impl Connection {
     /// Returns `None` if the connection ends or times out first.
     pub async fn read_head(&mut self) -> Result<Option<Parts>, HeadError> {
         let state = self.0.get_mut();
-        (state.method, state.is_persistent) = (Method::GET, false);
-        (state.lengths, state.body_wait_start, state.body_wait_duration) = Default::default();
+        // These values apply to the response if the head is invalid.
+        state.method = Method::GET;
+        state.is_persistent = false;
+        state.lengths = BodyLengths::default();
+        state.body_wait_start = None;
+        state.body_wait_duration = Duration::ZERO;
         loop {
             if let Some((head, framing)) = parse_head(state.input.get_buffered())? {
                 state.input.consume_head(framing.head_length);
@@ -88,8 +92,8 @@ impl Connection {
                     .map_or_else(|| UnreadBody::Chunked(Box::default()), UnreadBody::Length);
                 state.unsent_continue = framing.expects_continue.then_some(CONTINUE_RESPONSE);
                 state.method = head.method.clone();
-                (state.is_http_11, state.is_persistent) =
-                    (framing.is_http_11, framing.is_persistent);
+                state.is_http_11 = framing.is_http_11;
+                state.is_persistent = framing.is_persistent;
                 // Nothing reads an empty body. Without the interim response, botocore before
                 // 1.43.77 misreads the next response on the connection.
                 let is_failed = framing.body_length == Some(0)

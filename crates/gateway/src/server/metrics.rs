@@ -28,14 +28,22 @@ const RESULT_LABELS: [&str; 5] =
     ["succeeded", "client_error", "refused", "server_error", "disconnected"];
 const DIRECTION_LABELS: [&str; 2] = ["received", "sent"];
 
-/// Returns an index of [`RESULT_LABELS`].
-fn classify_outcome(outcome: &Outcome) -> usize {
+/// In the order of [`RESULT_LABELS`].
+enum ResultClass {
+    Succeeded,
+    ClientError,
+    Refused,
+    ServerError,
+    Disconnected,
+}
+
+fn classify_outcome(outcome: &Outcome) -> ResultClass {
     match outcome.status {
-        Some(StatusCode::SERVICE_UNAVAILABLE) => 2,
-        Some(status) if status.is_server_error() => 3,
-        Some(status) if status.is_client_error() => 1,
-        Some(_) if outcome.is_complete => 0,
-        _ => 4,
+        Some(StatusCode::SERVICE_UNAVAILABLE) => ResultClass::Refused,
+        Some(status) if status.is_server_error() => ResultClass::ServerError,
+        Some(status) if status.is_client_error() => ResultClass::ClientError,
+        Some(_) if outcome.is_complete => ResultClass::Succeeded,
+        _ => ResultClass::Disconnected,
     }
 }
 
@@ -54,7 +62,7 @@ struct Usage {
 
 impl Usage {
     fn record_outcome(&self, outcome: &Outcome) {
-        self.requests[classify_outcome(outcome)].inc();
+        self.requests[classify_outcome(outcome) as usize].inc();
         for (counter, length) in
             self.bytes.iter().zip([outcome.lengths.received, outcome.lengths.sent])
         {
