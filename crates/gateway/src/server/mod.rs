@@ -9,6 +9,7 @@ mod limits;
 mod metrics;
 mod proxy;
 mod record;
+mod scaler;
 mod workers;
 
 use std::io;

@@ -24,13 +24,9 @@ use tokio::runtime::{Builder, Handle};
 use tokio::time::{Instant, sleep};
 
 use super::handshakes::HandshakeQueue;
+use super::scaler::{Scaler, Usage};
 
 const SCALING_INTERVAL: Duration = Duration::from_millis(40);
-/// Workers are added when the process uses more than this fraction of a core per active worker.
-const MAX_UTILIZATION: f64 = 0.8;
-/// One is removed when the others would have stayed below this for [`SHRINK_DELAY`].
-const TARGET_UTILIZATION: f64 = 0.7;
-const SHRINK_DELAY: Duration = Duration::from_millis(400);
 
 pub struct Workers {
     /// The worker at index `i` has the worker index `i + 1`.
@@ -50,10 +46,12 @@ impl Workers {
                 .on_thread_park(polling::wait_for_next_poll)
                 .enable_all()
                 .build()?;
-            let (handle, queue) = (runtime.handle().clone(), queue.clone());
+            let handle = runtime.handle().clone();
+            let queue = queue.clone();
             runtime.spawn(async move { queue.grant_turns().await });
             std::thread::Builder::new().name(format!("s3-{worker_index}")).spawn(move || {
                 set_worker_index(worker_index);
+                groupstore_allocator::enable_thread_cache();
                 runtime.block_on(std::future::pending::<()>());
             })?;
             io::Result::Ok(handle)
@@ -77,7 +75,8 @@ impl Workers {
     ) {
         let mut active_count = self.active_count.load(Relaxed);
         let index = assign_worker(connection_number, active_count);
-        let (runtime, mut connection) = (self.runtimes[index].clone(), Some(connection));
+        let runtime = self.runtimes[index].clone();
+        let mut connection = Some(connection);
         runtime.spawn(poll_fn(move |context| {
             let previous_count = replace(&mut active_count, self.active_count.load(Relaxed));
             if active_count != previous_count
@@ -99,12 +98,21 @@ impl Workers {
     pub async fn scale_periodically(&self) {
         let gauge = get_state_gauge("active_workers");
         let mut scaler = Scaler::new(self.runtimes.len());
-        let take_sample = || (Instant::now(), read_cpu_time(), self.sum_busy_time());
+        let start = Instant::now();
+        let take_sample = || Usage {
+            elapsed_time: start.elapsed(),
+            cpu_time: read_cpu_time(),
+            busy_time: self.sum_busy_time(),
+        };
         let mut sample = take_sample();
         loop {
             sleep(SCALING_INTERVAL).await;
-            let (time, cpu_time, busy_time) = std::mem::replace(&mut sample, take_sample());
-            scaler.record_interval(sample.0 - time, sample.1 - cpu_time, sample.2 - busy_time);
+            let previous = replace(&mut sample, take_sample());
+            scaler.record_interval(Usage {
+                elapsed_time: sample.elapsed_time - previous.elapsed_time,
+                cpu_time: sample.cpu_time - previous.cpu_time,
+                busy_time: sample.busy_time - previous.busy_time,
+            });
             self.active_count.store(scaler.active_count, Relaxed);
             gauge.set(scaler.active_count as i64);
         }
@@ -117,7 +125,9 @@ fn read_cpu_time() -> Duration {
 
 /// Jump consistent hashing: a change of `worker_count` moves as few connections as possible.
 fn assign_worker(connection_number: usize, worker_count: usize) -> usize {
-    let (mut state, mut index, mut next_index) = (connection_number as u64, 0, 0);
+    let mut state = connection_number as u64;
+    let mut index = 0;
+    let mut next_index = 0;
     while next_index < worker_count as u64 {
         index = next_index;
         state = state.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
@@ -126,61 +136,9 @@ fn assign_worker(connection_number: usize, worker_count: usize) -> usize {
     index as usize
 }
 
-struct Scaler {
-    max_count: usize,
-    active_count: usize,
-    /// The elapsed time and the CPU time since the last decision.
-    window: (Duration, Duration),
-}
-
-impl Scaler {
-    fn new(max_count: usize) -> Self {
-        Self { max_count, active_count: 1, window: Default::default() }
-    }
-
-    fn record_interval(&mut self, duration: Duration, cpu_time: Duration, busy_time: Duration) {
-        // A worker that shares its core never reaches `MAX_UTILIZATION`. But counting all waits for
-        // a core would activate every worker, so they can activate only a quarter, or two.
-        let max_busy_cores = self.max_count.div_ceil(4).max(2) as f64 * TARGET_UTILIZATION;
-        let cpu_time = cpu_time.max(busy_time.min(duration.mul_f64(max_busy_cores)));
-        let count_needed = |(duration, cpu_time): (Duration, Duration), utilization: f64| {
-            (cpu_time.div_duration_f64(duration) / utilization).ceil() as usize
-        };
-        self.window = (self.window.0 + duration, self.window.1 + cpu_time);
-        let needed_count = count_needed((duration, cpu_time), MAX_UTILIZATION);
-        if needed_count > self.active_count {
-            (self.active_count, self.window) =
-                (needed_count.min(self.max_count), Default::default());
-        } else if self.window.0 >= SHRINK_DELAY {
-            let needed_count = count_needed(std::mem::take(&mut self.window), TARGET_UTILIZATION);
-            self.active_count -= usize::from(needed_count.max(1) < self.active_count);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn worker_count_follows_the_load_and_contention_activates_only_a_quarter() {
-        let mut scaler = Scaler::new(16);
-        // The load needs `core_count` cores, and a thread gets at most `core_share` of one.
-        for (core_count, core_share, interval_count, expected_count) in [
-            (4.5, 1.0, 5, 6),
-            (9.0, 0.7, 99, 6),
-            (99.0, 1.0, 5, 16),
-            (0.0, 1.0, 150, 1),
-            (9.0, 0.3, 99, 4),
-        ] {
-            for _ in 0..interval_count {
-                let used_core_count = f64::min(core_count, scaler.active_count as f64 * core_share);
-                let cpu_time = SCALING_INTERVAL.mul_f64(used_core_count);
-                scaler.record_interval(SCALING_INTERVAL, cpu_time, cpu_time.div_f64(core_share));
-            }
-            assert_eq!(scaler.active_count, expected_count, "core_count={core_count}");
-        }
-    }
 
     #[test]
     fn waiting_connection_follows_its_assignment_and_keeps_its_timer() {
