@@ -266,8 +266,9 @@ impl Connection {
             let send = async { anyhow::Ok(self.connect().await?.send_request(request).await?) };
             let head_timeout = RESPONSE_TIMEOUT + compute_transfer_duration(length, upload_rate);
             let (head, body) = timeout(head_timeout, send).await??.into_parts();
-            let (mut parts, mut body, mut due_time) =
-                (body.into_data_stream(), Vec::new(), Instant::now());
+            let mut parts = body.into_data_stream();
+            let mut body = Vec::new();
+            let mut due_time = Instant::now();
             while let Some(part) = timeout(RESPONSE_TIMEOUT, parts.try_next()).await?? {
                 if download_rate.is_some() && head.status.is_success() {
                     due_time += compute_transfer_duration(part.len(), download_rate);

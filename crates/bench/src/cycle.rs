@@ -81,12 +81,13 @@ impl Clients {
 
     /// Writes an object before the run, and retries until it succeeds.
     pub async fn preload_object(&self, client_index: usize, key: &str) -> anyhow::Result<()> {
-        let (workload, pool) = (self.workload, &self.get_route(client_index).main);
+        let workload = self.workload;
+        let pool = &self.get_route(client_index).main;
         let path = workload.format_path(key);
-        let (body, invocation_id) =
-            (workload.bodies.generate_body(&path), generate_invocation_id());
-        let (mut connection, max_retry_count) =
-            (pool.take_connection().await, MAX_PRELOAD_RETRY_COUNT);
+        let body = workload.bodies.generate_body(&path);
+        let invocation_id = generate_invocation_id();
+        let mut connection = pool.take_connection().await;
+        let max_retry_count = MAX_PRELOAD_RETRY_COUNT;
         let version_id = &OnceCell::new();
         for retry_count in 0.. {
             let connection = &mut connection;
@@ -121,7 +122,8 @@ pub struct Driver {
 impl Driver {
     /// Returns false if no key is left to delete.
     pub async fn run_cycle(&self, client_index: usize, start: Instant) -> bool {
-        let (workload, route) = (self.clients.workload, self.clients.get_route(client_index));
+        let workload = self.clients.workload;
+        let route = self.clients.get_route(client_index);
         let Workload { options, keys, bodies, .. } = workload;
         let number = match options.operation {
             Operation::Put => {
@@ -197,11 +199,15 @@ impl Driver {
 
     /// Sends a request that is due at `start`, with its retries. Returns whether it succeeded.
     async fn run_request(&self, pool: &ConnectionPool, task: Task<'_>, start: Instant) -> bool {
-        let (workload, operation) = (self.clients.workload, task.get_operation());
-        let (options, invocation_id) = (&workload.options, generate_invocation_id());
+        let workload = self.clients.workload;
+        let operation = task.get_operation();
+        let options = &workload.options;
+        let invocation_id = generate_invocation_id();
         let max_send_delay = (options.max_send_delay_ms.filter(|_| operation == options.operation))
             .map_or(Duration::MAX, Duration::from_millis);
-        let (mut due_time, mut retry_count, max_retry_count) = (start, 0, options.retries);
+        let mut due_time = start;
+        let mut retry_count = 0;
+        let max_retry_count = options.retries;
         let result = loop {
             let mut connection = pool.take_connection().await;
             let send_time = Instant::now();
@@ -260,7 +266,8 @@ impl Driver {
     }
 
     fn record_result(&self, operation: Operation, start: Instant, result: Result<usize, Failure>) {
-        let (latency, now) = (self.measure_latency(operation, start, &result), Instant::now());
+        let latency = self.measure_latency(operation, start, &result);
+        let now = Instant::now();
         let mut recorder = self.recorder.lock();
         if let Ok(byte_count) = result
             && let Some(second) =

@@ -60,7 +60,8 @@ impl Workload {
         monitor: impl FnOnce(),
     ) -> anyhow::Result<()> {
         let thread_count = self.count_threads(client_count)?;
-        let (connected, connection_error) = (Barrier::new(thread_count + 1), OnceLock::new());
+        let connected = Barrier::new(thread_count + 1);
+        let connection_error = OnceLock::new();
         let run_thread = async |thread_index: usize| {
             let own_count = (thread_index..client_count).step_by(thread_count).len();
             let clients = Clients::connect(self, (thread_index..).take(own_count), settings).await;
@@ -103,7 +104,8 @@ impl Workload {
         let drive = async |_, clients: Clients| {
             let clients = Rc::new(clients);
             let tasks = (0..clients.count_clients()).map(|client_index| {
-                let (clients, next_number) = (clients.clone(), next_number.clone());
+                let clients = clients.clone();
+                let next_number = next_number.clone();
                 spawn_local(async move {
                     let numbers = std::iter::repeat_with(|| next_number.fetch_add(1, Relaxed));
                     for number in numbers.take_while(|number| *number <= object_count) {
@@ -124,7 +126,8 @@ impl Workload {
 
     /// Runs at `rate` cycles per second, or in a closed loop, and prints progress every second.
     pub fn run_load(&'static self, rate: Option<f64>) -> anyhow::Result<Report> {
-        let (options, client_count) = (&self.options, self.options.connections.get());
+        let options = &self.options;
+        let client_count = self.options.connections.get();
         let thread_count = self.count_threads(client_count)?;
         // The recorders live until the process exits, because spawned tasks borrow them.
         let recorders = &*Vec::from_iter((0..thread_count).map(|_| Mutex::default())).leak();
@@ -142,7 +145,8 @@ impl Workload {
                 timeline.start - warmup + Duration::from_secs_f64(thread_index as f64 / rate);
             self.run_open_loop(driver, first_time, rate, thread_count).await
         };
-        let (mut total, mut live_bytes_by_second) = (Recorder::default(), Vec::new());
+        let mut total = Recorder::default();
+        let mut live_bytes_by_second = Vec::new();
         self.run_threads(client_count, options.get_connection_settings(), drive, || {
             let timeline = get_timeline();
             std::thread::sleep(timeline.start - Instant::now());
@@ -185,13 +189,16 @@ impl Workload {
         thread_count: usize,
     ) -> anyhow::Result<()> {
         let permits = Arc::new(Semaphore::new(MAX_RUNNING_CYCLES as usize));
-        let (timeline, spike_seconds) = (driver.timeline, self.options.get_spike_seconds());
-        let (mut send_time, mut client_index) = (first_time, 0);
+        let timeline = driver.timeline;
+        let spike_seconds = self.options.get_spike_seconds();
+        let mut send_time = first_time;
+        let mut client_index = 0;
         while send_time < timeline.get_end() {
             if send_time > Instant::now() {
                 sleep_until(send_time).await;
             }
-            let (permit, driver) = (permits.clone().acquire_owned().await?, driver.clone());
+            let permit = permits.clone().acquire_owned().await?;
+            let driver = driver.clone();
             spawn_local(async move {
                 driver.run_cycle(client_index, send_time).await;
                 drop(permit);

@@ -149,7 +149,8 @@ impl Attempt<'_> {
     ) -> Result<Response, Failure> {
         let mut head = head.header("amz-sdk-invocation-id", self.invocation_id.to_string());
         if !self.workload.options.unmarked_retries {
-            let (number, max_number) = (self.retry_count + 1, self.max_retry_count + 1);
+            let number = self.retry_count + 1;
+            let max_number = self.max_retry_count + 1;
             head = head.header("amz-sdk-request", format!("attempt={number}; max={max_number}"));
         }
         check_status(self.connection.send_request(head, segments, payload_hash).await)
@@ -157,7 +158,8 @@ impl Attempt<'_> {
 
     /// Writes an object, or a part if `path` has that query.
     async fn upload_body(&mut self, path: &str, body: &Body<'_>) -> Result<Response, Failure> {
-        let (options, segments) = (&self.workload.options, &body.to_segments());
+        let options = &self.workload.options;
+        let segments = &body.to_segments();
         let response = if options.form {
             let (bucket, key) = path[1..].split_once('/').expect("a path has a bucket and a key");
             check_status(Box::pin(self.connection.send_form(bucket, key, segments)).await)?

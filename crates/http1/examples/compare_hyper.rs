@@ -50,7 +50,8 @@ impl Server {
         };
         let mut connection = Connection::new(transport, self.slots.try_acquire_slot());
         while connection.wait_for_request().await && connection.read_head().await?.is_some() {
-            let (mut reader, mut body) = (connection.open_body(), Vec::new());
+            let mut reader = connection.open_body();
+            let mut body = Vec::new();
             if !self.options.drop_bodies {
                 body.reserve(reader.get_unread_length().unwrap_or(0) as usize);
                 while read_body(&mut reader, &mut body, 1 << 20).await? > 0 {}
@@ -76,7 +77,8 @@ impl Server {
         let keeps_body = !self.options.drop_bodies;
         let service =
             hyper::service::service_fn(move |request: http::Request<Incoming>| async move {
-                let (mut frames, mut body) = (request.into_body(), Vec::new());
+                let mut frames = request.into_body();
+                let mut body = Vec::new();
                 body.reserve(frames.size_hint().lower() as usize * usize::from(keeps_body));
                 while let Some(frame) = frames.frame().await {
                     if let Some(data) = frame?.data_ref().filter(|_| keeps_body) {

@@ -59,7 +59,8 @@ pub fn parse_head(input: &[u8]) -> Result<Option<(Parts, Framing)>, HeadError> {
         return Err(HeadError::Malformed);
     }
     let head = convert_head(&parser, input).map_err(|_| HeadError::Malformed)?;
-    let (headers, is_http_11) = (&head.headers, parser.version == Some(1));
+    let headers = &head.headers;
+    let is_http_11 = parser.version == Some(1);
     get_unique(headers, header::HOST)?;
     let length = get_unique(headers, header::CONTENT_LENGTH)?;
     let body_length = match get_unique(headers, header::TRANSFER_ENCODING)? {

@@ -56,7 +56,8 @@ pub struct ResponseFormat {
 
 /// Returns the head, and the body that follows it.
 pub fn encode_response(response: Response, format: ResponseFormat) -> (Vec<u8>, ResponseBody) {
-    let (mut head, status) = (Vec::with_capacity(512), response.status());
+    let mut head = Vec::with_capacity(512);
+    let status = response.status();
     let mut append_line = |parts: [&[u8]; 4]| {
         parts.into_iter().for_each(|part| head.extend_from_slice(part));
         head.extend_from_slice(b"\r\n");

@@ -257,8 +257,8 @@ fn generate_requests(random: &mut StdRng) -> (String, Vec<String>) {
             .collect();
         let body = pieces.concat();
         let chunks = pieces.iter().map(|piece| format!("{:x}\r\n{piece}\r\n", piece.len()));
-        let (chunks, plain) =
-            (chunks.collect::<String>(), format!("Content-Length: {}\r\n\r\n{body}", body.len()));
+        let chunks = chunks.collect::<String>();
+        let plain = format!("Content-Length: {}\r\n\r\n{body}", body.len());
         let framed = match random.random_range(0..3) {
             0 => return (format!("PUT /refused HTTP/1.1\r\n{plain}"), "503 ".into()),
             1 => format!("Transfer-Encoding: chunked\r\n\r\n{chunks}0\r\n\r\n"),
@@ -274,7 +274,8 @@ async fn random_requests_get_the_same_responses_at_any_segmentation() {
     for seed in 0..1000 {
         let random = &mut StdRng::seed_from_u64(seed);
         let (input, expected) = generate_requests(random);
-        let (mut input, window_length) = (input.into_bytes(), 3 << random.random_range(0..13));
+        let mut input = input.into_bytes();
+        let window_length = 3 << random.random_range(0..13);
         let output = exchange_bytes(&input, window_length).await;
         assert_eq!(summarize_responses(&output), expected, "seed={seed}");
 

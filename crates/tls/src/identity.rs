@@ -36,7 +36,8 @@ pub fn create_configurations(
 
     let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
     let certificate = CertificateParams::new([NODE_NAME.into()])?.signed_by(&key, &authority)?;
-    let (chain, key) = (vec![certificate.into()], PrivatePkcs8KeyDer::from(key.serialize_der()));
+    let chain = vec![certificate.into()];
+    let key = PrivatePkcs8KeyDer::from(key.serialize_der());
 
     let provider = create_provider();
     let mut client = ClientConfig::builder_with_provider(provider.clone())

@@ -31,7 +31,8 @@ impl TicketSealer {
         let mut header = [0; HEADER_LENGTH];
         header[..PERIOD_LENGTH].copy_from_slice(&period.to_be_bytes());
         aws_lc_rs::rand::fill(&mut header[PERIOD_LENGTH..]).ok()?;
-        let ((key, nonce), mut sealed) = (self.derive_key(&header)?, session.to_vec());
+        let (key, nonce) = self.derive_key(&header)?;
+        let mut sealed = session.to_vec();
         key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).ok()?;
         Some([&header[..], &sealed].concat())
     }

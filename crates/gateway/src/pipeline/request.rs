@@ -201,7 +201,8 @@ impl<'a> Request<'a> {
         let (reader, size, expected_digest, form_fields) = match body {
             Body::Unread(body) => {
                 body.check_data_framing(headers)?;
-                let (size, digest) = (body.declared_size(), body.parse_expected_digest(headers)?);
+                let size = body.declared_size();
+                let digest = body.parse_expected_digest(headers)?;
                 (BodyReader::Verified(body), size, digest, FormFields::default())
             }
             Body::Form(form) => {

@@ -89,7 +89,8 @@ impl Handler {
     }
 
     fn finish_response(&self, mut response: Response, request_id: TraceId) -> Response {
-        let (status, headers) = (response.status(), response.headers_mut());
+        let status = response.status();
+        let headers = response.headers_mut();
         headers.insert(REQUEST_ID_HEADER, format_header_value(request_id));
         if status == StatusCode::SERVICE_UNAVAILABLE {
             let delay_ms = self.objects.environment().generate_in_range(RETRY_AFTER_MS);

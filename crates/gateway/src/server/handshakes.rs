@@ -56,7 +56,8 @@ impl HandshakeQueue {
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn newest_connections_go_first_and_the_others_time_out() {
-    let (queue, start) = (HandshakeQueue::default(), tokio::time::Instant::now());
+    let queue = HandshakeQueue::default();
+    let start = tokio::time::Instant::now();
     let turns = futures::future::join_all((0..20).map(|_| queue.wait_for_turn()));
     let (turns, _) = tokio::join!(biased; turns, async { queue.grant_round() });
     assert_eq!(turns, Vec::from_iter((0..20).map(|index| index >= 20 - HANDSHAKES_PER_ROUND)));

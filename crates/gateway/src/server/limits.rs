@@ -106,8 +106,8 @@ impl ConnectionLimits {
     /// Disconnects the clients that are idle or stalled.
     pub async fn apply_timeouts(&self) {
         get_state_gauge("max_connections").set(self.slots.capacity() as i64);
-        let (connections, stalls) =
-            (get_state_gauge("connections"), get_event_counter("client_stalled"));
+        let connections = get_state_gauge("connections");
+        let stalls = get_event_counter("client_stalled");
         loop {
             self.slots.wake_writers();
             sleep(TIMEOUT_CHECK_INTERVAL).await;
@@ -129,7 +129,8 @@ impl ConnectionLimits {
         loop {
             sleep(EVICTION_INTERVAL).await;
             let waiting_count @ 1.. = self.waiting_count.load(Relaxed) else { continue };
-            let (now, mut durations) = (Instant::now(), Vec::new());
+            let now = Instant::now();
+            let mut durations = Vec::new();
             self.slots.expire_waits(now, |kind, duration| {
                 durations.extend(is_evictable(kind, duration).then_some(duration));
                 false
@@ -185,7 +186,8 @@ fn is_evictable(kind: WaitKind, duration: Duration) -> bool {
 async fn connection_beyond_the_limit_gets_a_freed_slot_or_a_prompt_refusal() {
     let max_worker_count = std::num::NonZeroUsize::MIN;
     let capacity = Capacity { connection_count: 1, overflow_count: 2, max_worker_count };
-    let (limits, start) = (ConnectionLimits::new(capacity, Duration::MAX), Instant::now());
+    let limits = ConnectionLimits::new(capacity, Duration::MAX);
+    let start = Instant::now();
     let time_admission = async || {
         let permit = limits.acquire_overflow_permit().await;
         (limits.wait_for_slot(&permit).await.is_some(), start.elapsed())

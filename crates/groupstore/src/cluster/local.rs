@@ -123,7 +123,8 @@ impl UpOptions {
 
 fn print_instructions(manifest: &Manifest, manifest_file: &Path) -> anyhow::Result<()> {
     let Manifest { endpoints, region, access_key, secret_key, nodes, .. } = manifest;
-    let (first_endpoint, last_endpoint) = (&endpoints[0], &endpoints[endpoints.len() - 1]);
+    let first_endpoint = &endpoints[0];
+    let last_endpoint = &endpoints[endpoints.len() - 1];
     let path = shlex::try_quote(&manifest_file.to_string_lossy())?.into_owned();
     // Redirected output usually ends in a log file, which must not hold the secret key.
     let secret_key = if std::io::stdout().is_terminal() {

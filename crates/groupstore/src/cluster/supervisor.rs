@@ -50,7 +50,8 @@ impl Supervisor {
             .with_context(|| format!("cannot start {}", node.name))?;
         node.pid = child.id();
         let group = if node.role == Role::Gateway { &mut self.gateways } else { &mut self.others };
-        let (mut stop, NodePlan { name, log_file, .. }) = (group.stop.subscribe(), node.clone());
+        let mut stop = group.stop.subscribe();
+        let NodePlan { name, log_file, .. } = node.clone();
         group.tasks.spawn(async move {
             let status = tokio::select! {
                 biased;

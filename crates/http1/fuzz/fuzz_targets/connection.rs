@@ -16,7 +16,8 @@ async fn serve_connection(mut connection: Connection) -> Vec<(String, Vec<u8>)> 
     let mut requests = Vec::new();
     while connection.wait_for_request().await {
         let Ok(Some(head)) = connection.read_head().await else { break };
-        let (mut reader, mut body) = (connection.open_body(), Vec::new());
+        let mut reader = connection.open_body();
+        let mut body = Vec::new();
         while head.uri.path() != "/skip" {
             match read_body(&mut reader, &mut body, 3000).await {
                 Ok(0) => break,

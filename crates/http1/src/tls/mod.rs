@@ -2,7 +2,7 @@
 //!
 //! Ciphertext passes through one buffer per thread, which stays in the CPU's cache. A connection
 //! keeps only what is left over. So each read fetches about as much as its caller can take, and each
-//! write encrypts about as much as the socket has room for. See `journal/gateway-cpu.md`.
+//! write encrypts about as much as the socket has room for. See `journal/gateway-cycle.md`.
 
 mod session;
 
@@ -180,7 +180,8 @@ async fn read_hello(
     input: &mut Vec<u8>,
     select_configuration: &ConfigurationSelector,
 ) -> io::Result<Arc<ServerConfig>> {
-    let (mut acceptor, mut parsed_length) = (Acceptor::default(), 0);
+    let mut acceptor = Acceptor::default();
+    let mut parsed_length = 0;
     loop {
         if parsed_length == input.len() {
             input.reserve(2 << 10);
@@ -224,7 +225,8 @@ impl AsyncWrite for TlsStream {
             length = writable_length.clamp(MIN_WRITE_LENGTH, MAX_WRITE_LENGTH).min(length);
         }
         self.send_records(context, |session, output| {
-            let (mut remaining_length, mut output_length) = (length, 0);
+            let mut remaining_length = length;
+            let mut output_length = 0;
             for slice in slices {
                 let plaintext = &slice[..slice.len().min(remaining_length)];
                 output_length += session.encrypt_data(plaintext, &mut output[output_length..])?;

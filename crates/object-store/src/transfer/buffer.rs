@@ -83,7 +83,8 @@ impl<'a> ReceiveBuffer<'a> {
 
     /// Removes the first `length` bytes, and returns them in one piece that owns its reservation.
     pub fn take_prefix(&mut self, length: usize) -> Bytes {
-        let (mut blocks, total_length) = (std::mem::take(&mut self.blocks), self.length);
+        let mut blocks = std::mem::take(&mut self.blocks);
+        let total_length = self.length;
         let is_exact = length == self.capacity;
         self.length = 0;
         self.set_capacity(0);

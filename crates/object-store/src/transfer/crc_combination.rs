@@ -51,7 +51,8 @@ impl CrcCombiner {
 fn combination_matches_the_library() {
     use CrcAlgorithm::*;
     for algorithm in [Crc32IsoHdlc, Crc32Iscsi, Crc64Nvme] {
-        let (combiner, mut crc) = (CrcCombiner::new(algorithm), 0);
+        let combiner = CrcCombiner::new(algorithm);
+        let mut crc = 0;
         for part_size in (0..40).flat_map(|exponent| [1 << exponent, 3u64.pow(exponent)]) {
             let part_crc = crc_fast::checksum(algorithm, &part_size.to_le_bytes());
             let expected = crc_fast::checksum_combine(algorithm, crc, part_crc, part_size);

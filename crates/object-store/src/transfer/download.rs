@@ -54,12 +54,13 @@ impl ObjectStore {
         )?;
         charge_bytes(request.range.end - request.range.start);
         let mut etag_check = EtagCheck::new(&request);
-        let (mut planner, deadline) = (WindowPlanner::new(request), get_deadline());
+        let mut planner = WindowPlanner::new(request);
+        let deadline = get_deadline();
         let Some(mut window) = planner.plan_window(self, deadline).await? else {
             return Ok(stream::empty().boxed());
         };
-        let (length, memory_deadline) =
-            (window.get_peak_length(), get_partial_deadline(ADMISSION_TIMEOUT));
+        let length = window.get_peak_length();
+        let memory_deadline = get_partial_deadline(ADMISSION_TIMEOUT);
         let reservation = self.memory.downloads.reserve_bytes(length, Stage::New, memory_deadline);
         let data = self.read_window(&mut window, reservation.await?, deadline).await?;
         if let Some(check) = &mut etag_check {
@@ -69,7 +70,8 @@ impl ObjectStore {
         if planner.is_finished() {
             return Ok(first.boxed());
         }
-        let (store, trace_id) = (self.clone(), TraceId::get_current());
+        let store = self.clone();
+        let trace_id = TraceId::get_current();
         let download = Download { store, trace_id, planner, etag_check, reads: VecDeque::new() };
         let rest = stream::try_unfold(download, |mut download| async move {
             let result = download.read_bytes().await;

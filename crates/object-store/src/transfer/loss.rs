@@ -28,13 +28,15 @@ pub struct LossMonitor {
 impl ObjectStore {
     pub(super) fn report_loss(self: &Arc<Self>, window: &Window) {
         get_event_counter("data_lost").inc();
-        let (blob_id, mut blob_ids) = (window.owner.blob_id, self.losses.blob_ids.lock());
+        let blob_id = window.owner.blob_id;
+        let mut blob_ids = self.losses.blob_ids.lock();
         if blob_ids.len() == MAX_TRACKED_BLOB_COUNT || !blob_ids.insert(blob_id) {
             return;
         }
         let description = "found objects whose bytes are lost; `groupstore admin fsck` lists them";
         raise_problem(PROBLEM_NAME, "", description);
-        let (store, mut window) = (self.clone(), window.clone());
+        let store = self.clone();
+        let mut window = window.clone();
         tokio::spawn(async move {
             loop {
                 sleep(RECHECK_INTERVAL).await;

@@ -272,7 +272,8 @@ mod tests {
     #[tokio::test]
     async fn stream_matches_the_reference() {
         let random = &mut StdRng::seed_from_u64(2);
-        let (stream, mut reference) = (Md5Stream::new(), Md5::new());
+        let stream = Md5Stream::new();
+        let mut reference = Md5::new();
         for length in [1 << 20, 1, 63, 64, 100_001].repeat(2) {
             let chunk = generate_body(length, random);
             reference.update(&chunk);

@@ -40,8 +40,8 @@ impl BodyMemory {
 
     /// Returns a function for the capacity of a cache that borrows half of the free memory.
     pub fn lend_free_memory(&self) -> impl Fn() -> usize + Send + Sync + use<> {
-        let (pools, max_bytes) =
-            ([self.uploads.clone(), self.downloads.clone()], self.max_cache_bytes);
+        let pools = [self.uploads.clone(), self.downloads.clone()];
+        let max_bytes = self.max_cache_bytes;
         move || max_bytes.min(pools.iter().map(|pool| pool.get_free_bytes() / 2).sum())
     }
 }
@@ -206,7 +206,8 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for ReservedBytes<T> {
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn full_stage_waits_for_a_release_and_blocks_no_later_stage() {
-    let (pool, timeout) = (MemoryPool::new(1600), std::time::Duration::from_secs(1));
+    let pool = MemoryPool::new(1600);
+    let timeout = std::time::Duration::from_secs(1);
     let reserve = |length, stage| pool.reserve_bytes(length, stage, Instant::now() + timeout);
     let bytes = reserve(1100, Stage::New).await.unwrap().attach_to([0; 8]).slice(..1);
     assert_eq!(reserve(1, Stage::New).await.err(), Some(RefusalReason::OutOfMemory));

@@ -48,7 +48,8 @@ pub struct WindowPlanner {
 
 impl WindowPlanner {
     pub fn new(DownloadRequest { object, value, range, customer_key }: DownloadRequest) -> Self {
-        let (is_inline, digest) = (matches!(value.content, Content::Inline { .. }), value.digest);
+        let is_inline = matches!(value.content, Content::Inline { .. });
+        let digest = value.digest;
         let md5 = (is_inline && digest.etag.part_count == 0).then_some(digest.etag.md5);
         let (mut blob_ranges, chunks) = match value.content {
             Content::Empty => Default::default(),
@@ -124,7 +125,9 @@ impl WindowPlanner {
         } else if range.start == chunk_end {
             self.chunks.pop();
         }
-        let (is_inline, md5, customer_key) = (self.is_inline, self.md5, self.customer_key.clone());
+        let is_inline = self.is_inline;
+        let md5 = self.md5;
+        let customer_key = self.customer_key.clone();
         Ok(Some(Window { owner, chunk, range: start..end, is_inline, md5, customer_key }))
     }
 }

@@ -188,7 +188,8 @@ mod tests {
 
     /// Returns the number of chunks of each upload.
     async fn receive_uploads(pool_capacity: usize) -> Vec<usize> {
-        let (pool, random) = (&MemoryPool::new(pool_capacity), &mut StdRng::seed_from_u64(0));
+        let pool = &MemoryPool::new(pool_capacity);
+        let random = &mut StdRng::seed_from_u64(0);
         let mut bytes = vec![0; 4_000_000];
         random.fill(&mut bytes[..]);
         let uploads = (0..40).map(|index| {

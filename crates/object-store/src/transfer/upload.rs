@@ -53,7 +53,8 @@ impl ObjectStore {
             return Box::pin(self.store_blob(request, blob_id, data, reader)).await;
         }
 
-        let (size, deadline) = (data.len() as u64, get_deadline());
+        let size = data.len() as u64;
+        let deadline = get_deadline();
         let mut slot = admit_chunk(data.len(), deadline).await.map_err(GatewayError::from)?;
         let digest = self.md5_batcher.submit_body(data.clone());
         let content = if data.is_empty() {
@@ -79,11 +80,13 @@ impl ObjectStore {
         let object = &request.object;
         let shard_id = self.index().find_shard(object);
         let open_blob = OpenBlob { index: self.index().clone(), shard_id, blob_id };
-        let (md5, mut stores) = (Md5Stream::new(), FuturesUnordered::new());
-        let (mut received, mut chunk_index) =
-            (ReceivedChunk { data: first_data, is_last: false }, 0);
+        let md5 = Md5Stream::new();
+        let mut stores = FuturesUnordered::new();
+        let mut received = ReceivedChunk { data: first_data, is_last: false };
+        let mut chunk_index = 0;
         let deadline = loop {
-            let (ReceivedChunk { data, is_last }, deadline) = (received, get_deadline());
+            let ReceivedChunk { data, is_last } = received;
+            let deadline = get_deadline();
             let unit_count = data.len().div_ceil(reader.unit_length) as u32;
             if unit_count > 0 {
                 let hash = md5.submit_chunk(data.clone(), self.environment());
@@ -108,7 +111,8 @@ impl ObjectStore {
             };
         };
         while stores.try_next().await?.is_some() {}
-        let (size, chunk_length) = (reader.returned_size, reader.unit_length as u32);
+        let size = reader.returned_size;
+        let chunk_length = reader.unit_length as u32;
         let content = Content::Blobs(vec![BlobExtent { blob_id, size, chunk_length }]);
         let md5 = md5.submit_chunk(Bytes::new(), self.environment()).await;
         Ok(StoredBody { content, size, md5, deadline, _open_blob: Some(open_blob) })
@@ -170,8 +174,9 @@ struct OpenBlob {
 
 impl Drop for OpenBlob {
     fn drop(&mut self) {
-        let (index, shard_id, command) =
-            (self.index.clone(), self.shard_id, Command::AbortBlob(self.blob_id));
+        let index = self.index.clone();
+        let shard_id = self.shard_id;
+        let command = Command::AbortBlob(self.blob_id);
         tokio::spawn(async move {
             if let Err(error) = index.run_command(shard_id, &command, get_deadline()).await {
                 warn_rate_limited!(%error, "cannot abort an upload; the cleanup worker will");

@@ -79,7 +79,8 @@ impl ObjectStore {
     ) -> Result<ChunkData, GatewayError> {
         let retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
         loop {
-            let (pool, length) = (&self.memory.downloads, window.get_peak_length());
+            let pool = &self.memory.downloads;
+            let length = window.get_peak_length();
             let reservation = pool.reserve_bytes(length, Stage::Running, retry_deadline).await?;
             match self.read_window(window, reservation, Instant::now() + REQUEST_TIMEOUT).await {
                 Err(error) => wait_for_retry(error, retry_deadline).await?,
