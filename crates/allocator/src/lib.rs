@@ -151,6 +151,8 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
 #[cfg(test)]
 mod tests {
+    use std::hint::black_box;
+
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -179,14 +181,17 @@ mod tests {
     #[test]
     fn last_freed_block_is_reused_and_a_full_cache_stays_within_its_bound() {
         enable_thread_cache();
-        let blocks = [vec![1_u8; 1000], vec![2; 1000]];
+        let blocks = black_box([vec![1_u8; 1000], vec![2; 1000]]);
         let last_address = blocks[1].as_ptr();
         drop(blocks);
-        assert_eq!(Vec::<u8>::with_capacity(1024).as_ptr(), last_address);
+        let block = black_box(Vec::<u8>::with_capacity(1024));
+        assert_eq!(block.as_ptr(), last_address);
 
         let (mut size, mut cached_bytes) = (1, size_of::<ThreadCache>());
         while let Some(class) = SizeClass::find(Layout::from_size_align(size, 1).unwrap()) {
-            drop([(); 2 * MAX_BLOCKS_PER_CLASS].map(|()| Vec::<u8>::with_capacity(size)));
+            drop(
+                [(); 2 * MAX_BLOCKS_PER_CLASS].map(|()| black_box(Vec::<u8>::with_capacity(size))),
+            );
             let count = CACHE.get().unwrap().counts[class.index].get();
             cached_bytes += usize::from(count) * class.size;
             size = class.size + 1;
