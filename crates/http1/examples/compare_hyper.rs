@@ -78,8 +78,9 @@ impl Server {
         let service =
             hyper::service::service_fn(move |request: http::Request<Incoming>| async move {
                 let mut frames = request.into_body();
-                let mut body = Vec::new();
-                body.reserve(frames.size_hint().lower() as usize * usize::from(keeps_body));
+                let mut body = Vec::with_capacity(
+                    frames.size_hint().lower() as usize * usize::from(keeps_body),
+                );
                 while let Some(frame) = frames.frame().await {
                     if let Some(data) = frame?.data_ref().filter(|_| keeps_body) {
                         body.extend_from_slice(data);
