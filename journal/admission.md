@@ -11,6 +11,9 @@ key's flood got half of another's PUTs refused.
 and other writes. The classes differ only in the queue delay they tolerate, which is what sheds uploads first. Beyond
 the limit, requests wait; after one has waited 500 ms, new ones are refused at once.
 
+The first design inferred the unloaded latency from probes. [The second](#a-baseline-from-sync-times) measures it, and
+is the one in use. The gates, lanes and shares are the same in both.
+
 ## Options, in a model
 
 `admission/tests.rs` runs the production code of several gateways before one queue with a delay of 25 ms. It has no CPU
@@ -83,3 +86,26 @@ Beside 3,000 closed-loop uploaders, a quiet key had none of 800 PUTs refused, at
   is below about 2,500 PUT/s. The floor is what made overloads slow.
 - An established overload keeps 98% of capacity instead of 99%, because of the probes. Its answers still take at most
   80 ms. Over 20 s that include the onset, 88% of capacity is within 100 ms.
+
+## A baseline from sync times
+
+**Problem.** A latency that includes queues cannot show what the latency without queues is. Every repair of that
+inference added a rule: probes, a deduction for reads, an exception to the deduction, a relaxed target. It still failed
+whenever a gateway's first requests met a queue. A flood of 2,000 clients on disks of 20 MB/s then got a target of 800 ms,
+its PUTs timed out, and 110 of a quiet key's 200 PUTs were refused with them.
+
+**Design.** Storage and index nodes report how long each sync took, and RPC connections know their shortest round trip.
+The baseline is 2.25 times the sum of the median syncs, plus three round trips. It has no feedback from the load, and is
+the same on all gateways. The probes, their wall clock, the estimate and the coupling of reads to uploads are gone. What
+remains is one control law with two queue delays: 200 ms normally, and 30 ms once refusals have lasted for a second.
+
+| Question | Tried | Result in the model | Kept |
+|---|---|---|---|
+| What stands for a distant cluster's round trips? | 1.5 times the fastest request ever | A gateway that started under a queue kept that queue as its baseline: 516 of a quiet key's 600 PUTs were refused. It is the first design's fault again. | No |
+| | The shortest ping of each connection | None refused; round trips of 70 ms reach 95% of capacity | Yes |
+| One target for all loads? | Not built | Sixty machines serve 120,000 cycles/s at a median of 111-124 ms. A target of 66 ms would refuse part of a load that they can serve. | No |
+| What if other gateways keep the latency above the target of an overload? | Return to the normal target after 2 s | The gateway serves its whole load again | Yes |
+| Which load does Little's law use? | The mean load at the start of the window's requests, not the window's peak | Cause and effect match, so no separate rule for an unreached limit is needed | Yes |
+| Do gateways need a bonus for their wait? | Without it | The gateway that changed its target first was starved, and 1,000 closed-loop clients got 12,486 refusals | Bonus kept |
+| | With it, but not in the test for an unreachable target | Slow uploads flipped between the targets, and 17 per 100 successes were refused after their body | No |
+| What does a timeout count as? | Its own duration | The limit halved only every 1.5 s, and 11% of refusals were late | No: twice that |

@@ -10,7 +10,7 @@ use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::Instant;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, ClusterLatencies};
 use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher};
 use crate::{AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass};
 
@@ -53,13 +53,22 @@ impl ObjectStore {
         let environment = client.environment().clone();
         let index = controller.create_index_client(&maps.borrow());
         let shard_count = index.list_shards().count();
+        let blobs = BlobClient::start(client.clone(), maps)
+            .with_key_source(ClusterKeys::start(controller.clone(), index.clone()))
+            .with_chunk_cache(memory.lend_free_memory())
+            .with_damage_handler(damage_handler);
+        let get_cluster_latencies = Arc::new({
+            let (blobs, groups) = (blobs.clone(), index.groups().clone());
+            move || ClusterLatencies {
+                storage_sync: blobs.get_sync_latency(),
+                index_sync: blobs.get_sync_latency(),
+                round_trip: groups.rpc_client().get_round_trip_time(),
+            }
+        });
         Arc::new(Self {
-            blobs: BlobClient::start(client.clone(), maps)
-                .with_key_source(ClusterKeys::start(controller.clone(), index.clone()))
-                .with_chunk_cache(memory.lend_free_memory())
-                .with_damage_handler(damage_handler),
+            blobs,
             md5_batcher: Md5Batcher::new(environment.clone()),
-            admission: Admission::new(shard_count, &options.key_limits, &environment.system),
+            admission: Admission::new(shard_count, &options.key_limits, get_cluster_latencies),
             environment,
             index,
             memory,

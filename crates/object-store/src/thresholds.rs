@@ -1,6 +1,6 @@
 //! Every threshold by which a gateway admits, delays or refuses a request.
 //!
-//! `journal/overload.md` and `journal/slow-clients.md` have the measurements behind them.
+//! `journal/admission.md` and `journal/slow-clients.md` have the measurements behind them.
 
 use std::time::Duration;
 
@@ -24,34 +24,50 @@ pub const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 pub const BYTES_PER_SLOT: usize = 256 << 10;
 /// Each slot after its first may add this much to the latency of a chunk.
 pub const LATENCY_PER_EXTRA_SLOT: Duration = Duration::from_millis(15);
-pub const INITIAL_LIMIT: usize = 1024;
-pub const MIN_LIMIT: usize = 16;
-/// The latency below this load counts as unloaded.
-pub const MIN_SIGNIFICANT_LOAD: usize = 32;
-/// Queues may add this fraction of the unloaded latency.
-pub const QUEUE_DELAY_FRACTION: f64 = 0.75;
-/// They may always add this much, because group commit needs a queue. Reads and deletions tolerate
-/// more, so uploads are shed first.
-pub const MIN_UPLOAD_QUEUE_DELAY: Duration = Duration::from_millis(20);
-pub const MIN_READ_QUEUE_DELAY: Duration = Duration::from_millis(250);
-pub const MIN_MUTATION_QUEUE_DELAY: Duration = Duration::from_millis(200);
-/// The target latency is this many times higher while no backlog has formed at the gateway.
-pub const RELAXED_TARGET_FACTOR: u32 = 2;
+pub const MIN_LIMIT: f64 = 16.0;
+/// Outside an overload, the limit is computed as if the load were this much higher. So a light load
+/// is still served when something else makes the cluster slow.
+pub const SPARE_SLOT_COUNT: f64 = 32.0;
+/// While no request waits, the limit is at least this, and at least what this rate needs.
+pub const IDLE_LIMIT: f64 = 512.0;
+pub const IDLE_REQUESTS_PER_SECOND: f64 = 4000.0;
+/// The limit changes once per window.
+pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(50);
+pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
+/// While shedding, the limit grows with this time constant.
+pub const OVERLOAD_GROWTH_DURATION: Duration = Duration::from_millis(250);
+
+// The target latency
+
+/// A write waits for the running sync and then for its own, on the slowest of several disks.
+pub const SYNC_LATENCY_FACTOR: f64 = 2.25;
+/// A PUT takes one to its storage nodes, one to its shard's leader and one from there to a follower.
+pub const ROUND_TRIP_COUNT: u32 = 3;
+/// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
+/// gains share from the others.
+pub const SLOT_WAIT_DIVISOR: u32 = 12;
+
+/// What queues may add to the latency of one class of requests.
+#[derive(Clone, Copy)]
+pub struct QueueDelays {
+    pub normal: Duration,
+    pub overloaded: Duration,
+}
+
+pub const UPLOAD_QUEUE_DELAYS: QueueDelays =
+    QueueDelays { normal: Duration::from_millis(200), overloaded: Duration::from_millis(30) };
+/// Reads and deletions tolerate more than uploads, so uploads are shed first.
+pub const OTHER_QUEUE_DELAYS: QueueDelays =
+    QueueDelays { normal: Duration::from_millis(400), overloaded: Duration::from_millis(400) };
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
-/// Above this median, many requests time out, and the limit falls much faster.
-pub const MIN_COLLAPSED_LATENCY: Duration = Duration::from_millis(1000);
-/// The limit changes once per window. A window lasts one median latency, within these bounds.
-pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(50);
-pub const MAX_WINDOW_DURATION: Duration = Duration::from_millis(500);
-pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
-/// At each multiple of this Unix time, a saturated gateway measures the latency at a lower limit.
-pub const PROBE_PERIOD_MS: u64 = 4000;
-pub const PROBE_LIMIT_DIVISOR: usize = 4;
-pub const MIN_PROBE_SAMPLE_COUNT: usize = 32;
-/// A probe lasts about three latencies, so a cluster with a target of at least this has fewer.
-pub const MIN_SLOW_TARGET_LATENCY: Duration = Duration::from_millis(200);
-pub const SLOW_PROBE_PERIOD_MS: u64 = 4 * PROBE_PERIOD_MS;
+/// What is left of [`REQUEST_TIMEOUT`] after the longest wait for admission.
+pub const MIN_TIMED_OUT_LATENCY: Duration = REQUEST_TIMEOUT.saturating_sub(ADMISSION_TIMEOUT);
+/// A backlog that lasts this long is an overload. That of a stall or a failover ends sooner.
+pub const OVERLOAD_ONSET_DELAY: Duration = Duration::from_secs(1);
+/// The target of an overload is given up after the latency has exceeded this multiple of it for so long.
+pub const UNREACHABLE_TARGET_FACTOR: f64 = 1.25;
+pub const UNREACHABLE_TARGET_DELAY: Duration = Duration::from_secs(2);
 
 // Shedding
 

@@ -8,27 +8,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_runtime::metrics::{IntGauge, get_state_gauge};
-use groupstore_runtime::{System, observe_stage};
+use groupstore_runtime::observe_stage;
 use groupstore_types::ShardId;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::limit::{AdaptiveLimit, ReadLatency, Sample, Waits, WindowLoad};
+use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
 use super::policy::{Claim, History, Lane, Load};
-use super::{AdmissionRequest, RequestClass};
+use super::{AdmissionRequest, LatencySource, RequestClass};
 use crate::RefusalReason;
-use crate::thresholds::{
-    LATENCY_PER_EXTRA_SLOT, MIN_MUTATION_QUEUE_DELAY, MIN_READ_QUEUE_DELAY, MIN_UPLOAD_QUEUE_DELAY,
-};
+use crate::thresholds::{LATENCY_PER_EXTRA_SLOT, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS};
 
 pub struct Gate {
     class: RequestClass,
     state: Mutex<State>,
-    /// Shared by the gates of a gateway.
-    read_latency: Arc<Mutex<ReadLatency>>,
-    system: Arc<dyn System>,
+    get_cluster_latencies: LatencySource,
     limit_gauge: IntGauge,
     target_latency_gauge: IntGauge,
 }
@@ -36,7 +32,6 @@ pub struct Gate {
 struct State {
     limit: AdaptiveLimit,
     load: Load,
-    window: WindowLoad,
     history: History,
     /// While shedding, a slow upload whose body has arrived lets another one start, although the
     /// lanes are full. That one's body arrives seconds later, when the cluster would otherwise be idle.
@@ -64,6 +59,8 @@ pub struct Slot {
     pub claim: Claim,
     lane: Lane,
     start: Instant,
+    /// The slots in use at `start`.
+    load: usize,
     /// How long the slot is kept during waits for the client. Nonzero if others compete for it, so
     /// that heads whose bodies follow a moment later cannot all pass through one slot.
     pub client_grace: Duration,
@@ -77,28 +74,25 @@ pub struct Slot {
 impl Gate {
     pub fn new(
         class: RequestClass,
-        read_latency: Arc<Mutex<ReadLatency>>,
         shard_count: usize,
-        system: Arc<dyn System>,
+        get_cluster_latencies: LatencySource,
     ) -> Arc<Self> {
-        let (name, min_queue_delay) = match class {
-            RequestClass::Read => ("read", MIN_READ_QUEUE_DELAY),
-            RequestClass::Upload => ("upload", MIN_UPLOAD_QUEUE_DELAY),
-            RequestClass::Mutation => ("mutation", MIN_MUTATION_QUEUE_DELAY),
+        let (name, queue_delays) = match class {
+            RequestClass::Read => ("read", OTHER_QUEUE_DELAYS),
+            RequestClass::Upload => ("upload", UPLOAD_QUEUE_DELAYS),
+            RequestClass::Mutation => ("mutation", OTHER_QUEUE_DELAYS),
         };
         Arc::new(Self {
             class,
-            read_latency,
             state: Mutex::new(State {
-                limit: AdaptiveLimit::new(min_queue_delay),
+                limit: AdaptiveLimit::new(queue_delays),
                 load: Load::new(shard_count),
-                window: WindowLoad::default(),
                 history: History::new(),
                 upload_credit: 0.0,
                 priority_waiters: VecDeque::new(),
                 new_waiters: VecDeque::new(),
             }),
-            system,
+            get_cluster_latencies,
             limit_gauge: get_state_gauge(&format!("{name}_limit")),
             target_latency_gauge: get_state_gauge(&format!("{name}_target_latency_ms")),
         })
@@ -196,14 +190,13 @@ impl Gate {
         now: Instant,
     ) -> Slot {
         state.load.add_claim(&claim, lane);
-        // A chunk of several slots may exceed the limit.
-        let load = state.load.main.min(state.limit.get_limit());
-        state.window.peak_load = state.window.peak_load.max(load);
         Slot {
             gate: self.clone(),
             claim,
             lane,
             start: now,
+            // A chunk of several slots may exceed the limit.
+            load: state.load.main.min(state.limit.get_limit()),
             client_grace: if is_contended {
                 state.limit.get_target_latency()
             } else {
@@ -248,21 +241,12 @@ impl Gate {
             return;
         }
         state.history.advance_time(now);
-        let is_shedding = state.history.is_shedding();
-        let is_saturated = is_shedding || state.window.is_saturated;
-        let (is_read, mut read_latency) =
-            (self.class == RequestClass::Read, self.read_latency.lock());
         let load = WindowLoad {
-            peak_load: state.window.peak_load,
-            is_saturated,
-            is_shedding,
-            read_latency: if is_read { Duration::ZERO } else { read_latency.get_latency(now) },
+            base_latency: (self.get_cluster_latencies)().compute_base_latency(self.class),
+            is_shedding: state.history.is_shedding(),
+            has_refusal: std::mem::take(&mut state.history.has_new_refusal),
         };
-        let latency = state.limit.finish_window(load, now, self.system.get_unix_time_ms());
-        if is_read {
-            read_latency.record_latency(latency, now);
-        }
-        state.window = WindowLoad { peak_load: state.load.main, is_saturated: true, ..load };
+        state.limit.finish_window(load, now);
         self.limit_gauge.set(state.limit.get_limit() as i64);
         self.target_latency_gauge.set(state.limit.get_target_latency().as_millis() as i64);
     }
@@ -273,7 +257,6 @@ impl Gate {
             let waiter = state.priority_waiters.pop_front();
             let Some(Waiter { claim, sender }) = waiter.or_else(|| state.new_waiters.pop_front())
             else {
-                state.window.is_saturated = false;
                 break;
             };
             if !sender.is_closed() {
@@ -294,7 +277,7 @@ impl Drop for Slot {
         state.load.remove_claim(&self.claim, self.lane);
         if self.is_sample {
             let sample = Sample {
-                start: self.start,
+                load: self.load,
                 latency: (now - self.start).saturating_sub(self.excluded_duration),
                 size_allowance: LATENCY_PER_EXTRA_SLOT
                     * (self.claim.slot_count as u32).saturating_sub(1),

@@ -1,49 +1,30 @@
 //! Finds the concurrency that keeps the cluster busy and its queues short. Performs no I/O.
 //!
-//! The target is the unloaded latency plus a queue delay. After each window, the limit moves toward
-//! `load * target / latency + 2 * sqrt(load)`. The first term is Little's law. The second makes
-//! gateways with slightly different targets share the cluster, instead of starving one another.
-//!
-//! The unloaded latency falls with any faster window. It rises only on evidence that the latency is
-//! not caused by load: a window with almost no load, or a probe. All saturated gateways probe at the
-//! same Unix time, by cutting their limits, because one gateway alone cannot drain a shared queue.
-//! A wrong clock makes the estimate less accurate, and affects nothing else.
+//! The target latency is the time that a request needs for its syncs and round trips, plus a queue
+//! delay. Those are measured directly, so nothing has to be inferred from latencies that include
+//! queues, and all gateways have the same target. After each window, the limit moves to
+//! `load * target / latency + sqrt(load)`. The first term is Little's law. The second makes the
+//! shares of gateways converge.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    INITIAL_LIMIT, MAX_TARGET_LATENCY, MAX_WINDOW_DURATION, MIN_COLLAPSED_LATENCY, MIN_LIMIT,
-    MIN_PROBE_SAMPLE_COUNT, MIN_SIGNIFICANT_LOAD, MIN_SLOW_TARGET_LATENCY, MIN_WINDOW_DURATION,
-    MIN_WINDOW_SAMPLE_COUNT, PROBE_LIMIT_DIVISOR, PROBE_PERIOD_MS, QUEUE_DELAY_FRACTION,
-    RELAXED_TARGET_FACTOR, SLOW_PROBE_PERIOD_MS,
+    IDLE_LIMIT, IDLE_REQUESTS_PER_SECOND, MAX_TARGET_LATENCY, MIN_LIMIT, MIN_TIMED_OUT_LATENCY,
+    MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION, OVERLOAD_ONSET_DELAY,
+    QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT, UNREACHABLE_TARGET_DELAY,
+    UNREACHABLE_TARGET_FACTOR,
 };
-
-/// The weights of one sample and of one window in the estimate of the unloaded latency.
-const SAMPLE_WEIGHT: f64 = 1.0 / 256.0;
-const MAX_WINDOW_WEIGHT: f64 = 0.25;
-/// A probe has few samples, so it changes the estimate only if they differ by this factor.
-const PROBE_TOLERANCE_FACTOR: f64 = 1.25;
-/// A write waits for CPUs up to this many times as long as a read.
-const READ_LATENCY_FACTOR: u32 = 2;
-/// While shedding, the limit grows with this time constant, plus a multiple of the time that clients take to send
-/// a body. Read-backs and deletions add their load only some time after an upload.
-const SHEDDING_GROWTH_DURATION: Duration = Duration::from_millis(250);
-/// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
-/// gains share from the others.
-const SLOT_WAIT_DIVISOR: u32 = 12;
-const MAX_GROWTH_FACTOR: f64 = 2.0;
-/// An unreached limit stays this far above the load, so that a spike passes without a delay.
-const HEADROOM_FACTOR: usize = 4;
 
 /// One completed request or chunk.
 pub struct Sample {
-    pub start: Instant,
     /// Excludes waits for admission and for the client.
     pub latency: Duration,
     /// The part of `latency` that the length of a large chunk may explain.
     pub size_allowance: Duration,
+    /// The slots in use when it started.
+    pub load: usize,
     pub waits: Waits,
 }
 
@@ -55,300 +36,159 @@ pub struct Waits {
 }
 
 /// What the gate observed during a window.
-#[derive(Default, Clone, Copy)]
+#[derive(Clone, Copy)]
 pub struct WindowLoad {
-    pub peak_load: usize,
-    /// Whether the gate was shedding, or had a queue throughout.
-    pub is_saturated: bool,
+    /// The latency of this class of requests without queues.
+    pub base_latency: Duration,
     pub is_shedding: bool,
-    /// The recent latency of reads, if this window is of writes.
-    pub read_latency: Duration,
+    pub has_refusal: bool,
 }
 
 #[derive(Clone, Copy)]
-enum ProbeState {
-    Idle,
-    Scheduled { start: Instant },
-    Running,
+enum Mode {
+    /// A queue in the cluster makes batches larger, and is better than a refusal.
+    Normal { overloaded_since: Option<Instant> },
+    /// The backlog stays at the gateway, so that the admitted requests are fast.
+    Overloaded { late_since: Option<Instant> },
 }
 
-/// The highest recent median latency of reads. A value halves each second.
-pub struct ReadLatency {
+/// The medians and means of a window's samples.
+struct WindowSummary {
     latency: Duration,
-    recorded_at: Instant,
-}
-
-impl ReadLatency {
-    pub fn new() -> Self {
-        Self { latency: Duration::ZERO, recorded_at: Instant::now() }
-    }
-
-    pub fn get_latency(&self, now: Instant) -> Duration {
-        self.latency.mul_f64((-(now - self.recorded_at).as_secs_f64()).exp2())
-    }
-
-    pub fn record_latency(&mut self, latency: Duration, now: Instant) {
-        *self = Self { latency: latency.max(self.get_latency(now)), recorded_at: now };
-    }
+    load: f64,
+    waits: Waits,
 }
 
 pub struct AdaptiveLimit {
-    limit: usize,
-    min_queue_delay: Duration,
-    /// `None` until the first window ends.
-    unloaded_latency: Option<Duration>,
-    was_unloaded: bool,
-    was_late: bool,
-    probe: ProbeState,
-    /// Work that started earlier met a queue from before a probe's start or end.
-    min_sample_start: Instant,
+    limit: f64,
+    queue_delays: QueueDelays,
+    mode: Mode,
+    base_latency: Duration,
     window_start: Instant,
-    window_duration: Duration,
-    latencies: Vec<Duration>,
-    total_waits: Waits,
+    samples: Vec<Sample>,
+}
+
+/// Returns for how long `condition` has held, and updates `start`, the time at which it began to.
+fn track_condition(start: &mut Option<Instant>, condition: bool, now: Instant) -> Duration {
+    *start = condition.then(|| start.unwrap_or(now));
+    start.map_or(Duration::ZERO, |start| now - start)
 }
 
 impl AdaptiveLimit {
-    pub fn new(min_queue_delay: Duration) -> Self {
-        let now = Instant::now();
+    pub fn new(queue_delays: QueueDelays) -> Self {
         Self {
-            limit: INITIAL_LIMIT,
-            min_queue_delay,
-            unloaded_latency: None,
-            was_unloaded: false,
-            was_late: false,
-            probe: ProbeState::Idle,
-            min_sample_start: now,
-            window_start: now,
-            window_duration: MIN_WINDOW_DURATION,
-            latencies: Vec::new(),
-            total_waits: Waits::default(),
+            limit: IDLE_LIMIT,
+            queue_delays,
+            mode: Mode::Normal { overloaded_since: None },
+            base_latency: Duration::ZERO,
+            window_start: Instant::now(),
+            samples: Vec::new(),
         }
     }
 
     pub fn get_limit(&self) -> usize {
-        match self.probe {
-            ProbeState::Running => self.limit / PROBE_LIMIT_DIVISOR,
-            ProbeState::Idle | ProbeState::Scheduled { .. } => self.limit,
-        }
+        self.limit as usize
     }
 
     pub fn get_target_latency(&self) -> Duration {
-        let unloaded_latency = self.unloaded_latency.unwrap_or_default();
-        MAX_TARGET_LATENCY.min(
-            unloaded_latency
-                + unloaded_latency.mul_f64(QUEUE_DELAY_FRACTION).max(self.min_queue_delay),
-        )
+        let queue_delay = match self.mode {
+            Mode::Normal { .. } => self.queue_delays.normal,
+            Mode::Overloaded { .. } => self.queue_delays.overloaded,
+        };
+        MAX_TARGET_LATENCY.min(self.base_latency + queue_delay)
     }
 
     /// Returns whether the window is complete, so that [`Self::finish_window`] must be called.
     pub fn record_sample(&mut self, sample: Sample, now: Instant) -> bool {
-        if let ProbeState::Scheduled { start } = self.probe
-            && now >= start
-        {
-            // After an idle period, the other gateways are no longer probing.
-            let is_on_time = now < start + MAX_WINDOW_DURATION;
-            self.probe = if is_on_time { ProbeState::Running } else { ProbeState::Idle };
-            self.min_sample_start = now;
-            self.start_window(now);
-        }
-        if sample.start < self.min_sample_start {
-            return false;
-        }
-        if self.unloaded_latency.is_none() && self.latencies.is_empty() {
-            // The first requests to finish are the fastest, and would give too low an estimate.
-            self.window_start = now;
-            self.window_duration =
-                (sample.latency / 2).clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
-        }
-        let min_latency = sample.latency.min(self.unloaded_latency.unwrap_or(Duration::MAX));
-        self.latencies.push(sample.latency.saturating_sub(sample.size_allowance).max(min_latency));
-        self.total_waits.client += sample.waits.client;
-        self.total_waits.slot += sample.waits.slot;
-        let has_elapsed = |duration| now >= self.window_start + duration;
-        self.latencies.len() >= MIN_WINDOW_SAMPLE_COUNT
-            && match self.probe {
-                ProbeState::Running => {
-                    self.latencies.len() >= self.get_limit().max(MIN_PROBE_SAMPLE_COUNT)
-                        || has_elapsed(3 * self.window_duration)
-                }
-                ProbeState::Idle | ProbeState::Scheduled { .. } => {
-                    has_elapsed(self.window_duration)
-                }
-            }
+        self.samples.push(sample);
+        self.samples.len() >= MIN_WINDOW_SAMPLE_COUNT
+            && now >= self.window_start + MIN_WINDOW_DURATION
     }
 
-    /// Returns the window's median latency.
-    pub fn finish_window(&mut self, load: WindowLoad, now: Instant, unix_time_ms: u64) -> Duration {
-        let sample_count = self.latencies.len();
-        let latency = *self.latencies.select_nth_unstable(sample_count / 2).1;
-        if let ProbeState::Running = self.probe {
-            self.finish_probe(latency, load, now);
-        } else {
-            self.update_unloaded_latency(latency, load);
-            let target_latency = self.choose_window_target(latency, load);
-            self.update_limit(latency, target_latency, load);
-            self.window_duration = latency.clamp(MIN_WINDOW_DURATION, MAX_WINDOW_DURATION);
-            self.probe = self.schedule_probe(latency, target_latency, load, now, unix_time_ms);
-        }
-        self.start_window(now);
-        latency
-    }
-
-    /// A probe is needed only while the target is what holds the limit down.
-    fn schedule_probe(
-        &self,
-        latency: Duration,
-        target_latency: Duration,
-        load: WindowLoad,
-        now: Instant,
-        unix_time_ms: u64,
-    ) -> ProbeState {
-        let is_limiting = match load.is_saturated {
-            true => latency.mul_f64(PROBE_TOLERANCE_FACTOR) > target_latency,
-            false => latency > target_latency && 2 * load.peak_load >= self.limit,
-        };
-        if !is_limiting || latency > MIN_COLLAPSED_LATENCY {
-            return ProbeState::Idle;
-        }
-        let period_ms = match self.get_target_latency() < MIN_SLOW_TARGET_LATENCY {
-            true => PROBE_PERIOD_MS,
-            false => SLOW_PROBE_PERIOD_MS,
-        };
-        ProbeState::Scheduled {
-            start: now + Duration::from_millis(period_ms - unix_time_ms % period_ms),
-        }
-    }
-
-    fn start_window(&mut self, now: Instant) {
-        self.latencies.clear();
-        self.total_waits = Waits::default();
+    pub fn finish_window(&mut self, load: WindowLoad, now: Instant) {
+        self.base_latency = load.base_latency;
+        let summary = self.summarize_samples();
+        self.update_mode(&summary, load, now);
+        self.update_limit(&summary, load, now - self.window_start);
+        self.samples.clear();
         self.window_start = now;
     }
 
-    /// Refusals, read-backs and reclamation still compete for CPUs during a probe. They delay the
-    /// median much more than the fastest request, so only that one can raise the estimate. Reads
-    /// wait for the same CPUs but for no sync, so their latency is deducted from it, unless the
-    /// probe's load is insignificant. Otherwise a gateway that sheds while other gateways keep the
-    /// index slow would refuse nearly all uploads until their load falls.
-    fn finish_probe(&mut self, latency: Duration, load: WindowLoad, now: Instant) {
-        let estimate = self.unloaded_latency.unwrap_or(latency);
-        let min_latency = self.latencies.iter().copied().min().unwrap_or(latency);
-        let min_latency = match self.limit / PROBE_LIMIT_DIVISOR < MIN_SIGNIFICANT_LOAD {
-            true => min_latency,
-            false => min_latency.saturating_sub(READ_LATENCY_FACTOR * load.read_latency),
+    fn summarize_samples(&mut self) -> WindowSummary {
+        let base_latency = self.base_latency;
+        let get_latency = |sample: &Sample| {
+            let latency = sample.latency.saturating_sub(sample.size_allowance);
+            latency.max(sample.latency.min(base_latency))
         };
-        if latency.mul_f64(PROBE_TOLERANCE_FACTOR) < estimate {
-            self.unloaded_latency = Some(latency);
-        } else if min_latency > estimate.mul_f64(PROBE_TOLERANCE_FACTOR) {
-            // The further the fastest request exceeds the estimate, the more credible the median is.
-            self.unloaded_latency = Some(latency.min(2 * min_latency - estimate));
-        }
-        (self.probe, self.min_sample_start) = (ProbeState::Idle, now + latency);
-    }
-
-    fn update_unloaded_latency(&mut self, latency: Duration, load: WindowLoad) {
-        // A window's requests started during the previous one, so both must be unloaded.
-        let is_unloaded = load.peak_load < MIN_SIGNIFICANT_LOAD && !load.is_saturated;
-        let is_unloaded = std::mem::replace(&mut self.was_unloaded, is_unloaded) && is_unloaded;
-        let estimate = self.unloaded_latency.get_or_insert(latency);
-        if is_unloaded || latency < *estimate {
-            let weight = MAX_WINDOW_WEIGHT.min(self.latencies.len() as f64 * SAMPLE_WEIGHT);
-            *estimate = estimate.mul_f64(1.0 - weight) + latency.mul_f64(weight);
-        }
-    }
-
-    fn compute_mean_waits(&self) -> Waits {
-        let sample_count = self.latencies.len() as u32;
-        Waits {
-            client: self.total_waits.client / sample_count,
-            slot: self.total_waits.slot / sample_count,
-        }
-    }
-
-    /// Until there is a backlog, a queue is better in the cluster, where it makes batches larger.
-    fn choose_window_target(&self, latency: Duration, load: WindowLoad) -> Duration {
-        let has_backlog = load.is_shedding || self.compute_mean_waits().slot > latency / 2;
-        let factor = if has_backlog { 1 } else { RELAXED_TARGET_FACTOR };
-        MAX_TARGET_LATENCY.min(self.get_target_latency() * factor)
-    }
-
-    fn update_limit(&mut self, latency: Duration, target_latency: Duration, load: WindowLoad) {
-        let (limit, peak_load) = (self.limit as f64, load.peak_load as f64);
-        let Waits { client: mean_client_wait, slot: mean_slot_wait } = self.compute_mean_waits();
-        let target_latency = target_latency + mean_slot_wait / SLOT_WAIT_DIVISOR;
-        let ratio = target_latency.div_duration_f64(latency).min(MAX_GROWTH_FACTOR);
-        let desired_limit = peak_load * ratio + 2.0 * peak_load.sqrt();
-        let is_reached = load.peak_load >= self.limit;
-        let was_late = std::mem::replace(&mut self.was_late, ratio < 1.0);
-        let new_limit = if was_late && latency > MIN_COLLAPSED_LATENCY {
-            // Timeouts hide how long the queue is, and work that times out is wasted.
-            limit.min(peak_load) * ratio / 2.0
-        } else if ratio < 1.0 && !is_reached {
-            // A stall must not cut the limit below a load that the cluster was handling.
-            limit.min((limit * ratio).max(1.25 * peak_load))
-        } else if ratio < 1.0 && desired_limit < limit {
-            // One slightly slow window may be noise.
-            desired_limit + (limit - desired_limit) * ratio.min(0.5)
-        } else if load.is_shedding {
-            // Unless bodies are waiting, a higher limit adds load only after new ones have arrived.
-            let client_lag =
-                if mean_slot_wait < latency { 4 * mean_client_wait } else { Duration::ZERO };
-            let lag = self.window_duration + SHEDDING_GROWTH_DURATION + client_lag;
-            limit + (desired_limit - limit).max(0.0) * self.window_duration.div_duration_f64(lag)
-        } else if is_reached {
-            desired_limit
-        } else {
-            let idle_limit = (limit * ratio).min(INITIAL_LIMIT as f64);
-            limit.max(idle_limit).max((HEADROOM_FACTOR * load.peak_load) as f64)
+        let count = self.samples.len();
+        let latency =
+            get_latency(self.samples.select_nth_unstable_by_key(count / 2, get_latency).1);
+        let compute_mean = |get_wait: fn(&Sample) -> Duration| {
+            self.samples.iter().map(get_wait).sum::<Duration>() / count as u32
         };
-        self.limit = MIN_LIMIT.max(new_limit.round() as usize);
-    }
-}
-
-#[cfg(test)]
-#[tokio::test(start_paused = true)]
-async fn slow_probe_raises_the_target_only_if_reads_are_fast() {
-    for (read_latency_ms, is_raised) in [(3, true), (90, false)] {
-        let mut limit = AdaptiveLimit::new(Duration::ZERO);
-        limit.unloaded_latency = Some(Duration::from_millis(30));
-        let (initial_target, latency) = (limit.get_target_latency(), Duration::from_millis(200));
-        limit.latencies.push(latency);
-        let read_latency = Duration::from_millis(read_latency_ms);
-        limit.finish_probe(
+        WindowSummary {
             latency,
-            WindowLoad { read_latency, ..Default::default() },
-            Instant::now(),
-        );
-        assert_eq!(limit.get_target_latency() > initial_target, is_raised);
-    }
-}
-
-/// The latency rises from 45 to 120 ms whatever this gateway admits, and reads are slow too.
-#[cfg(test)]
-#[tokio::test(start_paused = true)]
-async fn limit_recovers_from_a_latency_that_other_gateways_cause() {
-    const DEMANDED_LOAD: usize = 240;
-    let (latency, start) = (Duration::from_millis(120), Instant::now());
-    let mut limit = AdaptiveLimit::new(Duration::from_millis(20));
-    limit.unloaded_latency = Some(Duration::from_millis(45));
-    limit.limit = DEMANDED_LOAD / 2;
-    let mut now = start;
-    while now < start + Duration::from_secs(10) {
-        let peak_load = limit.get_limit().min(DEMANDED_LOAD);
-        let is_shedding = peak_load < DEMANDED_LOAD;
-        let load = WindowLoad {
-            peak_load,
-            is_saturated: is_shedding,
-            is_shedding,
-            read_latency: latency / 2,
-        };
-        now += latency / peak_load as u32;
-        let (size_allowance, waits) = (Duration::ZERO, Waits::default());
-        if limit.record_sample(Sample { start: now - latency, latency, size_allowance, waits }, now)
-        {
-            limit.finish_window(load, now, (now - start).as_millis() as u64);
+            load: self.samples.iter().map(|sample| sample.load as f64).sum::<f64>() / count as f64,
+            waits: Waits {
+                client: compute_mean(|sample| sample.waits.client),
+                slot: compute_mean(|sample| sample.waits.slot),
+            },
         }
     }
-    assert!(limit.get_limit() >= DEMANDED_LOAD, "limit={}", limit.get_limit());
+
+    fn compute_window_target(&self, summary: &WindowSummary) -> Duration {
+        self.get_target_latency() + summary.waits.slot / SLOT_WAIT_DIVISOR
+    }
+
+    fn update_mode(&mut self, summary: &WindowSummary, load: WindowLoad, now: Instant) {
+        let has_long_queue = summary.waits.slot > summary.latency;
+        let is_late = summary.latency
+            > self.compute_window_target(summary).mul_f64(UNREACHABLE_TARGET_FACTOR);
+        match &mut self.mode {
+            Mode::Normal { overloaded_since } => {
+                let is_overloaded = load.has_refusal || has_long_queue;
+                if track_condition(overloaded_since, is_overloaded, now) >= OVERLOAD_ONSET_DELAY {
+                    self.mode = Mode::Overloaded { late_since: None };
+                }
+            }
+            Mode::Overloaded { late_since } => {
+                // If a low limit does not shorten the queue, then other gateways fill it, and
+                // refusing more would only give them this gateway's share.
+                let is_futile =
+                    track_condition(late_since, is_late, now) >= UNREACHABLE_TARGET_DELAY;
+                if is_futile || !(load.is_shedding || has_long_queue) {
+                    self.mode = Mode::Normal { overloaded_since: None };
+                }
+            }
+        }
+    }
+
+    fn update_limit(&mut self, summary: &WindowSummary, load: WindowLoad, duration: Duration) {
+        let target_latency = self.compute_window_target(summary);
+        // Timeouts hide how long the queue is, and work that times out is wasted.
+        let latency = match summary.latency >= MIN_TIMED_OUT_LATENCY {
+            true => 2 * summary.latency,
+            false => summary.latency.max(Duration::from_millis(1)),
+        };
+        let ratio = target_latency.div_duration_f64(latency);
+        let spare_count =
+            if matches!(self.mode, Mode::Normal { .. }) { SPARE_SLOT_COUNT } else { 0.0 };
+        let desired_limit = (summary.load + spare_count) * ratio + summary.load.sqrt();
+        let limit = if desired_limit > self.limit && load.is_shedding {
+            // Read-backs and deletions add their load only some time after an upload. And unless
+            // bodies are waiting, a higher limit adds load only after new ones have arrived.
+            let has_waiting_bodies = summary.waits.slot > summary.latency;
+            let client_lag = if has_waiting_bodies { Duration::ZERO } else { summary.waits.client };
+            let lag = duration + OVERLOAD_GROWTH_DURATION + 4 * client_lag;
+            self.limit + (desired_limit - self.limit) * duration.div_duration_f64(lag)
+        } else if ratio > 1.0 && !load.is_shedding && summary.waits.slot.is_zero() {
+            let idle_limit = IDLE_REQUESTS_PER_SECOND * self.base_latency.as_secs_f64();
+            desired_limit.max(idle_limit).max(IDLE_LIMIT)
+        } else {
+            // One slightly slow window may be noise.
+            let weight = (ratio / 2.0).min(0.5);
+            weight * self.limit + (1.0 - weight) * desired_limit
+        };
+        self.limit = limit.max(MIN_LIMIT);
+    }
 }

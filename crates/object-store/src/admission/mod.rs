@@ -18,16 +18,13 @@ use std::time::Duration;
 
 use gate::Gate;
 pub(crate) use gate::Slot;
-use groupstore_runtime::System;
 use groupstore_types::ShardId;
 use keys::KeyLimiter;
 pub use keys::{KeyLimit, KeyLimitSyntaxError};
-use limit::ReadLatency;
-use parking_lot::Mutex;
 use scope::{Ticket, get_partial_deadline, set_ticket};
 
 use crate::RefusalReason;
-use crate::thresholds::ADMISSION_TIMEOUT;
+use crate::thresholds::{ADMISSION_TIMEOUT, ROUND_TRIP_COUNT, SYNC_LATENCY_FACTOR};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestClass {
@@ -49,6 +46,27 @@ pub struct AdmissionRequest<'a> {
     pub is_retry: bool,
 }
 
+/// The medians of what a request waits for even on an idle cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct ClusterLatencies {
+    pub storage_sync: Duration,
+    pub index_sync: Duration,
+    pub round_trip: Duration,
+}
+
+impl ClusterLatencies {
+    fn compute_base_latency(self, class: RequestClass) -> Duration {
+        let sync_latency = match class {
+            RequestClass::Read => Duration::ZERO,
+            RequestClass::Upload => self.storage_sync + self.index_sync,
+            RequestClass::Mutation => self.index_sync,
+        };
+        sync_latency.mul_f64(SYNC_LATENCY_FACTOR) + self.round_trip * ROUND_TRIP_COUNT
+    }
+}
+
+pub(crate) type LatencySource = Arc<dyn Fn() -> ClusterLatencies + Send + Sync>;
+
 pub(crate) struct Admission {
     reads: Arc<Gate>,
     uploads: Arc<Gate>,
@@ -57,10 +75,12 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(shard_count: usize, key_limits: &[KeyLimit], system: &Arc<dyn System>) -> Self {
-        let read_latency = Arc::new(Mutex::new(ReadLatency::new()));
-        let create_gate =
-            |class| Gate::new(class, read_latency.clone(), shard_count, system.clone());
+    pub fn new(
+        shard_count: usize,
+        key_limits: &[KeyLimit],
+        get_cluster_latencies: LatencySource,
+    ) -> Self {
+        let create_gate = |class| Gate::new(class, shard_count, get_cluster_latencies.clone());
         let create_limiter =
             |limit: &KeyLimit| (limit.access_key.clone(), Arc::new(KeyLimiter::new(limit)));
         Self {

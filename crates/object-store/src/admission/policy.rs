@@ -122,6 +122,8 @@ pub struct History {
     period_start: Instant,
     pub arrival_count: u64,
     refusal_count: u64,
+    /// Whether a request was refused since the gate last cleared this.
+    pub has_new_refusal: bool,
 }
 
 struct KeyFingerprint {
@@ -146,6 +148,7 @@ impl History {
             period_start: Instant::now(),
             arrival_count: 0,
             refusal_count: 0,
+            has_new_refusal: false,
         }
     }
 
@@ -173,6 +176,7 @@ impl History {
 
     pub fn record_refusal(&mut self, object_key: Option<&str>) {
         self.refusal_count += 1;
+        self.has_new_refusal = true;
         if let (Some(refused_keys), Some(object_key)) = (&mut self.refused_keys, object_key) {
             let fingerprint = KeyFingerprint::new(object_key);
             refused_keys[fingerprint.index] = fingerprint.value;

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -20,27 +21,14 @@ fn convert_ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// A wall clock that follows simulated time.
-struct VirtualSystem(Instant);
-
-impl System for VirtualSystem {
-    fn get_unix_time_ms(&self) -> u64 {
-        self.0.elapsed().as_millis() as u64
-    }
-
-    fn fill_random(&self, _: &mut [u8]) {
-        unreachable!("admission draws no random number")
-    }
-
-    fn spawn_blocking(&self, _: Box<dyn FnOnce() + Send>) {
-        unreachable!("admission runs no blocking work")
-    }
-}
-
 struct Cluster {
     gateways: Vec<Admission>,
     queue_end: Mutex<Instant>,
-    unloaded_latency_ms: AtomicU64,
+    /// Two syncs account for this latency.
+    unloaded_latency_ms: Arc<AtomicU64>,
+    round_trip: Duration,
+    /// A queue that other gateways keep.
+    extra_latency_ms: AtomicU64,
     /// Requests for the shards below this one time out.
     stalled_shard_count: AtomicU64,
     next_key: AtomicU64,
@@ -88,12 +76,25 @@ struct Summary {
 
 impl Cluster {
     fn new(unloaded_latency_ms: u64) -> Arc<Self> {
-        let system: Arc<dyn System> = Arc::new(VirtualSystem(Instant::now()));
-        let create_gateway = |_| Admission::new(SHARD_COUNT.into(), &[], &system);
+        Self::with_round_trip(unloaded_latency_ms, Duration::ZERO)
+    }
+
+    fn with_round_trip(unloaded_latency_ms: u64, round_trip: Duration) -> Arc<Self> {
+        let unloaded_latency_ms = Arc::new(AtomicU64::new(unloaded_latency_ms));
+        let create_gateway = |_| {
+            let latency_ms = unloaded_latency_ms.clone();
+            let get_cluster_latencies = move || {
+                let latency = convert_ms(latency_ms.load(Relaxed)).div_f64(4.2);
+                ClusterLatencies { storage_sync: latency, index_sync: latency, round_trip }
+            };
+            Admission::new(SHARD_COUNT.into(), &[], Arc::new(get_cluster_latencies))
+        };
         Arc::new(Self {
             gateways: (0..GATEWAY_COUNT).map(create_gateway).collect(),
             queue_end: Instant::now().into(),
-            unloaded_latency_ms: unloaded_latency_ms.into(),
+            unloaded_latency_ms,
+            round_trip,
+            extra_latency_ms: 0.into(),
             stalled_shard_count: 0.into(),
             next_key: 0.into(),
             random: StdRng::seed_from_u64(0).into(),
@@ -115,7 +116,9 @@ impl Cluster {
         let end = {
             let mut queue_end = self.queue_end.lock();
             *queue_end = Instant::now().max(*queue_end) + Duration::from_secs(1) / CAPACITY;
-            *queue_end + self.draw_duration(self.unloaded_latency_ms.load(Relaxed))
+            let extra_latency =
+                3 * self.round_trip + convert_ms(self.extra_latency_ms.load(Relaxed));
+            *queue_end + extra_latency + self.draw_duration(self.unloaded_latency_ms.load(Relaxed))
         };
         sleep_until(end.min(get_deadline())).await;
         slot.is_sample = true;
@@ -324,4 +327,43 @@ async fn slow_uploaders_are_not_load_and_their_overload_is_refused_on_the_head()
     assert!(overload.success_count > 30 * CAPACITY * 85 / 100, "{overload:?}");
     assert!(overload.late_refusal_count < overload.success_count / 8, "{overload:?}");
     assert!(normal.await.success_count > CAPACITY * 9 * 8 / 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn distant_cluster_reaches_its_capacity() {
+    let cluster = Cluster::with_round_trip(25, convert_ms(70));
+    let summary = cluster.run_load(Clients::new(CAPACITY * 95 / 100, 10)).await;
+    assert_eq!(summary.refusal_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_end_with_a_stall_although_the_latency_exceeds_the_target_of_an_overload() {
+    let (cluster, clients) = (Cluster::new(25), Clients::new(CAPACITY * 9 / 10, 2));
+    cluster.run_load(clients).await;
+    cluster.extra_latency_ms.store(70, Relaxed);
+    assert_eq!(cluster.run_load(clients).await.refusal_count, 0);
+    *cluster.queue_end.lock() += convert_ms(1200);
+    let stalled = cluster.start_load(Clients { duration_seconds: 3, ..clients }).await;
+    assert_eq!(cluster.run_load(clients).await.refusal_count, 0);
+    assert!(stalled.await.refusal_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_recovers_from_an_overload_although_others_keep_the_latency_high() {
+    let (cluster, clients) = (Cluster::new(25), Clients::new(CAPACITY * 8 / 10, 2));
+    drop(cluster.start_load(Clients::new(3 * CAPACITY, 4)).await);
+    cluster.extra_latency_ms.store(70, Relaxed);
+    drop(cluster.start_load(Clients { duration_seconds: 4, ..clients }).await);
+    assert_eq!(cluster.run_load(clients).await.refusal_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_a_new_gateway_with_slow_disks_gets_no_request_of_a_quiet_key_refused() {
+    let cluster = Cluster::new(25);
+    *cluster.queue_end.lock() += convert_ms(500);
+    let (_, quiet) = tokio::join!(
+        cluster.run_load(Clients::new(10 * CAPACITY, 6)),
+        cluster.run_load(Clients { access_key: "quiet", ..Clients::new(100, 6) }),
+    );
+    assert!(quiet.refusal_count == 0 && quiet.timely_count > 300, "{quiet:?}");
 }
