@@ -25,13 +25,17 @@ pub struct Call {
     pub received_at: Instant,
     pub deadline: Instant,
     pub responder: Responder<Execute>,
+    /// Of the node's latest log sync when the call arrived.
+    pub sync_duration_us: u32,
     pub _memory: Reservation,
 }
 
 impl Call {
     pub fn complete(self, result: Result<Vec<u8>, GroupError>) {
         match result {
-            Ok(output) => self.responder.respond_with_payload(&Ok(()), output.into()),
+            Ok(output) => {
+                self.responder.respond_with_payload(&Ok(self.sync_duration_us), output.into())
+            }
             Err(error) => self.responder.respond(&Err(error)),
         }
     }

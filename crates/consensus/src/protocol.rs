@@ -40,7 +40,8 @@ pub struct Execute {
 impl Method for Execute {
     const ID: u16 = 0x0201;
     const LANE: Lane = Lane::Data;
-    type Response = Result<(), GroupError>;
+    /// On success, the duration of the node's latest log sync, in microseconds.
+    type Response = Result<u32, GroupError>;
 
     fn find_failure(response: &Self::Response) -> Option<&dyn std::fmt::Display> {
         Some(response.as_ref().err().filter(|error| **error != GroupError::NotLeader)?)

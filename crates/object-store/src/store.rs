@@ -61,7 +61,7 @@ impl ObjectStore {
             let (blobs, groups) = (blobs.clone(), index.groups().clone());
             move || ClusterLatencies {
                 storage_sync: blobs.get_sync_latency(),
-                index_sync: blobs.get_sync_latency(),
+                index_sync: groups.get_sync_latency(),
                 round_trip: groups.rpc_client().get_round_trip_time(),
             }
         });

@@ -43,11 +43,13 @@ pub const OVERLOAD_GROWTH_DURATION: Duration = Duration::from_millis(250);
 pub const SYNC_LATENCY_FACTOR: f64 = 2.25;
 /// A PUT takes one to its storage nodes, one to its shard's leader and one from there to a follower.
 pub const ROUND_TRIP_COUNT: u32 = 3;
+/// The latency without queues is averaged over about this many windows.
+pub const BASE_WINDOW_COUNT: u32 = 8;
 /// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
 /// gains share from the others.
 pub const SLOT_WAIT_DIVISOR: u32 = 12;
 
-/// What queues may add to the latency of one class of requests.
+/// What queues may add to the latency of one class of requests. They may always add half of it.
 #[derive(Clone, Copy)]
 pub struct QueueDelays {
     pub normal: Duration,

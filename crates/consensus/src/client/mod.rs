@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_rpc::{Client, RpcError};
-use groupstore_runtime::metrics;
+use groupstore_runtime::{RunningMedian, metrics};
 use groupstore_types::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -72,6 +72,7 @@ struct Group {
 pub struct GroupClient {
     client: Client,
     groups: Arc<[Group]>,
+    sync_latency: Arc<RunningMedian>,
     pacer: Arc<CallPacer>,
 }
 
@@ -82,11 +83,16 @@ impl GroupClient {
             backpressure: Backpressure::default(),
         };
         let groups = (0..MAX_GROUP_COUNT as u16).map(create_group).collect();
-        Self { client, groups, pacer: Arc::new(CallPacer::new()) }
+        Self { client, groups, sync_latency: Arc::default(), pacer: Arc::new(CallPacer::new()) }
     }
 
     pub fn rpc_client(&self) -> &Client {
         &self.client
+    }
+
+    /// The median duration of a log sync on the nodes that answered recent commands.
+    pub fn get_sync_latency(&self) -> Duration {
+        self.sync_latency.get()
     }
 
     fn get_group(&self, group_id: RaftGroupId) -> &Group {
@@ -242,6 +248,10 @@ impl GroupClient {
             response = call => response?,
             () = wait_for_successor => return Err(AttemptError::LeaderReplaced),
         };
-        Ok(result.map(|()| output)?)
+        let sync_duration = Duration::from_micros(result?.into());
+        if message.operation.is_write() {
+            self.sync_latency.record_sample(sync_duration);
+        }
+        Ok(output)
     }
 }

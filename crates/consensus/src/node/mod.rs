@@ -285,6 +285,7 @@ impl ConsensusNode {
             received_at: Instant::now(),
             deadline,
             responder,
+            sync_duration_us: self.shared_log.writer.get_last_sync_duration().as_micros() as u32,
             _memory: memory,
         };
         if self.inbox.push_call(group_id, call) {

@@ -11,10 +11,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    IDLE_LIMIT, IDLE_REQUESTS_PER_SECOND, MAX_TARGET_LATENCY, MIN_LIMIT, MIN_TIMED_OUT_LATENCY,
-    MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION, OVERLOAD_ONSET_DELAY,
-    QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT, UNREACHABLE_TARGET_DELAY,
-    UNREACHABLE_TARGET_FACTOR,
+    BASE_WINDOW_COUNT, IDLE_LIMIT, IDLE_REQUESTS_PER_SECOND, MAX_TARGET_LATENCY, MIN_LIMIT,
+    MIN_TIMED_OUT_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION,
+    OVERLOAD_ONSET_DELAY, QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT,
+    UNREACHABLE_TARGET_DELAY, UNREACHABLE_TARGET_FACTOR,
 };
 
 /// One completed request or chunk.
@@ -95,7 +95,7 @@ impl AdaptiveLimit {
             Mode::Normal { .. } => self.queue_delays.normal,
             Mode::Overloaded { .. } => self.queue_delays.overloaded,
         };
-        MAX_TARGET_LATENCY.min(self.base_latency + queue_delay)
+        MAX_TARGET_LATENCY.min(self.base_latency + queue_delay.max(self.base_latency / 2))
     }
 
     /// Returns whether the window is complete, so that [`Self::finish_window`] must be called.
@@ -106,7 +106,11 @@ impl AdaptiveLimit {
     }
 
     pub fn finish_window(&mut self, load: WindowLoad, now: Instant) {
-        self.base_latency = load.base_latency;
+        // All requests of a batch report the same sync, so one window has few independent samples.
+        self.base_latency = match self.base_latency {
+            Duration::ZERO => load.base_latency,
+            latency => (latency * (BASE_WINDOW_COUNT - 1) + load.base_latency) / BASE_WINDOW_COUNT,
+        };
         let summary = self.summarize_samples();
         self.update_mode(&summary, load, now);
         self.update_limit(&summary, load, now - self.window_start);
