@@ -2,6 +2,7 @@
 
 mod memory;
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,6 +34,9 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 const UNREADY_DELAY: Duration = Duration::from_secs(5);
 /// A smaller difference from the other index nodes is corrected, but not reported.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(30);
+/// One thread is saturated by 30,000 calls per second from hundreds of connections, and each
+/// further one costs CPU in wakeups (`journal/index-scale.md`).
+const MAX_DEFAULT_THREAD_COUNT: usize = 3;
 const MIN_DOWN_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(384);
 
@@ -60,6 +64,13 @@ pub struct Options {
 }
 
 impl Options {
+    /// The number of network threads. The other cores apply entries and compact the store.
+    pub fn get_thread_count(&self) -> NonZeroUsize {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let default_count = NonZeroUsize::new(MAX_DEFAULT_THREAD_COUNT.min(core_count / 2));
+        self.node.threads.or(default_count).unwrap_or(NonZeroUsize::MIN)
+    }
+
     pub fn check_options(&self) -> anyhow::Result<()> {
         ensure!(
             self.memory_budget >= MIN_MEMORY_BUDGET,
