@@ -22,7 +22,6 @@ static ALLOCATOR: CachingAllocator = CachingAllocator;
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each disk bounds its own blocking work, so hung disks never reach this limit.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8192;
-const INDEX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1).unwrap();
 
 #[derive(Parser)]
 #[command(version, about, args_override_self = true)]
@@ -92,9 +91,7 @@ fn main() -> anyhow::Result<()> {
         // Its `--threads` are runtimes of their own.
         Command::Gateway(options) => run_async(one_thread, options.run()),
         Command::Storage(options) => run_async(options.get_thread_count(), options.run()),
-        Command::Index(options) => {
-            run_async(options.node.threads.unwrap_or(INDEX_THREAD_COUNT), options.run())
-        }
+        Command::Index(options) => run_async(options.get_thread_count(), options.run()),
         Command::Check(options) => run_async(one_thread, groupstore_checker::run_check(options)),
         Command::Bench(options) => groupstore_bench::run_benchmark(options),
         Command::CheckConfig(options) => options.run(Command::command(), |arguments| {

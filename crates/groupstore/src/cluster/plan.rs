@@ -145,6 +145,10 @@ impl Topology {
         command.extend(
             role_arguments.iter().flat_map(|words| &words.0).chain(&node.arguments).cloned(),
         );
+        // An index node's default assumes that the machine's cores are its own.
+        if role == Role::Index && !command.iter().any(|word| word.starts_with("--threads")) {
+            command.push("--threads=1".into());
+        }
         Ok(NodePlan {
             log_file: directory.join(format!("{name}.log")),
             name,

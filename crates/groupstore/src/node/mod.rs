@@ -61,7 +61,7 @@ pub struct NodeOptions {
     /// Accept an empty --data-dir on the root file system [default: only below /var/lib/groupstore, or on loopback]
     #[arg(long)]
     allow_root_filesystem: bool,
-    /// Network and protocol threads [default: gateway one per core, storage one per disk, index 1]
+    /// Network and protocol threads [default: gateway one per core, storage one per disk, index one per two cores, at most 3]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// The format of the log on standard error; GROUPSTORE_LOG sets its level
