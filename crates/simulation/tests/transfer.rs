@@ -17,7 +17,7 @@ use groupstore_object_store::{
     ObjectStore, RequestClass, StoreOptions, WriteRequest, get_deadline, share_timeout,
 };
 use groupstore_simulation::disk::DiskCondition;
-use groupstore_types::{BlobId, BucketId, ChunkOwner, ObjectKey, RequestId};
+use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, ObjectKey, RequestId};
 use harness::{Body, Cluster, create_options, start_deadline};
 use md5::{Digest, Md5};
 use tokio::time::{Instant, sleep};
@@ -28,6 +28,7 @@ const CHUNK_LENGTH: usize = 20_000;
 struct Gateway {
     cluster: Cluster,
     store: Arc<ObjectStore>,
+    first_disk_id: DiskId,
 }
 
 fn create_object(key: &str) -> ObjectKey {
@@ -77,7 +78,7 @@ impl Gateway {
         let options = StoreOptions { body_memory_bytes, chunk_length, ..StoreOptions::default() };
         let start =
             async { ObjectStore::start(controller, controller.watch_map(map), options, |_| {}) };
-        Self { store: cluster.hosts.run(start), cluster }
+        Self { store: cluster.hosts.run(start), first_disk_id: cluster.find_disk_id(0), cluster }
     }
 
     fn generate_bytes(&self, length: usize) -> Bytes {
@@ -113,7 +114,8 @@ impl Gateway {
         results.into_iter().map(Result::unwrap).filter(|is_refused| *is_refused).count()
     }
 
-    /// Stores `parts` as format 2 did: without seals, and with one unit per chunk.
+    /// Stores `parts` as format 2 did: without seals, and with one unit per chunk. Each chunk has a
+    /// data fragment on the first node, so it needs its parity without that node.
     async fn put_unsealed_object(&self, key: &str, parts: &[Bytes], etag: ETag) {
         let (object, mut extents) = (create_object(key), Vec::new());
         let mut last_body = None;
@@ -121,12 +123,16 @@ impl Gateway {
             let blob_id = BlobId(self.store.environment().generate_bytes());
             for (chunk_index, bytes) in (0..).zip(part.chunks(CHUNK_LENGTH)) {
                 let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index };
-                let write = self.cluster.blobs.write_unsealed_chunk(
-                    &owner,
-                    bytes.to_vec().into(),
-                    start_deadline(),
-                );
-                let chunk = write.await.unwrap();
+                let chunk = loop {
+                    let (blobs, data) = (&self.cluster.blobs, bytes.to_vec().into());
+                    let write = blobs.write_unsealed_chunk(&owner, data, start_deadline());
+                    let chunk = write.await.unwrap();
+                    let data_locations = &chunk.locations[..chunk.layout.data_count.into()];
+                    if data_locations.iter().any(|location| location.disk_id == self.first_disk_id)
+                    {
+                        break chunk;
+                    }
+                };
                 let command = Command::AppendChunk { owner: owner.clone(), chunk: chunk.clone() };
                 self.cluster.run_command(&object, command).await.unwrap();
                 last_body = Some(Body { owner, chunk, bytes: Vec::new() });
