@@ -35,7 +35,7 @@ def test_every_write_has_its_version_its_event_and_its_replica(tmp_path):
                         time.sleep(0.7)
                     owner.wait_until_ready()
                 wait_for_writes()
-            cluster.check_output("admin", "reclaim")
+            wait_until(lambda: cluster.run("admin", "reclaim").returncode == 0)
             history = recorder.complete_history()
         history_file = tmp_path / "history.json"
         history_file.write_text(json.dumps(history))

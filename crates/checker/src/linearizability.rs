@@ -103,7 +103,8 @@ fn explain_absent_reads(events: Vec<(Step, Event)>) -> Result<(), Conflict> {
     let mut is_absent = true;
     let mut delete_deadlines = BinaryHeap::new();
     // The earliest deadlines among the operations that have started but not taken effect.
-    let (mut put_deadline, mut read_deadline) = (NEVER, NEVER);
+    let mut put_deadline = NEVER;
+    let mut read_deadline = NEVER;
     for (now, event) in events {
         match event {
             Event::StartDelete { deadline } => delete_deadlines.push(Reverse(deadline)),

@@ -395,7 +395,8 @@ impl DiskFile for SimulatedFile {
 
     async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
         self.disk.perform_io(1).await?;
-        let (inode, mut holes) = (self.inode.lock(), Vec::<Range<u64>>::new());
+        let inode = self.inode.lock();
+        let mut holes = Vec::<Range<u64>>::new();
         for (index, sector) in inode.current.chunks(SECTOR_LENGTH).enumerate() {
             let range = index * SECTOR_LENGTH..index * SECTOR_LENGTH + sector.len();
             if sector == &[0; SECTOR_LENGTH][..sector.len()] && self.check_readable(&range).is_ok()

@@ -21,7 +21,8 @@ struct GroupCounts {
 }
 
 fn count_groups(statuses: &[NodeStatus]) -> GroupCounts {
-    let (node, leaders) = (&statuses[0], find_leaders(statuses));
+    let node = &statuses[0];
+    let leaders = find_leaders(statuses);
     let mut counts = GroupCounts { replica_count: node.replicas.len(), ..Default::default() };
     for leader in leaders.values() {
         counts.voter_count += usize::from(leader.voters.contains(&node.node_id));

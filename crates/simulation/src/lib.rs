@@ -4,7 +4,8 @@
 //!
 //! A run alternates between faults under load and recovery. After each round of faults, every
 //! gateway must serve requests again and full redundancy must return. Then all hosts lose power,
-//! every key is read, and the clients' whole history is checked.
+//! every key and version is read, and the whole history is checked: the clients', the webhook's and
+//! the second site's.
 
 pub mod disk;
 #[cfg(test)]

@@ -86,7 +86,8 @@ async fn run_seeds(
     let mut results = stream::iter((first_seed..).take(seed_count))
         .map(async |seed| (seed, run_seed_process(seed, excluded_faults).await))
         .buffer_unordered(job_count);
-    let (mut totals, mut failure_count) = (Counters::new(), 0);
+    let mut totals = Counters::new();
+    let mut failure_count = 0;
     while let Some((seed, result)) = results.next().await {
         match result {
             Ok(summary) => (summary.counters.into_iter())

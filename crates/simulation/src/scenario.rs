@@ -232,8 +232,8 @@ impl Scenario {
 
     /// Without `is_complete`, keys may be unread, and writes may lack answers and events.
     fn check_records(&self, is_complete: bool) -> anyhow::Result<Summary> {
-        let (mut records, targets) =
-            (self.workload.records.lock(), self.world.targets.state.lock());
+        let mut records = self.workload.records.lock();
+        let targets = self.world.targets.state.lock();
         let versioned_keys = &mut records.history.versioned_keys;
         for (key, deliveries) in &targets.deliveries {
             versioned_keys.entry(key.clone()).or_default().deliveries = deliveries.clone();

@@ -101,7 +101,8 @@ impl World {
             (Some(Role::Gateway), parameters.gateway_count),
         ] {
             for number in 0..count {
-                let (fabric, host_index) = (fabric.clone(), hosts.len());
+                let fabric = fabric.clone();
+                let host_index = hosts.len();
                 let unix_time_ms = INITIAL_UNIX_TIME_MS.into();
                 hosts.push(Host {
                     name: format!("{}{number}", role.map_or("client", Role::as_str)),

@@ -18,9 +18,7 @@ use groupstore_controller::{
 };
 use groupstore_feed::FeedWorker;
 use groupstore_maintenance::{MaintenanceError, MaintenanceOptions};
-use groupstore_object_store::Catalog;
-use groupstore_object_store::CleanupWorker;
-use groupstore_object_store::{ObjectStore, StoreOptions};
+use groupstore_object_store::{Catalog, CleanupWorker, ObjectStore, StoreOptions};
 use groupstore_rpc::{Client, Router};
 use groupstore_storage::VolumeOptions;
 use groupstore_storage_node::start_storage_node;
@@ -125,7 +123,8 @@ impl Node {
         let Parameters { down_timeout, repair_delay, .. } = self.parameters;
         let options = ServiceOptions { down_timeout, repair_delay, replace_delay: repair_delay };
         let mut router = Router::default();
-        let (store, groups) = (self.directory.store.clone(), controller.group_client().clone());
+        let store = self.directory.store.clone();
+        let groups = controller.group_client().clone();
         StorePasses::start(node_id, consensus.clone(), store, groups, None, &mut router)?;
         let service =
             ControllerService::new(controller, consensus.clone(), node_id, descriptor, options);

@@ -246,9 +246,8 @@ impl Gateway {
         start_after: String,
         max_items: usize,
     ) -> anyhow::Result<(Vec<(String, Version)>, bool)> {
-        let (prefix, delimiter, start) =
-            (String::new(), String::new(), (start_after + "\0").into());
-        let query = ListQuery { bucket_id: BUCKET_ID, prefix, delimiter, start, max_items };
+        let start = (start_after + "\0").into();
+        let query = ListQuery { start, ..ListQuery::new(BUCKET_ID, "", max_items) };
         let page: ListPage = self.objects.list_items(query).await?;
         let items = page.items.into_iter().filter_map(|item| {
             let BodyDigest { etag, size, .. } = item.summary?.digest;

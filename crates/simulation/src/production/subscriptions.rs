@@ -21,7 +21,8 @@ fn create_target(name: &str, protocol: TargetProtocol) -> Target {
 
 impl Gateway {
     fn create_subscriptions(&self) -> Subscriptions {
-        let (controller, index) = (self.controller.clone(), self.objects.index().clone());
+        let controller = self.controller.clone();
+        let index = self.objects.index().clone();
         Subscriptions { controller, index, timeout: REQUEST_TIMEOUT }
     }
 

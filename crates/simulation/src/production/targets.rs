@@ -128,7 +128,8 @@ impl EventSink for Targets {
         let events = events.to_vec();
         self.send_request(|state| {
             for event in events {
-                let (sequencer, change) = (event.sequencer.0, convert_event(&event));
+                let sequencer = event.sequencer.0;
+                let change = convert_event(&event);
                 let delivery = Delivery { time_us: take_timestamp(), sequencer, change };
                 tracing::debug!(event.change.key, ?delivery);
                 state.deliveries.entry(event.change.key).or_default().push(delivery);

@@ -145,8 +145,8 @@ impl Gateway {
 
     /// Compares a bucket's counts with a listing of its versions. No write may be running.
     pub async fn check_usage(self, bucket_id: BucketId) -> anyhow::Result<()> {
-        let (mut query, mut expected) =
-            (ListQuery::new(bucket_id, "", MAX_LISTED_VERSIONS), Usage::default());
+        let mut query = ListQuery::new(bucket_id, "", MAX_LISTED_VERSIONS);
+        let mut expected = Usage::default();
         loop {
             let page = self.objects.list_items::<VersionSummary>(query.clone()).await?;
             for summary in page.items.iter().filter_map(|item| item.summary.as_ref()) {

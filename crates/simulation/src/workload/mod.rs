@@ -217,7 +217,8 @@ impl Workload {
     where
         F: Future<Output = anyhow::Result<T>> + Send + 'static,
     {
-        let (start, start_us) = (NOW.get(), take_timestamp());
+        let start = NOW.get();
+        let start_us = take_timestamp();
         let slot = &self.gateways[route.gateway_index];
         let running = slot.lock().running.clone();
         let mut result = None;

@@ -20,9 +20,9 @@ use crate::world::take_timestamp;
 const KEY_COUNT: u32 = 6;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Indexes the writes of `request.key` in the history.
 #[derive(Clone)]
 struct SentWrite {
+    /// Among the writes of `request.key` in the history.
     index: usize,
     request: VersionedRequest,
     /// Whether versioning had been enabled for good before the first attempt.

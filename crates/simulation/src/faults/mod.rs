@@ -4,93 +4,42 @@
 //! redundant states at most `parity_count` storage nodes and a minority of `index_replica_count`
 //! index nodes lose synced data. The promises cover exactly that.
 
+mod host;
+mod kind;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use groupstore_consensus::store::Store;
 use groupstore_controller::Role;
-use groupstore_controller::catalog::DAY_MS;
 
+use self::host::reserve_damage;
+pub use self::kind::Fault;
 use crate::disk::DiskCondition;
 use crate::network::{Link, NetworkCondition};
 use crate::production::{Operator, TargetCondition};
 use crate::random::Random;
-use crate::world::{Directory, Host, INITIAL_UNIX_TIME_MS, World};
+use crate::world::World;
 
 /// Enough for a new leader to be elected and to acknowledge writes.
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
 const COLLECTION_TIME: Duration = Duration::from_secs(2);
 /// Enough for the controller to start and finish the move of a replica.
 const MOVE_TIME: Duration = Duration::from_millis(500);
-const MAX_CLOCK_JUMP_MS: u64 = 3 * DAY_MS;
 /// The age at which the workload's objects expire. No sum of clock jumps reaches it.
 pub const EXPIRATION_DAYS: u32 = 1000;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
-pub enum Fault {
-    Crash,
-    /// SIGTERM, to an index or storage node.
-    Termination,
-    PowerLoss,
-    Pause,
-    /// A pause during which the monotonic clock stops too.
-    Suspension,
-    Partition,
-    OneWayPartition,
-    /// Partitions one host from the hosts of one role only.
-    PartialPartition,
-    /// Pauses an index node, and resumes it where only one gateway can reach it.
-    StaleLeader,
-    /// Stalls the syncs of all hosts of a role, and then cuts their power.
-    PowerLossDuringSync,
-    /// Drains an index node, and meanwhile stalls the index nodes' syncs one by one and cuts
-    /// their power.
-    PowerLossDuringMove,
-    /// Suspends a gateway, with its uncommitted locations, while every group is collected.
-    SuspensionAcrossCollection,
-    ConnectionReset,
-    MessageDelay,
-    MessageDuplication,
-    IoErrors,
-    FullDisk,
-    SlowDisk,
-    /// No I/O of a disk returns, for longer or shorter than the disk timeout.
-    HungDisk,
-    /// An index node's disk is nearly or completely full.
-    FullIndexDisk,
-    BitRot,
-    /// One sector returns EIO until it is overwritten or freed.
-    BadSector,
-    /// A row of an index node's store becomes unreadable.
-    CorruptStore,
-    Rollback,
-    /// Rolls an index node back while only it and an isolated node hold the latest entries.
-    RollbackOfLastCopy,
-    Wipe,
-    ClockJump,
-    /// One host's clock is off by more than the age at which a lifecycle rule expires objects.
-    WrongClock,
-    /// After the load, the index is wiped and initialized again, and later its directories return.
-    Reinitialization,
-    /// The index store flushes by itself, and so gets ahead of the Raft log.
-    StoreFlush,
-    /// The operator starts to move a node's replicas or fragments away, and then cancels.
-    Drain,
-    /// The webhook and the second site lose requests and responses.
-    TargetOutage,
-    /// Requests reach the webhook and the second site late, also after their timeouts.
-    TargetDelay,
+/// A later step of a fault, such as its end.
+struct PendingAction {
+    time: Duration,
+    run: Box<dyn FnOnce(&mut World)>,
 }
-
-type Action = Box<dyn FnOnce(&mut World)>;
 
 pub struct FaultInjector {
     random: Random,
     /// Each seed enables a subset, so that frequent faults do not mask the rare ones.
     enabled_faults: Vec<Fault>,
-    pending_actions: Vec<(Duration, Action)>,
+    pending_actions: Vec<PendingAction>,
     pub fault_counts: BTreeMap<Fault, u64>,
     /// False after a fault that the late-commit rule does not cover.
     pub forbids_late_commits: bool,
@@ -105,12 +54,11 @@ impl FaultInjector {
         let mut enabled_faults = vec![random.choose_value(faults)];
         enabled_faults.extend(faults.iter().filter(|_| random.draw_bool(probability)));
         enabled_faults.retain(|fault| !excluded_faults.contains(fault));
-        let (pending_actions, fault_counts) = Default::default();
         Self {
             random,
             enabled_faults,
-            pending_actions,
-            fault_counts,
+            pending_actions: Vec::new(),
+            fault_counts: BTreeMap::new(),
             forbids_late_commits: true,
             wrong_clock_host: None,
         }
@@ -129,8 +77,8 @@ impl FaultInjector {
                 next_fault_time = world.now + self.random.draw_duration(8..max_gap_ms);
             }
             let now = world.now;
-            for (_, action) in self.pending_actions.extract_if(.., |(time, _)| *time <= now) {
-                action(world);
+            for action in self.pending_actions.extract_if(.., |action| action.time <= now) {
+                (action.run)(world);
             }
             world.run_step()?;
         }
@@ -138,7 +86,7 @@ impl FaultInjector {
     }
 
     fn schedule_action(&mut self, time: Duration, action: impl FnOnce(&mut World) + 'static) {
-        self.pending_actions.push((time, Box::new(action)));
+        self.pending_actions.push(PendingAction { time, run: Box::new(action) });
     }
 
     /// One host, all hosts of a role, a random subset, or all.
@@ -265,126 +213,14 @@ impl FaultInjector {
         *self.fault_counts.entry(fault).or_default() += u64::from(is_injected);
     }
 
-    /// Returns false if the fault would exceed the failure budget.
-    fn inject_host_fault(
-        &mut self,
-        world: &mut World,
-        fault: Fault,
-        host_index: usize,
-        duration: Duration,
-    ) -> bool {
-        let loses_data = matches!(
-            fault,
-            Fault::BitRot | Fault::BadSector | Fault::CorruptStore | Fault::Rollback | Fault::Wipe
-        );
-        let needs_index = matches!(fault, Fault::FullIndexDisk | Fault::CorruptStore);
-        if needs_index && world.hosts[host_index].role != Some(Role::Index) {
-            return false;
-        }
-        if loses_data && !reserve_damage(world, host_index) {
-            return false;
-        }
-        let end = world.now + duration;
-        let host = &mut world.hosts[host_index];
-        let disk = host.directory.disk.clone();
-        match fault {
-            Fault::Crash => world.kill_process(host_index, self.random.draw_duration(4..4096)),
-            Fault::PowerLoss => {
-                let duration = self.random.draw_duration(64..4096);
-                world.cut_power(host_index, duration);
-                world.fabric.lock().silent_hosts.insert(host_index);
-                self.schedule_action(world.now + duration, move |world| {
-                    world.fabric.lock().silent_hosts.remove(&host_index);
-                });
-            }
-            Fault::Pause => world.pause_process(host_index, duration, false),
-            Fault::Suspension => {
-                self.forbids_late_commits &= host.role != Some(Role::Index);
-                world.pause_process(host_index, 2 * duration, true);
-            }
-            Fault::ConnectionReset => world.fabric.lock().reset_connections(host_index),
-            Fault::IoErrors
-            | Fault::FullDisk
-            | Fault::SlowDisk
-            | Fault::HungDisk
-            | Fault::FullIndexDisk => {
-                let mut condition = DiskCondition::default();
-                match fault {
-                    Fault::FullDisk => condition.is_full = true,
-                    Fault::HungDisk => condition.hangs_io = true,
-                    Fault::FullIndexDisk => {
-                        let free_fraction = self.random.choose_value(&[0.2, 0.1, 0.02, 0.0]);
-                        condition.free_fraction = Some(free_fraction);
-                        condition.is_full = free_fraction == 0.0;
-                    }
-                    Fault::SlowDisk => {
-                        condition.extra_latency = self.random.draw_duration(16..1024)
-                    }
-                    _ => condition.error_probability = self.random.choose_value(&[0.02, 0.2, 1.0]),
-                }
-                disk.set_condition(condition);
-                self.schedule_action(end, move |_| disk.set_condition(DiskCondition::default()));
-            }
-            Fault::BitRot => {
-                host.has_bit_rot = true;
-                (0..self.random.draw_number(1..8)).for_each(|_| disk.flip_random_bit());
-            }
-            Fault::BadSector => {
-                host.has_bit_rot = true;
-                disk.break_random_sector();
-            }
-            Fault::CorruptStore => {
-                return host.directory.store.corrupt_row(self.random.draw_number(0..u64::MAX));
-            }
-            Fault::Rollback => self.schedule_rollback(world, host_index, end),
-            Fault::Wipe => {
-                host.directory = Directory::new(&self.random);
-                world.kill_process(host_index, duration);
-            }
-            Fault::Drain | Fault::Termination if host.role == Some(Role::Gateway) => return false,
-            Fault::Termination => host.termination.notify_waiters(),
-            Fault::Drain => {
-                let name = host.name.clone();
-                world.spawn_client_task(Operator(world.create_node(0)).drain_node(name, duration));
-            }
-            Fault::ClockJump => {
-                let [forward_ms, backward_ms] =
-                    [(); 2].map(|()| self.random.draw_number(0..MAX_CLOCK_JUMP_MS));
-                let offset_ms = forward_ms.wrapping_sub(backward_ms);
-                host.system.unix_time_ms.fetch_add(offset_ms, Ordering::Relaxed);
-            }
-            Fault::StoreFlush => host.directory.store.flush().expect("a MemoryStore cannot fail"),
-            _ => unreachable!("fault={fault:?} is not a fault of one host"),
-        }
-        true
-    }
-
-    fn set_wrong_clock(&mut self, world: &World, duration: Duration) -> bool {
-        let host_index = *(self.wrong_clock_host)
-            .get_or_insert_with(|| self.random.draw_number(1..world.hosts.len()));
-        let error_ms = 2 * u64::from(EXPIRATION_DAYS) * DAY_MS;
-        let offset_ms = self.random.choose_value(&[error_ms, error_ms.wrapping_neg()]);
-        let Host { name, system, .. } = &world.hosts[host_index];
-        if system.unix_time_ms.load(Ordering::Relaxed).abs_diff(INITIAL_UNIX_TIME_MS) > error_ms / 2
-        {
-            return false;
-        }
-        tracing::warn!(host = name, offset_ms = offset_ms as i64, "setting a wrong clock");
-        let system = system.clone();
-        system.unix_time_ms.fetch_add(offset_ms, Ordering::Relaxed);
-        self.schedule_action(world.now + duration, move |_| {
-            system.unix_time_ms.fetch_sub(offset_ms, Ordering::Relaxed);
-        });
-        true
-    }
-
     fn stall_syncs_until_power_loss(
         &mut self,
         world: &World,
         host_index: usize,
         period: Range<Duration>,
     ) {
-        let [disk, stalled_disk] = [(); 2].map(|()| world.hosts[host_index].directory.disk.clone());
+        let disk = world.hosts[host_index].directory.disk.clone();
+        let stalled_disk = disk.clone();
         self.schedule_action(period.start, move |_| {
             disk.set_condition(DiskCondition { stalls_syncs: true, ..DiskCondition::default() });
         });
@@ -401,16 +237,6 @@ impl FaultInjector {
         });
         self.schedule_action(start + duration, move |world| {
             world.fabric.lock().blocked_links.retain(|link| !links.contains(link));
-        });
-    }
-
-    /// At `time`, restarts the host from what it has synced by now.
-    fn schedule_rollback(&mut self, world: &World, host_index: usize, time: Duration) {
-        let snapshot = world.hosts[host_index].directory.take_snapshot();
-        self.schedule_action(time, move |world| {
-            tracing::warn!(host = world.hosts[host_index].name, "rolling back");
-            world.kill_process(host_index, world.random.draw_duration(4..256));
-            world.hosts[host_index].directory = snapshot;
         });
     }
 
@@ -439,21 +265,4 @@ fn list_crossing_links(world: &World, hosts: &[usize]) -> Vec<Link> {
     let others = (1..world.hosts.len()).filter(|index| !hosts.contains(index));
     let pairs = others.flat_map(|other| hosts.iter().map(move |&host| (host, other)));
     pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect()
-}
-
-fn reserve_damage(world: &mut World, host_index: usize) -> bool {
-    let role = world.hosts[host_index].role;
-    let budget = match role {
-        Some(Role::Storage) => world.parameters.parity_count,
-        Some(Role::Index) => world.parameters.index_replica_count / 2,
-        _ => 0,
-    };
-    let damaged_count =
-        world.hosts.iter().filter(|host| host.role == role && host.is_damaged).count();
-    let host = &mut world.hosts[host_index];
-    host.is_damaged |= damaged_count < budget.into();
-    if host.is_damaged {
-        tracing::warn!(host = host.name, "losing synced data");
-    }
-    host.is_damaged
 }
