@@ -16,6 +16,9 @@ use super::Node;
 /// Replication may take one thread for every this many that serve S3 requests.
 const S3_THREADS_PER_FEED_THREAD: usize = 2;
 
+/// On saturated cores, requests go first and the lag grows. Linux applies it to one thread.
+const NICE_INCREMENT: i32 = 10;
+
 #[derive(clap::Args)]
 pub struct FeedOptions {
     /// How long a change waits for a webhook or a second site, before that gets a gap
@@ -27,6 +30,13 @@ fn parse_retention(text: &str) -> Result<Duration, String> {
     let retention = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     let is_valid = (1..=365 * 24 * 3600).contains(&retention.as_secs());
     is_valid.then_some(retention).ok_or_else(|| "expected 1s to 365d".into())
+}
+
+fn prepare_thread() {
+    set_worker_index(MAX_WORKER_COUNT - 1);
+    if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
+        tracing::warn!(%error, "cannot lower the priority of the change feed's consumers");
+    }
 }
 
 impl FeedOptions {
@@ -42,7 +52,7 @@ impl FeedOptions {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(s3_thread_count.get().div_ceil(S3_THREADS_PER_FEED_THREAD))
             .thread_name("feed")
-            .on_thread_start(|| set_worker_index(MAX_WORKER_COUNT - 1))
+            .on_thread_start(prepare_thread)
             .enable_all()
             .build()?;
         let worker = FeedWorker {
