@@ -148,7 +148,11 @@ def test_compare_names_each_difference_and_resync_repairs_them(primary, secondar
         expected = {"changed": "content", "removed": "missing_at_target", "added": "only_at_target"}
         assert replication.list_differences() == expected
         assert replication.list_differences("--metadata") == expected | {"tagged": "metadata"}
+        # This store does not tell whether it got the additional key from the replication.
         replication.start("--resync")
+        assert "--prune" in replication.wait_until_caught_up()["last_skip_reason"]
+        assert replication.list_differences("--metadata") == {"added": "only_at_target"}
+        replication.start("--resync", "--prune")
         wait_until(lambda: not replication.list_differences("--metadata"))
 
 

@@ -219,9 +219,10 @@ impl Subscriptions {
     }
 
     /// Makes a replication compare every object with the target again, as it does after a gap.
-    pub async fn resynchronize(&self, subscription: &Subscription) -> Result {
+    /// With `prunes`, it deletes every object that only the target has.
+    pub async fn resynchronize(&self, subscription: &Subscription, prunes: bool) -> Result {
         let Subscription { bucket_id, id: consumer_id, .. } = *subscription;
-        let requests = vec![ConsumerRequest::Resynchronize];
+        let requests = vec![ConsumerRequest::Resynchronize { prunes }];
         self.run_in_shards(bucket_id, Action::AppendRequests { consumer_id, requests }).await
     }
 

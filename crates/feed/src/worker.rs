@@ -20,7 +20,7 @@ use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{NodeId, ShardId};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::consumer::{Consumer, FeedSignal, OwnershipLost, retry_index_call, run_action};
 use crate::notifier::deliver_notifications;
@@ -32,7 +32,7 @@ use crate::{
 
 const SETTINGS_INTERVAL: Duration = Duration::from_millis(250);
 /// Adds up to this much to the delay of an event, and lets that many changes share a request.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// Applies while a shard's disks are nearly full, so that a slow consumer does not stop uploads.
@@ -80,6 +80,7 @@ struct Context {
     active: watch::Sender<Arc<ActiveSettings>>,
     /// The highest revision that a shard has shown.
     max_shard_revision: AtomicU64,
+    started_at: Instant,
 }
 
 /// Rendezvous hashing: a gateway that starts or stops moves only its own share.
@@ -100,6 +101,7 @@ impl FeedWorker {
             maps: maps.clone(),
             active: watch::Sender::default(),
             max_shard_revision: AtomicU64::new(0),
+            started_at: Instant::now(),
         });
         let _refresh = TaskGuard(tokio::spawn(context.clone().refresh_periodically()));
         let mut owned_shards = BTreeMap::new();
@@ -123,6 +125,12 @@ impl FeedWorker {
 impl Context {
     fn get_active(&self) -> Arc<ActiveSettings> {
         self.active.borrow().clone()
+    }
+
+    /// All shards wake at the same times, so that their queries and commands share messages.
+    async fn wait_for_tick(&self, interval: Duration) {
+        let phase_nanoseconds = self.started_at.elapsed().as_nanos() % interval.as_nanos();
+        sleep(interval - Duration::from_nanos(phase_nanoseconds as u64)).await;
     }
 
     async fn refresh_periodically(self: Arc<Self>) {
@@ -176,7 +184,7 @@ impl Context {
     async fn serve_shard(self: Arc<Self>, shard_id: ShardId) {
         let maintain_periodically = async {
             loop {
-                sleep(UPKEEP_INTERVAL).await;
+                self.wait_for_tick(UPKEEP_INTERVAL).await;
                 if let Err(error) = self.maintain_feeds(shard_id).await {
                     warn_rate_limited!(%shard_id, %error, "cannot maintain a shard's change feeds");
                 }
@@ -233,7 +241,7 @@ impl Context {
                         .send_if_modified(|old| std::mem::replace(old, signal) != signal);
                 }
             }
-            sleep(POLL_INTERVAL).await;
+            self.wait_for_tick(POLL_INTERVAL).await;
         }
     }
 

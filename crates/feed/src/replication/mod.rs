@@ -176,7 +176,7 @@ impl Replicator {
                 // Entries that another owner has replicated are no gap.
                 self.consumer.save_checkpoint(codec::encode(&self.state)).await?;
                 self.consumer.skip_gap(&page);
-                self.resynchronize().await;
+                self.resynchronize(false).await;
             }
             for entry in page.entries {
                 if self.state.tasks.len() >= MAX_TASK_COUNT {
@@ -203,17 +203,25 @@ impl Replicator {
                 if consumer_id != self.consumer.subscription.id => {}
             EntryContent::Request { request, .. } => match request {
                 ConsumerRequest::CheckKey(key) => self.add_task(key, Cause::Scan, None),
-                ConsumerRequest::SweepTarget => Sweep::request(&mut self.state.sweep),
-                ConsumerRequest::Resynchronize => self.resynchronize().await,
+                ConsumerRequest::ForceKey(key) => {
+                    let cause =
+                        Cause::Change { unix_time_ms: entry.unix_time_ms, origin_site_id: None };
+                    self.add_task(key, cause, time);
+                }
+                ConsumerRequest::SweepTarget { prunes } => {
+                    Sweep::request(&mut self.state.sweep, prunes)
+                }
+                ConsumerRequest::Resynchronize { prunes } => self.resynchronize(prunes).await,
             },
         }
     }
 
     /// A scan finds the lost writes, and a sweep of the target the lost deletions.
-    async fn resynchronize(&mut self) {
+    async fn resynchronize(&mut self, prunes: bool) {
         self.state.scan_start = Some(Vec::new());
         if self.replication.rule.replicates_deletions {
-            self.append_requests(SWEEP_SHARD_ID, vec![ConsumerRequest::SweepTarget]).await;
+            self.append_requests(SWEEP_SHARD_ID, vec![ConsumerRequest::SweepTarget { prunes }])
+                .await;
         }
     }
 
@@ -250,12 +258,12 @@ impl Replicator {
             self.sweep_error = result.map(|key| Sweep::advance(&mut self.state.sweep, key)).err();
         }
         if let Some(sweep) = self.state.sweep.as_ref().filter(|_| self.sweeps.is_empty()) {
-            let (replication, start_after) = (self.replication.clone(), sweep.start_after.clone());
+            let (replication, sweep) = (self.replication.clone(), sweep.clone());
             let delay =
                 self.sweep_error.as_ref().map_or(Duration::ZERO, |_| compute_backoff(u32::MAX));
             self.sweeps.spawn(async move {
                 sleep(delay).await;
-                replication.sweep_page(&start_after).await
+                replication.sweep_page(&sweep).await
             });
         }
     }
@@ -265,10 +273,10 @@ impl Replicator {
         match self.state.rechecks.take_due(now_unix_ms) {
             DueRecheck::Nothing => {}
             DueRecheck::Keys(keys) => {
-                let requests = keys.into_iter().map(ConsumerRequest::CheckKey).collect();
+                let requests = keys.into_iter().map(ConsumerRequest::ForceKey).collect();
                 self.append_requests(self.consumer.shard_id, requests).await;
             }
-            DueRecheck::Everything => self.resynchronize().await,
+            DueRecheck::Everything => self.resynchronize(false).await,
         }
     }
 

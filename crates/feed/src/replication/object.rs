@@ -203,12 +203,10 @@ impl Replication {
         let write = RemoteWrite { key: key.into(), write_id, expected_etag, origin };
         let is_superseded = remote.as_ref().is_some_and(|remote| is_newer(remote, origin));
         let plan = match (row, remote) {
-            (None, Some(remote))
-                if self.rule.replicates_deletions
-                    && (cause != Cause::Scan || self.is_own_replica(&remote)) =>
-            {
-                Plan::Delete(write)
-            }
+            (None, Some(remote)) if self.rule.replicates_deletions => match cause {
+                Cause::Change { .. } => Plan::Delete(write),
+                Cause::Scan => self.plan_extra_key(&remote, write),
+            },
             (None, _) => Plan::Nothing,
             (Some(row), _) if row.value.customer_key_check.is_some() => {
                 Plan::Skip("it is encrypted with a customer's key (SSE-C)")
@@ -236,11 +234,14 @@ impl Replication {
         })
     }
 
-    /// A site that stores no origins is taken to have no other writer.
-    fn is_own_replica(&self, remote: &RemoteObject) -> bool {
+    /// A key that only the target has is a lost deletion, or another writer's only copy.
+    fn plan_extra_key(&self, remote: &RemoteObject, write: RemoteWrite) -> Plan {
         match remote.origin {
-            Some(origin) => origin.site_id == self.subscription.site_id,
-            None => remote.modified_unix_ms / 1000 >= self.subscription.created_unix_ms / 1000,
+            Some(origin) if origin.site_id == self.subscription.site_id => Plan::Delete(write),
+            None if remote.modified_unix_ms / 1000 >= self.subscription.created_unix_ms / 1000 => {
+                Plan::Skip("only the target has it; `replicate --resync --prune` deletes such keys")
+            }
+            _ => Plan::Nothing,
         }
     }
 }

@@ -14,35 +14,38 @@ use crate::consumer::run_action;
 
 const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Sweep {
-    pub start_after: String,
-    /// Whether another sweep was requested after this one had started.
-    is_repeated: bool,
+    start_after: String,
+    /// Whether keys that are not known to be copies are deleted too.
+    prunes: bool,
+    /// What was requested after this sweep had started.
+    successor: Option<Box<Sweep>>,
 }
 
 impl Sweep {
-    pub fn request(sweep: &mut Option<Self>) {
+    pub fn request(sweep: &mut Option<Self>, prunes: bool) {
+        let new_sweep = Self { start_after: String::new(), prunes, successor: None };
         match sweep {
-            Some(sweep) => sweep.is_repeated = true,
-            None => *sweep = Some(Self::default()),
+            Some(sweep) => sweep.successor.get_or_insert(Box::new(new_sweep)).prunes |= prunes,
+            None => *sweep = Some(new_sweep),
         }
     }
 
     /// `last_key` is `None` after the last page.
     pub fn advance(sweep: &mut Option<Self>, last_key: Option<String>) {
-        let is_repeated = sweep.as_ref().is_some_and(|sweep| sweep.is_repeated);
-        *sweep = match last_key {
-            Some(start_after) => Some(Self { start_after, is_repeated }),
-            None => is_repeated.then(Self::default),
-        };
+        *sweep = sweep.take().and_then(|sweep| match last_key {
+            Some(start_after) => Some(Self { start_after, ..sweep }),
+            None => sweep.successor.map(|successor| *successor),
+        });
     }
 }
 
 impl Replication {
     /// Returns the page's last key if more follow, or the description of a failure.
-    pub(super) async fn sweep_page(&self, start_after: &str) -> Result<Option<String>, String> {
-        let page = self.site.list_objects(start_after).await.map_err(|error| error.to_string())?;
+    pub(super) async fn sweep_page(&self, sweep: &Sweep) -> Result<Option<String>, String> {
+        let page =
+            self.site.list_objects(&sweep.start_after).await.map_err(|error| error.to_string())?;
         let last_key = page.items.last().filter(|_| page.is_truncated).map(|item| item.key.clone());
         let (index, bucket_id) = (self.objects.index(), self.subscription.bucket_id);
         let lookups = stream::iter(page.items).map(|item| async move {
@@ -54,7 +57,10 @@ impl Replication {
         let mut shard_requests = BTreeMap::<_, Vec<_>>::new();
         for object in absent_objects.into_iter().flatten() {
             let requests = shard_requests.entry(index.find_shard(&object)).or_default();
-            requests.push(ConsumerRequest::CheckKey(object.key));
+            requests.push(match sweep.prunes {
+                true => ConsumerRequest::ForceKey(object.key),
+                false => ConsumerRequest::CheckKey(object.key),
+            });
         }
         for (shard_id, requests) in shard_requests {
             let action = Action::AppendRequests { consumer_id: self.subscription.id, requests };

@@ -61,12 +61,8 @@ pub enum Command {
     Replicate {
         #[command(flatten)]
         pair: PairOptions,
-        /// Leave an object at the target when it is deleted here
-        #[arg(long)]
-        keep_deleted: bool,
-        /// Make a running replication compare every object with the target again
-        #[arg(long)]
-        resync: bool,
+        #[command(flatten)]
+        options: ReplicateOptions,
         #[command(flatten)]
         cluster: ClusterOptions,
     },
@@ -124,6 +120,19 @@ pub struct PairOptions {
     /// An existing bucket at the target [default: that of the running replication, or BUCKET]
     #[arg(long, value_name = "BUCKET")]
     target_bucket: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ReplicateOptions {
+    /// Leave an object at the target when it is deleted here
+    #[arg(long)]
+    keep_deleted: bool,
+    /// Make a running replication compare every object with the target again
+    #[arg(long)]
+    resync: bool,
+    /// Also delete every object that only the target has, whoever wrote it. `compare` lists them
+    #[arg(long, requires = "resync", conflicts_with = "keep_deleted")]
+    prune: bool,
 }
 
 fn parse_target_name(text: &str) -> Result<String, &'static str> {
@@ -302,8 +311,7 @@ impl FeedClient {
     async fn start_replication(
         &self,
         options: &PairOptions,
-        keep_deleted: bool,
-        resync: bool,
+        ReplicateOptions { keep_deleted, resync, prune }: ReplicateOptions,
     ) -> anyhow::Result<Value> {
         let Pair { bucket, target_bucket, site, running_rule } = self.connect_pair(options).await?;
         let site_id = retry_request(|| site.fetch_site_id()).await.with_context(|| {
@@ -320,7 +328,7 @@ impl FeedClient {
         let subscription =
             self.subscriptions.start_replication(&bucket, &options.target, rule).await?;
         if resync {
-            self.subscriptions.resynchronize(&subscription).await?;
+            self.subscriptions.resynchronize(&subscription, prune).await?;
         }
         Ok(describe_subscription(&subscription))
     }
@@ -399,8 +407,8 @@ impl Command {
             Self::Watch { bucket, cursor, keep, .. } => {
                 return client.watch_bucket(&bucket, cursor, *keep).await;
             }
-            Self::Replicate { pair, keep_deleted, resync, .. } => {
-                client.start_replication(&pair, keep_deleted, resync).await?
+            Self::Replicate { pair, options, .. } => {
+                client.start_replication(&pair, options).await?
             }
             Self::StopReplication { bucket, target, .. } => {
                 client.stop_replication(&bucket, &target).await?

@@ -70,10 +70,13 @@ pub struct BodySummary {
 pub enum ConsumerRequest {
     /// Compare this key with the target.
     CheckKey(String),
-    /// List the target, to find the keys whose deletions were lost in a gap.
-    SweepTarget,
+    /// Replicate this key as if it had just changed.
+    ForceKey(String),
+    /// List the target, to find the keys whose deletions were lost in a gap. With `prunes`, also
+    /// delete the keys that are not known to be copies.
+    SweepTarget { prunes: bool },
     /// Compare every key with the target, as after a gap.
-    Resynchronize,
+    Resynchronize { prunes: bool },
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -143,7 +143,7 @@ fn a_watcher_that_returns_after_its_lease_gets_a_gap() {
 fn discarding_removes_needed_entries_in_bounded_steps() {
     let mut shard = Shard::default();
     shard.set_consumers(1, &[7]);
-    let requests = vec![feed::ConsumerRequest::SweepTarget; 3000];
+    let requests = vec![feed::ConsumerRequest::SweepTarget { prunes: false }; 3000];
     shard.run_action(Action::AppendRequests { consumer_id: ConsumerId(7), requests }).unwrap();
     let through = shard.get_head();
     shard.put_sizes([1]);
