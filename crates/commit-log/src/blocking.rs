@@ -3,24 +3,31 @@
 use std::io;
 use std::sync::Arc;
 
+use groupstore_runtime::polling::PollRequest;
 use tokio::sync::Semaphore;
 
 /// A share of Tokio's blocking pool. Work that waits for a thread holds none, and can be cancelled.
 #[derive(Clone)]
-pub struct ThreadLimit(Arc<Semaphore>);
+pub struct ThreadLimit {
+    permits: Arc<Semaphore>,
+    /// Whether the caller's thread handles a result at once, even if it polls at intervals.
+    is_urgent: bool,
+}
 
 impl ThreadLimit {
     fn new(thread_count: usize) -> Self {
-        Self(Arc::new(Semaphore::new(thread_count)))
+        Self { permits: Arc::new(Semaphore::new(thread_count)), is_urgent: false }
     }
 
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let permit = self.0.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit =
+            self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let poll_request = self.is_urgent.then(PollRequest::for_current_thread);
         let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
+            let _guards = (permit, poll_request);
             work()
         });
         match task.await {
@@ -43,7 +50,8 @@ impl Default for DiskThreads {
     fn default() -> Self {
         Self {
             reads: ThreadLimit::new(32),
-            writes: ThreadLimit::new(12),
+            // The disk is idle until the next write or sync starts.
+            writes: ThreadLimit { is_urgent: true, ..ThreadLimit::new(12) },
             frees: ThreadLimit::new(12),
         }
     }
