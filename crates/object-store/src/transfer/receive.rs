@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_index::rows::MAX_UNITS_PER_CHUNK;
@@ -21,6 +22,9 @@ use crate::thresholds::{
     ABUNDANT_SIXTEENTHS, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
     NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
 };
+
+/// Longer than the time between the TLS records of a slow phone, so that its timer rarely fires.
+const RELAXED_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct ReceivedChunk {
     /// Only the last chunk can be empty.
@@ -86,8 +90,8 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
                     self.buffer.shrink_to_fit();
                 }
             }
-            // The timeout makes a stalled upload check the pool again.
-            if let Ok(result) = timeout(SLOW_CHUNK_DURATION, self.extend_buffer(full_length)).await
+            let check_interval = self.choose_check_interval();
+            if let Ok(result) = timeout(check_interval, self.extend_buffer(full_length)).await
                 && result? == 0
             {
                 assert_eq!(self.size, None, "a body shorter than its size must fail");
@@ -98,6 +102,14 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         charge_bytes(length as u64);
         self.returned_size += length as u64;
         Ok(ReceivedChunk { data: self.buffer.take_prefix(length), is_last })
+    }
+
+    /// How long the upload may wait for its client before it checks the pool again. The uploads
+    /// that take the longer interval together hold no more than partial chunks may always hold.
+    fn choose_check_interval(&self) -> Duration {
+        let max_partial_bytes = self.pool.get_sixteenths(MAX_PARTIAL_CHUNK_SIXTEENTHS);
+        let is_splitting = self.pool.partial_bytes.load(Relaxed) >= max_partial_bytes;
+        if is_splitting { SLOW_CHUNK_DURATION } else { RELAXED_CHECK_INTERVAL }
     }
 
     fn is_memory_abundant(&self) -> bool {
@@ -151,7 +163,6 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
 #[cfg(test)]
 mod tests {
     use std::task::{Context, Poll, ready};
-    use std::time::Duration;
 
     use futures::future::join_all;
     use rand::rngs::StdRng;
