@@ -1,0 +1,61 @@
+//! Prints a bucket's changes.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::ensure;
+use groupstore_feed::{WatchCursor, WatchItem, Watcher};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::{FeedClient, REQUEST_TIMEOUT};
+
+const MIN_WATCH_RETENTION: Duration = Duration::from_secs(1);
+const MAX_WATCH_RETENTION: Duration = Duration::from_hours(24);
+
+fn describe_item(item: WatchItem, bucket_name: &str) -> Value {
+    let event = match item {
+        WatchItem::Event(event) => event,
+        WatchItem::Gap(shard_id) => {
+            return json!({ "event": "groupstore:Gap", "bucket": bucket_name, "shard": shard_id });
+        }
+    };
+    json!({
+        "event": format!("s3:{}", event.get_name()),
+        "time": event.format_time(),
+        "bucket": bucket_name,
+        "key": event.change.key,
+        "size": event.change.body.map(|body| body.size),
+        "etag": event.change.body.map(|body| body.etag.to_string()),
+        "version_id": event.change.version_id.map(|id| id.to_string()),
+        "sequencer": event.format_sequencer(),
+    })
+}
+
+impl FeedClient {
+    pub(super) async fn watch_bucket(
+        &self,
+        name: &str,
+        cursor: Option<WatchCursor>,
+        retention: Duration,
+    ) -> anyhow::Result<()> {
+        let valid_range = MIN_WATCH_RETENTION..=MAX_WATCH_RETENTION;
+        ensure!(valid_range.contains(&retention), "--keep must be 1s to 24h");
+        let (index, bucket) = (&self.subscriptions.index, self.fetch_bucket(name).await?);
+        ensure!(
+            cursor.as_ref().is_none_or(|cursor| cursor.belongs_to(index, bucket.id)),
+            "the cursor belongs to another bucket, or to an earlier one with the name {name:?}"
+        );
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let mut watcher = Watcher::start(index, bucket.id, cursor, retention, deadline).await?;
+        eprintln!("Watching {name} from --cursor {}", watcher.cursor());
+        loop {
+            let mut line = describe_item(watcher.read_item().await, name);
+            line["cursor"] = watcher.cursor().to_string().into();
+            match writeln!(std::io::stdout(), "{line}") {
+                Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(()),
+                result => result?,
+            }
+        }
+    }
+}
