@@ -1,17 +1,24 @@
 //! Ages one node's store through the object state machine, without Raft or a network, and prints
 //! the CPU time of an insert, a deletion and a lifecycle cycle.
 //!
-//! The rows depend only on the options. So running this on the `store` directory of every index
-//! node of a cleanly stopped cluster ages that cluster. Its objects then have no bytes.
+//! To age a stopped local cluster of three index nodes, run it on one node's store, and name the
+//! others with `--copy-to`. Its objects then have no bytes. They are in the cluster's first bucket,
+//! among the keys of `groupstore bench --key-prefix photos/00000000/`.
+//!
+//! ```text
+//! store_load DIR/index-0/store --copy-to DIR/index-1/store --copy-to DIR/index-2/store \
+//!     --object-count 20000000 --record-count 20000000
+//! ```
 
 mod common;
 
-use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use anyhow::ensure;
 use clap::Parser;
 use groupstore_consensus::store::{ReadLimit, RocksStore, Store, StoreTask};
 use groupstore_consensus::{
@@ -29,18 +36,23 @@ use self::common::{generate_put, generate_request, read_clock};
 
 const BUCKET_ID: BucketId = BucketId(1);
 const ENTRIES_PER_WRITE: usize = 16;
-/// The longest time for which a request record is kept by default.
-const AGING_DURATION_MS: u64 = 30 * 3_600_000 - 1;
+/// The mean time for which a request record is kept by default. It ends in the middle of a period,
+/// so new records go among old ones.
+const AGING_DURATION_MS: u64 = 27 * 3_600_000;
+const COPY_MEMORY_BYTES: usize = 256 << 20;
 const UNIX_TIME_MS: u64 = 1 << 40;
 
 #[derive(Parser)]
 struct Options {
     /// A new directory, or the store of a stopped index node
     directory: PathBuf,
+    /// Finally replace this store, of a node with the same shards, by a copy that shares the files
+    #[arg(long)]
+    copy_to: Vec<PathBuf>,
     /// Objects to insert first
     #[arg(long, default_value_t = 20_000_000)]
     object_count: u64,
-    /// Deletions of absent keys, spread over 30 hours. Each leaves a request record
+    /// Deletions of absent keys, spread over 27 hours. Each leaves a request record
     #[arg(long, default_value_t = 0)]
     record_count: u64,
     /// Cycles of a PUT, its GET and the DELETE of a uniformly chosen object
@@ -252,6 +264,32 @@ impl Load {
     }
 }
 
+/// Replaces the store in `target` by the closed one in `source`. Its replicas keep their
+/// incarnations, so that they still replay their node's log.
+fn copy_store(source: &Path, target: &Path) -> anyhow::Result<()> {
+    let old_metas = GroupMeta::load_all(&RocksStore::open(target, COPY_MEMORY_BYTES)?)?;
+    let source_metas = GroupMeta::load_all(&RocksStore::open(source, COPY_MEMORY_BYTES)?)?;
+    ensure!(!old_metas.is_empty(), "{} is not an index node's store", target.display());
+    ensure!(source.canonicalize()? != target.canonicalize()?, "--copy-to names the source");
+    ensure!(old_metas.keys().eq(source_metas.keys()), "{} has other shards", target.display());
+    fs::remove_dir_all(target)?;
+    fs::create_dir(target)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (path, new_path) = (entry.path(), target.join(entry.file_name()));
+        match path.extension().is_some_and(|extension| extension == "sst") {
+            true => fs::hard_link(path, new_path)?,
+            false => drop(fs::copy(path, new_path)?),
+        }
+    }
+    let store = RocksStore::open(target, COPY_MEMORY_BYTES)?;
+    let keep_incarnation = |(group_id, meta): (RaftGroupId, GroupMeta)| {
+        GroupMeta { incarnation: old_metas[&group_id].incarnation, ..meta }.to_mutation(group_id)
+    };
+    store.write(source_metas.into_iter().map(keep_incarnation).collect())?;
+    Ok(store.flush()?)
+}
+
 fn main() -> anyhow::Result<()> {
     let mut load = Load::open(Options::parse())?;
     let Options { object_count, record_count, cycle_count, .. } = load.options;
@@ -274,5 +312,8 @@ fn main() -> anyhow::Result<()> {
         });
     }
     load.time_lists()?;
-    Ok(load.store.flush()?)
+    let Load { options, store, .. } = load;
+    store.flush()?;
+    drop(store);
+    options.copy_to.iter().try_for_each(|target| copy_store(&options.directory, target))
 }
