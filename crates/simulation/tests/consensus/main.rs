@@ -1,5 +1,6 @@
 //! Scripted faults against consensus nodes on a simulated network, disks and clock.
 
+mod applying;
 mod clocks;
 mod disk_faults;
 mod elections;

@@ -1,5 +1,6 @@
 //! A key-value state machine, and the requests that tests send to it.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -16,6 +17,11 @@ use crate::harness::{Cluster, GROUP_ID, create_deadline};
 
 pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
 
+thread_local! {
+    /// Counts the commands of all hosts, which run on their test's thread.
+    pub static EXECUTED_COMMAND_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
 /// A write returns the time in its log entry.
 pub struct Table;
 
@@ -26,6 +32,7 @@ impl StateMachine for Table {
         time: LogTime,
         commands: &[&[u8]],
     ) -> io::Result<Vec<Vec<u8>>> {
+        EXECUTED_COMMAND_COUNT.set(EXECUTED_COMMAND_COUNT.get() + commands.len());
         for command in commands {
             let (key, value): (u32, &str) = codec::decode(command)?;
             transaction.put(key.to_be_bytes().into(), &value);
