@@ -101,3 +101,38 @@ The test of clean restarts passed on its fixed seed, and failed on 35 of 60 othe
 with the floor and also proposed a barrier, which discards the floor. Its connection to the restarted node was often not open yet, so that
 one answer was lost, and the shard stayed blocked. The model treats a lost answer as safe, and checks no liveness for it. A custodian
 now proposes no barrier while it can repeat the floor. 100 of 100 seeds pass.
+
+## A test that passed only on its seed
+
+The simulation's failover test failed on 35 of 60 other seeds, with an extra election or 402-432 ms after a silent loss.
+
+- **Timeouts that differed by a rank.** A quiescent follower is woken when its leader has been silent for four ticks, and
+  counted from zero. One that happened to be awake was 75 ms ahead, which is exactly the distance between two candidates. Both
+  now count from the leader's last frame.
+- **Four syncs in a row:** the candidate's vote, the voters', the new leader's first entry, and the first command. The two
+  votes are now synced at the same time, and commands follow the first entry without waiting for it. With that, no seed was
+  over 400 ms. In the first version a candidate could win before its own sync. On a hung disk it then held an entry that
+  nobody else could get, and that entry raised a restarted voter's floor for good. A candidate now counts votes after its sync.
+- **Balancing during the elections** moved leaders away from whichever node won first. It now pauses for a second.
+- **Five voters** waited 75 ms for each candidate with a short log. A voter that refuses one now campaigns at once, and of two
+  that ask for pre-votes together, the worse one withdraws.
+- **The leader search** used the control connection, which most of a gateway's workers had never opened. So a failover began
+  with TLS handshakes on the surviving nodes' only thread. It now uses the connection that carries the commands.
+
+The test now runs ten seeds, and passed on 300.
+
+Small-object cycles at 4,000/s with TLS, on a loaded host where p99 was 100-330 ms without a fault. One run each:
+
+| ms after the fault | Before | After |
+|---|---|---|
+| SIGKILL: sockets closed; leaders elected | 23; 53-68 | 29; 46-51 |
+| SIGSTOP: leaders elected | 283-329, and further changes until 933 | 279-289 |
+
+**Wrong guess.** A killed process with a large resident size was expected to close its sockets only after the kernel had freed
+its memory. With 0, 1 and 4 GiB of small pages, a test process closed them after 1 ms.
+
+## Leaders that circulated with 256 shards
+
+One run on twelve index nodes had 494 transfers for balance. The likely cause is that every node saw the same peer with too few
+leaders, and gave it one, after which that peer had too many. A leader now offers a leadership, and the follower accepts only
+while the transfer, with those that it has already accepted, still evens the counts out.
