@@ -116,8 +116,9 @@ The simulation's failover test failed on 35 of 60 other seeds, with an extra ele
 - **Balancing during the elections** moved leaders away from whichever node won first. It now pauses for a second.
 - **Five voters** waited 75 ms for each candidate with a short log. A voter that refuses one now campaigns at once, and of two
   that ask for pre-votes together, the worse one withdraws.
-- **The leader search** used the control connection, which most of a gateway's workers had never opened. So a failover began
-  with TLS handshakes on the surviving nodes' only thread. It now uses the connection that carries the commands.
+- **The leader search** used the control connection, which a gateway's worker opens only when it first needs it. So a failover
+  could begin with TLS handshakes on the surviving nodes' only thread.
+  It now uses the connection that carries the commands. This was found by reading, and its gain was not measured.
 
 The test now runs ten seeds, and passed on 300.
 

@@ -113,6 +113,7 @@ pub fn find_cached_record<'a>(
 }
 
 /// Buffered file contents that start at `offset`.
+#[derive(Clone)]
 pub struct Window {
     pub offset: u64,
     pub bytes: Bytes,
@@ -188,6 +189,7 @@ pub enum ScanEnd {
 }
 
 /// Reads the records of a gapless log's file in order, up to the first damage.
+#[derive(Clone)]
 pub struct Scanner {
     file: Arc<dyn DiskFile>,
     file_id: u64,

@@ -19,7 +19,7 @@ use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResource
 use groupstore_index::protocol::{Command, Mutation};
 use groupstore_index::{IndexClient, ShardStateMachine, get_shard_group_id};
 use groupstore_rpc::{Client, ClusterSecret, Router};
-use groupstore_runtime::Environment;
+use groupstore_runtime::{Environment, polling};
 use groupstore_types::{BucketId, NodeId, ObjectKey, ShardId};
 use parking_lot::Mutex;
 use rustix::time::ClockId;
@@ -245,6 +245,7 @@ fn main() -> anyhow::Result<()> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(options.node_threads)
             .thread_name("index-node")
+            .on_thread_park(polling::wait_for_next_poll)
             .enable_all()
             .build()?;
         let path = directory.path().join(node_id.to_string());
@@ -265,7 +266,10 @@ fn main() -> anyhow::Result<()> {
 
     let (keys, report) = (KeyGenerator::new(options.keys, 1_000_000)?, Mutex::default());
     let run_client = || {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_current_thread()
+            .on_thread_park(polling::wait_for_next_poll)
+            .enable_all()
+            .build()?;
         let connections = (0..options.clients.div_ceil(options.client_threads))
             .map(|_| connect_client(&options, &secret, &peers));
         let clients = runtime.block_on(try_join_all(connections))?;

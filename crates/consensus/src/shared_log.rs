@@ -217,19 +217,19 @@ fn create_unreadable_error(file_id: u64) -> io::Error {
 /// A sector there that keeps failing is damage too.
 async fn finish_replay(
     disk: &dyn Disk,
-    mut scanner: Scanner,
+    scanner: Scanner,
     file_id: u64,
     is_last: bool,
 ) -> io::Result<ScanEnd> {
     for _ in 0..REPLAY_RETRY_COUNT {
-        match if is_last { scanner.recover_tail().await } else { scanner.classify_end().await } {
+        // Each attempt starts after the last record.
+        let mut tail = scanner.clone();
+        match if is_last { tail.recover_tail().await } else { tail.classify_end().await } {
             Err(error) if is_media_error(&error) => tokio::time::sleep(REPLAY_RETRY_DELAY).await,
             result => return result,
         }
         // If the whole disk fails, so does this, and the node exits without discarding its files.
-        let file = disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
-        scanner = Scanner::new(file, file_id);
-        while read_for_replay(&mut scanner, file_id).await?.is_some() {}
+        disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
     }
     Err(create_unreadable_error(file_id))
 }

@@ -7,7 +7,6 @@
 //! never ordered after a command that started after that failure.
 
 mod backpressure;
-mod pacing;
 mod route;
 
 use std::sync::Arc;
@@ -15,14 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_rpc::{Client, RpcError};
-use groupstore_runtime::{RunningMedian, metrics};
+use groupstore_runtime::{RunningMedian, metrics, polling};
 use groupstore_types::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::backpressure::Backpressure;
-use self::pacing::CallPacer;
 use self::route::{Leader, Route};
 use crate::protocol::{Execute, GroupError, MembershipChange, MembershipError, Operation, Peer};
 use crate::store::SpaceLevel;
@@ -73,7 +71,6 @@ pub struct GroupClient {
     client: Client,
     groups: Arc<[Group]>,
     sync_latency: Arc<RunningMedian>,
-    pacer: Arc<CallPacer>,
 }
 
 impl GroupClient {
@@ -83,7 +80,7 @@ impl GroupClient {
             backpressure: Backpressure::default(),
         };
         let groups = (0..MAX_GROUP_COUNT as u16).map(create_group).collect();
-        Self { client, groups, sync_latency: Arc::default(), pacer: Arc::new(CallPacer::new()) }
+        Self { client, groups, sync_latency: Arc::default() }
     }
 
     pub fn rpc_client(&self) -> &Client {
@@ -173,18 +170,13 @@ impl GroupClient {
             let Some(leader) = route.wait_for_leader(deadline).await else {
                 break AttemptError::NoLeader;
             };
-            let mut start = Instant::now();
-            if let Some(release) = self.pacer.schedule_call(&leader.address, is_write, start) {
-                sleep_until(release).await;
-                start = release;
-            }
+            let start = Instant::now();
             let attempt_deadline =
                 if is_write { deadline.min(start + COMMAND_ATTEMPT_TIMEOUT) } else { deadline };
             let error = match self.send_attempt(&leader, &message, &input, attempt_deadline).await {
                 Ok(output) => {
                     if let Some(command) = &mut tracked {
-                        let latency = *command.latency.insert(start.elapsed());
-                        self.pacer.record_commit(&leader.address, latency);
+                        polling::record_commit(*command.latency.insert(start.elapsed()));
                     }
                     return Ok(output);
                 }

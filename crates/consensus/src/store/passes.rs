@@ -9,8 +9,6 @@ use groupstore_rpc::{Lane, Method};
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-pub use crate::node::StorePasses;
-
 /// Starts a pass unless one satisfies `trigger`, and reports on it. May be repeated.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct RunStorePass {

@@ -118,7 +118,7 @@ fn five_voters_with_unequal_logs_elect_without_waiting_for_their_turns() {
         cluster.run_for(SECOND / 50);
         cluster.kill_node(0);
         let latency = cluster.join_task(load).into_iter().max().unwrap();
-        assert!(latency < SECOND / 4, "lagging_host={lagging_host}: {latency:?}");
+        assert!(latency.as_millis() <= 150, "lagging_host={lagging_host}: {latency:?}");
     }
 }
 
