@@ -1,6 +1,7 @@
 //! Erasure of the log, and disks that are damaged, full or hung. Host 0 is the first leader.
 
 use std::io;
+use std::time::Duration;
 
 use groupstore_commit_log::{Disk, format_file_name};
 use groupstore_consensus::protocol::MembershipChange;
@@ -238,4 +239,29 @@ fn unreadable_sector_in_a_torn_tail_is_reported_as_corruption_at_start() {
     });
     cluster.start_node(1);
     assert!(CorruptionError::is_cause_of(cluster.hosts[1].failure.as_ref().unwrap()));
+}
+
+/// Returns the error with which host 0 fails to start, if `inject_fault` follows `delay` after it began.
+fn fail_start(delay: Duration, inject_fault: impl Fn(&Cluster)) -> Option<io::Error> {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.write_rows(0..60);
+    cluster.kill_node(0);
+    cluster.spawn_node(0);
+    cluster.run_for(delay);
+    inject_fault(&cluster);
+    cluster.run_for(10 * SECOND);
+    cluster.hosts[0].failure.take()
+}
+
+#[test]
+fn start_blames_an_unreadable_sector_but_not_an_outage_of_the_whole_disk() {
+    let outage = DiskCondition { error_probability: 1.0, ..Default::default() };
+    for delay in (0..40).step_by(2).map(Duration::from_millis) {
+        let error = fail_start(delay, |cluster| cluster.set_disk_condition(0, outage));
+        assert!(!error.as_ref().is_some_and(CorruptionError::is_cause_of), "{delay:?}: {error:?}");
+    }
+    let break_sector = |cluster: &Cluster| {
+        cluster.hosts[0].directory.disk.break_sector(&format_file_name(1, "raft"), 2000)
+    };
+    assert!(CorruptionError::is_cause_of(&fail_start(Duration::ZERO, break_sector).unwrap()));
 }

@@ -169,6 +169,14 @@ impl Cluster {
 
     /// Returns once the node has recovered its log, or has failed to.
     pub fn start_node(&mut self, host_index: usize) {
+        self.spawn_node(host_index);
+        self.wait_until(|cluster| {
+            let host = &cluster.hosts[host_index];
+            host.node.get().is_some() || host.process.is_none()
+        });
+    }
+
+    pub fn spawn_node(&mut self, host_index: usize) {
         let (secret, options) = (self.client.rpc_client().secret().clone(), self.options);
         let host = &mut self.hosts[host_index];
         let (environment, slot) = (host.environment.clone(), host.node.clone());
@@ -187,10 +195,6 @@ impl Cluster {
             tokio::spawn(router.serve(listener, environment, secret));
             Err(failure.await?.into())
         }));
-        self.wait_until(|cluster| {
-            let host = &cluster.hosts[host_index];
-            host.node.get().is_some() || host.process.is_none()
-        });
     }
 
     /// Like SIGKILL: the page cache survives.

@@ -1,19 +1,22 @@
 //! The durable log that all groups of a node share, so that one sync covers them all.
 
+mod replay;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_commit_log::{
-    Disk, LogKind, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, StoredRecord,
-    WriterOptions, format_file_name, is_media_error, list_file_ids, read_record,
+    Disk, LogKind, LogWriter, Position, ReadError, Record, ScanEnd, Scanner, WriterOptions,
+    format_file_name, list_file_ids, read_record,
 };
 use groupstore_types::{codec, compute_crc};
 use raft::Storage;
 use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
 
+use self::replay::replay_files;
 use crate::keyspace::GroupMeta;
 use crate::replica_log::ReplicaLog;
 use crate::wire::{EntryId, WireEntry};
@@ -23,8 +26,6 @@ const EXTENSION: &str = "raft";
 const MAX_BATCH_BYTES: usize = 16 << 20;
 const MAX_FETCH_BYTES: usize = 1 << 20;
 const FETCH_LENGTH_HINT: usize = 2 << 10;
-const REPLAY_RETRY_COUNT: u32 = 10;
-const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Verification shares the driver's thread, and pauses after this many bytes.
 const VERIFICATION_STEP_BYTES: u64 = 512 << 10;
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(2);
@@ -196,113 +197,6 @@ impl SharedLog {
         }
         Ok(())
     }
-}
-
-/// A sector that stays unreadable is damage, because every later start would fail there too.
-async fn read_for_replay(scanner: &mut Scanner, file_id: u64) -> io::Result<Option<StoredRecord>> {
-    for _ in 0..REPLAY_RETRY_COUNT {
-        match scanner.read_next().await {
-            Err(error) if is_media_error(&error) => tokio::time::sleep(REPLAY_RETRY_DELAY).await,
-            result => return result,
-        }
-    }
-    Err(create_unreadable_error(file_id))
-}
-
-fn create_unreadable_error(file_id: u64) -> io::Error {
-    create_corruption_error(format!("{} is unreadable", format_file_name(file_id, EXTENSION)))
-}
-
-/// Examines what follows the last record of `scanner`, and makes the last file's tail durable.
-/// A sector there that keeps failing is damage too.
-async fn finish_replay(
-    disk: &dyn Disk,
-    scanner: Scanner,
-    file_id: u64,
-    is_last: bool,
-) -> io::Result<ScanEnd> {
-    for _ in 0..REPLAY_RETRY_COUNT {
-        // Each attempt starts after the last record.
-        let mut tail = scanner.clone();
-        match if is_last { tail.recover_tail().await } else { tail.classify_end().await } {
-            Err(error) if is_media_error(&error) => tokio::time::sleep(REPLAY_RETRY_DELAY).await,
-            result => return result,
-        }
-        // If the whole disk fails, so does this, and the node exits without discarding its files.
-        disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
-    }
-    Err(create_unreadable_error(file_id))
-}
-
-async fn replay_files(
-    disk: &dyn Disk,
-    file_ids: &[u64],
-    groups: &mut BTreeMap<RaftGroupId, ReplicaLog>,
-) -> io::Result<LastOffsets> {
-    let (mut nonempty_files, mut last_offsets) = (Vec::new(), LastOffsets::new());
-    for &file_id in file_ids {
-        let file = disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
-        if file.get_length().await? > 0 {
-            nonempty_files.push((file_id, file));
-        }
-    }
-    let last_file_id = nonempty_files.last().map(|(file_id, _)| *file_id);
-    for (file_id, file) in nonempty_files {
-        let mut scanner = Scanner::new(file, file_id);
-        while let Some(record) = read_for_replay(&mut scanner, file_id).await? {
-            last_offsets.insert(file_id, record.offset);
-            let header: RecordHeader = codec::decode(&record.header)?;
-            if let Some(log) = groups.get_mut(&header.group_id)
-                && log.incarnation == header.incarnation
-            {
-                let position = Position { file_id, offset: record.offset };
-                replay_record(log, &header, decode_entries(&record.payload)?, position);
-            }
-        }
-        let is_last = Some(file_id) == last_file_id;
-        match finish_replay(disk, scanner, file_id, is_last).await? {
-            ScanEnd::EndOfFile => {}
-            ScanEnd::TornTail { offset } if is_last => {
-                tracing::info!(file_id, offset, "discarded a torn write")
-            }
-            ScanEnd::TornTail { offset } | ScanEnd::Corrupt { offset } => {
-                let name = format_file_name(file_id, EXTENSION);
-                return Err(create_corruption_error(format!(
-                    "{name} is damaged at offset={offset}"
-                )));
-            }
-        }
-    }
-    Ok(last_offsets)
-}
-
-fn replay_record(
-    log: &mut ReplicaLog,
-    header: &RecordHeader,
-    entries: Vec<Entry>,
-    position: Position,
-) {
-    log.hard_state = HardState {
-        term: header.term,
-        vote: header.vote,
-        commit: header.commit_index,
-        ..HardState::default()
-    };
-    let previous_index = header.last_index - entries.len() as u64;
-    if previous_index == header.base.index {
-        log.reset(header.base);
-    } else if !(log.base().index..=log.get_last_index()).contains(&previous_index) {
-        // The preceding entries were in removed files. A later checkpoint supplies the term.
-        log.reset(EntryId { index: previous_index, term: 0 });
-    } else if header.base.index >= log.base().index {
-        log.truncate_prefix(header.base);
-    }
-    for entry in entries {
-        let id = EntryId::from(&entry);
-        log.append_entry(entry);
-        log.set_position(id, position);
-    }
-    log.evict_released_entries(u64::MAX, 0);
 }
 
 /// Makes `log` agree with the store, which may be ahead of it: the commit index is not synced on
