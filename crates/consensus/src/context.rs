@@ -37,8 +37,6 @@ pub struct Context {
     pub peers: Peers,
     /// The epoch must change before the next frame is sent.
     pub is_epoch_outdated: bool,
-    /// Queries were confirmed in this iteration, so frames to their clients are about to be sent.
-    pub has_answered_queries: bool,
     pub tick_count: u64,
     /// A moving average of the time that a log write takes, including its wait for the previous sync.
     pub write_latency: Duration,

@@ -10,10 +10,9 @@ use raft::SnapshotStatus;
 use raft::eraftpb::Entry;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use crate::keyspace::GroupMeta;
-use crate::proposals::Call;
+use crate::proposals::Response;
 use crate::replica_log::FetchRequest;
 use crate::snapshot::SnapshotChunk;
 use crate::transport::MessageBatch;
@@ -38,8 +37,11 @@ pub enum Event {
     ReplicaCreated(RaftGroupId, Box<GroupMeta>, Option<Confirmation>),
     /// A replica was durably destroyed, or its creation was refused.
     TransitionEnded(RaftGroupId, Option<Confirmation>),
-    /// The blocking thread that started at this time has answered its queries.
-    QueriesFinished(Instant),
+    /// A blocking thread has run its queries.
+    QueriesFinished {
+        thread_id: u64,
+        responses: Vec<Response>,
+    },
     /// The store is durable up to every entry in the log files below this ID.
     StoreFlushed {
         end_file_id: u64,
@@ -63,7 +65,7 @@ pub enum Event {
 #[derive(Default)]
 pub struct AppliedBatch {
     pub groups: Vec<AppliedEntries>,
-    pub responses: Vec<(Call, Vec<u8>)>,
+    pub responses: Vec<Response>,
 }
 
 /// One group's part of a store write.

@@ -24,6 +24,8 @@ const NORMAL_DELAY_MS: f32 = 10.0;
 /// A replica whose average delay exceeds this is slow.
 pub const SLOW_DELAY: Duration = Duration::from_millis(20);
 const SLOW_LEADER_FACTOR: f32 = 3.0;
+/// A busy leader's applies take longer than its followers', and would on any successor too.
+const MIN_SLOW_LEADER_DELAY_MS: f32 = 75.0;
 /// Longer than a heartbeat interval, so that the followers' reports cover the same stall.
 const SLOW_LEADER_TICKS: u32 = 4;
 const MAX_REPORT_AGE_TICKS: u32 = 8;
@@ -163,7 +165,8 @@ impl HealthTracker {
         let is_suitable =
             |FollowerHealth { report, stable_ticks, .. }: &FollowerHealth| match reason {
                 TransferReason::SlowLeader => {
-                    let limit_ms = SLOW_LEADER_FACTOR * report.peak_delay_ms.max(NORMAL_DELAY_MS);
+                    let limit_ms =
+                        MIN_SLOW_LEADER_DELAY_MS.max(SLOW_LEADER_FACTOR * report.peak_delay_ms);
                     self.slow_ticks >= SLOW_LEADER_TICKS
                         && self.average_delay_ms > limit_ms
                         && *stable_ticks >= STABLE_TICKS_TO_REPLACE_SLOW_LEADER

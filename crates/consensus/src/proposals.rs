@@ -41,13 +41,31 @@ impl Call {
     }
 }
 
+/// A successful call whose caller has not been told yet.
+pub struct Response {
+    pub call: Call,
+    pub output: Vec<u8>,
+}
+
+impl Response {
+    pub fn send(self) {
+        self.call.complete(Ok(self.output));
+    }
+}
+
 pub fn fail_calls(calls: impl IntoIterator<Item = Call>, error: &GroupError) {
     calls.into_iter().for_each(|call| call.complete(Err(error.clone())));
 }
 
+struct Proposal {
+    entry_id: EntryId,
+    proposed_at: Instant,
+    calls: Vec<Call>,
+}
+
 pub struct ProposalQueue {
     queued: VecDeque<Call>,
-    uncommitted: VecDeque<(EntryId, Vec<Call>)>,
+    uncommitted: VecDeque<Proposal>,
     /// The time up to which intervals were recorded in the log.
     recorded_until: Instant,
 }
@@ -105,14 +123,17 @@ impl ProposalQueue {
     }
 
     pub fn record_proposal(&mut self, id: EntryId, calls: Vec<Call>) {
-        self.uncommitted.push_back((id, calls));
+        self.uncommitted.push_back(Proposal { entry_id: id, proposed_at: Instant::now(), calls });
     }
 
     /// Returns the callers that wait on this node for the committed entry `id`.
     pub fn take_committed(&mut self, id: EntryId) -> Vec<Call> {
-        self.uncommitted
-            .pop_front_if(|(proposed, _)| *proposed == id)
-            .map_or_else(Vec::new, |(_, calls)| calls)
+        let Some(proposal) = self.uncommitted.pop_front_if(|proposal| proposal.entry_id == id)
+        else {
+            return Vec::new();
+        };
+        observe_stage!("raft_commit", proposal.proposed_at);
+        proposal.calls
     }
 
     pub fn expire_calls(&mut self, now: Instant) {
@@ -125,7 +146,7 @@ impl ProposalQueue {
     pub fn reset(&mut self) {
         fail_calls(self.queued.drain(..), &GroupError::NotLeader);
         fail_calls(
-            self.uncommitted.drain(..).flat_map(|(_, calls)| calls),
+            self.uncommitted.drain(..).flat_map(|proposal| proposal.calls),
             &GroupError::LeadershipLost,
         );
         self.recorded_until = Instant::now();

@@ -2,9 +2,10 @@
 //!
 //! Waking a thread costs more than a cached lookup, so the driver first tries each small query
 //! itself. Invariant: it waits for no disk. A query that misses the cache starts again on a
-//! blocking thread. A long scan does so on threads of its own, so that no lookup waits behind it.
+//! blocking thread. Long scans and bulk lookups have threads of their own, so that no single
+//! lookup waits behind them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::events::{Event, EventSender};
 use crate::keyspace::GroupMeta;
-use crate::proposals::Call;
+use crate::proposals::{Call, Response};
 use crate::protocol::{GroupError, Operation};
 use crate::store::{ReadLimit, Store, StoreReader};
 use crate::{RaftGroupId, Reader, StateMachineSelector};
@@ -24,10 +25,13 @@ use crate::{RaftGroupId, Reader, StateMachineSelector};
 /// These two bound the time that one iteration of the driver spends on queries.
 const MAX_INLINE_QUERY_COUNT: usize = 128;
 const MAX_INLINE_INPUT_BYTES: usize = 512;
+/// A longer input lists many keys. One object's key is at most 1 KiB.
+const MAX_SHORT_INPUT_BYTES: usize = 4 << 10;
 /// A larger batch is split, so that its disk reads overlap.
 const MAX_QUERIES_PER_THREAD: usize = 16;
 const MAX_SHORT_THREAD_COUNT: usize = 32;
 const MAX_LONG_THREAD_COUNT: usize = 4;
+const MAX_BULK_THREAD_COUNT: usize = 4;
 /// Longer than any caller waits, so a thread that runs for this long is waiting for the disk.
 const OVERDUE_DURATION: Duration = Duration::from_secs(3);
 
@@ -51,6 +55,8 @@ pub struct QueryRunner {
     confirmed: Vec<RunnableQuery>,
     short: Lane,
     long: Lane,
+    bulk: Lane,
+    last_thread_id: u64,
     /// Queries that a thread of `short` found to be long.
     deferred: Arc<Mutex<Vec<RunnableQuery>>>,
 }
@@ -60,17 +66,22 @@ struct Lane {
     limit: ReadLimit,
     max_thread_count: usize,
     queue: VecDeque<RunnableQuery>,
-    /// When each running thread was started, oldest first.
-    thread_start_times: Vec<Instant>,
+    /// When each running thread was started, by its ascending ID.
+    thread_start_times: BTreeMap<u64, Instant>,
 }
 
 impl Lane {
     fn new(limit: ReadLimit, max_thread_count: usize) -> Self {
-        Self { limit, max_thread_count, queue: VecDeque::new(), thread_start_times: Vec::new() }
+        Self {
+            limit,
+            max_thread_count,
+            queue: VecDeque::new(),
+            thread_start_times: BTreeMap::new(),
+        }
     }
 
-    /// Returns the start time and the queries of another thread, if one should start.
-    fn take_batch(&mut self) -> Option<(Instant, Vec<RunnableQuery>)> {
+    /// Returns the queries of the new thread `thread_id`, if one should start.
+    fn take_batch(&mut self, thread_id: u64) -> Option<Vec<RunnableQuery>> {
         if self.queue.is_empty() || self.thread_start_times.len() >= self.max_thread_count {
             return None;
         }
@@ -78,9 +89,8 @@ impl Lane {
             ReadLimit::Long => self.queue.len().div_ceil(self.max_thread_count),
             _ => self.queue.len(),
         };
-        let start_time = Instant::now();
-        self.thread_start_times.push(start_time);
-        Some((start_time, self.queue.drain(..query_count.min(MAX_QUERIES_PER_THREAD)).collect()))
+        self.thread_start_times.insert(thread_id, Instant::now());
+        Some(self.queue.drain(..query_count.min(MAX_QUERIES_PER_THREAD)).collect())
     }
 }
 
@@ -92,6 +102,8 @@ impl QueryRunner {
             confirmed: Vec::new(),
             short: Lane::new(ReadLimit::Short, MAX_SHORT_THREAD_COUNT),
             long: Lane::new(ReadLimit::Long, MAX_LONG_THREAD_COUNT),
+            bulk: Lane::new(ReadLimit::Long, MAX_BULK_THREAD_COUNT),
+            last_thread_id: 0,
             deferred: Arc::default(),
         }
     }
@@ -100,58 +112,72 @@ impl QueryRunner {
         self.confirmed.push(query);
     }
 
-    /// Threads of both lanes with the same start time are interchangeable.
-    pub fn finish_thread(&mut self, start_time: Instant) {
+    pub fn finish_thread(&mut self, thread_id: u64) {
         self.long.queue.extend(self.deferred.lock().drain(..));
-        for times in [&mut self.short.thread_start_times, &mut self.long.thread_start_times] {
-            if let Some(index) = times.iter().position(|time| *time == start_time) {
-                times.remove(index);
-                return;
-            }
+        for lane in [&mut self.short, &mut self.long, &mut self.bulk] {
+            lane.thread_start_times.remove(&thread_id);
         }
     }
 
     /// The start of the oldest thread, if it is overdue.
     pub fn find_overdue_start(&self) -> Option<Instant> {
-        let oldest = [&self.short, &self.long].map(|lane| lane.thread_start_times.first().copied());
+        let oldest = [&self.short, &self.long, &self.bulk]
+            .map(|lane| lane.thread_start_times.values().next().copied());
         oldest.into_iter().flatten().min().filter(|time| time.elapsed() >= OVERDUE_DURATION)
     }
 
     /// Answers the expired queries that wait for a thread, because every thread may be stuck.
     pub fn expire_queries(&mut self, now: Instant) {
-        for queue in [&mut self.short.queue, &mut self.long.queue] {
+        for queue in [&mut self.short.queue, &mut self.long.queue, &mut self.bulk.queue] {
             while let Some(query) = queue.pop_front_if(|query| query.call.deadline <= now) {
                 query.call.complete(Err(GroupError::Expired));
             }
         }
     }
 
-    pub fn dispatch_queries(&mut self, environment: &Environment, events: &EventSender) {
-        self.run_cached_queries(events);
-        for lane in [&mut self.short, &mut self.long] {
-            while let Some((start_time, queries)) = lane.take_batch() {
+    /// Returns the responses to the queries that needed no thread.
+    pub fn dispatch_queries(
+        &mut self,
+        environment: &Environment,
+        events: &EventSender,
+    ) -> Vec<Response> {
+        let responses = self.run_cached_queries(events);
+        for lane in [&mut self.short, &mut self.long, &mut self.bulk] {
+            while let Some(queries) = lane.take_batch(self.last_thread_id + 1) {
+                self.last_thread_id += 1;
                 let (store, select_state_machine) = (self.store.clone(), self.select_state_machine);
-                let (limit, deferred) = (lane.limit, self.deferred.clone());
-                let thread_events = events.clone();
+                let (limit, thread_id) = (lane.limit, self.last_thread_id);
+                let (deferred, thread_events) = (self.deferred.clone(), events.clone());
                 events.spawn_blocking(environment, move || {
                     let snapshot = store.create_query_snapshot(limit);
+                    let mut responses = Vec::new();
                     for query in queries {
                         match query.run(&*snapshot, limit, select_state_machine) {
                             Err(error) if limit == ReadLimit::Short && is_long_scan(&error) => {
                                 deferred.lock().push(query)
                             }
-                            result => query.complete(result, &thread_events),
+                            result => responses.extend(query.finish(result, &thread_events)),
+                        }
+                        // A long response is not held while its thread runs further long queries.
+                        if limit == ReadLimit::Long {
+                            responses.drain(..).for_each(Response::send);
                         }
                     }
-                    Ok(Some(Event::QueriesFinished(start_time)))
+                    Ok(Some(Event::QueriesFinished { thread_id, responses }))
                 });
             }
         }
+        responses
     }
 
-    fn run_cached_queries(&mut self, events: &EventSender) {
+    fn run_cached_queries(&mut self, events: &EventSender) -> Vec<Response> {
         let (mut snapshot, limit) = (None, ReadLimit::NonBlocking);
+        let mut responses = Vec::new();
         for (index, query) in self.confirmed.drain(..).enumerate() {
+            if query.call.input.len() > MAX_SHORT_INPUT_BYTES {
+                self.bulk.queue.push_back(query);
+                continue;
+            }
             if index >= MAX_INLINE_QUERY_COUNT || query.call.input.len() > MAX_INLINE_INPUT_BYTES {
                 self.short.queue.push_back(query);
                 continue;
@@ -162,9 +188,10 @@ impl QueryRunner {
                     self.short.queue.push_back(query)
                 }
                 Err(error) if is_long_scan(&error) => self.long.queue.push_back(query),
-                result => query.complete(result, events),
+                result => responses.extend(query.finish(result, events)),
             }
         }
+        responses
     }
 }
 
@@ -216,12 +243,17 @@ impl RunnableQuery {
         Ok(state.filter(|state| state.applied_index >= self.state.applied_index))
     }
 
-    fn complete(self, result: QueryResult, events: &EventSender) {
+    /// Answers a failure at once, and returns any other response.
+    fn finish(self, result: QueryResult, events: &EventSender) -> Option<Response> {
         let result = result.unwrap_or_else(|error| match events.report_if_corrupt(&error) {
             true => Err(GroupError::ReplicaDamaged(error.to_string())),
             false => Err(GroupError::QueryFailed(error.to_string())),
         });
         observe_stage!("index_query", self.call.received_at);
-        self.call.complete(result);
+        match result {
+            Ok(output) => return Some(Response { call: self.call, output }),
+            Err(error) => self.call.complete(Err(error)),
+        }
+        None
     }
 }

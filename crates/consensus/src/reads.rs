@@ -9,21 +9,39 @@
 //!
 //! Rounds do not use the heartbeats of `raft`, each of which also costs an append and its response.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use groupstore_runtime::observe_stage;
 use groupstore_types::NodeId;
 use tokio::time::Instant;
 
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::GroupError;
 
+/// A round that has run for this long no longer delays the next one. On a faster network, the
+/// queries that arrive during a round share the next.
+const OVERLAP_DELAY: Duration = Duration::from_millis(2);
+const MAX_RUNNING_ROUND_COUNT: usize = 16;
+
+struct Round {
+    number: u64,
+    started_at: Instant,
+    calls: Vec<Call>,
+    /// The followers that answered this round or a later one.
+    responders: Vec<NodeId>,
+}
+
 #[derive(Default)]
 pub struct ReadQueue {
     queued: Vec<Call>,
-    /// The number of the latest round. Starts at a random value.
-    round: u64,
-    /// The running round's queries.
-    running: Option<Vec<Call>>,
-    round_at_tick: u64,
-    responders: Vec<NodeId>,
+    /// Starts at a random value.
+    last_round_number: u64,
+    /// Oldest first.
+    running: VecDeque<Round>,
+    /// The number of the oldest round that was running at the previous tick.
+    oldest_number_at_tick: Option<u64>,
+    /// The followers that confirmed the last finished round.
     previous_responders: Vec<NodeId>,
     confirmed: Vec<Call>,
     /// The index of the leader's first entry in its term.
@@ -37,58 +55,64 @@ fn is_quorum(followers: &[NodeId], voters: &[NodeId]) -> bool {
 
 impl ReadQueue {
     pub fn new(random_bytes: [u8; 8]) -> Self {
-        Self { round: u64::from_le_bytes(random_bytes), ..Self::default() }
+        Self { last_round_number: u64::from_le_bytes(random_bytes), ..Self::default() }
     }
 
     pub fn push(&mut self, call: Call) {
         self.queued.push(call);
     }
 
-    /// Returns the number of a new round, unless one is running or no query waits.
+    /// Returns the number of a new round, if some query waits and a round may start.
     pub fn start_round(&mut self) -> Option<u64> {
-        (self.running.is_none() && !self.queued.is_empty()).then(|| {
-            self.running = Some(std::mem::take(&mut self.queued));
-            std::mem::swap(&mut self.responders, &mut self.previous_responders);
-            self.responders.clear();
-            self.round = self.round.wrapping_add(1);
-            self.round
-        })
+        if self.queued.is_empty() || self.running.len() >= MAX_RUNNING_ROUND_COUNT {
+            return None;
+        }
+        let now = Instant::now();
+        if self.running.back().is_some_and(|round| now < round.started_at + OVERLAP_DELAY) {
+            return None;
+        }
+        let number = self.last_round_number.wrapping_add(1);
+        let calls = std::mem::take(&mut self.queued);
+        self.running.push_back(Round { number, started_at: now, calls, responders: Vec::new() });
+        self.last_round_number = number;
+        Some(number)
     }
 
-    /// A round first asks only the followers that confirmed the previous one. Once it is
-    /// overdue, it asks all voters.
-    pub fn select_peers<'a>(&'a self, voters: &'a [NodeId]) -> &'a [NodeId] {
-        if is_quorum(&self.previous_responders, voters) {
-            &self.previous_responders
-        } else {
-            voters
-        }
+    /// Whether a round must ask `voter`. The followers that confirmed the previous round are
+    /// enough, until a round is overdue.
+    pub fn needs_probe(&self, voter: NodeId, voters: &[NodeId]) -> bool {
+        self.previous_responders.contains(&voter) || !is_quorum(&self.previous_responders, voters)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queued.is_empty() && self.running.is_none() && self.confirmed.is_empty()
+        self.queued.is_empty() && self.running.is_empty() && self.confirmed.is_empty()
     }
 
-    /// Returns the running round if it was already running at the previous tick.
+    /// Returns the number of the latest round, if no round has ended since the previous tick.
     pub fn find_overdue_round(&mut self) -> Option<u64> {
-        let previous_round = std::mem::replace(&mut self.round_at_tick, self.round);
-        self.get_running_round().filter(|round| *round == previous_round)
+        let oldest_number = self.running.front().map(|round| round.number);
+        let previous_number = std::mem::replace(&mut self.oldest_number_at_tick, oldest_number);
+        (oldest_number? == previous_number?).then_some(self.last_round_number)
     }
 
-    fn get_running_round(&self) -> Option<u64> {
-        self.running.is_some().then_some(self.round)
-    }
-
-    pub fn record_response(&mut self, sender_id: NodeId, round: u64) {
-        if self.get_running_round() == Some(round) && !self.responders.contains(&sender_id) {
-            self.responders.push(sender_id);
+    /// The response also counts for the earlier rounds, whose queries arrived before its probe left.
+    pub fn record_response(&mut self, sender_id: NodeId, round_number: u64) {
+        if let Some(index) = self.running.iter().position(|round| round.number == round_number) {
+            for round in self.running.range_mut(..=index) {
+                if !round.responders.contains(&sender_id) {
+                    round.responders.push(sender_id);
+                }
+            }
         }
     }
 
-    /// Ends the running round if a majority has responded. The leader must be one of `voters`.
-    pub fn confirm_round(&mut self, voters: &[NodeId]) {
-        if let Some(mut calls) = self.running.take_if(|_| is_quorum(&self.responders, voters)) {
-            self.confirmed.append(&mut calls);
+    /// Ends the rounds to which a majority has responded. The leader must be one of `voters`.
+    pub fn confirm_rounds(&mut self, voters: &[NodeId]) {
+        let is_confirmed = |round: &mut Round| is_quorum(&round.responders, voters);
+        while let Some(mut round) = self.running.pop_front_if(is_confirmed) {
+            observe_stage!("read_index_round", round.started_at);
+            self.confirmed.append(&mut round.calls);
+            self.previous_responders = round.responders;
         }
     }
 
@@ -98,7 +122,8 @@ impl ReadQueue {
     }
 
     pub fn expire_calls(&mut self, now: Instant) {
-        for calls in self.running.iter_mut().chain([&mut self.confirmed, &mut self.queued]) {
+        let running = self.running.iter_mut().map(|round| &mut round.calls);
+        for calls in running.chain([&mut self.confirmed, &mut self.queued]) {
             fail_calls(calls.extract_if(.., |call| call.deadline <= now), &GroupError::Expired);
         }
     }
@@ -107,7 +132,7 @@ impl ReadQueue {
     /// In a new leader's log, `last_index` is the first entry of its term.
     pub fn reset(&mut self, last_index: u64) {
         self.term_start_index = last_index;
-        let running = self.running.take().into_iter().flatten();
+        let running = self.running.drain(..).flat_map(|round| round.calls);
         let calls = running.chain(self.confirmed.drain(..)).chain(self.queued.drain(..));
         fail_calls(calls, &GroupError::NotLeader);
     }

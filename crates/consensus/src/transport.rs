@@ -48,6 +48,15 @@ struct PendingFrame {
     entry_bytes: usize,
 }
 
+/// A read probe or its response, which shares a frame with appends if there are any.
+pub struct ReadProbeMessage {
+    pub group_id: RaftGroupId,
+    pub recipient_id: NodeId,
+    pub message: GroupMessage,
+    /// Otherwise it is sent only in such a frame.
+    pub is_required: bool,
+}
+
 pub struct Transport {
     pub client: Client,
     local: Peer,
@@ -59,7 +68,7 @@ pub struct Transport {
     next_announcements: BTreeMap<NodeId, Instant>,
     /// Keyed by recipient and `IS_DATA`.
     frames: BTreeMap<(NodeId, bool), PendingFrame>,
-    read_probes: Vec<(NodeId, RaftGroupId, GroupMessage)>,
+    read_probes: Vec<ReadProbeMessage>,
     /// `MsgSnapshot` messages, which the driver turns into transfers.
     pub snapshot_requests: Vec<(RaftGroupId, Message)>,
 }
@@ -98,14 +107,8 @@ impl Transport {
         self.frames.entry((recipient_id, false)).or_default();
     }
 
-    /// Queues a read probe or its response, which shares a frame with appends if there are any.
-    pub fn queue_read_probe(
-        &mut self,
-        group_id: RaftGroupId,
-        recipient_id: NodeId,
-        message: GroupMessage,
-    ) {
-        self.read_probes.push((recipient_id, group_id, message));
+    pub fn queue_read_probe(&mut self, probe: ReadProbeMessage) {
+        self.read_probes.push(probe);
     }
 
     /// It follows the appends of its entries on their connection.
@@ -144,15 +147,15 @@ impl Transport {
 
     /// Raft retransmits what is lost here.
     pub fn send_frames(&mut self) {
-        for (recipient_id, group_id, message) in self.read_probes.drain(..) {
+        for probe in self.read_probes.drain(..) {
+            let ReadProbeMessage { group_id, recipient_id, message, is_required } = probe;
             let data_frame = self.frames.get(&(recipient_id, true));
             let is_data =
                 data_frame.is_some_and(|frame| frame.entry_bytes <= MAX_SHARED_FRAME_BYTES);
-            self.frames
-                .entry((recipient_id, is_data))
-                .or_default()
-                .messages
-                .push((group_id, message));
+            if is_data || is_required {
+                let frame = self.frames.entry((recipient_id, is_data)).or_default();
+                frame.messages.push((group_id, message));
+            }
         }
         while let Some(((recipient_id, is_data), frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };

@@ -20,7 +20,7 @@ use self::queue::{ApplyCache, GroupJobs, Job, JobQueue};
 use crate::events::{AppliedBatch, AppliedEntries, Event, EventSender};
 use crate::keyspace::{GroupMeta, RowPrefix};
 use crate::memory::Reservation;
-use crate::proposals::Call;
+use crate::proposals::{Call, Response};
 use crate::protocol::MembershipError;
 use crate::store::{Mutation, Store};
 use crate::wire::{CommandBatch, EntryId, Membership};
@@ -28,7 +28,7 @@ use crate::write_set::WriteSet;
 use crate::{LogTime, RaftGroupId, Reader, RowCache, StateMachineSelector, Transaction};
 
 /// Between two ticks, the driver starts a worker only if fewer than this many of its priority run.
-const MAX_EAGER_WORKER_COUNT: usize = 2;
+const MAX_EAGER_WORKER_COUNT: usize = 4;
 
 #[derive(Default)]
 struct PoolState {
@@ -240,7 +240,11 @@ impl Workers {
         let mut transaction = Transaction::with_cache(reader, rows);
         for (entry, calls) in entries {
             let responses = self.apply_entry(group_id, &mut meta, &mut transaction, &entry)?;
-            output.applied.responses.extend(calls.into_iter().zip(responses));
+            let responses = calls.into_iter().zip(responses);
+            output
+                .applied
+                .responses
+                .extend(responses.map(|(call, output)| Response { call, output }));
         }
         let rows = transaction.take_cache();
         let write_set = (work.priority == Priority::Foreground).then(|| WriteSet {

@@ -148,8 +148,9 @@ impl Driver {
         let context = &mut self.context;
         context.transport.send_frames();
         context.apply_pool.dispatch_jobs(is_tick);
-        context.queries.dispatch_queries(&context.environment, &context.events);
-        self.pacer.send_due_responses(now, std::mem::take(&mut context.has_answered_queries));
+        let responses = context.queries.dispatch_queries(&context.environment, &context.events);
+        self.pacer.push_responses(responses);
+        self.pacer.send_due_responses(now);
         for (group_id, request) in std::mem::take(&mut context.transport.snapshot_requests) {
             context.start_snapshot_transfer(group_id, request);
         }
@@ -246,7 +247,10 @@ impl Driver {
             Event::TransitionEnded(group_id, confirmation) => {
                 self.finish_transition(group_id, confirmation)
             }
-            Event::QueriesFinished(start_time) => self.context.queries.finish_thread(start_time),
+            Event::QueriesFinished { thread_id, responses } => {
+                self.context.queries.finish_thread(thread_id);
+                self.pacer.push_responses(responses);
+            }
             Event::StoreFlushed { end_file_id } => self.finish_log_truncation(end_file_id),
             Event::StoreDamaged(error) => self.record_corruption(error),
             Event::LogDamaged { file_id } => self.discard_damaged_file(file_id),

@@ -1,8 +1,8 @@
 //! Makes a busy node work in rounds.
 //!
 //! A round costs one frame to every peer and client, however many calls and groups it covers. It
-//! proposes the commands and starts the ReadIndex probes of all groups together, and the responses
-//! to commands leave with those to its queries. A light load pays no latency
+//! proposes the commands and starts the ReadIndex probes of all groups together, and all responses
+//! leave together once per round. A light load pays no latency
 //! (`journal/index-batching.md`).
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::inbox::{AddressedCall, CallInbox};
-use crate::proposals::Call;
+use crate::proposals::Response;
 use crate::protocol::Operation;
 
 /// From this rate on, a round holds several commands, and may last a third of a log write.
@@ -27,13 +27,13 @@ pub struct Pacer {
     inbox: Arc<CallInbox>,
     /// Those of the round that has just started.
     calls: Vec<AddressedCall>,
-    responses: Vec<(Call, Vec<u8>)>,
+    responses: Vec<Response>,
+    has_query_response: bool,
     /// The commands since the last tick.
     command_count: u32,
     interval: Duration,
     next_round: Instant,
-    /// Responses that no queries have taken along by this time leave on their own.
-    response_deadline: Instant,
+    responded_at: Instant,
 }
 
 impl Pacer {
@@ -42,14 +42,17 @@ impl Pacer {
             inbox,
             calls: Vec::new(),
             responses: Vec::new(),
+            has_query_response: false,
             command_count: 0,
             interval: Duration::ZERO,
             next_round: Instant::now(),
-            response_deadline: Instant::now(),
+            responded_at: Instant::now(),
         }
     }
 
-    pub fn push_responses(&mut self, responses: Vec<(Call, Vec<u8>)>) {
+    pub fn push_responses(&mut self, responses: Vec<Response>) {
+        self.has_query_response |=
+            responses.iter().any(|response| !response.call.operation.is_write());
         self.responses.extend(responses);
     }
 
@@ -71,10 +74,14 @@ impl Pacer {
     /// The time at which the driver must run even without an event.
     pub fn get_deadline(&self) -> Option<Instant> {
         let round = (!self.inbox.is_empty()).then_some(self.next_round);
-        round
-            .into_iter()
-            .chain((!self.responses.is_empty()).then_some(self.response_deadline))
-            .min()
+        round.into_iter().chain(self.get_response_deadline()).min()
+    }
+
+    /// The first queries of a round are confirmed about one interval after those of the previous
+    /// one. The tolerance lets them leave at once, together with the responses to commands.
+    fn get_response_deadline(&self) -> Option<Instant> {
+        let quarter_count = if self.has_query_response { 3 } else { 5 };
+        (!self.responses.is_empty()).then(|| self.responded_at + self.interval * quarter_count / 4)
     }
 
     /// Returns whether a round is due and has calls, which [`Self::drain_calls`] then yields.
@@ -94,11 +101,10 @@ impl Pacer {
         self.calls.drain(..)
     }
 
-    pub fn send_due_responses(&mut self, now: Instant, has_answered_queries: bool) {
-        if has_answered_queries || (!self.responses.is_empty() && now >= self.response_deadline) {
-            // The next round's queries are confirmed about one interval after these.
-            self.response_deadline = now + self.interval * (1 + u32::from(has_answered_queries));
-            self.responses.drain(..).for_each(|(call, response)| call.complete(Ok(response)));
+    pub fn send_due_responses(&mut self, now: Instant) {
+        if self.get_response_deadline().is_some_and(|deadline| deadline <= now) {
+            (self.responded_at, self.has_query_response) = (now, false);
+            self.responses.drain(..).for_each(Response::send);
         }
     }
 }

@@ -144,7 +144,6 @@ impl ConsensusNode {
             ),
             peers: Peers::default(),
             is_epoch_outdated: true,
-            has_answered_queries: false,
             tick_count: 0,
             write_latency: Duration::ZERO,
             apply_pool: ApplyPool::new(

@@ -8,6 +8,7 @@ use crate::messages::GroupMessage;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{GroupError, Operation};
 use crate::queries::{RunnableQuery, StoredState};
+use crate::transport::ReadProbeMessage;
 
 const MAX_PENDING_WRITES: usize = 256;
 
@@ -105,16 +106,18 @@ impl Replica {
         // Before its term's first commit, a leader may not know the committed membership.
         if self.leader_term.is_some() && self.node.raft.commit_to_current_term() {
             let voters = &self.node.store().membership.voters;
-            self.reads.confirm_round(voters);
+            self.reads.confirm_rounds(voters);
             if let Some(round) = self.reads.start_round() {
-                for peer in self.reads.select_peers(voters) {
-                    if *peer != context.node_id {
-                        let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
-                        context.transport.queue_read_probe(self.group_id, *peer, probe);
-                    }
+                for peer in voters.iter().filter(|peer| **peer != context.node_id) {
+                    context.transport.queue_read_probe(ReadProbeMessage {
+                        group_id: self.group_id,
+                        recipient_id: *peer,
+                        message: GroupMessage::ReadProbe { term: self.node.raft.term, round },
+                        is_required: self.reads.needs_probe(*peer, voters),
+                    });
                 }
                 // A single voter needs no answer.
-                self.reads.confirm_round(voters);
+                self.reads.confirm_rounds(voters);
             }
         }
         let state = StoredState {
@@ -122,7 +125,6 @@ impl Replica {
             generation: self.log().generation,
         };
         for call in self.reads.take_runnable(state.applied_index) {
-            context.has_answered_queries = true;
             context.queries.push(RunnableQuery { group_id: self.group_id, state, call });
         }
     }

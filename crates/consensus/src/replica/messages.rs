@@ -8,6 +8,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::health::{EpochPair, HealthReport};
 use crate::messages::GroupMessage;
+use crate::transport::ReadProbeMessage;
 use crate::wire::EntryId;
 
 impl Replica {
@@ -62,8 +63,12 @@ impl Replica {
         round: u64,
     ) {
         if !self.is_silent() && self.node.raft.term <= term {
-            let response = GroupMessage::ReadProbeResponse { round };
-            context.transport.queue_read_probe(self.group_id, sender_id, response);
+            context.transport.queue_read_probe(ReadProbeMessage {
+                group_id: self.group_id,
+                recipient_id: sender_id,
+                message: GroupMessage::ReadProbeResponse { round },
+                is_required: true,
+            });
         }
     }
 
