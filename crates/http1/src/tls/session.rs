@@ -95,6 +95,10 @@ impl Session {
     /// Writes the records of `plaintext` to `output`, which must be long enough, and returns their
     /// length.
     pub fn encrypt_data(&mut self, plaintext: &[u8], output: &mut [u8]) -> io::Result<usize> {
+        // Without data, `rustls` could start a key update and leave its record unwritten.
+        if plaintext.is_empty() {
+            return Ok(0);
+        }
         self.get_encrypter()?.encrypt(plaintext, output).map_err(io::Error::other)
     }
 
