@@ -21,24 +21,29 @@ use crate::wire::{EntryId, Membership};
 const MIN_CACHE_CAPACITY: usize = 256;
 const MAX_ENTRIES_PER_FETCH: usize = 1024;
 
-/// A run-length encoded value per log index. Each run is its first index and its value.
+struct Run {
+    first_index: u64,
+    value: u64,
+}
+
+/// A run-length encoded value per log index.
 #[derive(Default)]
-struct Runs(VecDeque<(u64, u64)>);
+struct Runs(VecDeque<Run>);
 
 impl Runs {
     fn find_run(&self, index: u64) -> Option<usize> {
-        self.0.partition_point(|(first_index, _)| *first_index <= index).checked_sub(1)
+        self.0.partition_point(|run| run.first_index <= index).checked_sub(1)
     }
 
     fn get_value(&self, index: u64) -> u64 {
-        self.0[self.find_run(index).expect("the index is in the log")].1
+        self.0[self.find_run(index).expect("the index is in the log")].value
     }
 
     /// Sets the value of `index` and of all later indexes.
     fn set_suffix(&mut self, index: u64, value: u64) {
-        while self.0.pop_back_if(|(first_index, _)| *first_index >= index).is_some() {}
-        if self.0.back().is_none_or(|(_, last_value)| *last_value != value) {
-            self.0.push_back((index, value));
+        while self.0.pop_back_if(|run| run.first_index >= index).is_some() {}
+        if self.0.back().is_none_or(|last| last.value != value) {
+            self.0.push_back(Run { first_index: index, value });
         }
     }
 

@@ -42,6 +42,13 @@ pub struct MessageBatch {
     pub messages: Vec<(RaftGroupId, GroupMessage)>,
 }
 
+/// One of the two connections to a peer.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Destination {
+    recipient_id: NodeId,
+    is_data: bool,
+}
+
 #[derive(Default)]
 struct PendingFrame {
     messages: Vec<(RaftGroupId, GroupMessage)>,
@@ -66,8 +73,7 @@ pub struct Transport {
     /// What every frame says about this node.
     pub heartbeat: NodeHeartbeat,
     next_announcements: BTreeMap<NodeId, Instant>,
-    /// Keyed by recipient and `IS_DATA`.
-    frames: BTreeMap<(NodeId, bool), PendingFrame>,
+    frames: BTreeMap<Destination, PendingFrame>,
     read_probes: Vec<ReadProbeMessage>,
     /// `MsgSnapshot` messages, which the driver turns into transfers.
     pub snapshot_requests: Vec<(RaftGroupId, Message)>,
@@ -100,11 +106,15 @@ impl Transport {
         recipient_id: NodeId,
         message: GroupMessage,
     ) {
-        self.frames.entry((recipient_id, false)).or_default().messages.push((group_id, message));
+        self.frames
+            .entry(Destination { recipient_id, is_data: false })
+            .or_default()
+            .messages
+            .push((group_id, message));
     }
 
     pub fn queue_heartbeat(&mut self, recipient_id: NodeId) {
-        self.frames.entry((recipient_id, false)).or_default();
+        self.frames.entry(Destination { recipient_id, is_data: false }).or_default();
     }
 
     pub fn queue_read_probe(&mut self, probe: ReadProbeMessage) {
@@ -119,7 +129,7 @@ impl Transport {
         write_set: WriteSet,
     ) {
         let byte_count = write_set.count_bytes();
-        let frame = self.frames.entry((recipient_id, true)).or_default();
+        let frame = self.frames.entry(Destination { recipient_id, is_data: true }).or_default();
         frame.messages.push((group_id, GroupMessage::WriteSet(write_set)));
         frame.entry_bytes += byte_count;
         if frame.entry_bytes >= MAX_FRAME_ENTRY_BYTES {
@@ -133,7 +143,10 @@ impl Transport {
         }
         let is_data =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgAppendResponse);
-        let frame = self.frames.entry((NodeId(message.to), is_data)).or_default();
+        let frame = self
+            .frames
+            .entry(Destination { recipient_id: NodeId(message.to), is_data })
+            .or_default();
         frame.entry_bytes += message.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
         let Some(message) = WireMessage::from_message(message).map(GroupMessage::Raft) else {
             return;
@@ -149,15 +162,15 @@ impl Transport {
     pub fn send_frames(&mut self) {
         for probe in self.read_probes.drain(..) {
             let ReadProbeMessage { group_id, recipient_id, message, is_required } = probe;
-            let data_frame = self.frames.get(&(recipient_id, true));
+            let data_frame = self.frames.get(&Destination { recipient_id, is_data: true });
             let is_data =
                 data_frame.is_some_and(|frame| frame.entry_bytes <= MAX_SHARED_FRAME_BYTES);
             if is_data || is_required {
-                let frame = self.frames.entry((recipient_id, is_data)).or_default();
+                let frame = self.frames.entry(Destination { recipient_id, is_data }).or_default();
                 frame.messages.push((group_id, message));
             }
         }
-        while let Some(((recipient_id, is_data), frame)) = self.frames.pop_first() {
+        while let Some((Destination { recipient_id, is_data }, frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
             let max_peer_bytes = self.max_queued_bytes / self.addresses.len();
             if is_data && self.client.get_queued_bytes(address, Lane::Data) > max_peer_bytes {

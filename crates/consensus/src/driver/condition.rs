@@ -18,7 +18,7 @@ pub struct NodeCondition {
     pub is_disk_full: bool,
     /// How far the local wall clock is behind the median of the index nodes.
     pub clock_correction_ms: i64,
-    /// The node is rebuilt once its groups can spare it.
+    /// The node is rebuilt once its Raft groups keep a majority without it.
     pub corruption: Option<CorruptionError>,
 }
 

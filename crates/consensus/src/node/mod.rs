@@ -98,18 +98,24 @@ pub struct NodeResources {
     pub select_state_machine: StateMachineSelector,
 }
 
+struct QueueQuotas {
+    commands: Arc<GroupQuota>,
+    queries: Arc<GroupQuota>,
+}
+
 pub struct ConsensusNode {
     client: Client,
     node_id: NodeId,
     driver: DriverHandle,
     shared_log: SharedLog,
-    /// Set while a damaged node checks whether its groups can spare it, and after they can.
+    /// Set while a damaged node checks whether its Raft groups keep a majority without it, and
+    /// after they do.
     is_leaving: AtomicBool,
     exports: Arc<ExportService>,
     events: EventSender,
     inbox: Arc<CallInbox>,
-    /// Indexed by group ID and `Operation::is_write`.
-    queue_quotas: Vec<[Arc<GroupQuota>; 2]>,
+    /// Indexed by Raft group ID.
+    queue_quotas: Vec<QueueQuotas>,
     creation_lock: Mutex<()>,
 }
 
@@ -179,8 +185,12 @@ impl ConsensusNode {
         let driver =
             Driver::new(context, inbox.clone(), recovered.groups, log_files, options.disk_timeout)?;
         let exports = ExportService::start(environment, store);
-        let pools = std::array::from_fn(|_| MemoryPool::new(options.pool_bytes));
-        let create_quotas = |_| pools.each_ref().map(MemoryPool::create_quota);
+        let command_pool = MemoryPool::new(options.pool_bytes);
+        let query_pool = MemoryPool::new(options.pool_bytes);
+        let create_quotas = |_| QueueQuotas {
+            commands: command_pool.create_quota(),
+            queries: query_pool.create_quota(),
+        };
         let queue_quotas = (0..MAX_GROUP_COUNT).map(create_quotas).collect();
         let (task_sender, tasks) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
@@ -273,7 +283,7 @@ impl ConsensusNode {
         let Some(quotas) = self.queue_quotas.get(usize::from(group_id.0)) else {
             return responder.respond(&Err(GroupError::NotLeader));
         };
-        let quota = &quotas[usize::from(operation.is_write())];
+        let quota = if operation.is_write() { &quotas.commands } else { &quotas.queries };
         let Some(memory) = quota.try_reserve(input.len() + CALL_OVERHEAD_BYTES) else {
             return responder.respond(&Err(GroupError::QueueFull));
         };

@@ -1,5 +1,6 @@
-//! Stops a node whose store is damaged or whose disk hangs, once its groups can spare it. A damaged
-//! node then rejoins empty. A hung one counts as down, so that its replicas are replaced.
+//! Stops a node whose store is damaged or whose disk hangs, once its Raft groups keep a majority
+//! without it. A damaged node then rejoins empty. A hung one counts as down, so that its replicas
+//! are replaced.
 //!
 //! A damaged store still holds nearly all rows, and its log still counts toward quorums. So two
 //! damaged nodes must not discard their files at once.
@@ -45,7 +46,7 @@ impl Method for GetRebuildStatus {
 }
 
 /// Whether `peers` keep a majority of the group, with an undamaged replica to copy.
-fn can_spare_replica(local: &ReplicaStatus, peers: &BTreeMap<NodeId, RebuildStatus>) -> bool {
+fn has_majority_without(local: &ReplicaStatus, peers: &BTreeMap<NodeId, RebuildStatus>) -> bool {
     let is_voting = |replica: &ReplicaStatus| {
         replica.group_id == local.group_id && replica.waiting_for.is_none()
     };
@@ -109,6 +110,6 @@ impl ConsensusNode {
             .collect();
         let answers = join_all(calls).await.into_iter().flatten();
         let peers = answers.map(|status| (status.node.node_id, status)).collect();
-        replicas.iter().all(|replica| can_spare_replica(replica, &peers))
+        replicas.iter().all(|replica| has_majority_without(replica, &peers))
     }
 }

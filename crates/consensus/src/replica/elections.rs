@@ -92,12 +92,12 @@ impl Replica {
         }
     }
 
-    /// Follows a request for a vote from `rival`, whose log ends with `last_entry`. If this replica
-    /// has refused it, the rival may lack a majority, so this replica does not wait for its turn.
-    pub(super) fn answer_rival(
+    /// Follows a request for a vote from `candidate_id`, whose log ends with `last_entry`. If this
+    /// replica has refused it, the candidate may lack a majority, so this one campaigns at once.
+    pub(super) fn react_to_candidate(
         &mut self,
         context: &Context,
-        rival: NodeId,
+        candidate_id: NodeId,
         last_entry: EntryId,
         term: u64,
     ) {
@@ -112,12 +112,12 @@ impl Replica {
                 let is_absent =
                     |id: &NodeId| context.peers.get(*id).is_some_and(|peer| !peer.is_timely());
                 term == raft.term
-                    && (last_entry, rival) < (own_entry, context.node_id)
+                    && (last_entry, candidate_id) < (own_entry, context.node_id)
                     && self.log().membership.voters.iter().any(is_absent)
             }
             // Of those that started together, only the best one goes on, so no vote is split.
             StateRole::PreCandidate => {
-                if (last_entry, rival) > (own_entry, context.node_id) {
+                if (last_entry, candidate_id) > (own_entry, context.node_id) {
                     self.node.raft.become_follower(raft.term, raft::INVALID_ID);
                 }
                 false

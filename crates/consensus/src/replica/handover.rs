@@ -56,13 +56,15 @@ impl Replica {
             HandoverMessage::Request { membership_index } => {
                 let is_allowed = membership_index == self.log().membership.index
                     && self.can_hand_over(context, sender_id);
-                let fresh = context.environment.generate_bytes();
+                let new_challenge = context.environment.generate_bytes();
                 is_allowed.then(|| {
-                    HandoverMessage::Challenge(self.custodian.issue_challenge(sender_id, fresh))
+                    HandoverMessage::Challenge(
+                        self.custodian.issue_challenge(sender_id, new_challenge),
+                    )
                 })
             }
             HandoverMessage::Challenge(challenge) => self
-                .fall_silent(context, sender_id)
+                .stop_voting(context, sender_id)
                 .map(|floor| HandoverMessage::Floor(challenge, floor)),
             HandoverMessage::Floor(challenge, floor) => self
                 .custodian
@@ -84,7 +86,7 @@ impl Replica {
     }
 
     /// Returns the floor once the log is synced. Until then the request is repeated.
-    fn fall_silent(&mut self, context: &Context, sender_id: NodeId) -> Option<Floor> {
+    fn stop_voting(&mut self, context: &Context, sender_id: NodeId) -> Option<Floor> {
         let is_allowed = self.leader_term.is_none() && self.can_hand_over(context, sender_id);
         let handover = self.handover.as_mut()?;
         if !is_allowed || handover.custodian_id != sender_id {

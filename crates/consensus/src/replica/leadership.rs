@@ -35,8 +35,7 @@ impl Replica {
     }
 
     pub fn find_oldest_unfinished_apply(&self) -> Option<Instant> {
-        let (probe_index, probe_time) = self.apply_probe;
-        (self.log().applied.index < probe_index).then_some(probe_time)
+        (self.log().applied.index < self.apply_probe.index).then_some(self.apply_probe.submitted_by)
     }
 
     /// The age of the oldest unfinished log write or apply.

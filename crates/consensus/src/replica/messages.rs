@@ -81,7 +81,7 @@ impl Replica {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
         );
         let sender = context.peers.get(sender_id);
-        let is_sender_gone =
+        let is_sender_disconnected =
             sender.is_some_and(|peer| peer.has_just_disconnected(context.tick_count));
         let is_admitted = match message.msg_type {
             MessageType::MsgHeartbeat | MessageType::MsgRequestPreVote if self.is_silent() => {
@@ -90,7 +90,7 @@ impl Replica {
             }
             _ if self.is_silent() => false,
             // A dead leader's last messages would make this replica ignore the candidates.
-            MessageType::MsgAppend | MessageType::MsgHeartbeat if is_sender_gone => false,
+            MessageType::MsgAppend | MessageType::MsgHeartbeat if is_sender_disconnected => false,
             MessageType::MsgHeartbeat => {
                 message.commit = self.limit_heartbeat_commit(&message);
                 true
@@ -116,7 +116,7 @@ impl Replica {
             self.step_message(message);
         }
         if is_vote_request {
-            self.answer_rival(context, sender_id, last_entry, term);
+            self.react_to_candidate(context, sender_id, last_entry, term);
         }
     }
 

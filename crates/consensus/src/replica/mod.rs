@@ -27,6 +27,7 @@ use tokio::time::Instant;
 use self::applying::WriteSetState;
 use self::elections::{ELECTION_TICKS, ElectionTimer, HEARTBEAT_TICKS};
 use self::handover::Handover;
+use self::rejoining::Barrier;
 use self::steady::SteadyState;
 use self::writes::PendingWrite;
 use crate::context::Context;
@@ -45,6 +46,12 @@ use crate::{RaftGroupId, ReplicaThrottle};
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 const MAX_IN_FLIGHT_MESSAGES: usize = 32;
 
+/// Measures how long an entry waits for its apply.
+struct ApplyProbe {
+    index: u64,
+    submitted_by: Instant,
+}
+
 pub struct Replica {
     pub group_id: RaftGroupId,
     node: RawNode<ReplicaLog>,
@@ -59,8 +66,8 @@ pub struct Replica {
     health: HealthTracker,
     /// `None` once the log has reached the floor.
     rejoin: Option<Rejoin>,
-    /// For each rejoining peer, its nonce and the entry that this leader appended for it.
-    barriers: BTreeMap<NodeId, ([u8; 16], EntryId)>,
+    /// By rejoining peer.
+    barriers: BTreeMap<NodeId, Barrier>,
     handover: Option<Handover>,
     custodian: Custodian,
     durable_term: u64,
@@ -72,8 +79,7 @@ pub struct Replica {
     /// The last entry that was given to the apply worker.
     submitted_index: u64,
     write_sets: WriteSetState,
-    /// An index that was submitted at that time.
-    apply_probe: (u64, Instant),
+    apply_probe: ApplyProbe,
     next_snapshot_chunk: Option<ChunkId>,
     snapshot_chunk_time: Instant,
     /// Raft accepted a snapshot. No `Ready` is processed until the store has made it durable.
@@ -130,7 +136,7 @@ impl Replica {
             handover: None,
             custodian: Custodian::default(),
             pending_writes: VecDeque::new(),
-            apply_probe: (0, Instant::now()),
+            apply_probe: ApplyProbe { index: 0, submitted_by: Instant::now() },
             next_snapshot_chunk: None,
             snapshot_chunk_time: Instant::now(),
             is_installing_snapshot: false,
@@ -165,8 +171,8 @@ impl Replica {
     pub fn tick(&mut self, context: &mut Context, now: Instant) -> bool {
         self.health.tick(self.measure_delay(now).max(context.disk_delay));
         self.tick_applying(context);
-        if self.log().applied.index >= self.apply_probe.0 {
-            self.apply_probe = (self.submitted_index, now);
+        if self.log().applied.index >= self.apply_probe.index {
+            self.apply_probe = ApplyProbe { index: self.submitted_index, submitted_by: now };
         }
         self.proposals.expire_calls(now);
         self.reads.expire_calls(now);

@@ -8,6 +8,12 @@ use crate::messages::GroupMessage;
 use crate::rejoin::{Floor, RejoinAnswer, RejoinRequest};
 use crate::wire::EntryId;
 
+/// The entry that a leader appended after it received a rejoining peer's `nonce`.
+pub struct Barrier {
+    nonce: [u8; 16],
+    entry_id: EntryId,
+}
+
 impl Replica {
     /// A silent replica is part of no vote, commit or ReadIndex quorum.
     pub(super) fn is_silent(&self) -> bool {
@@ -108,12 +114,13 @@ impl Replica {
 
     /// Appends an entry for a new nonce, and returns that entry once it is committed.
     fn advance_barrier(&mut self, peer: NodeId, nonce: [u8; 16]) -> Option<EntryId> {
-        if let Some((_, barrier)) = self.barriers.get(&peer).filter(|(known, _)| *known == nonce) {
-            return (barrier.index <= self.node.raft.raft_log.committed).then_some(*barrier);
+        if let Some(barrier) = self.barriers.get(&peer).filter(|barrier| barrier.nonce == nonce) {
+            let is_committed = barrier.entry_id.index <= self.node.raft.raft_log.committed;
+            return is_committed.then_some(barrier.entry_id);
         }
         if self.can_propose() && self.log().membership.contains(peer) {
             self.node.propose(Vec::new(), Vec::new()).ok()?;
-            self.barriers.insert(peer, (nonce, self.get_last_entry()));
+            self.barriers.insert(peer, Barrier { nonce, entry_id: self.get_last_entry() });
         }
         None
     }

@@ -8,7 +8,7 @@ use std::io;
 use groupstore_commit_log::Position;
 use groupstore_types::NodeId;
 use raft::eraftpb::{Entry, Message, MessageType};
-use raft::{ProgressState, Ready};
+use raft::{ProgressState, Ready, StateRole};
 use tokio::time::Instant;
 
 use super::Replica;
@@ -51,7 +51,8 @@ impl Replica {
             self.log_mut().append_entry(entry.clone());
         }
         let memberships = self.scan_committed_entries();
-        if self.leader_term.is_some()
+        // A candidate applies its backlog during the election, and no write set would come.
+        if self.node.raft.state != StateRole::Follower
             || !memberships.is_empty()
             || self.log().exceeds_memory_quota()
         {
