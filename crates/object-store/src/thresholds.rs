@@ -28,9 +28,8 @@ pub const MIN_LIMIT: f64 = 16.0;
 /// Outside an overload, the limit is computed as if the load were this much higher. So a light load
 /// is still served when something else makes the cluster slow.
 pub const SPARE_SLOT_COUNT: f64 = 32.0;
-/// While no request waits, the limit is at least this, and at least what this rate needs.
+/// While no request waits, the limit is at least this.
 pub const IDLE_LIMIT: f64 = 512.0;
-pub const IDLE_REQUESTS_PER_SECOND: f64 = 4000.0;
 /// The limit changes once per window.
 pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(50);
 pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;

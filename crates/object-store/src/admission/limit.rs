@@ -11,10 +11,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    BASE_WINDOW_COUNT, IDLE_LIMIT, IDLE_REQUESTS_PER_SECOND, MAX_TARGET_LATENCY, MIN_LIMIT,
-    MIN_TIMED_OUT_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION,
-    OVERLOAD_ONSET_DELAY, QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT,
-    UNREACHABLE_TARGET_DELAY, UNREACHABLE_TARGET_FACTOR,
+    BASE_WINDOW_COUNT, IDLE_LIMIT, MAX_TARGET_LATENCY, MIN_LIMIT, MIN_TIMED_OUT_LATENCY,
+    MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION, OVERLOAD_ONSET_DELAY,
+    QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT, UNREACHABLE_TARGET_DELAY,
+    UNREACHABLE_TARGET_FACTOR,
 };
 
 /// One completed request or chunk.
@@ -186,8 +186,7 @@ impl AdaptiveLimit {
             let lag = duration + OVERLOAD_GROWTH_DURATION + 4 * client_lag;
             self.limit + (desired_limit - self.limit) * duration.div_duration_f64(lag)
         } else if ratio > 1.0 && !load.is_shedding && summary.waits.slot.is_zero() {
-            let idle_limit = IDLE_REQUESTS_PER_SECOND * self.base_latency.as_secs_f64();
-            desired_limit.max(idle_limit).max(IDLE_LIMIT)
+            desired_limit.max(IDLE_LIMIT)
         } else {
             // One slightly slow window may be noise.
             let weight = (ratio / 2.0).min(0.5);
