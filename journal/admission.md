@@ -109,3 +109,27 @@ remains is one control law with two queue delays: 200 ms normally, and 30 ms onc
 | Do gateways need a bonus for their wait? | Without it | The gateway that changed its target first was starved, and 1,000 closed-loop clients got 12,486 refusals | Bonus kept |
 | | With it, but not in the test for an unreachable target | Slow uploads flipped between the targets, and 17 per 100 successes were refused after their body | No |
 | What does a timeout count as? | Its own duration | The limit halved only every 1.5 s, and 11% of refusals were late | No: twice that |
+| Must an idle limit allow 4,000 requests per second, however slow the syncs? | Yes at first | At the onset of an overload with 30-100 ms syncs, it admitted 2 s of work. Doubling from 512 suffices. | No |
+
+The price of the low target is throughput: at a higher latency the batches are larger, so the same cores do more.
+
+### On real clusters
+
+Four server cores on each of four machines, whose speeds differed by a factor of two. One run each, with two retries.
+With syncs of 2-10 ms, 2,100 cycles/s were offered for 20 s, first to the new design and then to the old one:
+
+| Machine, retries | Within 100 ms/s, old | New | Successes/s, old | New | Slowest answer, old | New |
+|---|--:|--:|--:|--:|--:|--:|
+| 1, marked | 394 | 750 | 1,399 | 1,049 | 0.97 s | 1.05 s |
+| 2, unmarked | 172 | 240 | 1,074 | 482 | 1.50 s | 1.15 s |
+| 3, marked | 339 | 369 | 812 | 620 | 1.47 s | 1.31 s |
+| 4, unmarked | 517 | 917 | 1,508 | 1,216 | 2.07 s | 0.97 s |
+
+That build had the sync times fixed at 6 ms, and a normal queue delay of 125 ms. Refusals had a p99 of 206-373 ms, because
+the onset is a large part of so short a run.
+
+With syncs of 30-100 ms, each machine served 1,000 cycles/s, and 3,600/s were offered for 40 s. Three served 1,304-1,356/s
+and failed no read-back, where the old design had failed 39,816. Their slowest answers took 1.8, 1.9 and 2.1 s. On the fourth,
+which served 816/s, one took 2.9 s, and 767 read-backs failed. Those runs had the higher idle limit.
+
+The flood test that had failed passed 20 of 20 times. On 60 machines at 120,000 cycles/s, no PUT was refused.

@@ -57,7 +57,7 @@ def test_idle_status_connections_are_bounded_and_block_no_health_check(cluster):
     assert connections[0].sock.recv(1) == b""
 
 
-def test_empty_mount_point_is_a_failed_disk_instead_of_a_new_one(cluster, tmp_path):
+def test_empty_mount_point_is_a_failed_disk_instead_of_a_new_one(cluster, disk_directory):
     def restart_node(**keys):
         cluster.kill_nodes(*cluster.processes.keys() & {"storage-3"})
         address = cluster.get_named_address("storage-3")
@@ -70,9 +70,8 @@ def test_empty_mount_point_is_a_failed_disk_instead_of_a_new_one(cluster, tmp_pa
         mount_point.unlink()
         mount_point.mkdir()
 
-    if tmp_path.stat().st_dev != Path("/").stat().st_dev:
-        pytest.skip("tmp_path is not on the root file system")
-    mount_points = tmp_path / "first", tmp_path / "second"
+    assert disk_directory.stat().st_dev == Path("/").stat().st_dev, "needs the root file system"
+    mount_points = disk_directory / "first", disk_directory / "second"
     for path in mount_points:
         path.symlink_to(cluster.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
     assert restart_node() == [False, False]
@@ -85,7 +84,7 @@ def test_empty_mount_point_is_a_failed_disk_instead_of_a_new_one(cluster, tmp_pa
     configuration_file = cluster.directory / "storage-3.toml"
     output = run_command("storage", "--config", configuration_file, expected_status=1)
     assert str(mount_points[0]) in output and "mount its disk" in output
-    assert list(tmp_path.glob("*/*")) == []
+    assert list(disk_directory.glob("*/*")) == []
 
     mount_points[1].rmdir()
     mount_points[1].symlink_to(second_disk)
