@@ -49,7 +49,7 @@ gateway held 15,000 HTTPS uploads of 200 KB at 10 KB/s in 2.8 GiB, bodies includ
 Each connection used to hold a 32 KiB read buffer. Now a read allocates what its caller can take, and a
 write encrypts what the socket has room for. With 500 connections, the gateway's peak fell from 119 to
 88 MiB. The unbuffered API of `rustls` was read but not tried: it saves a copy on reads, and adds one on
-writes. The four copies of this layer are 1.2% of a gateway's profile.
+writes. The four copies of this layer were 1.2% of a gateway's profile. It was [adopted later](gateway-cycle.md).
 
 **No CPU gain was shown.** To cancel the machine's noise, two gateways of one cluster ran different
 builds under equal loads at the same time. The new build used 3-6% less, but so did the second gateway

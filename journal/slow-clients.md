@@ -57,3 +57,24 @@ not. Runs before the last fixes in [admission.md](admission.md) had more refusal
 
 In the miss with 2,000 uploads, zeroing new pages was 32% of the gateway's profile, and MD5 25%. The uploads had started
 on two workers, which were saturated when they ended. A running transfer cannot move to another worker.
+
+## Moving a running transfer
+
+A connection used to change its worker only between requests. Now its task checks its assignment at every poll, and is
+spawned again on the other worker. The socket is registered there at its next use, while timers and calls in flight
+wake it from the old one. That took less code than moving between requests.
+
+One run each, on the same 8 cores, with the [new TLS path](gateway-cycle.md):
+
+| Load | Refused | Fast client's p99 | Peak RSS |
+|---|--:|--:|--:|
+| 10,500 photos of 4 s | None | 73 ms | 2,656 MiB |
+| 2,000 uploads of 3 MB | None | 102 ms | 4,535 MiB |
+| 10,500 forms of 4 s, with only 6 GiB of memory warmed | 6,882 | 733 ms | 2,468 MiB |
+
+In the last run, half of the gateway's time went to first touches of the virtual machine's memory.
+
+A slow photo cost 1,760 us, mostly in wakeups: one for each of its 13 TLS records, and one for the 200 ms timeout between
+any two. While partial chunks fill under half of the pool, that timeout is now 2 s. Two gateways side by side, in both
+positions, took 1,705 and 1,659 us against 1,788 and 1,753. `SO_RCVLOWAT` would save most of the other wakeups, but moves
+the bytes into kernel memory, outside the budget, and was not tried.
