@@ -111,10 +111,15 @@ def round_rate(rate: float) -> int:
     return round(float(f"{rate:.3g}"))
 
 
-def search_goodput(meets_limit: Callable[[int], bool], rate: int, precision: float) -> int:
+def search_goodput(
+    meets_limit: Callable[[int], bool],
+    rate: int,
+    precision: float,
+    max_run_count: int = MAX_SEARCH_RUNS,
+) -> int:
     """Returns the highest tried rate that met the latency limit, or 0."""
     highest_met, lowest_missed = 0, 0
-    for run_index in range(MAX_SEARCH_RUNS):
+    for run_index in range(max_run_count):
         if meets_limit(rate):
             highest_met = rate
         else:

@@ -1,6 +1,7 @@
 """A webhook on loopback that counts the events of a bucket, for lifecycle.py."""
 
 import contextlib
+import math
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -43,3 +44,20 @@ def count_events(system: RunningSystem, bucket: str) -> Iterator[list[int]]:
             yield event_counts
         finally:
             server.shutdown()
+
+
+def measure_delays_ms(system: RunningSystem) -> dict[str, float]:
+    """Returns upper bounds of the median and p99 time from a commit to its event's delivery."""
+    prefix = 'groupstore_stage_seconds_bucket{stage="event_delivery",le="'
+    metrics = system.cluster.sum_metrics("gateway") if system.cluster else {}
+    counts = {
+        float(name.removeprefix(prefix).removesuffix('"}')): count
+        for name, count in metrics.items()
+        if name.startswith(prefix)
+    }
+
+    def find_bound_ms(fraction: float) -> float:
+        bounds = [bound for bound, count in counts.items() if count >= fraction * counts[math.inf]]
+        return round(1000 * min(bounds, default=math.inf), 1)
+
+    return {"p50": find_bound_ms(0.5), "p99": find_bound_ms(0.99)}

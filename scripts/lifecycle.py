@@ -19,7 +19,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
-from event_counter import count_events
+from event_counter import count_events, measure_delays_ms
 from local_cluster import BINARY, is_running, pin_command, read_process_stat
 from measure import warm_memory
 from systems import PEERS, SYSTEMS, RunningSystem, Setup, list_cpus, start_system
@@ -230,12 +230,14 @@ def print_results(report: Window, samples: list[Sample], options: argparse.Names
         "held": "yes" if meets_limit and disk_ratio <= MAX_DISK_RATIO and not wrong_count else "no",
         "rate": options.rate,
         "cycles_per_second": total["cycles_per_second"],
+        "p50_ms": total["p50_ms"],
         "p99_ms": max(max(window["p99_ms"].values()) for window in windows),
         "miss_percent": max(window["miss_percent"] for window in windows),
         "wrong_answers": wrong_count,
         "disk_ratio": disk_ratio,
         "steal_percent": total["steal_percent"],
         **{f"{role}_us": cpu_us for role, cpu_us in total["cpu_us"].items()},
+        "client_cores": total["client_cores"],
         "cpu_us_per_cycle": sum(total["cpu_us"].values()),
     }
     print("summary", format_fields(fields), flush=True)
@@ -300,7 +302,7 @@ def run_lifecycle(options: argparse.Namespace, bench_arguments: list[str]) -> Wi
         report, samples = run_bench(system, setup, options, arguments)
         if options.events:
             counts = {"event_count": sum(event_counts), "delivery_count": len(event_counts)}
-            print("events", format_fields(counts))
+            print("events", format_fields(counts | {"delay_ms": measure_delays_ms(system)}))
     samples = [replace(sample, disk_bytes=sample.disk_bytes - initial_bytes) for sample in samples]
     return print_results(report, samples, options)
 
