@@ -76,7 +76,11 @@ fn periodic_scrub_repairs_unreadable_heads_and_payloads() {
 #[test]
 fn repair_stops_at_the_compaction_reserve_and_resumes_with_space() {
     let cluster = Cluster::start_replicated(3, 4);
-    let bodies: Vec<_> = (0..10).flat_map(|_| cluster.put_objects(40, 10_000)).collect();
+    let mut bodies = Vec::new();
+    // Placement may favour the other disks, whose free space must not suffice for the repair.
+    while bodies.len() < 400 || cluster.hosts.disks[0].count_allocated_bytes() < 2_500_000 {
+        bodies.extend(cluster.put_objects(40, 10_000));
+    }
     let disks = &cluster.hosts.disks[1..4];
     let capacities =
         Vec::from_iter(disks.iter().map(|disk| disk.count_allocated_bytes() * 11 / 10));

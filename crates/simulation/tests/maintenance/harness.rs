@@ -48,6 +48,11 @@ const MAX_STORAGE_NODE_COUNT: usize = 8;
 const INDEX_HOST_INDEX: usize = MAX_STORAGE_NODE_COUNT;
 const CLIENT_HOST_INDEX: usize = INDEX_HOST_INDEX + 1;
 
+/// Every test must pass at every seed. `SEED_OFFSET=N cargo test` tries others.
+fn read_seed_offset() -> u64 {
+    std::env::var("SEED_OFFSET").map_or(0, |text| text.parse().expect("SEED_OFFSET is a number"))
+}
+
 pub fn start_deadline() -> Instant {
     Instant::now() + Duration::from_secs(5)
 }
@@ -119,7 +124,8 @@ async fn run_index_node(
 
 impl Hosts {
     fn new(seed: u64, options: MaintenanceOptions) -> Self {
-        let (random, mut fabric) = (Random::new(seed), Fabric::default());
+        let random = Random::new(seed + read_seed_offset());
+        let mut fabric = Fabric::default();
         fabric.host_names =
             (0..MAX_STORAGE_NODE_COUNT).map(|index| format!("storage-{index}")).collect();
         fabric.host_names.extend([INDEX_ADDRESS.into(), "client".into()]);

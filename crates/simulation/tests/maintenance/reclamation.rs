@@ -149,18 +149,18 @@ fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones(
 #[test]
 fn small_records_are_packed_repeatedly_without_changing_their_locations() {
     let cluster = Cluster::start_replicated(8, 3);
-    let mut live = cluster.put_objects(400, COPIED_LENGTH);
+    let mut live = cluster.put_objects(2400, COPIED_LENGTH);
     for _ in 0..3 {
         let deleted;
         (live, deleted) = cluster.keep_every_nth(&live, 2);
         cluster.wait_until(|| !cluster.has_remains(&deleted));
         let live_bytes: u64 =
             live.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
-        // Heads and record lists take up to a fifth, and each file a map page and a partial block.
-        let disk = &cluster.hosts.disks[0];
-        let file_count = cluster.hosts.run(disk.list_files()).unwrap().len() as u64;
-        let max_bytes = live_bytes * 6 / 5 + file_count * 1024;
-        cluster.wait_until(|| disk.count_allocated_bytes() < max_bytes);
+        cluster.wait_until(|| !cluster.has_keys(&deleted));
+        let used_bytes = cluster.hosts.disks[0].count_allocated_bytes();
+        // The constant covers the state files, and the partial block at the end of each file.
+        let max_bytes = live_bytes * 5 / 4 + 4096;
+        assert!(used_bytes < max_bytes, "used_bytes={used_bytes} live_bytes={live_bytes}");
     }
     for body in &live {
         assert_eq!(cluster.hosts.run(cluster.find_chunk(&body.owner)), body.chunk);

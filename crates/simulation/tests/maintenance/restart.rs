@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use groupstore_maintenance::MaintenanceOptions;
+use groupstore_index::maintenance::{MaintenanceState, Query};
+use groupstore_maintenance::{MaintenanceIndex, MaintenanceOptions};
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
 
@@ -38,6 +39,14 @@ fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
     cluster.hosts.cut_power(2);
     cluster.hosts.start_node(2);
     cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 2);
+    // A shard starts its scan once its worker has taken the suspects over.
+    let index = MaintenanceIndex::for_operator(cluster.index.clone());
+    for shard_id in cluster.index.list_shards() {
+        cluster.wait_until(|| {
+            let query = index.run_query::<MaintenanceState>(shard_id, Query::GetState);
+            cluster.hosts.run(query).unwrap().repair.suspects.0.is_empty()
+        });
+    }
     cluster.hosts.advance_time(150);
     let (live, deleted) = cluster.keep_every_nth(&bodies, 35);
     cluster.request_pass(ScanMode::Headers);
