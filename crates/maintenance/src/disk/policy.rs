@@ -17,9 +17,11 @@ use crate::MaintenanceOptions;
 /// A group with no new release for this many poll intervals is reclaimed once half of it is dead.
 /// While releases keep coming, waiting may let the whole file be deleted.
 const SETTLED_POLL_COUNT: u32 = 2;
-/// Reclamation starts at this share of the limit of dead bytes. The rest is for the releases that
-/// have not arrived yet, and for the groups that are being collected.
-const START_SHARE_OF_LIMIT: f64 = 0.8;
+/// Punching starts at this share of the limit of dead bytes. The rest is for the releases that have
+/// not arrived yet, and for the groups that are being collected.
+const PUNCH_SHARE_OF_LIMIT: f64 = 0.6;
+/// Copying starts later, because its cost per freed byte falls as the dead share rises.
+const COPY_SHARE_OF_LIMIT: f64 = 0.95;
 /// A half-empty group is searched for records of failed PUTs once it has had no release for this
 /// long, and not before [`Group::get_quiet_at`].
 const QUIET_POLL_COUNT: u32 = 40;
@@ -95,15 +97,15 @@ impl GroupTable {
         if can_start_copy && let Some(group_id) = self.find_possible_orphans(options) {
             return Some((group_id, Purpose::Scan));
         }
-        let max_dead_fraction = START_SHARE_OF_LIMIT * options.max_dead_fraction
-            / if is_nearly_full { 8.0 } else { 1.0 };
-        let is_over_limit = self.groups.get_total(Total::IdleDeadBytes) as f64
-            > self.groups.get_total(Total::AllocatedBytes) as f64 * max_dead_fraction;
+        let limit = options.max_dead_fraction / if is_nearly_full { 8.0 } else { 1.0 };
+        let disk_dead_fraction = self.groups.get_total(Total::IdleDeadBytes) as f64
+            / self.groups.get_total(Total::AllocatedBytes).max(1) as f64;
+        let min_copy_fraction = COPY_SHARE_OF_LIMIT * limit;
         let settling_time = options.poll_interval * SETTLED_POLL_COUNT;
         let proof_delay = compute_proof_delay(options);
         let whole_groups = self.list_dead_groups(circumstances).filter_map(|(group_id, group)| {
-            let has_enough_dead_bytes = match is_over_limit {
-                true => group.get_dead_fraction() >= max_dead_fraction,
+            let has_enough_dead_bytes = match disk_dead_fraction > min_copy_fraction {
+                true => group.get_dead_fraction() >= min_copy_fraction,
                 false => {
                     group.get_dead_fraction() >= 0.5 && !is_within(group.released_at, settling_time)
                 }
@@ -119,7 +121,7 @@ impl GroupTable {
         });
         let is_list_long = self.groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;
         let punch = (self.groups.iter_queue(Queue::Punch).next_back())
-            .filter(|_| is_over_limit || is_list_long)
+            .filter(|_| disk_dead_fraction > PUNCH_SHARE_OF_LIMIT * limit || is_list_long)
             .map(|(group_id, group)| Candidate::new(group_id, group, true));
         let best = whole_groups
             .chain(punch)

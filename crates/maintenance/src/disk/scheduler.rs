@@ -14,7 +14,8 @@ use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
 
 /// A collection mostly waits for the file system or the index, so one cannot keep up with the writer.
-const MAX_RECLAIM_JOBS: usize = 4;
+/// The punches of one file are serial, and with the `discard` mount option each may wait for the device.
+const MAX_RECLAIM_JOBS: usize = 10;
 /// Until a copy has replaced its group, both take space.
 const MAX_COPY_JOBS: usize = 2;
 const NEARLY_FULL_FREE_PERCENT: u64 = 10;

@@ -148,7 +148,9 @@ fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones(
 
 #[test]
 fn small_records_are_packed_repeatedly_without_changing_their_locations() {
-    let cluster = Cluster::start_replicated(8, 3);
+    // With the default limit, the last group with dead records might be left as it is.
+    let options = MaintenanceOptions { max_dead_fraction: 0.001, ..create_options() };
+    let cluster = Cluster::start(8, 3, 1, options);
     let mut live = cluster.put_objects(2400, COPIED_LENGTH);
     for _ in 0..3 {
         let deleted;
