@@ -17,6 +17,7 @@ use crate::{MaintenanceIndex, MaintenanceOptions};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_REBUILD_BYTES_IN_PROGRESS: u32 = 32 << 20;
 
+/// Returns the deadline of a request that starts now.
 pub fn start_deadline() -> Instant {
     Instant::now() + REQUEST_TIMEOUT
 }
@@ -32,7 +33,8 @@ pub struct Context {
     /// For the whole chunks that the scrubs of this node's shards read.
     pub scrub_pacer: Pacer,
     pub rebuild_memory: Semaphore,
-    /// The latest since a pass was requested, for the command that waits for it.
+    /// The latest failure to verify or repair since a pass was requested. The command that waits
+    /// for the pass prints it.
     pub last_repair_error: Mutex<Option<String>>,
     /// When a rebuild last failed for lack of space.
     pub out_of_space_at: Mutex<Option<Instant>>,

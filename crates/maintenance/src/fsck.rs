@@ -141,14 +141,16 @@ impl Context {
         let mut maps = self.maps.clone();
         let has_map = async { maps.wait_for(|map| map.version >= map_version).await.is_ok() };
         timeout_at(start_deadline(), has_map).await.map_err(std::io::Error::from)?;
-        let (mut report, end) = (FsckReport::default(), Instant::now() + STEP_DURATION);
+        let mut report = FsckReport::default();
+        let end = Instant::now() + STEP_DURATION;
         loop {
             let page = self.index.scan_page(shard_id, cursor, None).await?;
             let mut defects = self.find_defects(&page.chunks, mode, |_| true).await?;
             if mode == ScanMode::Payloads {
                 self.add_wrong_fragments(&page.chunks, &mut defects, None).await?;
             }
-            let (map, mut unreadable_owners) = (self.get_map(), Vec::new());
+            let map = self.get_map();
+            let mut unreadable_owners = Vec::new();
             for (owner, chunk) in &page.chunks {
                 let found = chunk.locations.iter().filter_map(|location| defects.get(location));
                 report.add_chunk(&owner.object, chunk, &found.copied().collect::<Vec<_>>());
@@ -220,9 +222,11 @@ pub async fn resume_fsck(
     report_progress: impl Fn(&FsckState),
 ) -> Result<FsckReport> {
     let concurrency = MIN_CONCURRENT_SHARDS.max(list_up_storage_nodes(&map).count());
-    let (mode, cursors) = (state.mode, state.cursors.clone());
-    let (maps, state, report_progress) =
-        (&controller.watch_map(map), &Mutex::new(state), &report_progress);
+    let mode = state.mode;
+    let cursors = state.cursors.clone();
+    let maps = &controller.watch_map(map);
+    let state = &Mutex::new(state);
+    let report_progress = &report_progress;
     let check_shard = |(shard_id, mut next_cursor): (ShardId, Option<Vec<u8>>)| async move {
         let mut node_index = shard_id.0.into();
         while let Some(cursor) = next_cursor {

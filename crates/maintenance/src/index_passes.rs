@@ -1,7 +1,8 @@
 //! Erases deleted names from the index, and verifies its replicas.
 //!
-//! The name of a deleted object is erased within the erasure period: its chunk rows go after a
-//! quarter of it, each index node rewrites its files every half, and is asked to every eighth.
+//! The name of a deleted object is erased within the erasure period: its chunk rows are removed
+//! after a quarter of the period, and each index node rewrites its files once they are half a period
+//! old. Storage nodes send the requests for that at least eight times per period.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,7 +83,8 @@ pub async fn request_periodic_passes(context: Arc<Context>, kind: PassKind, peri
     }
 }
 
-/// Meets the erasure deadline also without a gateway, or with a longer download grace.
+/// Removes the rows of deleted large objects, as gateways normally do. This keeps the erasure deadline
+/// when no gateway runs, or when the download grace is longer than the erasure period allows.
 pub async fn remove_overdue_blobs(context: &Context, shard_id: ShardId) {
     let period = context.options.erasure_period;
     loop {
@@ -97,7 +99,7 @@ impl MaintenanceIndex {
     /// Removes the rows of every large object and part that was deleted before the call. A download
     /// that is still reading one of them fails.
     pub async fn remove_deleted_blobs(&self) -> Result {
-        // The task of a closed upload schedules those of its parts.
+        // The cleanup task of a closed upload schedules the tasks of its parts, which need a second run.
         for _ in 0..2 {
             let start = Instant::now();
             let get_min_age = || start.elapsed().saturating_sub(TASK_AGE_MARGIN);

@@ -27,4 +27,6 @@ pub use index_passes::{StorePassProgress, run_store_passes};
 pub use options::MaintenanceOptions;
 pub use registration::{DiskRegistration, bind_directory};
 pub use service::{DiskWorkers, start_maintenance};
-pub use status::{MaintenanceProblem, MaintenanceStatus, Progress, fetch_status, request_pass};
+pub use status::{
+    MaintenanceProblem, MaintenanceStatus, PassTracker, Progress, fetch_status, request_pass,
+};

@@ -1,11 +1,11 @@
-//! Spreads background work evenly over time. Idle time earns no burst.
+//! Spreads background work evenly over time. Unused time does not accumulate into a burst.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// Even a saturated cluster must regain its redundancy.
+/// The rate never falls below this fraction, so that a saturated cluster still regains redundancy.
 const MAX_SLOWDOWN: f64 = 8.0;
 
 pub struct Pacer {
@@ -35,7 +35,7 @@ impl Pacer {
         *next_start = (Instant::now() + duration).max(*next_start);
     }
 
-    /// Waits until all earlier units have had their time.
+    /// Waits until the time reserved by earlier calls has passed, and reserves that of `unit_count`.
     pub async fn consume_units(&self, unit_count: u64) {
         let seconds = unit_count as f64 * *self.slowdown.lock() / self.units_per_second;
         let start = {

@@ -95,6 +95,10 @@ pub struct DiskProgress {
     pub group_count: u64,
     /// The groups that a [`RequestPass`] has yet to finish.
     pub requested_group_count: u64,
+    /// The number of the latest [`RequestPass`] since the node's start.
+    pub request_count: u64,
+    /// The number of the oldest unfinished one. It is 0 if that preceded the start.
+    pub open_request_number: Option<u64>,
     /// The requested groups whose collection keeps failing.
     pub failing_group_count: u64,
 }

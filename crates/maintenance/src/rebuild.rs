@@ -67,7 +67,8 @@ impl Context {
         fragment_indexes: &[u8],
         excluded_disks: &[DiskId],
     ) -> Result {
-        let (map, data_count) = (self.get_map(), chunk.layout.data_count);
+        let map = self.get_map();
+        let data_count = chunk.layout.data_count;
         let sources =
             chunk.locations.iter().filter_map(|source| find_up_address(&map, source.disk_id));
         if sources.count() < data_count.into() {
@@ -154,7 +155,7 @@ impl Context {
         result
     }
 
-    /// Stays true across the pauses and the backoff between scans.
+    /// Whether a rebuild failed for lack of space recently enough that it may not have been retried.
     pub fn is_repair_out_of_space(&self) -> bool {
         let max_age = self.options.poll_interval * OUT_OF_SPACE_PAUSE_POLLS * 8;
         self.out_of_space_at.lock().is_some_and(|time| time.elapsed() < max_age)

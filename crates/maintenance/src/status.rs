@@ -167,7 +167,8 @@ pub async fn fetch_status(
     map: &ClusterMap,
     deadline: Instant,
 ) -> MaintenanceStatus {
-    let (mut status, mut repair) = (MaintenanceStatus::default(), Progress::default());
+    let mut status = MaintenanceStatus::default();
+    let mut repair = Progress::default();
     // A disk passes from its node's list to the shards' suspects, so the nodes are asked first.
     let now = Instant::now();
     let node_deadline = now + (deadline - now) / 2;
@@ -213,7 +214,8 @@ pub async fn request_pass(
     if let Some(reason) = &map.reclamation_hold {
         return Err(MaintenanceError::ReclamationHeld(reason.clone()));
     }
-    let (client, request) = (controller.rpc_client(), RequestPass(mode));
+    let client = controller.rpc_client();
+    let request = RequestPass(mode);
     let calls = list_up_storage_nodes(map)
         .map(|(_, node)| client.call(&node.address, &request, start_deadline()));
     try_join_all(calls).await?;
@@ -222,4 +224,23 @@ pub async fn request_pass(
         index.broadcast_command(Command::SetScrubRequest(true)).await?;
     }
     Ok(())
+}
+
+/// Tells when the disks have finished a pass, even if later passes keep being requested.
+#[derive(Default)]
+pub struct PassTracker {
+    /// Each disk's request count at its first answer, which includes the tracked request.
+    request_counts: BTreeMap<DiskId, u64>,
+}
+
+impl PassTracker {
+    /// `status` must have been fetched after [`request_pass`] returned. Ignores silent disks.
+    pub fn is_finished(&mut self, status: &MaintenanceStatus) -> bool {
+        for (disk_id, disk) in &status.disks {
+            self.request_counts.entry(*disk_id).or_insert(disk.request_count);
+        }
+        status.disks.iter().all(|(disk_id, disk)| {
+            disk.open_request_number.is_none_or(|number| number > self.request_counts[disk_id])
+        })
+    }
 }

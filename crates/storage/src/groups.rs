@@ -52,8 +52,8 @@ impl Volume {
 
     pub async fn get_group_status(&self, group_id: GroupId) -> io::Result<GroupStatus> {
         let file = self.disk.open_file(&format_group_name(group_id)).await?;
-        let (length, allocated_bytes) =
-            (file.get_length().await?, file.get_allocated_bytes().await?);
+        let length = file.get_length().await?;
+        let allocated_bytes = file.get_allocated_bytes().await?;
         Ok(GroupStatus { group_id, length, allocated_bytes })
     }
 
@@ -127,7 +127,8 @@ impl Volume {
         let file = self.open_sealed_group(group_id, FileUse::Change).await?;
         let is_packed =
             is_packed(&*self.disk.open_file(&format_group_name(group_id)).await?).await?;
-        // Only a hole tells a later erasure to drop a record from the list, and these leave none.
+        // A later erasure drops from the list only the records that have become holes. Unaligned
+        // records and those of a packed file leave no hole, so they must leave the list now.
         if (is_packed || !extents.iter().all(is_block_aligned))
             && self.lists.read_table(group_id).await?.is_some()
         {
@@ -150,7 +151,8 @@ impl Volume {
     /// Like [`Self::erase_records`], by replacing the group's file with a packed one.
     pub async fn pack_group(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
         let source = self.open_sealed_group(group_id, FileUse::Change).await?;
-        let (holes, copy_name) = (source.list_holes().await?, format_copy_name(group_id));
+        let holes = source.list_holes().await?;
+        let copy_name = format_copy_name(group_id);
         let replace = async {
             let target = self.disk.create_direct_file(&copy_name).await?;
             write_packed_file(&*source, [extents, &holes].concat(), &*target).await?;

@@ -142,8 +142,9 @@ impl ListStore {
             self.remove_list(group_id).await?;
             return self.disk.sync_directory().await;
         };
-        let (mut builder, end_offset, mut is_changed) =
-            (ListBuilder::default(), list.end_offset, false);
+        let mut builder = ListBuilder::default();
+        let end_offset = list.end_offset;
+        let mut is_changed = false;
         for record in list {
             match is_erased(&record.extent) {
                 true => is_changed = true,

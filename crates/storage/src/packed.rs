@@ -85,7 +85,8 @@ impl Run {
 impl PackedFile {
     /// Returns the parts of `range` that are not known to be zeros, in ascending order.
     async fn find_runs(&self, range: Range<u64>) -> io::Result<Vec<Run>> {
-        let (start, end) = (range.start.min(self.length), range.end.min(self.length));
+        let start = range.start.min(self.length);
+        let end = range.end.min(self.length);
         let page_indexes = start / PAGE_SPAN..end.div_ceil(PAGE_SPAN);
         let pages_offset = self.map_offset + page_indexes.start * PAGE_LENGTH as u64;
         let pages =
@@ -100,7 +101,8 @@ impl PackedFile {
             };
             let mut file_offset = page.get_u64_le();
             for word_start in (span_start..span.end).step_by(64 * GRANULE_LENGTH as usize) {
-                let (mut word, mut run_end) = (page.get_u64_le(), word_start);
+                let mut word = page.get_u64_le();
+                let mut run_end = word_start;
                 while word != 0 {
                     let run_start = run_end + u64::from(word.trailing_zeros()) * GRANULE_LENGTH;
                     word >>= word.trailing_zeros();
@@ -168,7 +170,8 @@ impl DiskFile for PackedFile {
     }
 
     async fn list_holes(&self) -> io::Result<Vec<Range<u64>>> {
-        let (mut holes, mut offset) = (Vec::new(), 0);
+        let mut holes = Vec::new();
+        let mut offset = 0;
         let runs = self.find_runs(0..self.length).await?.into_iter().map(|run| run.range);
         for run in runs.chain(std::iter::once(self.length..self.length)) {
             holes.extend((run.start - offset >= BLOCK_LENGTH).then_some(offset..run.start));
@@ -215,7 +218,8 @@ mod tests {
         let mut file = disk.create_file("source").await.unwrap();
         file.write_at(0, vec![expected.clone().into()]).await.unwrap();
         for extent_count in [3000, 2, 100] {
-            let (dropped, punched) = (draw_ranges(extent_count), draw_ranges(300));
+            let dropped = draw_ranges(extent_count);
+            let punched = draw_ranges(300);
             let name = extent_count.to_string();
             let target = disk.create_direct_file(&name).await.unwrap();
             write_packed_file(&*file, dropped.clone(), &*target).await.unwrap();

@@ -20,7 +20,8 @@ const BUFFER_CAPACITY: usize = MIN_WRITE_LENGTH + 2 * MAX_READ_LENGTH as usize;
 fn list_kept_ranges(length: u64, mut dropped_ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
     dropped_ranges.push(length..length);
     dropped_ranges.sort_by_key(|range| range.start);
-    let (mut kept_ranges, mut offset) = (Vec::new(), 0);
+    let mut kept_ranges = Vec::new();
+    let mut offset = 0;
     for dropped in dropped_ranges {
         while offset < dropped.start.min(length) {
             let end = dropped.start.min((offset + 1).next_multiple_of(MAX_READ_LENGTH));
@@ -125,7 +126,7 @@ pub async fn write_packed_file(
         bitmap: [0; BITMAP_LENGTH],
     };
     writer.buffer.put(append_crc([&TAG[..], &length.to_le_bytes()].concat(), 0));
-    // Two reads never share a granule.
+    // Separate reads are in different granules, so the buffer may be written between them.
     let shares_read = |left: &Range<u64>, right: &Range<u64>| {
         left.start / MAX_READ_LENGTH == right.start / MAX_READ_LENGTH
             && right.start - left.end < MIN_SKIPPED_LENGTH

@@ -29,7 +29,8 @@ impl RateLimit {
 
     pub fn admit_bytes(&self, byte_count: u64) -> bool {
         let Some(bucket) = &mut *self.0.lock() else { return true };
-        let (now, rate) = (Instant::now(), bucket.bytes_per_second as f64);
+        let now = Instant::now();
+        let rate = bucket.bytes_per_second as f64;
         let earned_bytes = rate * (now - bucket.updated_at).as_secs_f64();
         bucket.available_bytes =
             (bucket.available_bytes + earned_bytes).min(rate * MAX_BURST_DURATION.as_secs_f64());
@@ -48,7 +49,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn admitted_bytes_follow_the_rate_until_it_is_removed() {
-        let (limit, mut admitted_count) = (RateLimit::default(), 0);
+        let limit = RateLimit::default();
+        let mut admitted_count = 0;
         for _ in 0..1000 {
             limit.set_rate(Some(10_000));
             tokio::time::advance(Duration::from_millis(10)).await;

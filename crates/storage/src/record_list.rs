@@ -1,4 +1,4 @@
-//! The list of a group's records, which spares a collection the reads of their heads.
+//! The list of a group's records, with which a collection need not read their heads.
 //!
 //! Invariant: below its `end_offset`, a list names every record that has not been durably erased.
 //! It may also name erased ones. Records from `end_offset` on are found by a scan, so a list that is
@@ -88,9 +88,10 @@ impl ExtentTable {
         else {
             return Ok(None);
         };
-        let (stored_id, end_offset) = (GroupId::from(fields.get_u64_le()), fields.get_u64_le());
-        let (table_length, heads_length) =
-            (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        let stored_id = GroupId::from(fields.get_u64_le());
+        let end_offset = fields.get_u64_le();
+        let table_length = fields.get_u32_le() as usize;
+        let heads_length = fields.get_u32_le() as usize;
         let file_length = HEADER_LENGTH + table_length + heads_length + 2 * CRC_LENGTH;
         if stored_id != group_id || file.get_length().await? != file_length as u64 {
             return Ok(None);

@@ -54,7 +54,8 @@ impl GroupScanner {
         list: RecordList,
         mut records: SparseScanner,
     ) -> Self {
-        let (group_length, list_end_offset) = (records.file_length(), list.end_offset);
+        let group_length = records.file_length();
+        let list_end_offset = list.end_offset;
         records.seek(list_end_offset);
         Self { group_length, disk_id, group_id, list: list.peekable(), list_end_offset, records }
     }

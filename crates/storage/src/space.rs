@@ -63,8 +63,8 @@ impl SpaceBudget {
     }
 
     fn compute_limit(&self, purpose: AppendPurpose) -> u64 {
-        let (full_at_bytes, reserve_bytes) =
-            (self.full_at_bytes.load(Relaxed), self.reserve_bytes.load(Relaxed));
+        let full_at_bytes = self.full_at_bytes.load(Relaxed);
+        let reserve_bytes = self.reserve_bytes.load(Relaxed);
         match purpose {
             // The margin lets a corrupt fragment be repaired in a cluster that uploads have filled.
             AppendPurpose::Upload => {

@@ -89,7 +89,9 @@ impl MaskedFile {
     /// Reads block by block, after an error or around a known one.
     async fn read_around_errors(&self, range: Range<u64>) -> io::Result<Bytes> {
         let end = range.end.min(self.file.get_length().await?);
-        let (mut bytes, mut offset, mut bad_block_count) = (Vec::new(), range.start, 0);
+        let mut bytes = Vec::new();
+        let mut offset = range.start;
+        let mut bad_block_count = 0;
         while offset < end {
             let block = offset..end.min((offset + 1).next_multiple_of(BLOCK_LENGTH));
             if let Some(overlap) = self.unreadable.find_overlap(self.group_id, &block) {

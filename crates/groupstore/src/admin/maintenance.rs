@@ -15,8 +15,8 @@ use groupstore_controller::protocol::Query;
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
 use groupstore_maintenance::fsck::{FsckReport, FsckState, resume_fsck};
 use groupstore_maintenance::{
-    MaintenanceError, MaintenanceIndex, MaintenanceStatus, StorePassProgress, fetch_status,
-    request_pass, run_store_passes,
+    MaintenanceError, MaintenanceIndex, MaintenanceStatus, PassTracker, StorePassProgress,
+    fetch_status, request_pass, run_store_passes,
 };
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -116,7 +116,8 @@ impl FsckOptions {
         map: ClusterMap,
     ) -> anyhow::Result<FsckReport> {
         let progress = create_progress_bar(map.settings.shard_count.into(), "shards")?;
-        let (state, save_at) = (self.load_state(&map)?, Cell::new(Instant::now()));
+        let state = self.load_state(&map)?;
+        let save_at = Cell::new(Instant::now());
         let report = resume_fsck(controller, map, state, |state| {
             progress.set_position(state.report.finished_shard_count);
             progress.set_message(format!("{} chunks", state.report.chunk_count));
@@ -352,15 +353,17 @@ impl Pass {
     }
 
     async fn wait_for_storage_nodes(&self) -> anyhow::Result<MaintenanceStatus> {
-        let (progress, mut timer) = (create_progress_bar(0, "groups")?, FailureTimer::default());
+        let progress = create_progress_bar(0, "groups")?;
+        let mut timer = FailureTimer::default();
         let initial_map = self.get_map();
+        let mut tracker = PassTracker::default();
         loop {
             let deadline = Instant::now() + REQUEST_TIMEOUT;
             let status = fetch_status(&self.controller, &initial_map, deadline).await;
             let group_count: u64 =
                 status.disks.values().map(|disk| disk.requested_group_count).sum();
             let shard_count = status.verifying_shard_count + status.unreachable_shard_count;
-            if group_count == 0 {
+            if tracker.is_finished(&status) {
                 check_all_disks_answered(&initial_map, &status)?;
                 if self.mode == ScanMode::Headers || shard_count == 0 {
                     progress.finish_and_clear();
@@ -380,7 +383,8 @@ impl Pass {
     }
 
     async fn wait_for_index_nodes(&self) -> anyhow::Result<()> {
-        let (progress, mut timer) = (create_progress_bar(0, "MiB")?, FailureTimer::default());
+        let progress = create_progress_bar(0, "MiB")?;
+        let mut timer = FailureTimer::default();
         loop {
             let StorePassProgress { unfinished_node_count, done_bytes, total_bytes, blockers } =
                 self.poll_index_nodes().await;

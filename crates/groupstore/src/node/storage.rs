@@ -84,7 +84,8 @@ impl Options {
     }
 
     fn create_volume_options(&self) -> anyhow::Result<VolumeOptions> {
-        let (mut options, disk_count) = (VolumeOptions::default(), self.data_directories.len());
+        let mut options = VolumeOptions::default();
+        let disk_count = self.data_directories.len();
         if let Some(budget) = self.memory_budget {
             let minimum = ByteSize((VolumeOptions::MIN_MEMORY_BYTES * disk_count) as u64);
             anyhow::ensure!(

@@ -3,9 +3,10 @@
 //! Only the dead bytes that wait for a job count. Those of the newest groups wait for their fences
 //! instead, and are proportional to the write rate however fast reclamation is.
 
+use std::time::Duration;
+
 use tokio::time::Instant;
 
-use super::policy::compute_proof_delay;
 use super::ranking::Total;
 use super::table::GroupTable;
 use crate::MaintenanceOptions;
@@ -16,9 +17,14 @@ const MIN_BACKLOG_GROUP_COUNT: u64 = 4;
 
 impl GroupTable {
     /// Must be called once per poll interval.
-    pub fn track_backlog(&mut self, options: &MaintenanceOptions, max_group_bytes: u64) {
+    pub fn track_backlog(
+        &mut self,
+        options: &MaintenanceOptions,
+        max_group_bytes: u64,
+        proof_delay: Duration,
+    ) {
         let waiting_bytes = self.groups.get_total(Total::WaitingDeadBytes);
-        let collectable_bytes = waiting_bytes - self.sum_unfenced_dead_bytes(options);
+        let collectable_bytes = waiting_bytes - self.sum_unfenced_dead_bytes(proof_delay);
         let max_fraction = (2.0 * options.max_dead_fraction).min(0.75);
         let is_behind = collectable_bytes > MIN_BACKLOG_GROUP_COUNT * max_group_bytes
             && collectable_bytes as f64
@@ -32,8 +38,7 @@ impl GroupTable {
     }
 
     /// Sums the waiting dead bytes of this incarnation's groups that are too young to be collected.
-    fn sum_unfenced_dead_bytes(&self, options: &MaintenanceOptions) -> u64 {
-        let proof_delay = compute_proof_delay(options);
+    fn sum_unfenced_dead_bytes(&self, proof_delay: Duration) -> u64 {
         let young_groups = self.groups.get_all().iter().rev().take_while(|(group_id, group)| {
             group_id.incarnation == self.min_open_group_id.incarnation
                 && group.sealed_at.is_none_or(|time| time.elapsed() < proof_delay)

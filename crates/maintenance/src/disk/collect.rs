@@ -19,7 +19,8 @@ use super::job::{Job, Purpose};
 use super::liveness::RecordLiveness;
 use super::reader::BatchReader;
 use super::scan_result::{
-    Extent, GroupScanResult, MIN_REMAINDER_DIVISOR, ReclaimMethod, merge_overlapping,
+    Extent, GroupScanResult, MIN_REMAINDER_DIVISOR, ReclaimMethod, is_punching_faster,
+    merge_overlapping,
 };
 use super::table::compute_fence;
 use crate::context::Context;
@@ -65,6 +66,7 @@ pub async fn collect_group(
         group_id,
         purpose,
         dead_offsets: job.list_dead_offsets(),
+        is_retry: job.is_retry,
         pacer: matches!(purpose, Purpose::Audit(_))
             .then(|| Pacer::new(context.options.scrub_bytes_per_second)),
     };
@@ -94,11 +96,12 @@ pub struct Collection<'a> {
     pub purpose: Purpose,
     /// Ascending. Releases have proven these records dead.
     pub dead_offsets: Vec<u64>,
+    is_retry: bool,
     pacer: Option<Pacer>,
 }
 
 impl Collection<'_> {
-    /// Asks no shard, and reads no record's head.
+    /// Frees the records that releases have proven dead, normally without a lookup or a scan.
     async fn free_listed_records(&self, job: &Job, status: GroupStatus) -> Result {
         let volume = &self.worker.volume;
         let extents = volume.find_extents(self.group_id, &self.dead_offsets).await?;
@@ -108,10 +111,14 @@ impl Collection<'_> {
         }
         let dead_bytes = extents.iter().map(|extent| extent.end - extent.start).sum();
         let live_bytes = status.allocated_bytes.saturating_sub(dead_bytes);
+        let can_copy = self.is_disk_active() && self.measure_usable_bytes().await? >= live_bytes;
         // Punching small records frees no space, so many of them are packed instead.
-        if self.purpose == Purpose::Erase && job.small_records.byte_count <= live_bytes / 8 {
+        let should_punch = self.purpose == Purpose::Erase
+            && job.small_records.byte_count <= live_bytes / 8
+            && (!can_copy || is_punching_faster(&extents, live_bytes));
+        if should_punch {
             self.erase_extents(&extents).await
-        } else if self.is_disk_active() && self.measure_usable_bytes().await? >= live_bytes {
+        } else if can_copy {
             self.pack_group(&extents, live_bytes).await
         } else {
             self.collect_all_records(status).await
@@ -124,10 +131,11 @@ impl Collection<'_> {
             self.erase_extents(&scan.dead_extents).await?;
             return Err(error);
         }
+        let usable_bytes = self.measure_usable_bytes().await?;
         let method = match self.purpose {
             _ if !self.is_disk_active() => ReclaimMethod::Punch,
             Purpose::Rebalance => ReclaimMethod::Relocate,
-            _ => scan.choose_method(status.allocated_bytes.min(status.length)),
+            _ => scan.choose_method(status.allocated_bytes.min(status.length), usable_bytes),
         };
         let live_bytes = scan.get_live_bytes();
         if live_bytes == 0 {
@@ -135,24 +143,25 @@ impl Collection<'_> {
         } else if method == ReclaimMethod::Punch {
             return self.erase_extents(&scan.dead_extents).await;
         }
-        let usable_bytes = self.measure_usable_bytes().await?;
         let result = match method == ReclaimMethod::Pack && usable_bytes >= live_bytes {
             true => self.pack_group(&scan.dead_extents, live_bytes).await,
             false => self.relocate_group(&scan, usable_bytes).await,
         };
-        if result.is_err() {
+        // Punching every small record is slow, so reclamation first retries a copy that failed.
+        if result.is_err() && (self.is_retry || !self.purpose.is_reclamation()) {
             self.erase_extents(&scan.dead_extents).await?;
         }
         result
     }
 
-    /// A disk in any other state is fenced against its own copies.
+    /// The shards fence all groups of a disk that is not active, and would reject records relocated
+    /// within it.
     fn is_disk_active(&self) -> bool {
         let map = self.context.get_map();
         map.disks.get(&self.disk_id).is_some_and(|disk| disk.state == DiskState::Active)
     }
 
-    /// Other collections and the writer share the free space.
+    /// Returns the free space that one job may use. Other jobs and the writer need the rest.
     async fn measure_usable_bytes(&self) -> Result<u64> {
         Ok(self.worker.volume.get_space().await?.available_bytes / 8)
     }
@@ -173,7 +182,7 @@ impl Collection<'_> {
         Ok(self.worker.volume.delete_group(self.group_id).await?)
     }
 
-    /// Also makes the group's earlier holes durable, and removes their records' names.
+    /// Durably erases `extents` and the group's earlier holes, and removes them from its record list.
     pub async fn erase_extents(&self, extents: &[Extent]) -> Result {
         let _guard = self.worker.erasure_lock.lock().await;
         if !extents.is_empty() {

@@ -51,7 +51,7 @@ pub struct Group {
     /// The dead bytes that the running job has taken over, if there is one.
     pub running_bytes: Option<u64>,
     pub allocated_bytes: u64,
-    /// Packing shortens the file, but not this.
+    /// The greatest length that the file has had. Packing shortens the file.
     pub max_length: u64,
     /// The disk's gap count at the last collection that looked up every record, unless a release
     /// since then is not listed. While it is current, the lists hold every dead record.
@@ -60,6 +60,8 @@ pub struct Group {
     pub released_at: Option<Instant>,
     /// When a release that had arrived unproven was last confirmed.
     pub confirmed_at: Option<Instant>,
+    /// While a collection is requested, the number of the oldest request that it has yet to satisfy.
+    pub open_request_number: u64,
     pub retry_at: Option<Instant>,
     pub failure_count: u32,
     /// Present while its collection keeps failing.
@@ -84,6 +86,8 @@ pub enum Queue {
     Erasure,
     Scrub,
     Requested,
+    /// Also the requested groups that are not idle, by their oldest open request.
+    OpenRequest,
     Uncollected,
     AwaitingVerification,
     Retry,
@@ -91,7 +95,7 @@ pub enum Queue {
 }
 
 impl Queue {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Punch,
         Self::Copy,
         Self::MostlyDead,
@@ -100,6 +104,7 @@ impl Queue {
         Self::Erasure,
         Self::Scrub,
         Self::Requested,
+        Self::OpenRequest,
         Self::Uncollected,
         Self::AwaitingVerification,
         Self::Retry,
@@ -156,6 +161,7 @@ impl Group {
         match queue {
             Queue::Retry => self.retry_at.map(rank_instant),
             Queue::Failing => self.error.as_ref().map(|_| 0),
+            Queue::OpenRequest => saved.requested_mode.map(|_| self.open_request_number),
             _ if !self.is_idle() => None,
             Queue::Erasure => Some(saved.collected_unix_ms),
             Queue::AwaitingVerification => self.awaits_verification.then_some(0),

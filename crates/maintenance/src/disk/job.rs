@@ -44,6 +44,8 @@ impl Purpose {
 pub struct Job {
     pub group_id: GroupId,
     pub purpose: Purpose,
+    /// Whether the previous job of this group failed.
+    pub is_retry: bool,
     pub max_length: u64,
     /// `None` if the group may still be open.
     pub sealed_at: Option<Instant>,
@@ -53,7 +55,7 @@ pub struct Job {
     pub small_records: DeadList,
     pub unlisted_bytes: u64,
     pub start_unix_ms: u64,
-    /// Tells whether a pass was requested after the job began.
+    /// The number of passes that had been requested when the job began.
     pub request_count: u64,
 }
 

@@ -47,8 +47,9 @@ impl Collection<'_> {
         shard_id: ShardId,
         records: Vec<ScannedFragment>,
     ) -> Result<Vec<RecordLiveness>> {
-        let (index, disk_id, min_group_id) =
-            (&self.context.index, self.disk_id, compute_fence(self.group_id));
+        let index = &self.context.index;
+        let disk_id = self.disk_id;
+        let min_group_id = compute_fence(self.group_id);
         loop {
             if self.worker.fences.lock().get(&shard_id) < Some(&min_group_id) {
                 index.run_command(shard_id, Command::RaiseFence { disk_id, min_group_id }).await?;
@@ -70,7 +71,8 @@ impl Collection<'_> {
 
     /// Damaged bytes name no owner, so only a scan of every shard can find references to them.
     pub async fn check_damage_unreferenced(&self, damage: &Vec<Extent>) -> Result {
-        let (index, reported) = (&self.context.index, &self.worker.reported_damage);
+        let index = &self.context.index;
+        let reported = &self.worker.reported_damage;
         if damage.is_empty() {
             return Ok(());
         }

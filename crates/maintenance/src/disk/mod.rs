@@ -37,6 +37,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::protocol::{DiskReleases, GroupReleases};
 use crate::registration::DiskRegistration;
+use crate::shard::compute_proof_delay;
 
 const TABLE_FILE_NAME: &str = "maintenance";
 const GROUPS_PER_PAGE: usize = 1024;
@@ -83,8 +84,8 @@ impl DiskWorker {
             tracing::warn!(%disk_id, %error, "cannot read the group table; collecting every group");
             None
         });
-        let (open_group_id, mut group_ids) =
-            (volume.get_min_open_group_id(), volume.list_group_ids().await?);
+        let open_group_id = volume.get_min_open_group_id();
+        let mut group_ids = volume.list_group_ids().await?;
         group_ids.retain(|group_id| *group_id < open_group_id);
         let max_listed_count = (options.max_read_bytes / READ_BYTES_PER_LISTED_RECORD) as u64;
         let table = GroupTable::restore(
@@ -115,7 +116,8 @@ impl DiskWorker {
     }
 
     pub fn create_report(&self) -> DiskReport {
-        let (disk_id, has_failed) = (self.volume.disk_id(), self.volume.has_failed());
+        let disk_id = self.volume.disk_id();
+        let has_failed = self.volume.has_failed();
         DiskReport { disk_id, space: *self.space.lock(), has_failed }
     }
 
@@ -141,7 +143,8 @@ impl DiskWorker {
 
     /// Must succeed before bytes are freed on the evidence that shards gave until `evidence_at`.
     async fn confirm_registration(&self, context: &Context, evidence_at: Instant) -> Result {
-        let (now, confirmed_at) = (Instant::now(), *self.confirmed_at.lock());
+        let now = Instant::now();
+        let confirmed_at = *self.confirmed_at.lock();
         if confirmed_at.is_none_or(|time| time <= evidence_at || now - time > MAX_CONFIRMATION_AGE)
         {
             self.registration.confirm(context).await?;
@@ -195,8 +198,9 @@ impl DiskWorker {
 
     /// Limits uploads during a backlog, so that reclamation can catch up before the disk is full.
     fn limit_appends(&self, context: &Context) {
+        let proof_delay = compute_proof_delay(&context.get_map(), &context.options);
         let mut table = self.table.lock();
-        table.track_backlog(&context.options, self.max_group_bytes);
+        table.track_backlog(&context.options, self.max_group_bytes, proof_delay);
         let max_rate = self.space.lock().free_bytes / MIN_SECONDS_TO_FILL;
         self.volume.limit_append_rate(table.has_backlog(&context.options).then_some(max_rate));
     }
@@ -229,7 +233,8 @@ impl DiskWorker {
         *self.space.lock() =
             DiskSpace { capacity_bytes: space.total_bytes, free_bytes: space.available_bytes };
         let first_group_id = self.table.lock().min_open_group_id;
-        let (open_group_id, mut statuses) = (self.volume.get_min_open_group_id(), Vec::new());
+        let open_group_id = self.volume.get_min_open_group_id();
+        let mut statuses = Vec::new();
         for file_id in u64::from(first_group_id)..=open_group_id.into() {
             statuses.extend(self.find_group_status(file_id.into()).await?);
         }

@@ -25,36 +25,40 @@ const COPY_SHARE_OF_LIMIT: f64 = 0.95;
 /// A half-empty group is searched for records of failed PUTs once it has had no release for this
 /// long, and not before [`Group::get_quiet_at`].
 const QUIET_POLL_COUNT: u32 = 40;
-/// A release that preceded the fences of its groups is confirmed this long after the last fence.
-const PROOF_POLL_COUNT: u32 = 3;
 /// Sealing for every few deletes would make many small files, so the open group is sealed early only
 /// once this fraction of `max_group_bytes` is dead.
 const MIN_OPEN_DEAD_DIVISOR: u64 = 64;
-/// How many of the best groups are checked for having enough dead bytes to be worth a copy.
-const MAX_COPY_CANDIDATES: usize = 8;
+/// How many groups at the front of a queue are considered.
+const MAX_CANDIDATES: usize = 8;
 /// After this many failures, a collection no longer relies on the group's record list.
 const MAX_LISTED_FAILURE_COUNT: u32 = 2;
 
 /// What the choice depends on besides the table.
-pub struct Circumstances<'a> {
+pub struct SchedulingState<'a> {
     pub options: &'a MaintenanceOptions,
     pub max_group_bytes: u64,
+    /// See [`crate::shard::compute_proof_delay`].
+    pub proof_delay: Duration,
     pub is_nearly_full: bool,
     pub can_start_copy: bool,
     pub unix_time_ms: u64,
 }
 
-impl Circumstances<'_> {
+impl SchedulingState<'_> {
+    /// A release is confirmed only once the groups of its other fragments are fenced too. Waiting
+    /// for that avoids a scan, which would look up every record of the group.
+    fn awaits_proofs(&self, group: &Group, purpose: Purpose) -> bool {
+        is_within(group.sealed_at, self.proof_delay)
+            || (purpose == Purpose::Scan
+                && group.saved.unlisted_bytes > 0
+                && is_within(group.confirmed_at, self.proof_delay))
+    }
+
     /// A `time_ms` that far in the future counts as old too, so that a clock that was once wrong
     /// postpones nothing.
     fn is_older(&self, time_ms: u64, age: Duration) -> bool {
         u128::from(self.unix_time_ms.abs_diff(time_ms)) >= age.as_millis()
     }
-}
-
-/// The time from a group's sealing until its earlier releases can be proven.
-pub fn compute_proof_delay(options: &MaintenanceOptions) -> Duration {
-    options.fence_delay + options.poll_interval * PROOF_POLL_COUNT
 }
 
 fn is_within(time: Option<Instant>, duration: Duration) -> bool {
@@ -92,9 +96,9 @@ impl Candidate {
 
 impl GroupTable {
     /// Returns the collection that frees the most for the least work, among those worth starting.
-    pub fn find_reclaimable(&self, circumstances: &Circumstances) -> Option<(GroupId, Purpose)> {
-        let &Circumstances { options, is_nearly_full, can_start_copy, .. } = circumstances;
-        if can_start_copy && let Some(group_id) = self.find_possible_orphans(options) {
+    pub fn find_reclaimable(&self, state: &SchedulingState) -> Option<(GroupId, Purpose)> {
+        let &SchedulingState { options, is_nearly_full, can_start_copy, .. } = state;
+        if can_start_copy && let Some(group_id) = self.find_possible_orphans(state) {
             return Some((group_id, Purpose::Scan));
         }
         let limit = options.max_dead_fraction / if is_nearly_full { 8.0 } else { 1.0 };
@@ -102,8 +106,7 @@ impl GroupTable {
             / self.groups.get_total(Total::AllocatedBytes).max(1) as f64;
         let min_copy_fraction = COPY_SHARE_OF_LIMIT * limit;
         let settling_time = options.poll_interval * SETTLED_POLL_COUNT;
-        let proof_delay = compute_proof_delay(options);
-        let whole_groups = self.list_dead_groups(circumstances).filter_map(|(group_id, group)| {
+        let whole_groups = self.list_dead_groups(state).filter_map(|(group_id, group)| {
             let has_enough_dead_bytes = match disk_dead_fraction > min_copy_fraction {
                 true => group.get_dead_fraction() >= min_copy_fraction,
                 false => {
@@ -112,16 +115,21 @@ impl GroupTable {
             };
             let is_mostly_large = group.large_records.byte_count * 2 > group.get_dead_bytes();
             let candidate = Candidate::new(group_id, group, is_mostly_large);
-            // A release is confirmed only once the groups of its other fragments are fenced too.
-            // Waiting for that avoids a scan, which would look up every record of the group.
-            let awaits_proofs = is_within(group.sealed_at, proof_delay)
-                || (candidate.purpose == Purpose::Scan
-                    && is_within(group.confirmed_at, proof_delay));
-            (has_enough_dead_bytes && !awaits_proofs).then_some(candidate)
+            (has_enough_dead_bytes && !state.awaits_proofs(group, candidate.purpose))
+                .then_some(candidate)
         });
         let is_list_long = self.groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;
-        let punch = (self.groups.iter_queue(Queue::Punch).next_back())
-            .filter(|_| disk_dead_fraction > PUNCH_SHARE_OF_LIMIT * limit || is_list_long)
+        let min_punch_fraction = PUNCH_SHARE_OF_LIMIT * limit;
+        // A job has a fixed cost, so a group that is still receiving releases first gathers some.
+        let has_full_batch = |group: &Group| {
+            group.large_records.byte_count as f64
+                >= min_punch_fraction * group.allocated_bytes as f64
+                || !is_within(group.released_at, settling_time)
+        };
+        let punch = (self.groups.iter_queue(Queue::Punch).rev().take(MAX_CANDIDATES))
+            .find(|(_, group)| {
+                is_list_long || (disk_dead_fraction > min_punch_fraction && has_full_batch(group))
+            })
             .map(|(group_id, group)| Candidate::new(group_id, group, true));
         let best = whole_groups
             .chain(punch)
@@ -131,52 +139,49 @@ impl GroupTable {
     }
 
     /// Returns a group whose remaining bytes may well be records that are never released.
-    fn find_possible_orphans(&self, options: &MaintenanceOptions) -> Option<GroupId> {
-        let quiet_time = options.poll_interval * QUIET_POLL_COUNT;
+    fn find_possible_orphans(&self, state: &SchedulingState) -> Option<GroupId> {
+        let quiet_time = state.options.poll_interval * QUIET_POLL_COUNT;
         let quiet_group = (self.groups.iter_queue(Queue::HalfEmpty).next())
             .filter(|(_, group)| !is_within(group.released_at, quiet_time))
             .filter(|(_, group)| group.get_quiet_at() <= Some(Instant::now()));
-        let (group_id, _) = self.groups.iter_queue(Queue::Depleted).next().or(quiet_group)?;
-        Some(group_id)
+        let depleted_group = (self.groups.iter_queue(Queue::Depleted).take(MAX_CANDIDATES))
+            .find(|(_, group)| !state.awaits_proofs(group, Purpose::Scan));
+        depleted_group.or(quiet_group).map(|(group_id, _)| group_id)
     }
 
     /// Returns the few idle groups for which a copy or a sealing would free the most.
-    fn list_dead_groups(
-        &self,
-        circumstances: &Circumstances,
-    ) -> impl Iterator<Item = (GroupId, &Group)> {
-        let min_open_dead_bytes = match circumstances.is_nearly_full {
+    fn list_dead_groups(&self, state: &SchedulingState) -> impl Iterator<Item = (GroupId, &Group)> {
+        let min_open_dead_bytes = match state.is_nearly_full {
             true => 1,
-            false => circumstances.max_group_bytes / MIN_OPEN_DEAD_DIVISOR,
+            false => state.max_group_bytes / MIN_OPEN_DEAD_DIVISOR,
         };
         let open_groups = (self.groups.get_all().range(self.min_open_group_id..))
             .map(|(group_id, group)| (*group_id, group))
             .filter(move |(_, group)| {
                 group.is_idle() && group.get_dead_bytes() >= min_open_dead_bytes
             });
-        (self.groups.iter_queue(Queue::Copy).rev().take(MAX_COPY_CANDIDATES))
+        (self.groups.iter_queue(Queue::Copy).rev().take(MAX_CANDIDATES))
             .chain(self.groups.iter_queue(Queue::MostlyDead).next())
             .chain(open_groups)
     }
 
     /// Returns a group that is due. Erasure has a deadline, so it precedes scrubbing. Otherwise a
     /// group that awaits verification is last, so that the damage of many groups shares a scan.
-    pub fn find_audit(&self, circumstances: &Circumstances) -> Option<(GroupId, Purpose)> {
-        let options = circumstances.options;
+    pub fn find_audit(&self, state: &SchedulingState) -> Option<(GroupId, Purpose)> {
+        let options = state.options;
         // The other half of the period is for the wait behind other groups, and for retries.
         let needs_erasure = |group: &Group| {
-            circumstances.is_older(group.saved.collected_unix_ms, options.erasure_period / 2)
+            state.is_older(group.saved.collected_unix_ms, options.erasure_period / 2)
         };
-        let needs_scrub = |group: &Group| {
-            circumstances.is_older(group.saved.scrubbed_unix_ms, options.scrub_period)
-        };
+        let needs_scrub =
+            |group: &Group| state.is_older(group.saved.scrubbed_unix_ms, options.scrub_period);
         let find_first = |queue| self.groups.iter_queue(queue).next();
         let find_due = |queue, is_due: &dyn Fn(&Group) -> bool| {
             let ends = [find_first(queue), self.groups.iter_queue(queue).next_back()];
             ends.into_iter().flatten().find(|(_, group)| is_due(group))
         };
         let (group_id, group) = find_due(Queue::Erasure, &needs_erasure)
-            .or_else(|| find_first(Queue::Uncollected).filter(|_| circumstances.is_nearly_full))
+            .or_else(|| find_first(Queue::Uncollected).filter(|_| state.is_nearly_full))
             .or_else(|| find_first(Queue::Requested))
             .or_else(|| find_due(Queue::Scrub, &needs_scrub))
             .or_else(|| find_first(Queue::AwaitingVerification))?;
@@ -217,14 +222,15 @@ mod tests {
         table.fail_job(job, &MaintenanceError::DamageNotVerified, &options);
         table.end_retry_delays();
         let find_group = |unix_time_ms| {
-            let circumstances = Circumstances {
+            let state = SchedulingState {
                 options: &options,
                 max_group_bytes: 0,
+                proof_delay: Duration::ZERO,
                 is_nearly_full: false,
                 can_start_copy: true,
                 unix_time_ms,
             };
-            table.find_audit(&circumstances).unwrap().0
+            table.find_audit(&state).unwrap().0
         };
         assert_eq!(find_group(0), other_id);
         assert_eq!(find_group(options.erasure_period.as_millis() as u64 / 2), damaged_id);

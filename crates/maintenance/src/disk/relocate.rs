@@ -59,7 +59,8 @@ impl Collection<'_> {
             .zip(chunks)
             .map(|(record, chunk)| self.move_record(record, chunk, &excluded_disks));
         // Copies that are synced are committed even if others failed, so that a retry has less to do.
-        let (mut relocations, mut result) = (Vec::new(), Ok(()));
+        let mut relocations = Vec::new();
+        let mut result = Ok(());
         for outcome in join_all(moves).await {
             result = result.and(outcome.map(|relocation| relocations.extend(relocation)));
         }
@@ -82,7 +83,8 @@ impl Collection<'_> {
         expected: Chunk,
         excluded_disks: &[DiskId],
     ) -> Result<Option<Relocation>> {
-        let (header, volume) = (&record.header, &self.worker.volume);
+        let header = &record.header;
+        let volume = &self.worker.volume;
         let Some(payload) = record.payload.clone() else {
             let is_selected = |location: &_| *location == record.location;
             self.context.repair_chunk(&header.owner, expected, is_selected, excluded_disks).await?;

@@ -18,13 +18,21 @@ const MARKER_FILE_NAME: &str = "shutdown";
 struct ShutdownMarker {
     incarnation: u32,
     /// Detects a copy of the directory that was begun before the shutdown.
-    end: (GroupId, u64),
+    end: EndPosition,
+}
+
+#[derive(Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+struct EndPosition {
+    group_id: GroupId,
+    length: u64,
 }
 
 /// Returns the ID and length of the last nonempty group, up to `max_incarnation`.
-async fn find_end(volume: &Volume, max_incarnation: u32) -> io::Result<(GroupId, u64)> {
+async fn find_end(volume: &Volume, max_incarnation: u32) -> io::Result<EndPosition> {
     let group = volume.find_last_nonempty_group(max_incarnation).await?;
-    Ok(group.map(|group| (group.group_id, group.length)).unwrap_or_default())
+    Ok(group
+        .map(|group| EndPosition { group_id: group.group_id, length: group.length })
+        .unwrap_or_default())
 }
 
 /// The suspects of the volume's own start must have been reported.
@@ -50,6 +58,6 @@ pub async fn find_suspects(
     {
         return Ok(None);
     }
-    let (start, _) = find_end(volume, reported_incarnation.min(incarnation - 1)).await?;
+    let start = find_end(volume, reported_incarnation.min(incarnation - 1)).await?.group_id;
     Ok((incarnation > 1).then_some(start..GroupId { incarnation, sequence: 0 }))
 }

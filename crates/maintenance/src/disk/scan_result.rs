@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use groupstore_commit_log::is_block_aligned;
 use groupstore_storage::GRANULE_LENGTH;
 
 use crate::MaintenanceError;
@@ -13,6 +14,11 @@ pub const BLOCK_LENGTH: u64 = 4096;
 pub const MIN_REMAINDER_DIVISOR: u64 = 64;
 /// A remainder of up to this size is cheap to relocate, and so already is below a sixteenth.
 const MAX_SMALL_REMAINDER_BYTES: u64 = 4 << 20;
+/// Punching a record that shares its blocks takes several reads and partial writes, and about as
+/// long as copying this many bytes.
+const UNALIGNED_PUNCH_COST_BYTES: u64 = 256 << 10;
+/// The fixed cost of a copy, in unaligned punches.
+const COPY_COST_IN_PUNCHES: u64 = 16;
 
 pub type Extent = Range<u64>;
 
@@ -25,6 +31,12 @@ pub fn merge_overlapping(mut extents: Vec<Extent>) -> Vec<Extent> {
         overlaps
     });
     extents
+}
+
+/// Whether punching `dead_extents` takes less time than copying the `live_bytes` of their group.
+pub fn is_punching_faster(dead_extents: &[Extent], live_bytes: u64) -> bool {
+    let unaligned_count = dead_extents.iter().filter(|extent| !is_block_aligned(extent)).count();
+    unaligned_count as u64 <= COPY_COST_IN_PUNCHES + live_bytes / UNALIGNED_PUNCH_COST_BYTES
 }
 
 /// In order of cost. See `journal/reclamation-method.md`.
@@ -81,7 +93,8 @@ impl GroupScanResult {
         self.granules.byte_count
     }
 
-    pub fn choose_method(&self, allocated_bytes: u64) -> ReclaimMethod {
+    /// `usable_bytes` is the free space that a copy may take.
+    pub fn choose_method(&self, allocated_bytes: u64, usable_bytes: u64) -> ReclaimMethod {
         let live_bytes = self.get_live_bytes();
         // A file that is packed already has fewer blocks than its offsets suggest.
         let pinned_bytes = self.blocks.byte_count.min(allocated_bytes);
@@ -94,6 +107,7 @@ impl GroupScanResult {
         if is_small_remainder || live_bytes < self.group_length / MIN_REMAINDER_DIVISOR {
             ReclaimMethod::Relocate
         } else if punched_bytes > live_bytes + live_bytes / 8 + 2 * BLOCK_LENGTH
+            || (usable_bytes >= live_bytes && !is_punching_faster(&self.dead_extents, live_bytes))
             // A hole cannot remove damage to the map of a packed file.
             || self.has_dead_damage
         {

@@ -8,23 +8,28 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::job::{Job, Purpose};
-use super::policy::Circumstances;
+use super::policy::SchedulingState;
 use super::{DiskWorker, collect, rebalance};
 use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
+use crate::shard::compute_proof_delay;
 
 /// A collection mostly waits for the file system or the index, so one cannot keep up with the writer.
-/// The punches of one file are serial, and with the `discard` mount option each may wait for the device.
-const MAX_RECLAIM_JOBS: usize = 10;
+const MAX_RECLAIM_JOBS: usize = 4;
 /// Until a copy has replaced its group, both take space.
 const MAX_COPY_JOBS: usize = 2;
 const NEARLY_FULL_FREE_PERCENT: u64 = 10;
+
+struct FinishedJob {
+    job: Job,
+    result: Result<Option<GroupStatus>>,
+}
 
 /// Runs up to [`MAX_RECLAIM_JOBS`] reclamations, and beside them one audit or rebalance.
 pub struct Scheduler {
     worker: Arc<DiskWorker>,
     context: Arc<Context>,
-    jobs: JoinSet<(Result<Option<GroupStatus>>, Job)>,
+    jobs: JoinSet<FinishedJob>,
     running_purposes: Vec<Purpose>,
     rebalance_at: Instant,
 }
@@ -47,7 +52,7 @@ impl Scheduler {
                 Some(reason) => warn_rate_limited!(reason, "reclamation is on hold"),
                 None => while self.start_next_job() {},
             }
-            let (result, job) = match timeout_at(end, self.jobs.join_next()).await {
+            let FinishedJob { job, result } = match timeout_at(end, self.jobs.join_next()).await {
                 Ok(Some(Ok(output))) => output,
                 Ok(Some(Err(error))) if error.is_panic() => {
                     std::panic::resume_unwind(error.into_panic())
@@ -67,11 +72,13 @@ impl Scheduler {
 
     /// Returns whether a job was started.
     fn start_next_job(&mut self) -> bool {
-        let (worker, context) = (self.worker.clone(), self.context.clone());
+        let worker = self.worker.clone();
+        let context = self.context.clone();
         let space = *worker.space.lock();
-        let circumstances = Circumstances {
+        let state = SchedulingState {
             options: &context.options,
             max_group_bytes: worker.max_group_bytes,
+            proof_delay: compute_proof_delay(&context.get_map(), &context.options),
             is_nearly_full: space.free_bytes
                 < space.capacity_bytes / 100 * NEARLY_FULL_FREE_PERCENT,
             can_start_copy: self.count_jobs(Purpose::is_copy) < MAX_COPY_JOBS,
@@ -80,11 +87,10 @@ impl Scheduler {
         let mut table = worker.table.lock();
         table.end_retry_delays();
         let reclaim_count = self.count_jobs(Purpose::is_reclamation);
-        let mut next = (reclaim_count < MAX_RECLAIM_JOBS)
-            .then(|| table.find_reclaimable(&circumstances))
-            .flatten();
+        let mut next =
+            (reclaim_count < MAX_RECLAIM_JOBS).then(|| table.find_reclaimable(&state)).flatten();
         if next.is_none() && reclaim_count == self.jobs.len() {
-            next = table.find_audit(&circumstances);
+            next = table.find_audit(&state);
         }
         if next.is_none()
             && self.jobs.is_empty()
@@ -94,11 +100,13 @@ impl Scheduler {
             next = table.find_oldest_sealed().zip(Some(Purpose::Rebalance));
         }
         let Some((group_id, purpose)) = next else { return false };
-        let job = table.start_job(group_id, purpose, circumstances.unix_time_ms);
+        let job = table.start_job(group_id, purpose, state.unix_time_ms);
         drop(table);
         self.running_purposes.push(purpose);
-        self.jobs
-            .spawn(async move { (collect::collect_group(&context, &worker, &job).await, job) });
+        self.jobs.spawn(async move {
+            let result = collect::collect_group(&context, &worker, &job).await;
+            FinishedJob { job, result }
+        });
         true
     }
 
@@ -119,7 +127,7 @@ impl Scheduler {
                     self.rebalance_at = Instant::now() + options.compute_retry_delay(6);
                 }
                 self.worker.table.lock().fail_job(job, &error, options);
-                // Other causes are rarely specific to the group.
+                // Any other error would probably fail the next group too, so the worker pauses.
                 matches!(error, MaintenanceError::DamageNotVerified)
             }
         }

@@ -65,8 +65,8 @@ impl GroupTable {
             ..SavedGroup::default()
         };
         for group_id in sealed_ids {
-            let (saved, sealed_at) =
-                (saved.groups.remove(group_id).unwrap_or(unsaved), Some(Instant::now()));
+            let saved = saved.groups.remove(group_id).unwrap_or(unsaved);
+            let sealed_at = Some(Instant::now());
             groups.insert_group(*group_id, Group { saved, sealed_at, ..Group::default() });
         }
         Self {
@@ -107,7 +107,8 @@ impl GroupTable {
 
     /// `open_group_id` is the volume's current one, which the table may not have seen yet.
     pub fn add_new_groups(&mut self, open_group_id: GroupId, unix_time_ms: u64) {
-        let (collected_unix_ms, scrubbed_unix_ms) = (unix_time_ms, unix_time_ms);
+        let collected_unix_ms = unix_time_ms;
+        let scrubbed_unix_ms = unix_time_ms;
         let saved = SavedGroup { collected_unix_ms, scrubbed_unix_ms, ..SavedGroup::default() };
         for file_id in u64::from(self.min_open_group_id)..=open_group_id.into() {
             self.groups.insert_group(file_id.into(), Group { saved, ..Group::default() });
@@ -168,6 +169,9 @@ impl GroupTable {
 
     pub fn request_collection(&mut self, group_id: GroupId, mode: ScanMode) {
         self.groups.update_group(group_id, |group| {
+            if group.saved.requested_mode.is_none() {
+                group.open_request_number = self.request_count;
+            }
             group.retry_at = None;
             group.failure_count = 0;
             group.error = None;
@@ -184,6 +188,9 @@ impl GroupTable {
             has_backlog: self.has_backlog(options),
             group_count: self.groups.get_all().len() as u64,
             requested_group_count: self.groups.get_total(Total::RequestedGroups),
+            request_count: self.request_count,
+            open_request_number: (self.groups.iter_queue(Queue::OpenRequest).next())
+                .map(|(_, group)| group.open_request_number),
             failing_group_count: self.groups.get_total(Total::FailingRequestedGroups),
         }
     }
@@ -204,7 +211,8 @@ impl GroupTable {
 
     /// Moves the dead bytes that `purpose` frees from the group to the job.
     pub fn start_job(&mut self, group_id: GroupId, purpose: Purpose, start_unix_ms: u64) -> Job {
-        let (request_count, gap_count) = (self.request_count, self.gap_count);
+        let request_count = self.request_count;
+        let gap_count = self.gap_count;
         let job = self.groups.update_group(group_id, |group| {
             let large_records = match purpose {
                 Purpose::Seal => DeadList::default(),
@@ -225,6 +233,7 @@ impl GroupTable {
             Job {
                 group_id,
                 purpose,
+                is_retry: group.failure_count > 0,
                 max_length: group.max_length,
                 sealed_at: group.sealed_at,
                 listed_at: group.released_at.unwrap_or_else(Instant::now),
@@ -241,7 +250,7 @@ impl GroupTable {
     /// `status` is `None` if the group no longer exists.
     pub fn complete_job(&mut self, job: Job, status: Option<GroupStatus>) {
         let Some(status) = status else { return self.groups.remove_group(job.group_id) };
-        let covers_request = job.request_count == self.request_count;
+        let covers_all_requests = job.request_count == self.request_count;
         let is_scrub = job.purpose == Purpose::Audit(ScanMode::Payloads);
         self.groups.update_group(job.group_id, |group| {
             group.allocated_bytes = status.allocated_bytes;
@@ -259,8 +268,10 @@ impl GroupTable {
             if job.purpose.has_lookups() {
                 group.awaits_verification = false;
                 saved.was_collected = status.length > 0;
-                (saved.requested_mode)
-                    .take_if(|mode| covers_request && (is_scrub || *mode == ScanMode::Headers));
+                if is_scrub || saved.requested_mode == Some(ScanMode::Headers) {
+                    group.open_request_number = job.request_count + 1;
+                    saved.requested_mode.take_if(|_| covers_all_requests);
+                }
             }
             if is_scrub {
                 saved.scrubbed_unix_ms = job.start_unix_ms;

@@ -21,6 +21,7 @@ use groupstore_types::{DiskId, NodeId, ShardId, codec};
 use page::Goal;
 pub use page::Urgency;
 use pass::Pass;
+pub use releases::compute_proof_delay;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use unreadable::UnreadableChunks;
@@ -36,7 +37,8 @@ pub struct Checkpoint {
     pub evacuation: Pass,
     /// Verifies the groups that were reported as suspect.
     pub verification: Pass,
-    /// Separate, because it can take days, and the repair of a rolled-back disk must not wait.
+    /// Separate from `verification`: a scrub can take days, and the repair of a rolled-back disk
+    /// must not wait for it.
     pub scrub: Pass,
     /// The shard has no reference to these disks up to these incarnations.
     evacuated_incarnations: BTreeMap<DiskId, u32>,
@@ -139,10 +141,11 @@ impl Worker<'_> {
 
     /// Loads the state, advances the passes and saves the progress. Returns whether there was work.
     async fn run_round(&mut self) -> Result<bool> {
-        let (context, shard_id) = (self.context, self.shard_id);
+        let context = self.context;
+        let shard_id = self.shard_id;
         let mut latest = ShardProgress::fetch(&context.index, shard_id).await?;
         if latest.stored.version == self.progress.stored.version {
-            // The copy in memory also has the backoffs.
+            // Keeps the checkpoint in memory, because the backoffs of its passes are not stored.
             latest.checkpoint = std::mem::take(&mut self.progress.checkpoint);
         }
         self.progress = latest;
@@ -181,7 +184,8 @@ impl Worker<'_> {
     }
 
     async fn plan_scrub(&mut self) -> Result {
-        let (checkpoint, now_ms) = (&mut self.progress.checkpoint, self.context.get_unix_time_ms());
+        let checkpoint = &mut self.progress.checkpoint;
+        let now_ms = self.context.get_unix_time_ms();
         let is_requested = self.progress.is_scrub_requested;
         let scrub_start_ms = checkpoint.scrub_start_unix_ms.get_or_insert(now_ms);
         let is_due = u128::from(now_ms.abs_diff(*scrub_start_ms))
@@ -201,8 +205,8 @@ impl Worker<'_> {
     }
 
     async fn plan_verification(&mut self) -> Result {
-        let (checkpoint, suspects) =
-            (&mut self.progress.checkpoint, &self.progress.stored.suspects);
+        let checkpoint = &mut self.progress.checkpoint;
+        let suspects = &self.progress.stored.suspects;
         if checkpoint.verification.is_between_scans()
             && !suspects.0.is_empty()
             && self.next_verification_at <= Instant::now()
@@ -220,7 +224,9 @@ impl Worker<'_> {
     /// Advances each runnable pass for about four poll intervals, and returns whether there was one.
     async fn run_passes(&mut self) -> Result<bool> {
         let end = Instant::now() + self.context.options.poll_interval * 4;
-        let (context, shard_id, map) = (self.context, self.shard_id, self.context.get_map());
+        let context = self.context;
+        let shard_id = self.shard_id;
+        let map = self.context.get_map();
         let Checkpoint { evacuation, verification, scrub, evacuated_incarnations, .. } =
             &mut self.progress.checkpoint;
         let is_evacuating = evacuation.is_runnable(&map);
@@ -249,10 +255,11 @@ impl Worker<'_> {
     }
 
     async fn save_checkpoint(&mut self, taken_suspects: GroupRanges) -> Result {
-        let (stored, encoded) =
-            (&mut self.progress.stored, codec::encode(&self.progress.checkpoint));
+        let stored = &mut self.progress.stored;
+        let encoded = codec::encode(&self.progress.checkpoint);
         if encoded != stored.checkpoint || !taken_suspects.0.is_empty() {
-            let (expected_version, checkpoint) = (stored.version, encoded.clone());
+            let expected_version = stored.version;
+            let checkpoint = encoded.clone();
             let command = Command::SaveCheckpoint { expected_version, checkpoint, taken_suspects };
             self.context.index.run_command(self.shard_id, command).await?;
             (stored.version, stored.checkpoint) = (expected_version + 1, encoded);

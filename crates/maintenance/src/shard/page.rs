@@ -55,9 +55,16 @@ pub struct PageOutcome {
     pub unfinished_disks: BTreeSet<DiskId>,
 }
 
+struct ChunkOutcome {
+    urgency: Urgency,
+    /// The disks with a fragment that still needs repair.
+    unfinished_disks: Vec<DiskId>,
+}
+
 impl PageRepair<'_> {
     pub async fn repair_page(&self, page: ChunkPage) -> Result<(ChunkPage, PageOutcome)> {
-        let (mut outcome, mut defects) = (PageOutcome::default(), BTreeMap::new());
+        let mut outcome = PageOutcome::default();
+        let mut defects = BTreeMap::new();
         if self.goal != Goal::Evacuate {
             let is_selected = |location: &Location| self.ranges.contains(location);
             let locations = page.chunks.iter().flat_map(|(_, chunk)| &chunk.locations);
@@ -79,7 +86,7 @@ impl PageRepair<'_> {
             .map(|(owner, chunk)| self.visit_chunk(owner, chunk, &defects))
             .collect();
         while let Some(repair) = repairs.next().await {
-            let Some((urgency, unfinished_disks)) = repair else { continue };
+            let Some(ChunkOutcome { urgency, unfinished_disks }) = repair else { continue };
             match unfinished_disks.is_empty() {
                 true => outcome.repaired.push(urgency),
                 false => outcome.deferred.push(urgency),
@@ -90,14 +97,15 @@ impl PageRepair<'_> {
         Ok((page, outcome))
     }
 
-    /// If the chunk needed repair, returns its urgency and the disks whose fragments still do.
+    /// Returns `None` if the chunk needed no repair.
     async fn visit_chunk(
         &self,
         owner: &ChunkOwner,
         chunk: &Chunk,
         defects: &BTreeMap<Location, Defect>,
-    ) -> Option<(Urgency, Vec<DiskId>)> {
-        let (context, map) = (self.context, self.context.get_map());
+    ) -> Option<ChunkOutcome> {
+        let context = self.context;
+        let map = self.context.get_map();
         let is_lost = |location: &Location| {
             defects.contains_key(location)
                 || !map.disks.get(&location.disk_id).is_some_and(DiskEntry::provides_redundancy)
@@ -136,6 +144,6 @@ impl PageRepair<'_> {
                 }
             }
         }
-        Some((urgency, disks))
+        Some(ChunkOutcome { urgency, unfinished_disks: disks })
     }
 }

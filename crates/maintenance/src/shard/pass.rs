@@ -1,8 +1,8 @@
 //! A resumable series of scans that repairs a shard's references into some groups.
 //!
 //! Invariant: a disk leaves [`Pass::ranges`] only after a whole scan in which every chunk with a
-//! location in its range was relocated or found intact. References never move between rows, so for
-//! a fenced range that scan has missed none.
+//! location in its range was relocated or found intact. A reference moves only to a row that the
+//! scan visits later, so for a fenced range that scan has missed none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -99,7 +99,8 @@ impl Pass {
         if goal == Goal::Evacuate && self.visited_row_count > MAX_COUNT_ONLY_ROWS {
             self.max_urgency.get_or_insert(Urgency::Degraded { spare_fragment_count: 0 });
         }
-        let (ranges, map_version) = (&self.ranges.clone(), context.get_map().version);
+        let ranges = &self.ranges.clone();
+        let map_version = context.get_map().version;
         let repair = PageRepair { context, goal, ranges, max_urgency: self.max_urgency };
         let pages = try_unfold(Some(self.cursor.clone()), |cursor| async move {
             let Some(cursor) = cursor else { return Ok(None) };

@@ -19,6 +19,7 @@ use groupstore_types::{DiskId, GroupId, Location, ShardId};
 use tokio::time::{Instant, sleep_until};
 
 use super::misses::RetainedMisses;
+use crate::MaintenanceOptions;
 use crate::context::{Context, find_up_address};
 use crate::error::Result;
 use crate::protocol::{DeadRecord, DiskReleases, GroupReleases, ReportReleases};
@@ -28,8 +29,9 @@ use crate::status::list_up_storage_nodes;
 const TYPICAL_HEAD_LENGTH: u32 = 96;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_UNDELIVERED_GROUPS: usize = 32_768;
-/// Past either limit a release stays unproven, and its disk looks the record up.
-const MAX_UNPROVEN_CHUNKS: usize = 8192;
+/// Past either limit a release stays unproven, and each of its disks looks the record up. A chunk
+/// takes about 250 bytes, and the forwarders of one node share the first limit.
+const MAX_UNPROVEN_CHUNKS_PER_NODE: usize = 96 << 10;
 const MAX_UNPROVEN_POLLS: u32 = 64;
 const MAX_CONFIRMATIONS_PER_QUERY: usize = 1024;
 /// A round sends a message from each shard to each node, so a large cluster has longer rounds.
@@ -53,6 +55,18 @@ struct Forwarder<'a> {
     retained_misses: RetainedMisses,
 }
 
+fn compute_round_interval(map: &ClusterMap, options: &MaintenanceOptions) -> Duration {
+    let message_count = list_up_storage_nodes(map).count() * usize::from(map.settings.shard_count);
+    let poll_count = (message_count / MESSAGES_PER_POLL).clamp(1, MAX_POLLS_PER_ROUND);
+    options.poll_interval * poll_count as u32
+}
+
+/// Returns the time from a group's sealing until its earlier releases are confirmed. After the fence
+/// delay, one round commits the fence and the next one confirms them.
+pub fn compute_proof_delay(map: &ClusterMap, options: &MaintenanceOptions) -> Duration {
+    options.fence_delay + 2 * compute_round_interval(map, options) + options.poll_interval
+}
+
 pub async fn forward_releases(context: &Context, shard_id: ShardId) {
     let mut forwarder = Forwarder {
         context,
@@ -65,10 +79,7 @@ pub async fn forward_releases(context: &Context, shard_id: ShardId) {
     };
     loop {
         let map = context.get_map();
-        let message_count =
-            list_up_storage_nodes(&map).count() * usize::from(map.settings.shard_count);
-        let poll_count = (message_count / MESSAGES_PER_POLL).clamp(1, MAX_POLLS_PER_ROUND);
-        let round_end = Instant::now() + context.options.poll_interval * poll_count as u32;
+        let round_end = Instant::now() + compute_round_interval(&map, &context.options);
         match forwarder.run_round(&map).await {
             Ok(true) => continue,
             Ok(false) => {}
@@ -86,7 +97,7 @@ impl Forwarder<'_> {
         let page: ReleasePage = index.run_query(self.shard_id, query).await?;
         let confirmed = self.confirm_releases().await?;
         confirmed.iter().for_each(|chunk| self.add_fragments(chunk, true));
-        self.add_new_releases(page.chunks);
+        self.add_new_releases(page.chunks, map);
         self.retained_misses.check_shard(&page.missed);
         for disk_id in page.missed.disks.keys() {
             self.outbox.entry(*disk_id).or_default().has_gap |=
@@ -131,7 +142,10 @@ impl Forwarder<'_> {
         Ok(confirmed)
     }
 
-    fn add_new_releases(&mut self, chunks: Vec<ReleasedChunk>) {
+    fn add_new_releases(&mut self, chunks: Vec<ReleasedChunk>, map: &ClusterMap) {
+        let node_count = list_up_storage_nodes(map).count().max(1);
+        let shards_per_node = usize::from(map.settings.shard_count).div_ceil(node_count);
+        let max_unproven_count = MAX_UNPROVEN_CHUNKS_PER_NODE / shards_per_node;
         // A disk answers even an empty report with its fence.
         for location in self.unproven.iter().flat_map(|release| &release.chunk.locations) {
             self.outbox.entry(location.disk_id).or_default();
@@ -139,7 +153,7 @@ impl Forwarder<'_> {
         let expires_at = Instant::now() + self.context.options.poll_interval * MAX_UNPROVEN_POLLS;
         for chunk in chunks {
             self.add_fragments(&chunk, false);
-            if chunk.unproven_owner.is_some() && self.unproven.len() < MAX_UNPROVEN_CHUNKS {
+            if chunk.unproven_owner.is_some() && self.unproven.len() < max_unproven_count {
                 self.unproven.push(UnprovenRelease { chunk, expires_at });
             }
         }
@@ -169,8 +183,8 @@ impl Forwarder<'_> {
                 report.0.insert(disk_id, DiskReleases { incarnation, ..releases });
             }
         }
-        let (client, deadline) =
-            (self.context.controller.rpc_client(), Instant::now() + DELIVERY_TIMEOUT);
+        let client = self.context.controller.rpc_client();
+        let deadline = Instant::now() + DELIVERY_TIMEOUT;
         let mut calls = Vec::new();
         for (address, report) in &reports {
             calls.push(async move { client.call((*address)?, report, deadline).await.ok() });

@@ -214,8 +214,13 @@ impl Hosts {
         self.advance_time(200);
     }
 
-    pub fn cut_power(&self, index: usize) {
+    /// Ends the process. Its disk keeps the unsynced writes.
+    pub fn stop_node(&self, index: usize) {
         self.storage_processes.lock()[index] = None;
+    }
+
+    pub fn cut_power(&self, index: usize) {
+        self.stop_node(index);
         self.disks[index].lose_power();
     }
 

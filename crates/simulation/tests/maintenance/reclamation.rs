@@ -117,33 +117,63 @@ fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
     cluster.assert_intact(&bodies);
 }
 
-/// Each round cuts the power of three disks, which are at different steps.
-#[test]
-fn power_loss_at_any_step_of_a_collection_keeps_live_bytes_and_erases_dead_ones() {
-    // Packing, punching and relocation.
-    for (count, length, step) in [(40, COPIED_LENGTH, 2), (2, 50_000, 2), (120, 900, 24)] {
-        let mut interrupted_count = 0;
-        let delays_ms = (200..700).step_by(10);
-        for delay_ms in delays_ms.clone() {
-            let cluster = Cluster::start_replicated(delay_ms, 3);
-            let (live, deleted) = cluster.keep_every_nth(&cluster.put_objects(count, length), step);
-            cluster.hosts.advance_time(delay_ms);
-            (0..3).for_each(|index| cluster.hosts.cut_power(index));
-            interrupted_count += usize::from(cluster.has_remains(&deleted));
-            (0..3).for_each(|index| cluster.hosts.start_node(index));
-            cluster.wait_until(|| cluster.fetch_status().disks.len() == 3);
-            let report = cluster.run_fsck();
-            assert!(report.is_clean(), "length={length} delay_ms={delay_ms} {report:?}");
-            cluster.collect_all_groups();
-            assert!(!cluster.has_remains(&deleted), "length={length} delay_ms={delay_ms}");
-            assert!(!cluster.has_keys(&deleted), "length={length} delay_ms={delay_ms}");
-            cluster.assert_intact(&live);
-        }
-        assert!(
-            (1..delays_ms.count()).contains(&interrupted_count),
-            "the delays did not span a collection"
-        );
+/// Each round deletes all but every `step`th of `count` objects, calls `start_collection`, and cuts
+/// the power of three disks, which are at different steps. `is_unfinished` must hold at some
+/// of the cuts, and not at others.
+fn cut_power_during_collections(
+    count: usize,
+    length: usize,
+    step: usize,
+    start_collection: impl Fn(&Cluster),
+    is_unfinished: impl Fn(&Cluster, &[Body]) -> bool,
+) {
+    let mut interrupted_count = 0;
+    let delays_ms = (200..800).step_by(10);
+    for delay_ms in delays_ms.clone() {
+        let cluster = Cluster::start_replicated(delay_ms, 3);
+        let (live, deleted) = cluster.keep_every_nth(&cluster.put_objects(count, length), step);
+        start_collection(&cluster);
+        cluster.hosts.advance_time(delay_ms);
+        (0..3).for_each(|index| cluster.hosts.stop_node(index));
+        interrupted_count += usize::from(is_unfinished(&cluster, &deleted));
+        (0..3).for_each(|index| cluster.hosts.cut_power(index));
+        (0..3).for_each(|index| cluster.hosts.start_node(index));
+        cluster.wait_until(|| cluster.fetch_status().disks.len() == 3);
+        let report = cluster.run_fsck();
+        assert!(report.is_clean(), "delay_ms={delay_ms} {report:?}");
+        cluster.collect_all_groups();
+        assert!(!cluster.has_remains(&deleted), "delay_ms={delay_ms}");
+        assert!(!cluster.has_keys(&deleted), "delay_ms={delay_ms}");
+        cluster.assert_intact(&live);
     }
+    assert!(
+        (1..delays_ms.count()).contains(&interrupted_count),
+        "the delays did not span a collection: interrupted_count={interrupted_count}"
+    );
+}
+
+#[test]
+fn power_loss_at_any_step_of_packing_keeps_live_bytes_and_erases_dead_ones() {
+    cut_power_during_collections(40, COPIED_LENGTH, 2, |_| {}, Cluster::has_remains);
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_relocation_keeps_live_bytes_and_erases_dead_ones() {
+    cut_power_during_collections(120, 900, 24, |_| {}, Cluster::has_remains);
+}
+
+#[test]
+fn power_loss_at_any_step_of_an_erasure_keeps_live_bytes_and_erases_dead_ones() {
+    let request_erasure = |cluster: &Cluster| cluster.request_pass(ScanMode::Headers);
+    cut_power_during_collections(2, 50_000, 2, request_erasure, Cluster::has_remains);
+}
+
+/// Reclamation does not sync its holes, so only the allocated bytes show that it has run.
+#[test]
+fn power_loss_before_or_after_a_punch_keeps_live_bytes_and_erases_dead_ones() {
+    let is_unpunched =
+        |cluster: &Cluster, _: &[Body]| cluster.hosts.disks[0].count_allocated_bytes() > 100_000;
+    cut_power_during_collections(2, 50_000, 2, |_| {}, is_unpunched);
 }
 
 #[test]

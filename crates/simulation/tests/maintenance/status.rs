@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use groupstore_commit_log::Disk;
+use groupstore_maintenance::PassTracker;
 use groupstore_maintenance::fsck::{FsckState, resume_fsck, run_fsck};
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
@@ -70,6 +71,25 @@ fn silent_or_unverified_node_counts_as_failed() {
     assert_eq!(cluster.fetch_status().count_tolerated_failures(&map), 1);
     cluster.wait_until(|| cluster.fetch_status().count_tolerated_failures(&map) == 2);
     assert!(cluster.fetch_status().list_problems(&map).is_empty());
+}
+
+#[test]
+fn pass_finishes_while_later_passes_keep_being_requested() {
+    let cluster = Cluster::start_replicated(4, 3);
+    let live: Vec<_> = (0..30).flat_map(|_| cluster.put_objects(7, 20_000)).collect();
+    let orphans = cluster.write_bodies(3, 20_000);
+    cluster.request_pass(ScanMode::Headers);
+    let mut tracker = PassTracker::default();
+    loop {
+        let status = cluster.fetch_status();
+        if tracker.is_finished(&status) {
+            assert!(status.disks.values().all(|disk| disk.requested_group_count > 0));
+            break;
+        }
+        cluster.request_pass(ScanMode::Headers);
+    }
+    assert!(!cluster.has_remains(&orphans));
+    cluster.assert_intact(&live);
 }
 
 #[test]
