@@ -102,6 +102,14 @@ impl Drop for PollRequest {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicU32;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use tokio::sync::Notify;
+
     use super::*;
 
     /// Returns the delay between two consecutive polls after one second of such commits.
@@ -114,6 +122,39 @@ mod tests {
         (0..commit_count).for_each(|_| schedule.record_commit(Duration::from_millis(latency_ms)));
         assert_eq!(schedule.schedule_poll(now), Duration::ZERO, "the thread was idle");
         schedule.schedule_poll(now)
+    }
+
+    #[test]
+    fn task_that_is_woken_during_each_wait_does_not_postpone_the_poll() {
+        static WAIT_COUNT: AtomicU32 = AtomicU32::new(0);
+        let wakeup = Arc::new(Notify::new());
+        let notifier = wakeup.clone();
+        let wake_and_wait = move || {
+            SCHEDULE
+                .set(PollSchedule { interval: MAX_INTERVAL, ..PollSchedule::new(Instant::now()) });
+            WAIT_COUNT.fetch_add(1, Relaxed);
+            notifier.notify_one();
+            wait_for_next_poll();
+        };
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            builder.worker_threads(1).enable_io().on_thread_park(wake_and_wait).build().unwrap();
+        let count_waits_of_read = runtime.spawn(async move {
+            tokio::spawn(async move {
+                loop {
+                    wakeup.notified().await;
+                }
+            });
+            let (mut sender, receiver) = UnixStream::pair().unwrap();
+            receiver.set_nonblocking(true).unwrap();
+            let receiver = tokio::net::UnixStream::from_std(receiver).unwrap();
+            sender.write_all(b"x").unwrap();
+            let previous_count = WAIT_COUNT.load(Relaxed);
+            receiver.readable().await.unwrap();
+            WAIT_COUNT.load(Relaxed) - previous_count
+        });
+        let wait_count = runtime.block_on(count_waits_of_read).unwrap();
+        assert!(wait_count <= 1, "wait_count={wait_count}");
     }
 
     #[test]
