@@ -367,6 +367,42 @@ def test_two_sites_replicate_to_each_other_without_a_loop(primary, secondary):
         assert backward.check_convergence()["contested"] == b"later"
 
 
+def test_a_change_that_writes_no_object_keeps_the_later_write_of_the_target(primary, secondary):
+    replication = Replication(primary, secondary).start()
+    client, bucket = replication.source_client, replication.bucket
+    client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    tags = {"Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}}
+    changes = {
+        "noncurrent-deletion": lambda key, old: client.delete_object(**key, **old),
+        "noncurrent-tags": lambda key, old: client.put_object_tagging(**key, **old, **tags),
+        "current-tags": lambda key, _: client.put_object_tagging(**key, **tags),
+        "acl": lambda key, _: client.put_object_acl(**key, ACL="private"),
+    }
+    for name, apply_change in changes.items():
+        key = {"Bucket": bucket, "Key": name}
+        old = {"VersionId": client.put_object(**key, Body=b"first")["VersionId"]}
+        client.put_object(**key, Body=b"second")
+        replication.wait_until_caught_up()
+        replication.destination_client.put_object(**key, Body=b"newest")
+        apply_change(key, old)
+        replication.wait_until_caught_up()
+        assert read_object(replication.destination_client, bucket, name) == b"newest", name
+
+    replication.put_object("expired/copy")
+    replication.put_object("expired/overwritten")
+    replication.wait_until_caught_up()
+    replication.destination_client.put_object(Bucket=bucket, Key="expired/overwritten")
+    rule = {"Status": "Enabled", "Filter": {"Prefix": "expired/"}}
+    rule["Expiration"] = {"Date": "2020-01-01T00:00:00Z"}
+    client.put_bucket_lifecycle_configuration(
+        Bucket=bucket, LifecycleConfiguration={"Rules": [rule]}
+    )
+    wait_until(lambda: not list_keys(client, bucket, Prefix="expired/"))
+    replication.wait_until_caught_up()
+    remaining_keys = list_keys(replication.destination_client, bucket, Prefix="expired/")
+    assert remaining_keys == ["expired/overwritten"]
+
+
 def test_a_failover_and_the_way_back(tmp_path, secondary):
     """Follows docs/replication.md."""
     with FeedCluster(tmp_path) as first, SiteProxy(secondary.manifest["endpoints"][0]) as proxy:

@@ -151,7 +151,14 @@ mod tests {
 
     fn create_event(key: &str) -> Event {
         let (key, kind) = (key.into(), ChangeKind::Put);
-        let change = ObjectChange { key, kind, version_id: None, body: None, origin: None };
+        let change = ObjectChange {
+            key,
+            kind,
+            version_id: None,
+            body: None,
+            origin: None,
+            affects_current: true,
+        };
         Event { sequencer: Sequence(255), unix_time_ms: 1, change, rule_id: "rule".into() }
     }
 

@@ -12,6 +12,8 @@ pub struct Change<'a> {
     /// `None` for a delete marker.
     pub digest: Option<&'a BodyDigest>,
     pub origin: Option<ReplicaOrigin>,
+    /// Whether a read without a version ID sees the change.
+    pub affects_current: bool,
 }
 
 /// Removing a key's latest version makes the previous one current, which is no change of its own.

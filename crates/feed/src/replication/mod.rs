@@ -7,6 +7,7 @@
 //! leaves the checkpoint only after the target has answered its write, or has fenced it. So a write
 //! of a former owner, or a delayed one, cannot follow a later write of its key.
 
+mod cause;
 mod object;
 mod recheck;
 mod sweep;
@@ -25,8 +26,9 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use self::cause::Cause;
+use self::object::AttemptResult;
 pub use self::object::Replication;
-use self::object::{AttemptResult, Cause};
 use self::recheck::{DueRecheck, Rechecks};
 use self::sweep::Sweep;
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call, run_action};
@@ -160,7 +162,7 @@ impl Replicator {
             successor: None,
             failure: None,
         });
-        task.cause = task.cause.merge_later(cause);
+        task.cause = task.cause.merge(cause);
         task.pending_since_unix_ms = task.pending_since_unix_ms.or(pending_since_unix_ms);
         if task.phase == Phase::Running {
             let successor = task.successor.get_or_insert(Successor { pending_since_unix_ms });
@@ -196,17 +198,16 @@ impl Replicator {
         let time = Some(entry.unix_time_ms);
         match entry.content {
             EntryContent::Change(change) => {
-                let cause = Cause::from_change(&change, entry.unix_time_ms);
-                self.add_task(change.key, cause, time);
+                if let Some(cause) = Cause::from_change(&change, entry.unix_time_ms) {
+                    self.add_task(change.key, cause, time);
+                }
             }
             EntryContent::Request { consumer_id, .. }
                 if consumer_id != self.consumer.subscription.id => {}
             EntryContent::Request { request, .. } => match request {
-                ConsumerRequest::CheckKey(key) => self.add_task(key, Cause::Scan, None),
+                ConsumerRequest::CheckKey(key) => self.add_task(key, Cause::SCAN, None),
                 ConsumerRequest::ForceKey(key) => {
-                    let cause =
-                        Cause::Change { unix_time_ms: entry.unix_time_ms, origin_site_id: None };
-                    self.add_task(key, cause, time);
+                    self.add_task(key, Cause::from_request(entry.unix_time_ms), time)
                 }
                 ConsumerRequest::SweepTarget { prunes } => {
                     Sweep::request(&mut self.state.sweep, prunes)
@@ -248,7 +249,7 @@ impl Replicator {
         self.state.scan_start =
             page.items.last().filter(|_| page.is_truncated).map(|item| item.get_successor());
         for item in page.items {
-            self.add_task(item.name, Cause::Scan, None);
+            self.add_task(item.name, Cause::SCAN, None);
         }
     }
 

@@ -6,16 +6,15 @@
 use std::sync::Arc;
 
 use groupstore_controller::MapWatch;
-use groupstore_index::feed::ObjectChange;
 use groupstore_index::rows::ObjectRow;
 use groupstore_object_store::{ObjectStore, get_deadline};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::ObjectKey;
 use groupstore_types::object::ReplicaOrigin;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use super::cause::Cause;
 use crate::{
     RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription, TargetError,
     TargetResult,
@@ -23,45 +22,6 @@ use crate::{
 
 /// For all the shards of one gateway. It bounds the connections, and the memory of the downloads.
 const MAX_CONCURRENT_ATTEMPTS: usize = 256;
-
-/// Why a key is synchronized.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cause {
-    /// The key was listed at one of the sites.
-    Scan,
-    Change {
-        /// When the latest change was made, at the site where it was made.
-        unix_time_ms: u64,
-        /// Set if every change came from this other site.
-        origin_site_id: Option<u64>,
-    },
-}
-
-impl Cause {
-    pub fn from_change(change: &ObjectChange, unix_time_ms: u64) -> Self {
-        Self::Change {
-            unix_time_ms: change.origin.map_or(unix_time_ms, |origin| origin.modified_unix_ms),
-            origin_site_id: change.origin.map(|origin| origin.site_id),
-        }
-    }
-
-    pub fn merge_later(self, later: Self) -> Self {
-        match (self, later) {
-            (_, _) if self == later => self,
-            (Self::Change { unix_time_ms, .. }, Self::Scan) => {
-                Self::Change { unix_time_ms, origin_site_id: None }
-            }
-            (
-                Self::Change { origin_site_id: earlier_id, .. },
-                Self::Change { origin_site_id, .. },
-            ) if earlier_id == origin_site_id => later,
-            (_, Self::Change { unix_time_ms, .. }) => {
-                Self::Change { unix_time_ms, origin_site_id: None }
-            }
-            (Self::Scan, Self::Scan) => Self::Scan,
-        }
-    }
-}
 
 pub enum AttemptResult {
     Done,
@@ -179,13 +139,9 @@ impl Replication {
             return Err(TargetError::Unavailable(reason.into()));
         }
         let target_site_id = self.get_target_site_id().await?;
-        let changed_unix_ms = match cause {
-            Cause::Scan => None,
-            Cause::Change { origin_site_id: id @ Some(_), .. } if id == target_site_id => {
-                return Ok(Plan::Nothing);
-            }
-            Cause::Change { unix_time_ms, .. } => Some(unix_time_ms),
-        };
+        if target_site_id.is_some() && cause.origin_site_id == target_site_id {
+            return Ok(Plan::Nothing);
+        }
         let remote = self.site.head_object(key).await?;
         let object = ObjectKey { bucket_id: self.subscription.bucket_id, key: key.into() };
         let row = self.find_row(&object).await?;
@@ -195,38 +151,41 @@ impl Replication {
                 .get_origin()
                 .map_or(row.modified_unix_ms, |origin| origin.modified_unix_ms)
         });
-        let origin = ReplicaOrigin {
-            site_id: self.subscription.site_id,
-            modified_unix_ms: written_unix_ms.max(changed_unix_ms).unwrap_or(0),
+        let content_unix_ms = cause.content_unix_ms.max(written_unix_ms.unwrap_or(0));
+        let create_write = |modified_unix_ms| RemoteWrite {
+            key: key.into(),
+            write_id,
+            expected_etag: remote.as_ref().map(|remote| remote.etag.clone()),
+            origin: ReplicaOrigin { site_id: self.subscription.site_id, modified_unix_ms },
         };
-        let expected_etag = remote.as_ref().map(|remote| remote.etag.clone());
-        let write = RemoteWrite { key: key.into(), write_id, expected_etag, origin };
-        let is_superseded = remote.as_ref().is_some_and(|remote| is_newer(remote, origin));
-        let plan = match (row, remote) {
-            (None, Some(remote)) if self.rule.replicates_deletions => match cause {
-                Cause::Change { .. } => Plan::Delete(write),
-                Cause::Scan => self.plan_extra_key(&remote, write),
+        let write = create_write(content_unix_ms);
+        let plan = match (row, &remote) {
+            (None, Some(remote)) if self.rule.replicates_deletions => match cause.has_change {
+                true => Plan::Delete(write),
+                false => self.plan_extra_key(remote, write),
             },
             (None, _) => Plan::Nothing,
             (Some(row), _) if row.value.customer_key_check.is_some() => {
                 Plan::Skip("it is encrypted with a customer's key (SSE-C)")
             }
             (Some(ObjectRow { value, .. }), remote) => {
-                let has_same_body = remote.is_some_and(|remote| remote.matches_value(&value));
+                let has_same_body =
+                    remote.as_ref().is_some_and(|remote| remote.matches_value(&value));
                 let source =
                     Box::new(SourceObject { objects: self.objects.clone(), object, value });
                 if !has_same_body {
                     Plan::PutObject(write, source)
                 } else if self.site.get_tags(key).await? != source.value.attributes.tags {
-                    Plan::PutTags(write, source)
+                    Plan::PutTags(create_write(content_unix_ms.max(cause.tags_unix_ms)), source)
                 } else {
                     Plan::Nothing
                 }
             }
         };
-        Ok(match plan {
-            Plan::Nothing | Plan::Skip(_) => plan,
-            _ if is_superseded => {
+        Ok(match &plan {
+            Plan::PutObject(write, _) | Plan::PutTags(write, _) | Plan::Delete(write)
+                if remote.as_ref().is_some_and(|remote| is_newer(remote, write.origin)) =>
+            {
                 get_event_counter("replication_superseded").inc();
                 Plan::Nothing
             }

@@ -31,7 +31,7 @@ impl Deleter {
             Self::Lifecycle => (ChangeKind::Expire, None),
             Self::Erasure => (ChangeKind::Erase, None),
         };
-        Change { object, kind, version_id: None, digest: None, origin }
+        Change { object, kind, version_id: None, digest: None, origin, affects_current: true }
     }
 }
 
@@ -66,11 +66,14 @@ impl Applier<'_, '_> {
         version_id: VersionId,
         deleter: Deleter,
     ) -> io::Result<Option<VersionRow>> {
+        let get_current_id = |key: &OpenKey| key.current.as_ref().map(|row| row.get_version().id);
+        let previous_id = get_current_id(key);
         let Some(removed) = self.remove_version(key, version_id)? else { return Ok(None) };
         let row = removed.as_object();
         self.record_change(Change {
             version_id: row.map_or(Some(version_id), |row| row.get_version_id()),
             digest: row.map(|row| &row.value.digest),
+            affects_current: get_current_id(key) != previous_id,
             ..deleter.create_change(key.object, false)
         })?;
         Ok(Some(removed))

@@ -165,7 +165,7 @@ impl Applier<'_, '_> {
         row: ObjectRow,
         kind: ChangeKind,
     ) -> io::Result<Receipt> {
-        self.record_object_change(key.object, &row, kind, row.request)?;
+        self.record_object_change(key.object, &row, kind, row.request, true)?;
         let receipt = create_object_receipt(&row);
         self.push_object(key, row)?;
         Ok(receipt)
@@ -202,7 +202,9 @@ impl Applier<'_, '_> {
         row: ObjectRow,
         kind: ChangeKind,
     ) -> io::Result<Receipt> {
-        self.record_object_change(key.object, &row, kind, request)?;
+        let is_current =
+            key.current.as_ref().is_some_and(|current| current.get_version() == row.get_version());
+        self.record_object_change(key.object, &row, kind, request, is_current)?;
         let receipt = row.get_version_id().map_or(Receipt::Done, |version_id| {
             Receipt::Version(VersionReceipt { version_id, is_delete_marker: false, summary: None })
         });
@@ -216,10 +218,11 @@ impl Applier<'_, '_> {
         row: &ObjectRow,
         kind: ChangeKind,
         request: RequestIdentity,
+        affects_current: bool,
     ) -> io::Result<()> {
         let (version_id, digest) = (row.get_version_id(), Some(&row.value.digest));
         let origin = request.source.get_origin();
-        self.record_change(Change { object, kind, version_id, digest, origin })
+        self.record_change(Change { object, kind, version_id, digest, origin, affects_current })
     }
 }
 

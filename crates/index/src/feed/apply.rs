@@ -48,6 +48,7 @@ impl FeedWriter {
             version_id: change.version_id,
             body: change.digest.map(|digest| BodySummary { size: digest.size, etag: digest.etag }),
             origin: change.origin,
+            affects_current: change.affects_current,
         }));
         feed.store_state();
         Ok(())

@@ -58,6 +58,8 @@ pub struct ObjectChange {
     pub body: Option<BodySummary>,
     /// Set if another site's replication made the change.
     pub origin: Option<ReplicaOrigin>,
+    /// Whether a read without a version ID sees the change.
+    pub affects_current: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
