@@ -95,6 +95,8 @@ removed only after its disks have counted it, or with a note in the shard that a
 looked up once, and again only after such a note, a restart or an unproven release. Otherwise its pass frees
 the listed records and syncs. The scrub still looks everything up. This was not measured at scale.
 
+[reclamation-cost.md](reclamation-cost.md) corrects the real-disk figures, and the number of lookups.
+
 ## What the tests found
 
 - Records of failed PUTs and hedges are never released. With lookups only for nearly empty groups, they would

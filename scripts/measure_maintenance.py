@@ -1,6 +1,7 @@
 """Measures background work under `groupstore bench`, on a new reference cluster.
 
 reclaim: disk use over the live fragments. Pass --delete, and a warm-up that reaches steady state.
+  A connection also waits for its DELETE, so use 1.5 times as many as for fresh PUTs.
 repair: the rebuild of one killed storage node, for as long as it overlaps the measured load.
 double: adds as many nodes of each role as there are, and waits until the shards have moved.
 
