@@ -41,3 +41,23 @@ failed one.
 - A LIST page is one read of each key in its range. It is not checked as a snapshot across keys.
 - The checks of conditional writes and of late DELETEs never reject a correct history, but can miss a
   wrong one: for example two concurrent `If-None-Match: *` PUTs that both succeed.
+
+## Versions, events and a second site
+
+A DELETE of a version ID makes an older version current again, so a key is no longer a register of unique
+values, and zones do not apply.
+
+| Option | Result |
+|---|---|
+| A search over stacks of versions | Not built. It is exponential in the concurrent writes, as above. |
+| Take the order from the sequence in a version ID | Not built. It orders neither removals nor null versions. |
+| **Take the order from the events** | Chosen. One pass checks the versions, the events and the replica against each other. |
+
+The events are only a claim. Each write must have its event, and each answer must fit the claimed order in real time.
+So a wrong feed and a wrong index can pass only if together they describe a correct history.
+
+An unanswered write may or may not have an event, which would excuse an invented one. The recorders therefore resend every
+such write after the faults. If its event had been invented, the resent write commits and has a second one.
+
+Limits: removals of one version ID are counted, and not matched one by one. A wrong index is often reported as a wrong event,
+or the reverse. After a gap there is no order, so only retries and the replica's last state are checked.

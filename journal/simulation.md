@@ -118,3 +118,22 @@ Two of them had failed on earlier commits:
 | 207416 | The simulated operator blamed an old bad sector for a start that failed on transient EIO. The next start succeeds. | 991e43d |
 
 The planted defects above were not repeated on this code.
+
+## Versions, events and replication
+
+A second bucket has a feed, which the production workers deliver to a webhook and to a second site. Both are models of about 100
+lines, whose requests take effect in the clients' process and so outlive their sender. A second simulated cluster would have doubled the
+cost of a seed, and without HTTP would have tested only the deduplication again. `history-checker.md` has the check.
+
+Seeds 1 to 40 cost 79 CPU-seconds before and 90 after, in one run of each, side by side on a busy machine.
+
+| Found | Cause | Fix |
+|---|---|---|
+| Seed 3038: an index node discarded an intact replica | All its I/O failed for 3 s, from 16 ms after its start. Ten failed reads of the log counted as a bad sector. | 6ca6447 |
+| Seed 0, with other timing: no leader for 60 s | The harness. It saw all replicas while their nodes were still stopping, and the next wait had no operator for the documented block. | cb5998b |
+| The test of a cancelled drain failed on its premise | Its one seed depended on the timing of every message. It now checks the 9 of 16 seeds in which the premise holds. | 24bcbea |
+
+**A wrong guess.** A feed retention of 0.25 to 2 s gave 29 gaps in 300 seeds, because entries are trimmed only every 2 s and only
+while their shard is available. At 16 to 256 ms, 48 seeds have about 25.
+
+**What it missed.** Its second site has no writer of its own, so it could not find the lost write in `independent-check.md`.
