@@ -137,3 +137,9 @@ its memory. With 0, 1 and 4 GiB of small pages, a test process closed them after
 One run on twelve index nodes had 494 transfers for balance. The likely cause is that every node saw the same peer with too few
 leaders, and gave it one, after which that peer had too many. A leader now offers a leadership, and the follower accepts only
 while the transfer, with those that it has already accepted, still evens the counts out.
+
+## An outage of the whole disk during a start
+
+The simulation found a node that discarded an intact replica: every I/O failed for 3 s just after its start, and ten failed reads
+counted as a bad sector. A failed read is now followed by a write and a sync of a probe file. The log counts as damaged only if
+every probe succeeded; otherwise the node exits and keeps its files.

@@ -52,6 +52,11 @@ One run of `scripts/lifecycle.py --load small --rate 2000` with a budget of 384 
 283, 295, 286 and 288 MiB. It levels off where the feedback starts, at three quarters of the budget. The default budget
 was not run for long enough to reach that point.
 
+An aged index (`index-scale.md`) with a budget of 512 MiB ran 1.1 million cycles in ten minutes. The largest resident size, every
+40 s, was 332, 374, 396, 400, 402, 406, 419, 409, 409, 421, 429, 427, 427, 433 and 421 MiB. Its cores were shared with a load
+average of 70, and for half of the run it served well under the offered 2,500 cycles/s, with delays of many seconds. CPU starvation
+is the likely cause, and was not proven. No leader changed meanwhile.
+
 ## Limits
 
 The limit is not a hard one. A shrinking cache stops growth, but returns little memory, and RPC connections

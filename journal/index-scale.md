@@ -37,7 +37,7 @@ differed by up to 20% between series, so compare only within a row.
 | All but the threads | Saturated thread | 178 us | 147 us |
 | | Reference, two pairs | 241, 249 us | 229, 161 us |
 | | Reference with 256 shards | 279 us | 238 us |
-| | `lifecycle.py --load small --rate 4000`, two pairs | 226, 235 us | 168, 160 us |
+| | `lifecycle.py --load small --rate 5000`, with TLS and reclamation, two pairs | 411, 415 us | 367, 363 us |
 
 Sorting a write set, and sparing a cached query the lookup of its group's metadata, were not timed by themselves.
 
@@ -66,11 +66,50 @@ round applies only above 2,560 commands per second and node, and only in proport
 driver's own part stops growing at one entry per shard and round. Further threads cost wakeups, so `cluster up`, whose nodes
 share a host, keeps one.
 
-## Not built
+## On sixty machines again
+
+With these changes and three threads, 120,000 cycles/s still had a p99 of 290 ms, and a query still took 41 ms inside an index
+node. **So the guess that apply or the network thread caused that latency was wrong.** Every node proposed each 6-7 ms, and its
+network threads were 22-31% busy. With 256 shards and five replicas they were 32-54% busy, and a query took 86 ms.
+
+| Mean, ms | 32 shards, 3 replicas | 256 shards, 5 replicas |
+|---|--:|--:|
+| Gateway: commit; lookup | 89; 67 | 154; 112 |
+| Gateway: read from a storage node | 16 | 14 |
+| Index: query | 41 | 86 |
+| Index: oldest command's wait; log queue; sync; apply | 6; 8; 9; 6 | 7; 8; 9; 5 |
+
+The rest fits a round trip of over 20 ms between index nodes. Each handles about 65,000 small messages per second, and the test
+network's tunnel carries about 100,000 packets. That is a hypothesis: the round trip was not measured, and the stages
+`read_index_round` and `raft_commit` now do so. These changes follow from it:
+
+- ReadIndex rounds overlap, and also ask the followers that get appends anyway. A query had waited for the running round and then
+  for its own, both to whichever follower had answered the last one.
+- All responses leave once per round. They had left whenever any shard's round was confirmed.
+- Reclamation's bulk lookups, 3.7 per cycle in that run, have threads of their own.
+- A leader counts as slow only from 75 ms. Its applies now cost more than its followers', and 161 leaderships had moved in 25 s.
+
+One host cannot show their gain. With the saturated thread's load and two threads, p99 went from 54 and 58 ms to 51 and 49, and
+the reference load did not change.
+
+## An aged index
+
+`store_load --copy-to` gave three nodes 30 million objects and 40 million request records, about 5 GB each on tmpfs, in 18 minutes
+on a busy host. That is far from 200 million objects and a full table. Small-object cycles at 5,000/s for 25 s, one run each:
+
+| | Index CPU, us | All roles, us | PUT p50; p99, ms |
+|---|--:|--:|--:|
+| New | 404 | 1,324 | 47; 79 |
+| Aged | 553 | 1,354 | 49; 96 |
+
+The index costs 37% more. The total is within 15% only because the other roles happened to cost less in the second run. Part of
+the 37% may be the compactions that the generator left behind, which took 62% of a node's profile at the start of the next run.
+
+## Not built or not kept
 
 | Option | Why not |
 |---|---|
-| Polling the sockets at intervals | Wakeups are about 15% of the reference load's profile, but a commit crosses the thread five times |
+| Polling the sockets at intervals | Tried on the reference load, twice: 234 and 229 us became 229 and 202 at 1 ms, and 203 and 200 at 2 ms. The latter added 8 ms to a commit, which crosses the thread five times |
 | A runtime per 64 connections | It would avoid the threads' cost at low load, and needs a second kind of listener |
 | A write-back cache above RocksDB | Queries need snapshots of it, and its gain would come from objects that live for seconds |
 | `MultiGet` for a batch's rows | The state machine would decode each command twice, and write sets remove two thirds of the lookups anyway |
