@@ -101,11 +101,11 @@ class CheckedCluster(OperatedCluster):
         recorder = OperationRecorder(self)
         arguments = f"--cluster={self.manifest_file}", f"--duration-seconds={duration_seconds}"
         with recorder.run_clients(), ThreadPoolExecutor(1) as pool:
-            verdict = pool.submit(check_history, *arguments, "--rate=500", "--key-count=500")
+            check = pool.submit(check_history, *arguments, "--rate=500", "--key-count=500")
             wait_until(lambda: recorder.success_counts["complete_multipart_upload"])
             yield
             self.wait_until_ready()
-            verdict.result()
+            check.result()
         history_file = self.directory / "history.json"
         history_file.write_text(json.dumps(recorder.sweep_keys()))
         print(recorder.success_counts)

@@ -1,4 +1,4 @@
-//! The phases of one run, and its verdict.
+//! The phases of one run, and its result.
 
 use std::collections::BTreeMap;
 use std::hash::Hasher;

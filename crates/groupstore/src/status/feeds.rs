@@ -8,9 +8,8 @@ use groupstore_feed::{SubscriptionStatus, Subscriptions, fetch_statuses};
 use prometheus::{GaugeVec, register_gauge_vec};
 use tokio::time::Instant;
 
-use super::format_seconds;
 use super::report::{ClusterReport, Health};
-use super::tables::create_table;
+use super::{create_table, format_seconds};
 
 /// Longer than the failover of a gateway, or the restart of a target.
 const MAX_LAG_SECONDS: f64 = 60.0;

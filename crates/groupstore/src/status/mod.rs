@@ -15,6 +15,7 @@ mod usage;
 use std::io::Write;
 
 pub use collect::collect_report;
+use comfy_table::{Table, presets};
 pub use disks::watch_disk;
 pub use node_health::add_health_handler;
 pub use server::start_http_thread;
@@ -43,6 +44,13 @@ impl Options {
         };
         Ok(writeln!(std::io::stdout(), "{text}")?)
     }
+}
+
+fn create_table(columns: &[&str]) -> Table {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_header(columns);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table
 }
 
 fn format_seconds(seconds: f64) -> String {

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
-use comfy_table::{Cell, Color, Table, presets};
+use comfy_table::{Cell, Color, Table};
 use groupstore_controller::{DiskSpace, DiskState, Role};
 
 use super::disks::DiskHealth;
 use super::feeds::build_feed_table;
-use super::format_seconds;
 use super::groups::GroupReport;
 use super::report::{ClusterReport, NodeReport};
 use super::sample::{Activity, Distribution};
 use super::usage::BucketReport;
+use super::{create_table, format_seconds};
 
 const MAX_LISTED_BUCKET_COUNT: usize = 10;
 
@@ -59,13 +59,6 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
             .map(|table| format!("\n{}", table.trim_fmt())),
     );
     lines.join("\n")
-}
-
-pub fn create_table(columns: &[&str]) -> Table {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING).set_header(columns);
-    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
-    table
 }
 
 fn format_space(spaces: impl IntoIterator<Item = DiskSpace>) -> String {
