@@ -15,9 +15,9 @@ use groupstore_bench::keys::{KeyDistribution, KeyGenerator};
 use groupstore_commit_log::{DelayedDisk, LocalDisk, SyncLatency};
 use groupstore_consensus::protocol::{CreateReplicas, Peer};
 use groupstore_consensus::store::RocksStore;
-use groupstore_consensus::{ConsensusNode, GroupClient, NodeOptions, NodeResources};
+use groupstore_consensus::{ConsensusNode, NodeOptions, NodeResources, RaftGroupClient};
 use groupstore_index::protocol::{Command, Mutation};
-use groupstore_index::{IndexClient, ShardStateMachine, get_shard_group_id};
+use groupstore_index::{IndexClient, ShardStateMachine, get_raft_group_id};
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::{Environment, polling};
 use groupstore_types::{BucketId, NodeId, ObjectKey, ShardId};
@@ -142,12 +142,12 @@ async fn connect_client(
     secret: &ClusterSecret,
     peers: &[Peer],
 ) -> anyhow::Result<IndexClient> {
-    let groups = GroupClient::new(Client::new(Environment::new_production(), secret.clone()));
+    let groups = RaftGroupClient::new(Client::new(Environment::new_production(), secret.clone()));
     let index = IndexClient::new(groups.clone(), options.shards);
     let deadline = Instant::now() + Duration::from_secs(30);
     for shard_id in index.list_shards() {
         let replicas = options.place_shard(shard_id).map(|index| peers[index].clone());
-        groups.set_replicas(get_shard_group_id(shard_id), replicas.collect());
+        groups.set_replicas(get_raft_group_id(shard_id), replicas.collect());
     }
     let command = Command::Configure(Default::default());
     let commands = index.list_shards().map(|id| index.run_command(id, &command, deadline));
@@ -256,7 +256,7 @@ fn main() -> anyhow::Result<()> {
     for ((runtime, node), node_id) in nodes.iter().zip(&node_ids) {
         let list_voters = |id| Vec::from_iter(options.place_shard(id).map(|index| node_ids[index]));
         let groups = (0..options.shards)
-            .map(|id| (get_shard_group_id(ShardId(id)), list_voters(ShardId(id))))
+            .map(|id| (get_raft_group_id(ShardId(id)), list_voters(ShardId(id))))
             .filter(|(_, voters)| voters.contains(node_id));
         runtime.block_on(
             node.create_replicas(CreateReplicas { groups: groups.collect(), peers: peers.clone() }),

@@ -22,11 +22,11 @@ use anyhow::ensure;
 use clap::Parser;
 use groupstore_consensus::store::{ReadLimit, RocksStore, Store, StoreTask};
 use groupstore_consensus::{
-    GroupMeta, LogTime, RaftGroupId, Reader, RowCache, StateMachine, Transaction,
+    LogTime, RaftGroupId, RaftGroupMeta, Reader, RowCache, StateMachine, Transaction,
 };
 use groupstore_index::protocol::{Command, ListQuery, Mutation, Query};
 use groupstore_index::rows::{Attempt, Content};
-use groupstore_index::{ShardStateMachine, get_shard_group_id};
+use groupstore_index::{ShardStateMachine, get_raft_group_id};
 use groupstore_types::{BucketId, ObjectKey, ShardId, codec};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -78,7 +78,7 @@ struct Options {
 struct Shard {
     shard_id: ShardId,
     shard_count: u16,
-    meta: GroupMeta,
+    meta: RaftGroupMeta,
     /// Whether the store belongs to a cluster, which would look for the objects' fragments.
     is_in_cluster: bool,
     cache: RowCache,
@@ -92,7 +92,7 @@ fn create_object_key(number: u64) -> ObjectKey {
 
 impl Shard {
     fn get_group_id(&self) -> RaftGroupId {
-        get_shard_group_id(self.shard_id)
+        get_raft_group_id(self.shard_id)
     }
 
     fn generate_number(&mut self) -> u64 {
@@ -185,14 +185,14 @@ struct Load {
 impl Load {
     fn open(options: Options) -> io::Result<Self> {
         let store = RocksStore::open(&options.directory, options.memory_mebibytes << 20)?;
-        let metas = GroupMeta::load_all(&store)?;
+        let metas = RaftGroupMeta::load_all(&store)?;
         let create_shard = |shard_id: ShardId| {
-            let meta = metas.get(&get_shard_group_id(shard_id)).cloned();
+            let meta = metas.get(&get_raft_group_id(shard_id)).cloned();
             Some(Shard {
                 shard_id,
                 shard_count: options.shard_count,
                 is_in_cluster: !metas.is_empty(),
-                meta: if metas.is_empty() { GroupMeta::default() } else { meta? },
+                meta: if metas.is_empty() { RaftGroupMeta::default() } else { meta? },
                 cache: RowCache::default(),
                 random: SmallRng::seed_from_u64(shard_id.0.into()),
                 live_numbers: Vec::new(),
@@ -267,8 +267,8 @@ impl Load {
 /// Replaces the store in `target` by the closed one in `source`. Its replicas keep their
 /// incarnations, so that they still replay their node's log.
 fn copy_store(source: &Path, target: &Path) -> anyhow::Result<()> {
-    let old_metas = GroupMeta::load_all(&RocksStore::open(target, COPY_MEMORY_BYTES)?)?;
-    let source_metas = GroupMeta::load_all(&RocksStore::open(source, COPY_MEMORY_BYTES)?)?;
+    let old_metas = RaftGroupMeta::load_all(&RocksStore::open(target, COPY_MEMORY_BYTES)?)?;
+    let source_metas = RaftGroupMeta::load_all(&RocksStore::open(source, COPY_MEMORY_BYTES)?)?;
     ensure!(!old_metas.is_empty(), "{} is not an index node's store", target.display());
     ensure!(source.canonicalize()? != target.canonicalize()?, "--copy-to names the source");
     ensure!(old_metas.keys().eq(source_metas.keys()), "{} has other shards", target.display());
@@ -283,8 +283,9 @@ fn copy_store(source: &Path, target: &Path) -> anyhow::Result<()> {
         }
     }
     let store = RocksStore::open(target, COPY_MEMORY_BYTES)?;
-    let keep_incarnation = |(group_id, meta): (RaftGroupId, GroupMeta)| {
-        GroupMeta { incarnation: old_metas[&group_id].incarnation, ..meta }.to_mutation(group_id)
+    let keep_incarnation = |(group_id, meta): (RaftGroupId, RaftGroupMeta)| {
+        RaftGroupMeta { incarnation: old_metas[&group_id].incarnation, ..meta }
+            .to_mutation(group_id)
     };
     store.write(source_metas.into_iter().map(keep_incarnation).collect())?;
     Ok(store.flush()?)

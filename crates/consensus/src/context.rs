@@ -11,7 +11,7 @@ use raft::eraftpb::Message;
 
 use crate::RaftGroupId;
 use crate::apply::ApplyPool;
-use crate::events::{Event, EventSender, GroupEvent};
+use crate::events::{Event, EventSender, RaftGroupEvent};
 use crate::keyspace::encode_peer;
 use crate::memory::MemoryPool;
 use crate::peers::Peers;
@@ -76,7 +76,10 @@ impl Context {
         let shared_log = self.shared_log.clone();
         self.events.spawn_critical(async move {
             let result = shared_log.fetch_entries(request.first_index, &request.positions).await;
-            Ok(Some(Event::Group(group_id, GroupEvent::EntriesFetched(Box::new(request), result))))
+            Ok(Some(Event::Group(
+                group_id,
+                RaftGroupEvent::EntriesFetched(Box::new(request), result),
+            )))
         });
     }
 
@@ -93,7 +96,7 @@ impl Context {
                     SnapshotStatus::Failure
                 }
             };
-            Ok(Some(Event::Group(group_id, GroupEvent::SnapshotSent(request.to, status))))
+            Ok(Some(Event::Group(group_id, RaftGroupEvent::SnapshotSent(request.to, status))))
         });
     }
 

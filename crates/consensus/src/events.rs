@@ -11,7 +11,7 @@ use raft::eraftpb::Entry;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
 
-use crate::keyspace::GroupMeta;
+use crate::keyspace::RaftGroupMeta;
 use crate::proposals::Response;
 use crate::replica_log::FetchRequest;
 use crate::snapshot::SnapshotChunk;
@@ -25,7 +25,7 @@ pub type Confirmation = oneshot::Sender<()>;
 
 pub enum Event {
     Messages(MessageBatch),
-    Group(RaftGroupId, GroupEvent),
+    Group(RaftGroupId, RaftGroupEvent),
     /// One store write has completed.
     Applied(AppliedBatch),
     /// The connection to a peer was established, or else refused or closed.
@@ -34,7 +34,7 @@ pub enum Event {
         is_connected: bool,
     },
     /// The store durably holds a new replica with this state.
-    ReplicaCreated(RaftGroupId, Box<GroupMeta>, Option<Confirmation>),
+    ReplicaCreated(RaftGroupId, Box<RaftGroupMeta>, Option<Confirmation>),
     /// A replica was durably destroyed, or its creation was refused.
     TransitionEnded(RaftGroupId, Option<Confirmation>),
     /// A blocking thread has run its queries.
@@ -76,12 +76,12 @@ pub struct AppliedEntries {
     pub write_set: Option<WriteSet>,
 }
 
-pub enum GroupEvent {
+pub enum RaftGroupEvent {
     Synced(Position),
     ThrottleElapsed,
     EntriesFetched(Box<FetchRequest>, io::Result<Vec<Entry>>),
     SnapshotChunk(Box<SnapshotChunk>, Responder<SnapshotChunk>),
-    SnapshotInstalled(Box<GroupMeta>),
+    SnapshotInstalled(Box<RaftGroupMeta>),
     SnapshotSent(u64, SnapshotStatus),
 }
 

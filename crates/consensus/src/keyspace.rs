@@ -3,14 +3,14 @@
 //! | Key | Value |
 //! |---|---|
 //! | `a`, node ID | a [`Peer`] |
-//! | `m`, group ID | [`GroupMeta`] |
+//! | `m`, group ID | [`RaftGroupMeta`] |
 //! | `r`, group ID, generation, row key | a state machine row |
 //! | `t`, group ID | empty: a replica of the group was destroyed |
 //! | `v`, pass kind | the Unix time in milliseconds at which the last finished pass began |
 //! | `x` | never stored; the store deletes it to force a flush |
 //!
 //! An incoming snapshot is staged under the unused generation, and installed by one write of
-//! [`GroupMeta`], so a crash leaves either the old state or the new one.
+//! [`RaftGroupMeta`], so a crash leaves either the old state or the new one.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -45,7 +45,7 @@ pub fn load_address_book(store: &dyn StoreReader) -> io::Result<AddressBook> {
 
 /// Written atomically with the rows that it describes.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct GroupMeta {
+pub struct RaftGroupMeta {
     /// Distinguishes the log records of successive replicas of one group on one node.
     pub incarnation: [u8; 8],
     /// 0 or 1.
@@ -72,7 +72,7 @@ pub fn list_destruction_mutations(group_id: RaftGroupId) -> Vec<Mutation> {
     ]
 }
 
-impl GroupMeta {
+impl RaftGroupMeta {
     pub fn get_staging_prefix(&self, group_id: RaftGroupId) -> RowPrefix {
         RowPrefix::new(group_id, self.generation ^ 1)
     }

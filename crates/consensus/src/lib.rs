@@ -40,8 +40,8 @@ mod write_set;
 use std::io;
 use std::time::Duration;
 
-pub use client::{ExecuteError, GroupClient};
-pub use keyspace::{GroupMeta, Reader, RowPrefix};
+pub use client::{ExecuteError, RaftGroupClient};
+pub use keyspace::{RaftGroupMeta, Reader, RowPrefix};
 pub use node::{
     ConsensusNode, ErasureHook, NodeCondition, NodeOptions, NodeResources, StorePasses,
 };
@@ -51,7 +51,7 @@ pub use throttle::ReplicaThrottle;
 pub use transaction::Transaction;
 
 /// Group IDs are below this bound.
-pub const MAX_GROUP_COUNT: usize = 1025;
+pub const MAX_RAFT_GROUP_COUNT: usize = 1025;
 /// The unit of the driver's timeouts.
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A longer backlog would only expire.
-const MAX_GROUP_BYTES: usize = 8 << 20;
+const MAX_REPLICA_BYTES: usize = 8 << 20;
 
 pub struct MemoryPool {
     capacity_bytes: usize,
@@ -20,8 +20,8 @@ impl MemoryPool {
         Arc::new(Self { capacity_bytes, used_bytes: AtomicUsize::new(0) })
     }
 
-    pub fn create_quota(self: &Arc<Self>) -> Arc<GroupQuota> {
-        Arc::new(GroupQuota { pool: self.clone(), used_bytes: AtomicUsize::new(0) })
+    pub fn create_quota(self: &Arc<Self>) -> Arc<ReplicaQuota> {
+        Arc::new(ReplicaQuota { pool: self.clone(), used_bytes: AtomicUsize::new(0) })
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -30,12 +30,12 @@ impl MemoryPool {
 }
 
 /// One group's part of a pool.
-pub struct GroupQuota {
+pub struct ReplicaQuota {
     pool: Arc<MemoryPool>,
     used_bytes: AtomicUsize,
 }
 
-impl GroupQuota {
+impl ReplicaQuota {
     /// Concurrent callers can each pass the check, and exceed the limit by one reservation.
     pub fn try_reserve(self: &Arc<Self>, byte_count: usize) -> Option<Reservation> {
         self.has_capacity(byte_count).then(|| self.reserve(byte_count))
@@ -51,13 +51,13 @@ impl GroupQuota {
     fn has_capacity(&self, byte_count: usize) -> bool {
         let free_bytes =
             self.pool.capacity_bytes.saturating_sub(self.pool.used_bytes.load(Relaxed));
-        self.used_bytes.load(Relaxed) + byte_count <= free_bytes.min(MAX_GROUP_BYTES)
+        self.used_bytes.load(Relaxed) + byte_count <= free_bytes.min(MAX_REPLICA_BYTES)
     }
 }
 
 /// Returns its bytes when it is dropped.
 pub struct Reservation {
-    quota: Arc<GroupQuota>,
+    quota: Arc<ReplicaQuota>,
     byte_count: usize,
 }
 

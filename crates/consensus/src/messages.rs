@@ -12,7 +12,7 @@ use crate::wire::{EntryId, WireEntry};
 use crate::write_set::WriteSet;
 
 #[derive(Serialize, Deserialize)]
-pub enum GroupMessage {
+pub enum RaftGroupMessage {
     Raft(WireMessage),
     WriteSet(WriteSet),
     /// Asks a follower to confirm that it has seen no term after `term`.
@@ -40,7 +40,7 @@ pub enum GroupMessage {
     RejoinAnswer(Box<RejoinAnswer>),
 }
 
-impl GroupMessage {
+impl RaftGroupMessage {
     pub fn is_heartbeat(&self) -> bool {
         matches!(self, Self::Raft(message) if message.get_type() == Some(MessageType::MsgHeartbeat))
     }

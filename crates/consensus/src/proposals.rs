@@ -10,7 +10,7 @@ use groupstore_types::codec;
 use tokio::time::Instant;
 
 use crate::memory::Reservation;
-use crate::protocol::{Execute, GroupError, Operation};
+use crate::protocol::{Execute, Operation, RaftGroupError};
 use crate::wire::{CommandBatch, EntryId};
 
 /// While this many entries await commit, new commands accumulate into the next entry.
@@ -31,7 +31,7 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn complete(self, result: Result<Vec<u8>, GroupError>) {
+    pub fn complete(self, result: Result<Vec<u8>, RaftGroupError>) {
         match result {
             Ok(output) => {
                 self.responder.respond_with_payload(&Ok(self.sync_duration_us), output.into())
@@ -53,7 +53,7 @@ impl Response {
     }
 }
 
-pub fn fail_calls(calls: impl IntoIterator<Item = Call>, error: &GroupError) {
+pub fn fail_calls(calls: impl IntoIterator<Item = Call>, error: &RaftGroupError) {
     calls.into_iter().for_each(|call| call.complete(Err(error.clone())));
 }
 
@@ -107,7 +107,7 @@ impl ProposalQueue {
             && let Some(mut call) = self.queued.pop_front()
         {
             if call.deadline <= now {
-                call.complete(Err(GroupError::Expired));
+                call.complete(Err(RaftGroupError::Expired));
                 continue;
             }
             byte_count += call.input.len();
@@ -138,16 +138,16 @@ impl ProposalQueue {
 
     pub fn expire_calls(&mut self, now: Instant) {
         while let Some(call) = self.queued.pop_front_if(|call| call.deadline <= now) {
-            call.complete(Err(GroupError::Expired));
+            call.complete(Err(RaftGroupError::Expired));
         }
     }
 
     /// Answers every caller after a change of role or term.
     pub fn reset(&mut self) {
-        fail_calls(self.queued.drain(..), &GroupError::NotLeader);
+        fail_calls(self.queued.drain(..), &RaftGroupError::NotLeader);
         fail_calls(
             self.uncommitted.drain(..).flat_map(|proposal| proposal.calls),
-            &GroupError::LeadershipLost,
+            &RaftGroupError::LeadershipLost,
         );
         self.recorded_until = Instant::now();
     }

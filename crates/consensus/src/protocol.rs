@@ -41,15 +41,15 @@ impl Method for Execute {
     const ID: u16 = 0x0201;
     const LANE: Lane = Lane::Data;
     /// On success, the duration of the node's latest log sync, in microseconds.
-    type Response = Result<u32, GroupError>;
+    type Response = Result<u32, RaftGroupError>;
 
     fn find_failure(response: &Self::Response) -> Option<&dyn std::fmt::Display> {
-        Some(response.as_ref().err().filter(|error| **error != GroupError::NotLeader)?)
+        Some(response.as_ref().err().filter(|error| **error != RaftGroupError::NotLeader)?)
     }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum GroupError {
+pub enum RaftGroupError {
     #[error("this node is not the leader; not applied")]
     NotLeader,
     #[error("the group's queue is full; not applied")]

@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::events::{Event, EventSender};
-use crate::keyspace::GroupMeta;
+use crate::keyspace::RaftGroupMeta;
 use crate::proposals::{Call, Response};
-use crate::protocol::{GroupError, Operation};
+use crate::protocol::{Operation, RaftGroupError};
 use crate::store::{ReadLimit, Store, StoreReader};
 use crate::{RaftGroupId, Reader, StateMachineSelector};
 
@@ -130,7 +130,7 @@ impl QueryRunner {
     pub fn expire_queries(&mut self, now: Instant) {
         for queue in [&mut self.short.queue, &mut self.long.queue, &mut self.bulk.queue] {
             while let Some(query) = queue.pop_front_if(|query| query.call.deadline <= now) {
-                query.call.complete(Err(GroupError::Expired));
+                query.call.complete(Err(RaftGroupError::Expired));
             }
         }
     }
@@ -199,7 +199,7 @@ fn is_long_scan(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::QuotaExceeded
 }
 
-type QueryResult = io::Result<Result<Vec<u8>, GroupError>>;
+type QueryResult = io::Result<Result<Vec<u8>, RaftGroupError>>;
 
 impl RunnableQuery {
     fn run(
@@ -210,10 +210,10 @@ impl RunnableQuery {
     ) -> QueryResult {
         let Self { group_id, call, .. } = self;
         if call.deadline <= Instant::now() {
-            return Ok(Err(GroupError::Expired));
+            return Ok(Err(RaftGroupError::Expired));
         }
         let Some(state) = self.find_state(snapshot, limit)? else {
-            return Ok(Err(GroupError::NotLeader));
+            return Ok(Err(RaftGroupError::NotLeader));
         };
         if call.operation == Operation::ReadIndex {
             return Ok(Ok(codec::encode(&state.applied_index)));
@@ -221,7 +221,9 @@ impl RunnableQuery {
         let reader = Reader::new(snapshot, *group_id, state.generation)
             .with_scan_deadline((limit == ReadLimit::Long).then_some(call.deadline));
         match select_state_machine(*group_id).query(&reader, &call.input) {
-            Err(error) if error.kind() == io::ErrorKind::TimedOut => Ok(Err(GroupError::Expired)),
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                Ok(Err(RaftGroupError::Expired))
+            }
             result => result.map(Ok),
         }
     }
@@ -236,7 +238,7 @@ impl RunnableQuery {
         if limit == ReadLimit::NonBlocking {
             return Ok(Some(self.state));
         }
-        let state = GroupMeta::find(snapshot, self.group_id)?.map(|meta| StoredState {
+        let state = RaftGroupMeta::find(snapshot, self.group_id)?.map(|meta| StoredState {
             applied_index: meta.applied.index,
             generation: meta.generation,
         });
@@ -246,8 +248,8 @@ impl RunnableQuery {
     /// Answers a failure at once, and returns any other response.
     fn finish(self, result: QueryResult, events: &EventSender) -> Option<Response> {
         let result = result.unwrap_or_else(|error| match events.report_if_corrupt(&error) {
-            true => Err(GroupError::ReplicaDamaged(error.to_string())),
-            false => Err(GroupError::QueryFailed(error.to_string())),
+            true => Err(RaftGroupError::ReplicaDamaged(error.to_string())),
+            false => Err(RaftGroupError::QueryFailed(error.to_string())),
         });
         observe_stage!("index_query", self.call.received_at);
         match result {

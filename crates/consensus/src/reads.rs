@@ -17,7 +17,7 @@ use groupstore_types::NodeId;
 use tokio::time::Instant;
 
 use crate::proposals::{Call, fail_calls};
-use crate::protocol::GroupError;
+use crate::protocol::RaftGroupError;
 
 /// A round that has run for this long no longer delays the next one. On a faster network, the
 /// queries that arrive during a round share the next.
@@ -124,7 +124,7 @@ impl ReadQueue {
     pub fn expire_calls(&mut self, now: Instant) {
         let running = self.running.iter_mut().map(|round| &mut round.calls);
         for calls in running.chain([&mut self.confirmed, &mut self.queued]) {
-            fail_calls(calls.extract_if(.., |call| call.deadline <= now), &GroupError::Expired);
+            fail_calls(calls.extract_if(.., |call| call.deadline <= now), &RaftGroupError::Expired);
         }
     }
 
@@ -134,6 +134,6 @@ impl ReadQueue {
         self.term_start_index = last_index;
         let running = self.running.drain(..).flat_map(|round| round.calls);
         let calls = running.chain(self.confirmed.drain(..)).chain(self.queued.drain(..));
-        fail_calls(calls, &GroupError::NotLeader);
+        fail_calls(calls, &RaftGroupError::NotLeader);
     }
 }

@@ -12,7 +12,7 @@ use groupstore_commit_log::Position;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::keyspace::GroupMeta;
+use crate::keyspace::RaftGroupMeta;
 use crate::memory::{MemoryPool, Reservation};
 use crate::rejoin::KnownMemberships;
 use crate::snapshot::create_raft_snapshot;
@@ -94,8 +94,8 @@ fn get_memory_size(entry: &Entry) -> usize {
 
 impl ReplicaLog {
     /// A log without entries, to be replayed and then reconciled with the store.
-    pub fn new(meta: &GroupMeta) -> Self {
-        let GroupMeta { incarnation, generation, applied, membership, .. } = meta.clone();
+    pub fn new(meta: &RaftGroupMeta) -> Self {
+        let RaftGroupMeta { incarnation, generation, applied, membership, .. } = meta.clone();
         Self {
             incarnation,
             generation,

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::keyspace::{GroupMeta, RowPrefix};
+use crate::keyspace::{RaftGroupMeta, RowPrefix};
 use crate::store::{Mutation, ScanStep, Store, StoreReader};
 use crate::wire::{EntryId, Membership};
 use crate::{RaftGroupId, Reader};
@@ -57,7 +57,7 @@ pub struct SnapshotChunk {
     pub id: ChunkId,
     pub rows: Rows,
     /// Present in the last chunk.
-    pub meta: Option<GroupMeta>,
+    pub meta: Option<RaftGroupMeta>,
 }
 
 impl Method for SnapshotChunk {
@@ -153,8 +153,8 @@ pub fn read_page(
     snapshot: &dyn StoreReader,
     group_id: RaftGroupId,
     start_key: &[u8],
-) -> io::Result<(GroupMeta, Rows)> {
-    let meta = GroupMeta::load(snapshot, group_id)?;
+) -> io::Result<(RaftGroupMeta, Rows)> {
+    let meta = RaftGroupMeta::load(snapshot, group_id)?;
     let (mut rows, mut byte_count) = (Rows::new(), 0);
     Reader::new(snapshot, group_id, meta.generation).scan(
         start_key,
@@ -198,11 +198,14 @@ pub fn stage_rows(store: &dyn Store, prefix: RowPrefix, id: ChunkId, rows: Rows)
 pub fn install_snapshot(
     store: &dyn Store,
     group_id: RaftGroupId,
-    local: &GroupMeta,
-    received: GroupMeta,
-) -> io::Result<GroupMeta> {
-    let meta =
-        GroupMeta { incarnation: local.incarnation, generation: local.generation ^ 1, ..received };
+    local: &RaftGroupMeta,
+    received: RaftGroupMeta,
+) -> io::Result<RaftGroupMeta> {
+    let meta = RaftGroupMeta {
+        incarnation: local.incarnation,
+        generation: local.generation ^ 1,
+        ..received
+    };
     store.write(vec![
         meta.to_mutation(group_id),
         RowPrefix::new(group_id, local.generation).to_deletion(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::RaftGroupId;
-use crate::messages::{GroupMessage, WireMessage};
+use crate::messages::{RaftGroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat};
 use crate::protocol::{AddressBook, Peer};
 use crate::write_set::WriteSet;
@@ -39,7 +39,7 @@ pub struct MessageBatch {
     pub unix_time_ms: u64,
     /// Periodically the sender's address book, through which new members become known.
     pub known_peers: Vec<Peer>,
-    pub messages: Vec<(RaftGroupId, GroupMessage)>,
+    pub messages: Vec<(RaftGroupId, RaftGroupMessage)>,
 }
 
 /// One of the two connections to a peer.
@@ -51,7 +51,7 @@ struct Destination {
 
 #[derive(Default)]
 struct PendingFrame {
-    messages: Vec<(RaftGroupId, GroupMessage)>,
+    messages: Vec<(RaftGroupId, RaftGroupMessage)>,
     entry_bytes: usize,
 }
 
@@ -59,7 +59,7 @@ struct PendingFrame {
 pub struct ReadProbeMessage {
     pub group_id: RaftGroupId,
     pub recipient_id: NodeId,
-    pub message: GroupMessage,
+    pub message: RaftGroupMessage,
     /// Otherwise it is sent only in such a frame.
     pub is_required: bool,
 }
@@ -104,7 +104,7 @@ impl Transport {
         &mut self,
         group_id: RaftGroupId,
         recipient_id: NodeId,
-        message: GroupMessage,
+        message: RaftGroupMessage,
     ) {
         self.frames
             .entry(Destination { recipient_id, is_data: false })
@@ -130,7 +130,7 @@ impl Transport {
     ) {
         let byte_count = write_set.count_bytes();
         let frame = self.frames.entry(Destination { recipient_id, is_data: true }).or_default();
-        frame.messages.push((group_id, GroupMessage::WriteSet(write_set)));
+        frame.messages.push((group_id, RaftGroupMessage::WriteSet(write_set)));
         frame.entry_bytes += byte_count;
         if frame.entry_bytes >= MAX_FRAME_ENTRY_BYTES {
             self.send_frames();
@@ -148,7 +148,7 @@ impl Transport {
             .entry(Destination { recipient_id: NodeId(message.to), is_data })
             .or_default();
         frame.entry_bytes += message.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
-        let Some(message) = WireMessage::from_message(message).map(GroupMessage::Raft) else {
+        let Some(message) = WireMessage::from_message(message).map(RaftGroupMessage::Raft) else {
             return;
         };
         frame.messages.pop_if(|(id, earlier)| *id == group_id && message.supersedes(earlier));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_consensus::protocol::{Operation, Peer};
-use groupstore_consensus::{ExecuteError, GroupClient, RaftGroupId};
+use groupstore_consensus::{ExecuteError, RaftGroupClient, RaftGroupId};
 use groupstore_index::IndexClient;
 use groupstore_rpc::{Client, RpcError};
 use groupstore_runtime::warn_rate_limited;
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::heartbeat::Heartbeat;
 use crate::protocol::{Command, Query, Rejection};
-use crate::{CONTROLLER_GROUP_ID, ClusterMap, MapChange, NodeDescriptor, Registration, Role};
+use crate::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, MapChange, NodeDescriptor, Registration, Role};
 
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +39,7 @@ pub enum ControllerError {
 
 #[derive(Clone)]
 pub struct ControllerClient {
-    groups: GroupClient,
+    groups: RaftGroupClient,
     shared: Arc<Shared>,
 }
 
@@ -79,7 +79,7 @@ where
 impl ControllerClient {
     /// `seed_addresses` are the RPC addresses of any index nodes.
     pub fn new(client: Client, seed_addresses: &[String]) -> Self {
-        let controller = Self { groups: GroupClient::new(client), shared: Arc::default() };
+        let controller = Self { groups: RaftGroupClient::new(client), shared: Arc::default() };
         controller.add_seed_addresses(seed_addresses);
         controller
     }
@@ -89,14 +89,14 @@ impl ControllerClient {
         let new_addresses = addresses.iter().filter(|address| !known.contains(address));
         self.shared.seed_addresses.lock().extend(new_addresses.cloned());
         let peers = self.list_controller_peers(self.get_cached_map().as_deref());
-        self.groups.set_replicas(CONTROLLER_GROUP_ID, peers);
+        self.groups.set_replicas(CONTROLLER_RAFT_GROUP_ID, peers);
     }
 
     /// Returns a client on other connections, which shares this one's present and future seeds.
     pub fn with_rpc_client(&self, client: Client) -> Self {
         let shared =
             Shared { seed_addresses: self.shared.seed_addresses.clone(), ..Shared::default() };
-        let controller = Self { groups: GroupClient::new(client), shared: Arc::new(shared) };
+        let controller = Self { groups: RaftGroupClient::new(client), shared: Arc::new(shared) };
         controller.add_seed_addresses(&[]);
         controller
     }
@@ -105,7 +105,7 @@ impl ControllerClient {
         self.groups.rpc_client()
     }
 
-    pub fn group_client(&self) -> &GroupClient {
+    pub fn raft_group_client(&self) -> &RaftGroupClient {
         &self.groups
     }
 
@@ -144,7 +144,7 @@ impl ControllerClient {
     ) -> Result<R, ControllerError> {
         let response: Result<R, Rejection> = tokio::select! {
             biased;
-            result = self.groups.execute(CONTROLLER_GROUP_ID, operation, input, deadline) => result?,
+            result = self.groups.execute(CONTROLLER_RAFT_GROUP_ID, operation, input, deadline) => result?,
             never = self.search_for_controller() => match never {},
         };
         Ok(response?)
@@ -255,7 +255,7 @@ impl ControllerClient {
         if let Some(current) = cached.as_ref().filter(|current| current.version >= map.version) {
             return current.clone();
         }
-        self.groups.set_replicas(CONTROLLER_GROUP_ID, self.list_controller_peers(Some(&map)));
+        self.groups.set_replicas(CONTROLLER_RAFT_GROUP_ID, self.list_controller_peers(Some(&map)));
         for (group_id, replicas) in (0..).map(RaftGroupId).zip(&map.groups).skip(1) {
             self.groups.set_replicas(
                 group_id,

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::catalog::{self, BucketChange};
 use crate::protocol::Command;
-use crate::{CONTROLLER_GROUP_ID, ClusterMap, ControllerClient, DiskSpace, Role};
+use crate::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient, DiskSpace, Role};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A gateway polls this often while a disk is within twice its reserve.
@@ -127,8 +127,8 @@ impl ControllerClient {
 
     /// Refuses a client's `command` that the controller's disks have no space for.
     pub fn check_space(&self, command: &Command) -> Result<(), ExecuteError> {
-        let level = self.group_client().get_space_level(CONTROLLER_GROUP_ID);
-        level.check_at_most(get_max_space_level(command), CONTROLLER_GROUP_ID)
+        let level = self.raft_group_client().get_space_level(CONTROLLER_RAFT_GROUP_ID);
+        level.check_at_most(get_max_space_level(command), CONTROLLER_RAFT_GROUP_ID)
     }
 
     /// Keeps each group's space level current.
@@ -145,7 +145,7 @@ impl ControllerClient {
             spaces.0.extend(fresh_spaces.0);
             for (group_id, voters) in (0..).map(RaftGroupId).zip(&map.groups) {
                 let level = spaces.find_level(&map, voters);
-                self.group_client().set_space_level(group_id, level);
+                self.raft_group_client().set_space_level(group_id, level);
                 if level > SpaceLevel::Normal {
                     warn_rate_limited!(?level, "refusing uploads, because index disks are full");
                 }

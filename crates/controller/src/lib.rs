@@ -33,10 +33,10 @@ pub use membership::{MapChange, Registration};
 pub use reconciler::replicas::find_leaders;
 pub use service::{ControllerService, ServiceOptions};
 
-pub const CONTROLLER_GROUP_ID: RaftGroupId = RaftGroupId(0);
+pub const CONTROLLER_RAFT_GROUP_ID: RaftGroupId = RaftGroupId(0);
 
 pub fn select_state_machine(group_id: RaftGroupId) -> &'static dyn StateMachine {
-    if group_id == CONTROLLER_GROUP_ID {
+    if group_id == CONTROLLER_RAFT_GROUP_ID {
         &state_machine::ControllerStateMachine
     } else {
         &ShardStateMachine

@@ -15,7 +15,7 @@ use crate::{ClusterMap, NodeDescriptor, NodeEntry, Role};
 const MAX_LEARNERS_PER_NODE: usize = 2;
 
 #[derive(Debug, Clone, Default)]
-pub struct GroupMembers {
+pub struct RaftGroupMembers {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
 }
@@ -84,7 +84,7 @@ impl<'a> Planner<'a> {
     /// `groups` holds the groups that have a leader. Returns at most one step for each.
     pub fn plan_steps(
         mut self,
-        groups: &BTreeMap<RaftGroupId, GroupMembers>,
+        groups: &BTreeMap<RaftGroupId, RaftGroupMembers>,
     ) -> BTreeMap<RaftGroupId, Step> {
         let replica_count = usize::from(self.map.settings.index_replica_count);
         for (group_id, recorded) in (0..).map(RaftGroupId).zip(&self.map.groups) {
@@ -114,7 +114,7 @@ impl<'a> Planner<'a> {
         steps
     }
 
-    fn continue_move(&mut self, group: &GroupMembers, replica_count: usize) -> Option<Step> {
+    fn continue_move(&mut self, group: &RaftGroupMembers, replica_count: usize) -> Option<Step> {
         let learner = group.learners.first().copied();
         let mut members = group.voters.clone();
         if let Some(learner) = learner {

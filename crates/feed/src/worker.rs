@@ -13,7 +13,7 @@ use groupstore_consensus::ExecuteError;
 use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
 use groupstore_index::feed::{Action, BucketFeed, ConsumerId, FeedState, ListFeeds};
-use groupstore_index::get_shard_group_id;
+use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Receipt;
 use groupstore_object_store::{Catalog, ObjectStore, get_deadline};
 use groupstore_runtime::warn_rate_limited;
@@ -253,7 +253,7 @@ impl Context {
         for subscription in &active.settings.subscriptions {
             states.entry(subscription.bucket_id).or_insert_with(FeedState::default);
         }
-        let retention = match index.groups().get_space_level(get_shard_group_id(shard_id)) {
+        let retention = match index.groups().get_space_level(get_raft_group_id(shard_id)) {
             SpaceLevel::Normal => self.worker.retention,
             _ => self.worker.retention.min(LOW_SPACE_RETENTION),
         };

@@ -2,12 +2,12 @@
 
 use futures::future::try_join_all;
 use groupstore_consensus::protocol::Operation;
-use groupstore_consensus::{ExecuteError, GroupClient};
+use groupstore_consensus::{ExecuteError, RaftGroupClient};
 use groupstore_types::{ObjectKey, ShardId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::get_shard_group_id;
+use crate::get_raft_group_id;
 use crate::listing::{Listable, compute_shard_page_size, merge_pages};
 use crate::protocol::{Command, ListPage, ListQuery, Outcome, Query, Rejection};
 use crate::queries::GetObject;
@@ -16,16 +16,16 @@ use crate::rows::ObjectRow;
 /// All reads are linearizable.
 #[derive(Clone)]
 pub struct IndexClient {
-    groups: GroupClient,
+    groups: RaftGroupClient,
     shard_count: u16,
 }
 
 impl IndexClient {
-    pub fn new(groups: GroupClient, shard_count: u16) -> Self {
+    pub fn new(groups: RaftGroupClient, shard_count: u16) -> Self {
         Self { groups, shard_count }
     }
 
-    pub fn groups(&self) -> &GroupClient {
+    pub fn groups(&self) -> &RaftGroupClient {
         &self.groups
     }
 
@@ -46,7 +46,7 @@ impl IndexClient {
     ) -> Result<Outcome, ExecuteError> {
         let command = self.prepare_command(shard_id, command, deadline).await?;
         self.groups
-            .execute(get_shard_group_id(shard_id), Operation::Command, &command, deadline)
+            .execute(get_raft_group_id(shard_id), Operation::Command, &command, deadline)
             .await
     }
 
@@ -57,7 +57,7 @@ impl IndexClient {
         query: &Query,
         deadline: Instant,
     ) -> Result<R, ExecuteError> {
-        self.groups.execute(get_shard_group_id(shard_id), Operation::Query, query, deadline).await
+        self.groups.execute(get_raft_group_id(shard_id), Operation::Query, query, deadline).await
     }
 
     /// Does not distinguish a deleted bucket from an absent key.

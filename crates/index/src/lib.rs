@@ -35,7 +35,7 @@ use groupstore_types::{ShardId, codec};
 pub use listing::{Listable, encode_versions_start};
 
 /// Group 0 is the controller.
-pub fn get_shard_group_id(shard_id: ShardId) -> RaftGroupId {
+pub fn get_raft_group_id(shard_id: ShardId) -> RaftGroupId {
     RaftGroupId(shard_id.0 + 1)
 }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::apply::check_conditions;
 use crate::protocol::{Command, Mutation};
 use crate::queries::{FindOutcome, GetObject, GetUpload, GetVersion};
-use crate::{IndexClient, get_shard_group_id};
+use crate::{IndexClient, get_raft_group_id};
 
 /// The fullest level at which a shard takes `command`, whatever the state of its object.
 fn get_max_space_level(command: &Command) -> SpaceLevel {
@@ -45,7 +45,7 @@ impl IndexClient {
         command: &'a Command,
         deadline: Instant,
     ) -> Result<Cow<'a, Command>, ExecuteError> {
-        let group_id = get_shard_group_id(shard_id);
+        let group_id = get_raft_group_id(shard_id);
         let (level, max_level) =
             (self.groups().get_space_level(group_id), get_max_space_level(command));
         let is_exempt = (level, max_level) == (SpaceLevel::Critical, SpaceLevel::Low)

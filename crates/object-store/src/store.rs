@@ -5,7 +5,7 @@ use std::sync::Arc;
 use groupstore_blob::{BlobClient, ClusterKeys, DamageReport};
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::protocol::{Command, Receipt};
-use groupstore_index::{IndexClient, get_shard_group_id};
+use groupstore_index::{IndexClient, get_raft_group_id};
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::Instant;
@@ -91,7 +91,7 @@ impl ObjectStore {
         // The shard does not depend on the bucket.
         let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
         let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
-        let is_overloaded = |id| self.index.groups().is_overloaded(get_shard_group_id(id));
+        let is_overloaded = |id| self.index.groups().is_overloaded(get_raft_group_id(id));
         if request.class == RequestClass::Upload && shard_id.is_some_and(is_overloaded) {
             return Err(RefusalReason::ShardBusy.into());
         }

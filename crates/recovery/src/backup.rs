@@ -10,8 +10,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_commit_log::{Disk, read_state_file, write_state_file};
 use groupstore_consensus::RaftGroupId;
-use groupstore_consensus::recovery::{GroupExport, Rows};
-use groupstore_controller::{CONTROLLER_GROUP_ID, ControllerClient};
+use groupstore_consensus::recovery::{RaftGroupExport, Rows};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ControllerClient};
 use groupstore_types::{codec, compute_crc};
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +73,7 @@ impl Backup {
         let export = |group_id| export_group(controller, group_id, &*disk, report_progress);
         let exports = stream::iter((1..=shard_count).map(RaftGroupId).map(export));
         let mut groups: Vec<_> = exports.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
-        groups.insert(0, export(CONTROLLER_GROUP_ID).await?);
+        groups.insert(0, export(CONTROLLER_RAFT_GROUP_ID).await?);
         disk.sync_directory().await?;
 
         let (cluster_id, restore_count) =
@@ -123,7 +123,8 @@ async fn export_group(
     report_progress: ProgressCallback<'_>,
 ) -> Result<GroupManifest, Error> {
     let mut export =
-        GroupExport::start(controller.group_client(), group_id, compute_deadline()).await?;
+        RaftGroupExport::start(controller.raft_group_client(), group_id, compute_deadline())
+            .await?;
     let file = disk.create_file(&format_file_name(group_id)).await?;
     let (mut pages, mut offset) = (Vec::new(), 0);
     while let Some(rows) = export.read_rows().await? {

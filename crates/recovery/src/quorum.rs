@@ -10,7 +10,9 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{DeclareIntact, GetStatus, Peer, ReplicaStatus, WaitReason};
 use groupstore_consensus::recovery::force_membership;
 use groupstore_controller::protocol::Command;
-use groupstore_controller::{BootstrapError, CONTROLLER_GROUP_ID, ClusterMap, ControllerClient};
+use groupstore_controller::{
+    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient,
+};
 use groupstore_rpc::Client;
 
 use crate::{Error, compute_deadline, describe_group};
@@ -104,7 +106,8 @@ impl Survivors {
         };
         let quorums = self.list_lost_quorums();
         let mut quorums = quorums.iter().peekable();
-        if let Some(quorum) = quorums.next_if(|quorum| quorum.group_id == CONTROLLER_GROUP_ID) {
+        if let Some(quorum) = quorums.next_if(|quorum| quorum.group_id == CONTROLLER_RAFT_GROUP_ID)
+        {
             force(quorum).await?;
         }
         // Unconditional, because an interrupted run may have forced the controller already.

@@ -6,12 +6,12 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::protocol::Peer;
-use groupstore_consensus::recovery::{GroupImport, Rows};
+use groupstore_consensus::recovery::{RaftGroupImport, Rows};
 use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowPrefix, Transaction};
 use groupstore_controller::protocol::{Command, Query, Rejection};
 use groupstore_controller::{
-    BootstrapError, CONTROLLER_GROUP_ID, ClusterMap, select_state_machine,
+    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, select_state_machine,
 };
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_types::codec;
@@ -57,7 +57,7 @@ impl Backup {
         let start_import = |group_id: RaftGroupId| {
             let voters = map.groups[usize::from(group_id.0)].iter();
             let voters = voters.filter_map(|node_id| map.find_peer(*node_id)).collect();
-            GroupImport::new(client.clone(), group_id, voters)
+            RaftGroupImport::new(client.clone(), group_id, voters)
         };
 
         stream::iter((0..).map(RaftGroupId).zip(&self.manifest.groups).skip(1))
@@ -72,7 +72,7 @@ impl Backup {
                 Ok(import.finish(group.elapsed_ms).await?)
             })
             .await?;
-        let mut import = start_import(CONTROLLER_GROUP_ID);
+        let mut import = start_import(CONTROLLER_RAFT_GROUP_ID);
         for rows in controller_rows.chunks(CONTROLLER_ROWS_PER_PAGE) {
             import.write_rows(rows.to_vec()).await?;
         }
@@ -86,16 +86,16 @@ impl Backup {
         peers: Vec<Peer>,
     ) -> Result<(ClusterMap, Rows), Error> {
         let (store, group) = (MemoryStore::default(), &self.manifest.groups[0]);
-        let prefix = RowPrefix::new(CONTROLLER_GROUP_ID, 0);
+        let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
         for page in &group.pages {
-            let rows = self.read_page(CONTROLLER_GROUP_ID, page).await?.into_iter();
+            let rows = self.read_page(CONTROLLER_RAFT_GROUP_ID, page).await?.into_iter();
             let puts =
                 rows.map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
             store.write(puts.collect())?;
         }
 
-        let state_machine = select_state_machine(CONTROLLER_GROUP_ID);
-        let create_reader = || Reader::new(&store, CONTROLLER_GROUP_ID, 0);
+        let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
+        let create_reader = || Reader::new(&store, CONTROLLER_RAFT_GROUP_ID, 0);
         let query = codec::encode(&Query::GetIncarnationFloor);
         let backup_floor = decode_response(&state_machine.query(&create_reader(), &query)?)?;
         let (id_floor, node_count) = (id_floor.max(find_next_range(backup_floor)?), peers.len());

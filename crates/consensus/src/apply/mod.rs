@@ -16,9 +16,9 @@ use raft::eraftpb::Entry;
 use tokio::time::Instant;
 
 pub use self::queue::Priority;
-use self::queue::{ApplyCache, GroupJobs, Job, JobQueue};
+use self::queue::{ApplyCache, Job, JobQueue, ReplicaJobs};
 use crate::events::{AppliedBatch, AppliedEntries, Event, EventSender};
-use crate::keyspace::{GroupMeta, RowPrefix};
+use crate::keyspace::{RaftGroupMeta, RowPrefix};
 use crate::memory::Reservation;
 use crate::proposals::{Call, Response};
 use crate::protocol::MembershipError;
@@ -48,7 +48,7 @@ impl Output {
     fn finish_group(
         &mut self,
         group_id: RaftGroupId,
-        meta: &GroupMeta,
+        meta: &RaftGroupMeta,
         write_set: Option<WriteSet>,
     ) {
         self.mutations.push(meta.to_mutation(group_id));
@@ -191,7 +191,7 @@ impl Workers {
         }
     }
 
-    fn run_jobs(&self, work: &mut GroupJobs, output: &mut Output) -> io::Result<()> {
+    fn run_jobs(&self, work: &mut ReplicaJobs, output: &mut Output) -> io::Result<()> {
         let mut entries = Vec::new();
         let mut has_pending_write_set = false;
         for job in std::mem::take(&mut work.jobs) {
@@ -226,7 +226,7 @@ impl Workers {
 
     fn apply_entries(
         &self,
-        work: &mut GroupJobs,
+        work: &mut ReplicaJobs,
         entries: Vec<(Entry, Vec<Call>)>,
         output: &mut Output,
     ) -> io::Result<()> {
@@ -259,17 +259,17 @@ impl Workers {
         Ok(())
     }
 
-    fn take_cache(&self, work: &mut GroupJobs) -> io::Result<ApplyCache> {
+    fn take_cache(&self, work: &mut ReplicaJobs) -> io::Result<ApplyCache> {
         if let Some(cache) = work.cache.take() {
             return Ok(cache);
         }
-        let meta = GroupMeta::load(&*self.store, work.group_id)?;
+        let meta = RaftGroupMeta::load(&*self.store, work.group_id)?;
         Ok(ApplyCache { meta, rows: RowCache::default() })
     }
 
     fn store_write_set(
         &self,
-        work: &mut GroupJobs,
+        work: &mut ReplicaJobs,
         write_set: &WriteSet,
         output: &mut Output,
     ) -> io::Result<()> {
@@ -295,7 +295,7 @@ impl Workers {
     fn apply_entry(
         &self,
         group_id: RaftGroupId,
-        meta: &mut GroupMeta,
+        meta: &mut RaftGroupMeta,
         transaction: &mut Transaction,
         entry: &Entry,
     ) -> io::Result<Vec<Vec<u8>>> {

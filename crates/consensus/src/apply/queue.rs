@@ -9,7 +9,7 @@ use std::io;
 use raft::eraftpb::Entry;
 
 use crate::events::Event;
-use crate::keyspace::GroupMeta;
+use crate::keyspace::RaftGroupMeta;
 use crate::memory::Reservation;
 use crate::proposals::Call;
 use crate::store::Store;
@@ -57,12 +57,12 @@ impl Priority {
 
 /// What a Raft group's previous batch left for the next one.
 pub struct ApplyCache {
-    pub meta: GroupMeta,
+    pub meta: RaftGroupMeta,
     pub rows: RowCache,
 }
 
 /// One Raft group's part of a batch.
-pub struct GroupJobs {
+pub struct ReplicaJobs {
     pub group_id: RaftGroupId,
     pub priority: Priority,
     pub jobs: Vec<Job>,
@@ -78,7 +78,7 @@ enum Schedule {
 }
 
 #[derive(Default)]
-struct GroupQueue {
+struct ReplicaQueue {
     jobs: VecDeque<Job>,
     /// The highest priority among the jobs that were queued since `jobs` was last empty.
     priority: Priority,
@@ -88,7 +88,7 @@ struct GroupQueue {
 
 #[derive(Default)]
 pub struct JobQueue {
-    groups: BTreeMap<RaftGroupId, GroupQueue>,
+    groups: BTreeMap<RaftGroupId, ReplicaQueue>,
     /// The groups that wait for a worker, indexed by priority.
     waiting_ids: [VecDeque<RaftGroupId>; 2],
 }
@@ -116,7 +116,7 @@ impl JobQueue {
     }
 
     /// The batch's groups are held until [`Self::release_batch`].
-    pub fn acquire_batch(&mut self, priority: Priority) -> Vec<GroupJobs> {
+    pub fn acquire_batch(&mut self, priority: Priority) -> Vec<ReplicaJobs> {
         let (mut batch, mut entry_bytes) = (Vec::new(), 0);
         let max_bytes = priority.get_max_batch_bytes();
         while entry_bytes < max_bytes
@@ -129,13 +129,13 @@ impl JobQueue {
                 entry_bytes += job.get_entry_bytes();
                 jobs.push(job);
             }
-            batch.push(GroupJobs { group_id, priority, jobs, cache: group.cache.take() });
+            batch.push(ReplicaJobs { group_id, priority, jobs, cache: group.cache.take() });
         }
         batch
     }
 
-    pub fn release_batch(&mut self, batch: Vec<GroupJobs>) {
-        for GroupJobs { group_id, cache, .. } in batch {
+    pub fn release_batch(&mut self, batch: Vec<ReplicaJobs>) {
+        for ReplicaJobs { group_id, cache, .. } in batch {
             let group = self.groups.get_mut(&group_id).expect("a running group has a queue");
             group.cache = cache;
             group.schedule = if group.jobs.is_empty() { Schedule::Idle } else { Schedule::Waiting };
@@ -158,7 +158,7 @@ mod tests {
         Job::Apply(entry, Vec::new())
     }
 
-    fn list_indexes(batch: &[GroupJobs]) -> Vec<u64> {
+    fn list_indexes(batch: &[ReplicaJobs]) -> Vec<u64> {
         let get_index = |job: &Job| match job {
             Job::Apply(entry, _) => entry.index,
             _ => unreachable!("the tests queue only entries"),

@@ -22,9 +22,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::backpressure::Backpressure;
 use self::route::{Leader, Route};
-use crate::protocol::{Execute, GroupError, MembershipChange, MembershipError, Operation, Peer};
+use crate::protocol::{
+    Execute, MembershipChange, MembershipError, Operation, Peer, RaftGroupError,
+};
 use crate::store::SpaceLevel;
-use crate::{MAX_GROUP_COUNT, RaftGroupId};
+use crate::{MAX_RAFT_GROUP_COUNT, RaftGroupId};
 
 /// Bounds how long a failed command stays in doubt.
 const COMMAND_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,7 +54,7 @@ pub enum ExecuteError {
 #[derive(Debug, thiserror::Error)]
 enum AttemptError {
     #[error(transparent)]
-    Group(#[from] GroupError),
+    Group(#[from] RaftGroupError),
     #[error(transparent)]
     Rpc(#[from] RpcError),
     #[error("the leader was replaced before it responded")]
@@ -61,25 +63,25 @@ enum AttemptError {
     NoLeader,
 }
 
-struct Group {
+struct RaftGroup {
     route: Arc<Route>,
     backpressure: Backpressure,
 }
 
 #[derive(Clone)]
-pub struct GroupClient {
+pub struct RaftGroupClient {
     client: Client,
-    groups: Arc<[Group]>,
+    groups: Arc<[RaftGroup]>,
     sync_latency: Arc<RunningMedian>,
 }
 
-impl GroupClient {
+impl RaftGroupClient {
     pub fn new(client: Client) -> Self {
-        let create_group = |id| Group {
+        let create_group = |id| RaftGroup {
             route: Route::new(client.clone(), RaftGroupId(id)),
             backpressure: Backpressure::default(),
         };
-        let groups = (0..MAX_GROUP_COUNT as u16).map(create_group).collect();
+        let groups = (0..MAX_RAFT_GROUP_COUNT as u16).map(create_group).collect();
         Self { client, groups, sync_latency: Arc::default() }
     }
 
@@ -92,7 +94,7 @@ impl GroupClient {
         self.sync_latency.get()
     }
 
-    fn get_group(&self, group_id: RaftGroupId) -> &Group {
+    fn get_group(&self, group_id: RaftGroupId) -> &RaftGroup {
         &self.groups[usize::from(group_id.0)]
     }
 
@@ -161,7 +163,7 @@ impl GroupClient {
         deadline: Instant,
     ) -> Result<Bytes, ExecuteError> {
         let (group_id, is_write) = (message.group_id, message.operation.is_write());
-        let Group { route, backpressure } = self.get_group(group_id);
+        let RaftGroup { route, backpressure } = self.get_group(group_id);
         let mut tracked = is_write.then(|| backpressure.track_command());
         // The time until which an unanswered attempt can still be appended to the log.
         let mut in_doubt_until = None;
@@ -183,15 +185,15 @@ impl GroupClient {
                 Err(error) => error,
             };
             match &error {
-                AttemptError::Group(GroupError::QueueFull)
+                AttemptError::Group(RaftGroupError::QueueFull)
                 | AttemptError::Rpc(RpcError::QueueFull { .. }) => {
                     if is_write {
                         backpressure.record_refusal();
                     }
                     break error;
                 }
-                AttemptError::Group(GroupError::QueryFailed(_)) => break error,
-                AttemptError::Group(GroupError::LeadershipLost) => {
+                AttemptError::Group(RaftGroupError::QueryFailed(_)) => break error,
+                AttemptError::Group(RaftGroupError::LeadershipLost) => {
                     in_doubt_until = in_doubt_until.max(Some(start))
                 }
                 AttemptError::Group(_) => {}
@@ -214,9 +216,9 @@ impl GroupClient {
                 Err(ExecuteError::OutcomeUnknown { group_id, reason })
             }
             None => Err(match error {
-                AttemptError::Group(GroupError::QueryFailed(_) | GroupError::ReplicaDamaged(_)) => {
-                    ExecuteError::QueryFailed { group_id, reason }
-                }
+                AttemptError::Group(
+                    RaftGroupError::QueryFailed(_) | RaftGroupError::ReplicaDamaged(_),
+                ) => ExecuteError::QueryFailed { group_id, reason },
                 _ => ExecuteError::Unavailable { group_id, reason },
             }),
         }

@@ -8,7 +8,7 @@ use std::io;
 
 use super::Driver;
 use crate::events::{Confirmation, Event};
-use crate::keyspace::{GroupMeta, RowPrefix, encode_tombstone_key, list_destruction_mutations};
+use crate::keyspace::{RaftGroupMeta, RowPrefix, encode_tombstone_key, list_destruction_mutations};
 use crate::protocol::DestroyReplica;
 use crate::recovery::{ImportRows, InitialState};
 use crate::replica::Replica;
@@ -17,7 +17,7 @@ use crate::shared_log::reconcile_with_store;
 use crate::snapshot::{ChunkId, stage_rows};
 use crate::store::Store;
 use crate::wire::{EntryId, Membership};
-use crate::{MAX_GROUP_COUNT, RaftGroupId};
+use crate::{MAX_RAFT_GROUP_COUNT, RaftGroupId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Transition {
@@ -30,7 +30,7 @@ pub enum Transition {
 fn store_new_replica(
     store: &dyn Store,
     group_id: RaftGroupId,
-    meta: GroupMeta,
+    meta: RaftGroupMeta,
     confirmation: Option<Confirmation>,
 ) -> io::Result<Option<Event>> {
     store.write(vec![meta.to_mutation(group_id)])?;
@@ -41,7 +41,7 @@ impl Driver {
     pub(super) fn start_replica(
         &mut self,
         group_id: RaftGroupId,
-        meta: &GroupMeta,
+        meta: &RaftGroupMeta,
     ) -> io::Result<()> {
         let mut log = ReplicaLog::new(meta);
         reconcile_with_store(group_id, &mut log)?;
@@ -58,8 +58,11 @@ impl Driver {
         confirmation.map(|confirmation| confirmation.send(()));
     }
 
-    fn create_empty_meta(&self) -> GroupMeta {
-        GroupMeta { incarnation: self.context.environment.generate_bytes(), ..GroupMeta::default() }
+    fn create_empty_meta(&self) -> RaftGroupMeta {
+        RaftGroupMeta {
+            incarnation: self.context.environment.generate_bytes(),
+            ..RaftGroupMeta::default()
+        }
     }
 
     /// Creates a replica that gets its rows and its membership from a snapshot.
@@ -81,12 +84,12 @@ impl Driver {
             Some(Transition::Importing { next_chunk }) => Some(*next_chunk),
             Some(_) => return,
         };
-        if !chunk_id.is_expected(next_chunk) || usize::from(group_id.0) >= MAX_GROUP_COUNT {
+        if !chunk_id.is_expected(next_chunk) || usize::from(group_id.0) >= MAX_RAFT_GROUP_COUNT {
             return;
         }
         // The initial membership is in no log entry. Starting after index 1 makes a replica that
         // is added later receive it in a snapshot.
-        let meta = initial_state.map(|InitialState { voters, elapsed_ms }| GroupMeta {
+        let meta = initial_state.map(|InitialState { voters, elapsed_ms }| RaftGroupMeta {
             applied: EntryId { index: 1, term: 1 },
             membership: Membership { index: 1, voters, learners: Vec::new() },
             elapsed_ms,

@@ -30,12 +30,12 @@ use self::pacing::Pacer;
 use self::replicas::Replicas;
 use crate::clock::ClusterClock;
 use crate::context::Context;
-use crate::events::{AppliedBatch, AppliedEntries, Event, GroupEvent};
+use crate::events::{AppliedBatch, AppliedEntries, Event, RaftGroupEvent};
 use crate::health::SLOW_DELAY;
 use crate::inbox::{AddressedCall, CallInbox};
-use crate::messages::GroupMessage;
+use crate::messages::RaftGroupMessage;
 use crate::peers::Epoch;
-use crate::protocol::{GroupError, NodeStatus};
+use crate::protocol::{NodeStatus, RaftGroupError};
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::transport::MessageBatch;
@@ -138,7 +138,7 @@ impl Driver {
         for AddressedCall { group_id, call } in self.pacer.drain_calls() {
             match self.replicas.activate(group_id) {
                 Some(replica) => replica.accept_call(&mut self.context, call),
-                None => call.complete(Err(GroupError::NotLeader)),
+                None => call.complete(Err(RaftGroupError::NotLeader)),
             }
         }
         self.replicas.advance_active(&mut self.context)?;
@@ -222,7 +222,7 @@ impl Driver {
         match event {
             Event::Messages(batch) => self.receive_messages(batch),
             Event::Group(group_id, event) => {
-                if let GroupEvent::Synced(position) = event {
+                if let RaftGroupEvent::Synced(position) = event {
                     self.log_files.record_sync(position);
                 }
                 if let Some(replica) = self.replicas.activate(group_id) {
@@ -288,7 +288,7 @@ impl Driver {
             self.clock.record_reading(sender_id, batch.unix_time_ms);
         }
         for (group_id, message) in batch.messages {
-            if let GroupMessage::ReadProbe { term, round } = message {
+            if let RaftGroupMessage::ReadProbe { term, round } = message {
                 // This changes nothing, so the replica need not be woken.
                 if let Some(replica) = self.replicas.get(group_id) {
                     replica.answer_read_probe(&mut self.context, sender_id, term, round);

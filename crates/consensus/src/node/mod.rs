@@ -24,16 +24,16 @@ use crate::apply::ApplyPool;
 use crate::context::Context;
 pub use crate::driver::NodeCondition;
 use crate::driver::{Driver, DriverHandle, LogFiles, add_watch_handler};
-use crate::events::{Event, EventSender, GroupEvent};
+use crate::events::{Event, EventSender, RaftGroupEvent};
 use crate::inbox::CallInbox;
-use crate::keyspace::{GroupMeta, load_address_book};
+use crate::keyspace::{RaftGroupMeta, load_address_book};
 use crate::log_disk::LogDisk;
-use crate::memory::{GroupQuota, MemoryPool};
+use crate::memory::{MemoryPool, ReplicaQuota};
 use crate::peers::Peers;
 use crate::proposals::Call;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
-    GroupError, NodeStatus, Peer,
+    NodeStatus, Peer, RaftGroupError,
 };
 use crate::queries::QueryRunner;
 use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
@@ -43,7 +43,9 @@ use crate::snapshot::{ChunkId, SnapshotChunk, SnapshotSender};
 use crate::space::SpaceBudget;
 use crate::store::Store;
 use crate::transport::{Deliver, Transport};
-use crate::{MAX_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector, TICK_INTERVAL};
+use crate::{
+    MAX_RAFT_GROUP_COUNT, RaftGroupId, ReplicaThrottle, StateMachineSelector, TICK_INTERVAL,
+};
 
 const HAND_OFF_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -99,8 +101,8 @@ pub struct NodeResources {
 }
 
 struct QueueQuotas {
-    commands: Arc<GroupQuota>,
-    queries: Arc<GroupQuota>,
+    commands: Arc<ReplicaQuota>,
+    queries: Arc<ReplicaQuota>,
 }
 
 pub struct ConsensusNode {
@@ -128,7 +130,7 @@ impl ConsensusNode {
     ) -> io::Result<(Arc<Self>, JoinHandle<io::Error>)> {
         let NodeResources { client, local, log_disk, store, select_state_machine } = resources;
         let environment = client.environment().clone();
-        let metas = GroupMeta::load_all(&*store)?;
+        let metas = RaftGroupMeta::load_all(&*store)?;
         let log_disk = Arc::new(LogDisk(log_disk));
         let budget = SpaceBudget::new(log_disk.get_space().await?, options.max_log_file_bytes);
         let recovered = SharedLog::recover(log_disk.clone(), &metas, budget.log_file_bytes).await?;
@@ -191,7 +193,7 @@ impl ConsensusNode {
             commands: command_pool.create_quota(),
             queries: query_pool.create_quota(),
         };
-        let queue_quotas = (0..MAX_GROUP_COUNT).map(create_quotas).collect();
+        let queue_quotas = (0..MAX_RAFT_GROUP_COUNT).map(create_quotas).collect();
         let (task_sender, tasks) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
             client,
@@ -220,7 +222,7 @@ impl ConsensusNode {
         router.add_handler(move |Request::<SnapshotChunk> { message, .. }, responder| {
             events.send(Event::Group(
                 message.group_id,
-                GroupEvent::SnapshotChunk(Box::new(message), responder),
+                RaftGroupEvent::SnapshotChunk(Box::new(message), responder),
             ));
         });
         router.add_async_handler(self, |node, request: Request<CreateReplicas>| async move {
@@ -281,11 +283,11 @@ impl ConsensusNode {
         let Request { message: Execute { group_id, operation }, payload: input, deadline } =
             request;
         let Some(quotas) = self.queue_quotas.get(usize::from(group_id.0)) else {
-            return responder.respond(&Err(GroupError::NotLeader));
+            return responder.respond(&Err(RaftGroupError::NotLeader));
         };
         let quota = if operation.is_write() { &quotas.commands } else { &quotas.queries };
         let Some(memory) = quota.try_reserve(input.len() + CALL_OVERHEAD_BYTES) else {
-            return responder.respond(&Err(GroupError::QueueFull));
+            return responder.respond(&Err(RaftGroupError::QueueFull));
         };
         let call = Call {
             operation,

@@ -18,7 +18,7 @@ use crate::keyspace::encode_pass_key;
 use crate::protocol::Operation;
 use crate::store::passes::{PassKind, PassStatus, PassTrigger, RunStorePass};
 use crate::store::{Mutation, Store, StoreTask, TaskStep};
-use crate::{CorruptionError, GroupClient, RaftGroupId};
+use crate::{CorruptionError, RaftGroupClient, RaftGroupId};
 
 const KINDS: [PassKind; 2] = [PassKind::Verify, PassKind::Erase];
 const MAX_REQUEST_ID_COUNT: usize = 64;
@@ -83,7 +83,7 @@ pub struct StorePasses {
     node_id: NodeId,
     node: Arc<ConsensusNode>,
     store: Arc<dyn Store>,
-    groups: GroupClient,
+    groups: RaftGroupClient,
     erasure_hook: Option<ErasureHook>,
     /// Indexed by [`PassKind`].
     states: [Mutex<PassState>; 2],
@@ -95,7 +95,7 @@ impl StorePasses {
         node_id: NodeId,
         node: Arc<ConsensusNode>,
         store: Arc<dyn Store>,
-        groups: GroupClient,
+        groups: RaftGroupClient,
         erasure_hook: Option<ErasureHook>,
         router: &mut Router,
     ) -> io::Result<()> {

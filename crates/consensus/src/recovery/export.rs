@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{CALL_TIMEOUT, RecoveryError, Rows};
-use crate::keyspace::GroupMeta;
+use crate::keyspace::RaftGroupMeta;
 use crate::protocol::Operation;
 use crate::snapshot::{compute_next_key, read_page};
 use crate::store::{Store, StoreReader};
-use crate::{GroupClient, RaftGroupId};
+use crate::{RaftGroupClient, RaftGroupId};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_SESSION_COUNT: usize = 2 * crate::MAX_GROUP_COUNT;
+const MAX_SESSION_COUNT: usize = 2 * crate::MAX_RAFT_GROUP_COUNT;
 
 /// Reads one page. An empty `start_key` opens the session, and an empty page closes it.
 #[derive(Serialize, Deserialize)]
@@ -32,10 +32,10 @@ pub struct ReadExport {
 impl Method for ReadExport {
     const ID: u16 = 0x0230;
     const LANE: Lane = Lane::Background;
-    type Response = Result<(GroupMeta, Rows), String>;
+    type Response = Result<(RaftGroupMeta, Rows), String>;
 }
 
-pub struct GroupExport {
+pub struct RaftGroupExport {
     /// The group's [`LogTime::elapsed_ms`](crate::LogTime::elapsed_ms) in the snapshot.
     pub elapsed_ms: u64,
     pub applied_index: u64,
@@ -46,9 +46,9 @@ pub struct GroupExport {
     next_page: Rows,
 }
 
-impl GroupExport {
+impl RaftGroupExport {
     pub async fn start(
-        groups: &GroupClient,
+        groups: &RaftGroupClient,
         group_id: RaftGroupId,
         deadline: Instant,
     ) -> Result<Self, RecoveryError> {
@@ -120,7 +120,7 @@ impl ExportService {
         service
     }
 
-    pub async fn read_page(&self, request: ReadExport) -> io::Result<(GroupMeta, Rows)> {
+    pub async fn read_page(&self, request: ReadExport) -> io::Result<(RaftGroupMeta, Rows)> {
         let snapshot = self.find_snapshot(&request)?;
         let ReadExport { group_id, session_id, start_key } = request;
         let (meta, rows) = self

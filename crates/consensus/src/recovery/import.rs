@@ -34,14 +34,14 @@ impl Method for ImportRows {
 }
 
 /// The voters must never have held the group. It starts once all of them have finished.
-pub struct GroupImport {
+pub struct RaftGroupImport {
     client: Client,
     group_id: RaftGroupId,
     voters: Vec<Peer>,
     next_chunk: ChunkId,
 }
 
-impl GroupImport {
+impl RaftGroupImport {
     pub fn new(client: Client, group_id: RaftGroupId, voters: Vec<Peer>) -> Self {
         Self { next_chunk: ChunkId::generate(client.environment()), client, group_id, voters }
     }

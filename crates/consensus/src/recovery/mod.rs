@@ -5,11 +5,11 @@ mod import;
 
 use std::time::Duration;
 
-pub use export::GroupExport;
+pub use export::RaftGroupExport;
 pub(crate) use export::{ExportService, ReadExport};
 use futures::future::try_join_all;
 use groupstore_rpc::{Client, RpcError};
-pub use import::GroupImport;
+pub use import::RaftGroupImport;
 pub(crate) use import::{ImportRows, InitialState};
 use tokio::time::{Instant, sleep};
 

@@ -11,7 +11,7 @@ use raft::ProgressState;
 use super::Replica;
 use crate::apply::Priority;
 use crate::context::Context;
-use crate::memory::GroupQuota;
+use crate::memory::ReplicaQuota;
 use crate::wire::EntryId;
 use crate::write_set::WriteSet;
 
@@ -27,7 +27,7 @@ pub struct WriteSetState {
     /// Those that arrived in this iteration of the driver.
     received: Vec<WriteSet>,
     /// Bounds those that wait for an apply worker.
-    quota: Arc<GroupQuota>,
+    quota: Arc<ReplicaQuota>,
     /// The commit index at the start of the previous period.
     overdue_index: u64,
     /// The commit index at the start of the current period.
@@ -35,7 +35,7 @@ pub struct WriteSetState {
 }
 
 impl WriteSetState {
-    pub fn new(quota: Arc<GroupQuota>) -> Self {
+    pub fn new(quota: Arc<ReplicaQuota>) -> Self {
         Self { unsent: None, received: Vec::new(), quota, overdue_index: 0, recent_index: 0 }
     }
 

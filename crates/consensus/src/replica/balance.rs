@@ -8,7 +8,7 @@ use groupstore_types::NodeId;
 use super::Replica;
 use crate::context::Context;
 use crate::health::{TransferReason, improves_balance};
-use crate::messages::GroupMessage;
+use crate::messages::RaftGroupMessage;
 
 impl Replica {
     /// Returns whether some follower leads few enough groups to get an offer.
@@ -17,7 +17,7 @@ impl Replica {
         else {
             return false;
         };
-        let offer = GroupMessage::LeadershipOffer { leader_count };
+        let offer = RaftGroupMessage::LeadershipOffer { leader_count };
         context.transport.queue_message(self.group_id, successor_id, offer);
         true
     }
@@ -33,7 +33,7 @@ impl Replica {
             && improves_balance(sender_leader_count, expected_count)
         {
             context.accepted_offers.insert(self.group_id, context.tick_count);
-            let acceptance = GroupMessage::LeadershipAcceptance;
+            let acceptance = RaftGroupMessage::LeadershipAcceptance;
             context.transport.queue_message(self.group_id, sender_id, acceptance);
         }
     }

@@ -4,9 +4,9 @@ use std::io;
 
 use super::Replica;
 use crate::context::Context;
-use crate::messages::GroupMessage;
+use crate::messages::RaftGroupMessage;
 use crate::proposals::{Call, fail_calls};
-use crate::protocol::{GroupError, Operation};
+use crate::protocol::{Operation, RaftGroupError};
 use crate::queries::{RunnableQuery, StoredState};
 use crate::transport::ReadProbeMessage;
 
@@ -15,7 +15,7 @@ const MAX_PENDING_WRITES: usize = 256;
 impl Replica {
     pub fn accept_call(&mut self, context: &mut Context, call: Call) {
         match call.operation {
-            _ if self.leader_term.is_none() => call.complete(Err(GroupError::NotLeader)),
+            _ if self.leader_term.is_none() => call.complete(Err(RaftGroupError::NotLeader)),
             Operation::Command => self.proposals.push(call),
             Operation::Query | Operation::ReadIndex => self.reads.push(call),
             Operation::ChangeMembership => self.accept_membership_change(context, call),
@@ -89,7 +89,7 @@ impl Replica {
             self.resume_probes_of_new_term();
             match self.node.propose(Vec::new(), data) {
                 Ok(()) => self.proposals.record_proposal(self.get_last_entry(), calls),
-                Err(_) => fail_calls(calls, &GroupError::NotLeader),
+                Err(_) => fail_calls(calls, &RaftGroupError::NotLeader),
             }
         }
     }
@@ -112,7 +112,7 @@ impl Replica {
                     context.transport.queue_read_probe(ReadProbeMessage {
                         group_id: self.group_id,
                         recipient_id: *peer,
-                        message: GroupMessage::ReadProbe { term: self.node.raft.term, round },
+                        message: RaftGroupMessage::ReadProbe { term: self.node.raft.term, round },
                         is_required: self.reads.needs_probe(*peer, voters),
                     });
                 }
@@ -132,7 +132,7 @@ impl Replica {
     /// Asks all voters, on the connection that no append delays.
     pub(super) fn repeat_read_probes(&self, context: &mut Context, round: u64) {
         for peer in self.log().membership.voters.iter().filter(|peer| **peer != context.node_id) {
-            let probe = GroupMessage::ReadProbe { term: self.node.raft.term, round };
+            let probe = RaftGroupMessage::ReadProbe { term: self.node.raft.term, round };
             context.transport.queue_message(self.group_id, *peer, probe);
         }
     }

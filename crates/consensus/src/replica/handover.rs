@@ -5,7 +5,7 @@ use raft::StateRole;
 
 use super::Replica;
 use crate::context::Context;
-use crate::messages::GroupMessage;
+use crate::messages::RaftGroupMessage;
 use crate::peers::PeerState;
 use crate::rejoin::Floor;
 use crate::rejoin::handover::HandoverMessage;
@@ -41,7 +41,7 @@ impl Replica {
         context.transport.queue_message(
             self.group_id,
             custodian_id,
-            GroupMessage::Handover(request),
+            RaftGroupMessage::Handover(request),
         );
         true
     }
@@ -80,7 +80,7 @@ impl Replica {
             context.transport.queue_message(
                 self.group_id,
                 sender_id,
-                GroupMessage::Handover(response),
+                RaftGroupMessage::Handover(response),
             );
         }
     }

@@ -7,7 +7,7 @@ use raft::eraftpb::{Message, MessageType};
 use super::Replica;
 use crate::context::Context;
 use crate::health::{EpochPair, HealthReport};
-use crate::messages::GroupMessage;
+use crate::messages::RaftGroupMessage;
 use crate::transport::ReadProbeMessage;
 use crate::wire::EntryId;
 
@@ -16,41 +16,41 @@ impl Replica {
         &mut self,
         context: &mut Context,
         sender_id: NodeId,
-        message: GroupMessage,
+        message: RaftGroupMessage,
     ) {
         match message {
-            GroupMessage::Handover(message) => {
+            RaftGroupMessage::Handover(message) => {
                 self.receive_handover_message(context, sender_id, message)
             }
-            GroupMessage::RejoinRequest(request) => {
+            RaftGroupMessage::RejoinRequest(request) => {
                 self.answer_rejoin_request(context, sender_id, request)
             }
-            GroupMessage::RejoinAnswer(answer) => {
+            RaftGroupMessage::RejoinAnswer(answer) => {
                 self.record_rejoin_answer(context, sender_id, *answer)
             }
-            GroupMessage::Raft(message) => {
+            RaftGroupMessage::Raft(message) => {
                 if let Some(message) = message.into_message(sender_id.0, context.node_id.0) {
                     self.receive_raft_message(context, message);
                 }
             }
-            GroupMessage::ReadProbe { term, round } => {
+            RaftGroupMessage::ReadProbe { term, round } => {
                 self.answer_read_probe(context, sender_id, term, round)
             }
-            GroupMessage::Leading { term, epoch } => {
+            RaftGroupMessage::Leading { term, epoch } => {
                 if !self.is_silent() {
                     let epochs = self.record_leader_epoch(context, sender_id, term, epoch);
                     self.send_health_report(context, sender_id, epochs);
                 }
             }
-            GroupMessage::ReadProbeResponse { round } => {
+            RaftGroupMessage::ReadProbeResponse { round } => {
                 self.reads.record_response(sender_id, round)
             }
-            GroupMessage::LeadershipOffer { leader_count } => {
+            RaftGroupMessage::LeadershipOffer { leader_count } => {
                 self.answer_leadership_offer(context, sender_id, leader_count)
             }
-            GroupMessage::LeadershipAcceptance => self.transfer_for_balance(sender_id),
-            GroupMessage::WriteSet(write_set) => self.receive_write_set(write_set),
-            GroupMessage::Health(report) => self.health.record_report(sender_id, report),
+            RaftGroupMessage::LeadershipAcceptance => self.transfer_for_balance(sender_id),
+            RaftGroupMessage::WriteSet(write_set) => self.receive_write_set(write_set),
+            RaftGroupMessage::Health(report) => self.health.record_report(sender_id, report),
         }
     }
 
@@ -66,7 +66,7 @@ impl Replica {
             context.transport.queue_read_probe(ReadProbeMessage {
                 group_id: self.group_id,
                 recipient_id: sender_id,
-                message: GroupMessage::ReadProbeResponse { round },
+                message: RaftGroupMessage::ReadProbeResponse { round },
                 is_required: true,
             });
         }
@@ -140,7 +140,7 @@ impl Replica {
             leader_count: context.leader_count,
             epochs,
         };
-        context.transport.queue_message(self.group_id, leader_id, GroupMessage::Health(report));
+        context.transport.queue_message(self.group_id, leader_id, RaftGroupMessage::Health(report));
     }
 
     /// `raft` resends entries for every heartbeat response, so a congested follower's response

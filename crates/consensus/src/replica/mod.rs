@@ -31,7 +31,7 @@ use self::rejoining::Barrier;
 use self::steady::SteadyState;
 use self::writes::PendingWrite;
 use crate::context::Context;
-use crate::events::{Event, GroupEvent};
+use crate::events::{Event, RaftGroupEvent};
 use crate::health::HealthTracker;
 use crate::proposals::ProposalQueue;
 use crate::reads::ReadQueue;
@@ -189,11 +189,11 @@ impl Replica {
         true
     }
 
-    pub fn handle_event(&mut self, context: &mut Context, event: GroupEvent) {
+    pub fn handle_event(&mut self, context: &mut Context, event: RaftGroupEvent) {
         match event {
-            GroupEvent::Synced(position) => self.complete_write(position),
-            GroupEvent::ThrottleElapsed => {}
-            GroupEvent::EntriesFetched(request, result) => {
+            RaftGroupEvent::Synced(position) => self.complete_write(position),
+            RaftGroupEvent::ThrottleElapsed => {}
+            RaftGroupEvent::EntriesFetched(request, result) => {
                 self.is_fetching = false;
                 match result {
                     // The log was truncated meanwhile, and the file may have been removed.
@@ -208,11 +208,11 @@ impl Replica {
                 self.node.on_entries_fetched(request.context);
                 self.log_mut().fetched = Vec::new();
             }
-            GroupEvent::SnapshotChunk(chunk, responder) => {
+            RaftGroupEvent::SnapshotChunk(chunk, responder) => {
                 self.receive_snapshot_chunk(context, *chunk, responder)
             }
-            GroupEvent::SnapshotInstalled(meta) => self.finish_snapshot_installation(*meta),
-            GroupEvent::SnapshotSent(recipient_id, status) => {
+            RaftGroupEvent::SnapshotInstalled(meta) => self.finish_snapshot_installation(*meta),
+            RaftGroupEvent::SnapshotSent(recipient_id, status) => {
                 self.node.report_snapshot(recipient_id, status)
             }
         }

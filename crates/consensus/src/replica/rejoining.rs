@@ -4,7 +4,7 @@ use groupstore_types::NodeId;
 
 use super::Replica;
 use crate::context::Context;
-use crate::messages::GroupMessage;
+use crate::messages::RaftGroupMessage;
 use crate::rejoin::{Floor, RejoinAnswer, RejoinRequest};
 use crate::wire::EntryId;
 
@@ -62,7 +62,7 @@ impl Replica {
     ) {
         let Some(rejoin) = &self.rejoin else { return };
         for peer in peers {
-            let request = GroupMessage::RejoinRequest(rejoin.request());
+            let request = RaftGroupMessage::RejoinRequest(rejoin.request());
             context.transport.queue_message(self.group_id, peer, request);
         }
     }
@@ -108,7 +108,7 @@ impl Replica {
         context.transport.queue_message(
             self.group_id,
             sender_id,
-            GroupMessage::RejoinAnswer(Box::new(answer)),
+            RaftGroupMessage::RejoinAnswer(Box::new(answer)),
         );
     }
 

@@ -6,8 +6,8 @@ use tokio::time::Instant;
 
 use super::Replica;
 use crate::context::Context;
-use crate::events::{Confirmation, Event, GroupEvent};
-use crate::keyspace::GroupMeta;
+use crate::events::{Confirmation, Event, RaftGroupEvent};
+use crate::keyspace::RaftGroupMeta;
 use crate::snapshot::{self, SnapshotChunk};
 
 impl Replica {
@@ -40,14 +40,17 @@ impl Replica {
         }
         let (group_id, is_accepted) = (self.group_id, self.is_installing_snapshot);
         context.apply_pool.submit_task(group_id, move |store| {
-            let local = GroupMeta::load(store, group_id)?;
+            let local = RaftGroupMeta::load(store, group_id)?;
             let staging = local.get_staging_prefix(group_id);
             snapshot::stage_rows(store, staging, chunk.id, chunk.rows)?;
             responder.respond(&true);
             match chunk.meta {
                 Some(meta) if is_accepted => {
                     let meta = snapshot::install_snapshot(store, group_id, &local, meta)?;
-                    Ok(Some(Event::Group(group_id, GroupEvent::SnapshotInstalled(Box::new(meta)))))
+                    Ok(Some(Event::Group(
+                        group_id,
+                        RaftGroupEvent::SnapshotInstalled(Box::new(meta)),
+                    )))
                 }
                 Some(_) => store.write(vec![staging.to_deletion()]).map(|()| None),
                 None => Ok(None),
@@ -72,7 +75,7 @@ impl Replica {
         self.next_snapshot_chunk = None;
         let group_id = self.group_id;
         context.apply_pool.submit_task(group_id, move |store| {
-            let staging = GroupMeta::load(store, group_id)?.get_staging_prefix(group_id);
+            let staging = RaftGroupMeta::load(store, group_id)?.get_staging_prefix(group_id);
             store.write(snapshot::list_cleanup_mutations(store, staging)?)?;
             confirmation.map(|confirmation| confirmation.send(()));
             Ok(None)
@@ -81,7 +84,7 @@ impl Replica {
 
     pub(super) fn finish_snapshot_installation(
         &mut self,
-        GroupMeta { applied, membership, generation, .. }: GroupMeta,
+        RaftGroupMeta { applied, membership, generation, .. }: RaftGroupMeta,
     ) {
         tracing::info!(group_id = self.group_id.0, ?applied, "installed a snapshot");
         self.is_installing_snapshot = false;

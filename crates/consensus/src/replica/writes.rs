@@ -13,8 +13,8 @@ use tokio::time::Instant;
 
 use super::Replica;
 use crate::context::Context;
-use crate::events::{Event, GroupEvent};
-use crate::messages::GroupMessage;
+use crate::events::{Event, RaftGroupEvent};
+use crate::messages::RaftGroupMessage;
 use crate::shared_log::encode_record;
 use crate::wire::{EntryId, Membership};
 
@@ -109,7 +109,7 @@ impl Replica {
                 context.transport.queue_raft_message(self.group_id, message);
                 if is_heartbeat {
                     let epoch = context.transport.heartbeat.epoch;
-                    let leading = GroupMessage::Leading { term, epoch };
+                    let leading = RaftGroupMessage::Leading { term, epoch };
                     context.transport.queue_message(self.group_id, recipient_id, leading);
                 }
             }
@@ -124,7 +124,7 @@ impl Replica {
         if let Some(time) = throttled_until {
             context.events.spawn_critical(async move {
                 tokio::time::sleep_until(time).await;
-                Ok(Some(Event::Group(group_id, GroupEvent::ThrottleElapsed)))
+                Ok(Some(Event::Group(group_id, RaftGroupEvent::ThrottleElapsed)))
             });
         }
         self.pending_writes.push_back(PendingWrite {
@@ -141,7 +141,7 @@ impl Replica {
         let record = encode_record(group_id, self.log(), entries);
         context.shared_log.writer.append(record, None, move |result| {
             events.send(match result {
-                Ok(position) => Event::Group(group_id, GroupEvent::Synced(position)),
+                Ok(position) => Event::Group(group_id, RaftGroupEvent::Synced(position)),
                 Err(error) => Event::Failed(io::Error::other(error)),
             });
         });

@@ -17,7 +17,7 @@ use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
 
 use self::replay::replay_files;
-use crate::keyspace::GroupMeta;
+use crate::keyspace::RaftGroupMeta;
 use crate::replica_log::ReplicaLog;
 use crate::wire::{EntryId, WireEntry};
 use crate::{CorruptionError, RaftGroupId};
@@ -89,7 +89,7 @@ impl SharedLog {
     /// Replays the log of each group in `metas`, makes what it found durable and opens a new file.
     pub async fn recover(
         disk: Arc<dyn Disk>,
-        metas: &BTreeMap<RaftGroupId, GroupMeta>,
+        metas: &BTreeMap<RaftGroupId, RaftGroupMeta>,
         max_file_bytes: u64,
     ) -> io::Result<RecoveredLog> {
         let mut groups: BTreeMap<_, _> =

@@ -321,7 +321,8 @@ mod tests {
     }
 
     fn create_fixture(store: &MemoryStore) -> Fixture<'_> {
-        let mut transaction = Transaction::new(Reader::new(store, crate::CONTROLLER_GROUP_ID, 0));
+        let mut transaction =
+            Transaction::new(Reader::new(store, crate::CONTROLLER_RAFT_GROUP_ID, 0));
         let mut counters = Counters::default();
         let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
         let bucket = create_bucket(&mut transaction, &mut counters, time, "a".into());

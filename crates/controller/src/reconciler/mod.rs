@@ -17,7 +17,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::protocol::Rejection;
 use crate::service::AnnounceMap;
-use crate::{CONTROLLER_GROUP_ID, ClusterMap, ControllerError, ControllerService, MapChange, Role};
+use crate::{
+    CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerError, ControllerService, MapChange, Role,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -54,7 +56,7 @@ impl ControllerService {
         loop {
             let status = self.consensus.get_status().await;
             let replica =
-                status.replicas.iter().find(|replica| replica.group_id == CONTROLLER_GROUP_ID);
+                status.replicas.iter().find(|replica| replica.group_id == CONTROLLER_RAFT_GROUP_ID);
             self.state.lock().leader_id = replica.and_then(|replica| replica.leader_id);
 
             map = self.controller.install_map(map);

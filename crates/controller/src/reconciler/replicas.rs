@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::REQUEST_TIMEOUT;
 use super::liveness::Timers;
-use crate::placement::{GroupMembers, Planner, Step};
+use crate::placement::{Planner, RaftGroupMembers, Step};
 use crate::{ClusterMap, ControllerError, ControllerService, MapChange, Role};
 
 /// Passes are this many times more frequent while replicas move.
@@ -66,7 +66,7 @@ impl ControllerService {
             if voters != *recorded {
                 changes.push(MapChange::SetReplicas(group_id, voters.clone()));
             }
-            groups.insert(group_id, GroupMembers { voters, learners: leader.learners.clone() });
+            groups.insert(group_id, RaftGroupMembers { voters, learners: leader.learners.clone() });
         }
         self.publish_changes(&map, changes).await?;
 
@@ -114,7 +114,7 @@ impl ControllerService {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         match self
             .controller
-            .group_client()
+            .raft_group_client()
             .change_membership(group_id, membership_index, change, deadline)
             .await
         {

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::TestState;
-use crate::placement::{GroupMembers, Planner, Step, set_index_nodes};
+use crate::placement::{Planner, RaftGroupMembers, Step, set_index_nodes};
 use crate::{ClusterMap, NodeDescriptor, Role};
 
 fn describe_node(id: u64, rack: Option<u64>) -> (NodeId, NodeDescriptor) {
@@ -33,7 +33,7 @@ fn run_until_stable(map: &mut ClusterMap, random: &mut StdRng) -> usize {
     let members = map
         .groups
         .iter()
-        .map(|voters| GroupMembers { voters: voters.clone(), ..Default::default() });
+        .map(|voters| RaftGroupMembers { voters: voters.clone(), ..Default::default() });
     let mut groups: BTreeMap<_, _> = (0..).map(RaftGroupId).zip(members).collect();
     let mut move_count = 0;
     for _ in 0..1000 {
@@ -44,7 +44,7 @@ fn run_until_stable(map: &mut ClusterMap, random: &mut StdRng) -> usize {
             return move_count;
         }
         for (group_id, step) in steps.into_iter().filter(|_| random.random()) {
-            let GroupMembers { voters, learners } = groups.get_mut(&group_id).unwrap();
+            let RaftGroupMembers { voters, learners } = groups.get_mut(&group_id).unwrap();
             match step {
                 Step::AddLearner(node_id) => {
                     assert!(!voters.contains(&node_id) && learners.is_empty());
@@ -122,7 +122,7 @@ fn unreachable_voter_is_removed_before_the_promotion_only_if_it_cannot_return() 
     map.nodes.get_mut(&NodeId(3)).unwrap().is_up = false;
     add_node(&mut map, 4, None);
     let plan_step = |map: &ClusterMap, voters: &[u64], dead_ids: &[u64]| {
-        let members = GroupMembers {
+        let members = RaftGroupMembers {
             voters: voters.iter().copied().map(NodeId).collect(),
             learners: vec![NodeId(4)],
         };

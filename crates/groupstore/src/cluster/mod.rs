@@ -9,7 +9,7 @@ mod supervisor;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 
-use groupstore_consensus::MAX_GROUP_COUNT;
+use groupstore_consensus::MAX_RAFT_GROUP_COUNT;
 use groupstore_controller::catalog::Credential;
 use groupstore_controller::{BootstrapError, ClusterSettings, initialize_cluster};
 use groupstore_index::rows::ShardSettings;
@@ -50,7 +50,7 @@ pub struct SettingsOptions {
     #[arg(long, default_value = "us-east-1")]
     region: String,
     /// The number of index shards
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..MAX_GROUP_COUNT as i64))]
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..MAX_RAFT_GROUP_COUNT as i64))]
     shards: u16,
     /// Replicas of each index shard
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use groupstore_commit_log::{DelayedDisk, Disk, SyncLatency};
 use groupstore_consensus::{ConsensusNode, ReplicaThrottle};
 use groupstore_controller::Role;
-use groupstore_index::get_shard_group_id;
+use groupstore_index::get_raft_group_id;
 use groupstore_rpc::{Lane, Method, Request, Router};
 use groupstore_runtime::Environment;
 use groupstore_types::ShardId;
@@ -113,7 +113,7 @@ impl FaultInjector {
             }
             InjectFault::Throttle(shard_id, throttle) => {
                 let consensus = self.consensus.as_ref().ok_or("the node is not an index node")?;
-                consensus.set_throttle(shard_id.map(get_shard_group_id), throttle);
+                consensus.set_throttle(shard_id.map(get_raft_group_id), throttle);
             }
         }
         Ok(())

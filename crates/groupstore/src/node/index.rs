@@ -139,7 +139,7 @@ impl Options {
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
         let hook = create_quarantine_hook(directory.to_owned(), node.controller.clone());
-        let groups = node.controller.group_client().clone();
+        let groups = node.controller.raft_group_client().clone();
         StorePasses::start(
             identity.node_id,
             consensus.clone(),

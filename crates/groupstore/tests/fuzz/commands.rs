@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use groupstore_consensus::store::{MemoryStore, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, Transaction};
-use groupstore_controller::{CONTROLLER_GROUP_ID, select_state_machine};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, select_state_machine};
 use groupstore_types::codec;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -94,5 +94,5 @@ fn controller_applies_every_command_that_decodes() {
         .inputs
         .into_iter()
         .find(|input| matches!(codec::decode(input), Ok(Command::Initialize { .. })));
-    fuzz_state_machine::<Command, Query>(CONTROLLER_GROUP_ID, &initialize.unwrap());
+    fuzz_state_machine::<Command, Query>(CONTROLLER_RAFT_GROUP_ID, &initialize.unwrap());
 }

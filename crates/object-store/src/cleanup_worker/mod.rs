@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{join_all, join4};
 use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::{ClusterMap, MapWatch, Role};
-use groupstore_index::get_shard_group_id;
+use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::queries::{GetUsage, ListCleanupTasks};
 use groupstore_index::rows::CleanupKind;
@@ -147,7 +147,7 @@ impl CleanupWorker {
     async fn clean_shard(&self, shard_id: ShardId) -> Result<(), GatewayError> {
         let index = self.objects.index();
         // A full shard may get no other command, and request records expire only at a command.
-        if index.groups().get_space_level(get_shard_group_id(shard_id)) > SpaceLevel::Normal {
+        if index.groups().get_space_level(get_raft_group_id(shard_id)) > SpaceLevel::Normal {
             let command = Command::Clean { keys: Vec::new(), min_age_ms: 0 };
             index.run_command(shard_id, &command, get_deadline()).await??;
         }

@@ -124,7 +124,7 @@ impl Node {
         let options = ServiceOptions { down_timeout, repair_delay, replace_delay: repair_delay };
         let mut router = Router::default();
         let store = self.directory.store.clone();
-        let groups = controller.group_client().clone();
+        let groups = controller.raft_group_client().clone();
         StorePasses::start(node_id, consensus.clone(), store, groups, None, &mut router)?;
         let service =
             ControllerService::new(controller, consensus.clone(), node_id, descriptor, options);

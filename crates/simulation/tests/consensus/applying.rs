@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use groupstore_consensus::{GroupMeta, Reader};
+use groupstore_consensus::{RaftGroupMeta, Reader};
 
 use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND};
 use crate::table::{EXECUTED_COMMAND_COUNT, create_value};
@@ -10,7 +10,7 @@ use crate::table::{EXECUTED_COMMAND_COUNT, create_value};
 impl Cluster {
     fn assert_stored_rows(&self, host: usize, keys: Range<u32>) {
         let store = self.hosts[host].get_store();
-        let generation = GroupMeta::load(&*store, GROUP_ID).unwrap().generation;
+        let generation = RaftGroupMeta::load(&*store, GROUP_ID).unwrap().generation;
         let reader = Reader::new(&*store, GROUP_ID, generation);
         for key in keys {
             let value = reader.get(&key.to_be_bytes()).unwrap();

@@ -4,7 +4,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use groupstore_consensus::protocol::{DeclareIntact, Execute, GroupError, Operation};
+use groupstore_consensus::protocol::{DeclareIntact, Execute, Operation, RaftGroupError};
 use groupstore_consensus::{ExecuteError, RaftGroupId, ReplicaThrottle};
 
 use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND};
@@ -164,7 +164,7 @@ fn follower_does_not_forward_a_command() {
     cluster.write_rows(0..1);
     let last_index = cluster.get_status(0).last_index;
     let request = Execute { group_id: GROUP_ID, operation: Operation::Command };
-    assert_eq!(cluster.call_node(1, request), Err(GroupError::NotLeader));
+    assert_eq!(cluster.call_node(1, request), Err(RaftGroupError::NotLeader));
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_status(0).last_index, last_index);
 }

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use groupstore_consensus::protocol::{CreateReplicas, Peer, ReplicaStatus};
 use groupstore_consensus::store::Store;
 use groupstore_consensus::{
-    ConsensusNode, GroupClient, NodeCondition, NodeOptions, NodeResources, RaftGroupId,
+    ConsensusNode, NodeCondition, NodeOptions, NodeResources, RaftGroupClient, RaftGroupId,
 };
 use groupstore_rpc::{Client, ClusterSecret, Method, Router};
 use groupstore_runtime::Environment;
@@ -80,7 +80,7 @@ impl Host {
 pub struct Cluster {
     /// The clients' host is last.
     pub hosts: Vec<Host>,
-    pub client: GroupClient,
+    pub client: RaftGroupClient,
     pub fabric: Arc<Mutex<Fabric>>,
     options: NodeOptions,
     now: Duration,
@@ -114,7 +114,7 @@ impl Cluster {
         let mut hosts: Vec<_> = (0..=node_count).map(create_host).collect();
         hosts[node_count].process = Some(Process::start(std::future::pending()));
         let environment = &hosts[node_count].environment;
-        let client = GroupClient::new(Client::new(
+        let client = RaftGroupClient::new(Client::new(
             environment.clone(),
             ClusterSecret::generate(environment),
         ));
@@ -160,8 +160,8 @@ impl Cluster {
     }
 
     /// A client that knows only `hosts`.
-    pub fn create_client(&self, hosts: impl IntoIterator<Item = usize>) -> GroupClient {
-        let client = GroupClient::new(self.client.rpc_client().clone());
+    pub fn create_client(&self, hosts: impl IntoIterator<Item = usize>) -> RaftGroupClient {
+        let client = RaftGroupClient::new(self.client.rpc_client().clone());
         let peers: Vec<_> = hosts.into_iter().map(get_peer).collect();
         (0..16).for_each(|id| client.set_replicas(RaftGroupId(id), peers.clone()));
         client

@@ -1,6 +1,8 @@
 //! Export, import and forced membership.
 
-use groupstore_consensus::recovery::{GroupExport, GroupImport, RecoveryError, force_membership};
+use groupstore_consensus::recovery::{
+    RaftGroupExport, RaftGroupImport, RecoveryError, force_membership,
+};
 
 use crate::harness::{Cluster, GROUP_ID, SECOND, SHORT_LOG, create_deadline, get_peer};
 use crate::table::write_row;
@@ -11,7 +13,8 @@ fn export_is_one_snapshot_and_founds_an_equal_group() {
     source.join_task(source.start_load(GROUP_ID, 1200));
     let client = source.client.clone();
     let pages = source.run_task(async move {
-        let mut export = GroupExport::start(&client, GROUP_ID, create_deadline()).await.unwrap();
+        let mut export =
+            RaftGroupExport::start(&client, GROUP_ID, create_deadline()).await.unwrap();
         write_row(client, GROUP_ID, 1199, "after the snapshot".into()).await.unwrap();
         let mut pages = Vec::new();
         while let Some(rows) = export.read_rows().await.unwrap() {
@@ -24,7 +27,7 @@ fn export_is_one_snapshot_and_founds_an_equal_group() {
     let mut target = Cluster::start_empty(3, SHORT_LOG);
     let client = target.client.rpc_client().clone();
     let create_import =
-        move || GroupImport::new(client.clone(), GROUP_ID, (0..3).map(get_peer).collect());
+        move || RaftGroupImport::new(client.clone(), GROUP_ID, (0..3).map(get_peer).collect());
     target.run_task(async move {
         let mut import = create_import();
         for rows in pages {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use groupstore_consensus::protocol::Operation;
 use groupstore_consensus::{
-    ExecuteError, GroupClient, LogTime, RaftGroupId, Reader, StateMachine, Transaction,
+    ExecuteError, LogTime, RaftGroupClient, RaftGroupId, Reader, StateMachine, Transaction,
 };
 use groupstore_types::codec;
 use tokio::task::{JoinHandle, JoinSet};
@@ -50,7 +50,7 @@ pub fn create_value(key: u32) -> String {
 }
 
 pub async fn write_row(
-    client: GroupClient,
+    client: RaftGroupClient,
     group_id: RaftGroupId,
     key: u32,
     value: String,
@@ -59,7 +59,7 @@ pub async fn write_row(
 }
 
 pub async fn read_row(
-    client: GroupClient,
+    client: RaftGroupClient,
     group_id: RaftGroupId,
     key: u32,
 ) -> Result<Option<String>, ExecuteError> {
@@ -81,7 +81,7 @@ impl Cluster {
         }
     }
 
-    pub fn assert_unavailable(&mut self, client: GroupClient, key: u32) {
+    pub fn assert_unavailable(&mut self, client: RaftGroupClient, key: u32) {
         self.run_task(read_row(client, GROUP_ID, key)).unwrap_err();
     }
 
