@@ -187,7 +187,8 @@ mod tests {
         let block = black_box(Vec::<u8>::with_capacity(1024));
         assert_eq!(block.as_ptr(), last_address);
 
-        let (mut size, mut cached_bytes) = (1, size_of::<ThreadCache>());
+        let mut size = 1;
+        let mut cached_bytes = size_of::<ThreadCache>();
         while let Some(class) = SizeClass::find(Layout::from_size_align(size, 1).unwrap()) {
             drop(
                 [(); 2 * MAX_BLOCKS_PER_CLASS].map(|()| black_box(Vec::<u8>::with_capacity(size))),

@@ -103,7 +103,8 @@ impl ChunkCache {
     }
 
     fn sweep_entries(&self) {
-        let (now, mut state) = (Instant::now(), self.state.lock());
+        let now = Instant::now();
+        let mut state = self.state.lock();
         while let Some(Expiry { key, .. }) =
             state.expiries.pop_front_if(|oldest| oldest.expires_at <= now)
         {

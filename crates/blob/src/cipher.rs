@@ -96,7 +96,8 @@ pub fn open_bytes(
     sealed: &Payload,
     range: Range<usize>,
 ) -> Option<Bytes> {
-    let (key, first_index) = (inputs.derive_key(&seal.salt), range.start / SEGMENT_LENGTH);
+    let key = inputs.derive_key(&seal.salt);
+    let first_index = range.start / SEGMENT_LENGTH;
     let mut plaintext = Vec::with_capacity(sealed.len());
     for (segment_index, start) in
         (first_index..).zip((0..sealed.len()).step_by(SEALED_SEGMENT_LENGTH))

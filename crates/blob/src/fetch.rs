@@ -301,7 +301,8 @@ impl<'a> FragmentFetch<'a> {
     fn record_damage(&mut self, index: usize) {
         self.is_damaged[index] = true;
         if let Some(handler) = &self.client.damage_handler {
-            let (owner, chunk) = (self.owner.clone(), self.chunk.clone());
+            let owner = self.owner.clone();
+            let chunk = self.chunk.clone();
             handler(DamageReport { owner, chunk, fragment_index: index as u8 });
         }
     }

@@ -112,7 +112,8 @@ impl<'a> ChunkRead<'a> {
         range: Range<usize>,
         md5: Option<[u8; 16]>,
     ) -> Result<ChunkData, BlobError> {
-        let (mut fetch, indexes) = (self.start_fetch(), self.list_indexes(&range));
+        let mut fetch = self.start_fetch();
+        let indexes = self.list_indexes(&range);
         fetch.fetch_fragments(Goal::Indexes(&indexes)).await?;
         if self.chunk.layout.data_count == 1 {
             reconstruct_fragments(&mut fetch.fragments, &indexes, self.chunk.layout);
@@ -133,13 +134,14 @@ impl<'a> ChunkRead<'a> {
         if range.len() < fragment_length {
             let boundary = range.end.min((range.start + 1).next_multiple_of(fragment_length));
             let parts = Box::pin(async {
-                let (first, second) = (range.start..boundary, boundary..range.end);
+                let first = range.start..boundary;
+                let second = boundary..range.end;
                 tokio::try_join!(biased; self.fetch_columns(first), self.fetch_columns(second))
             });
             return Ok(Payload::from_iter(<[Bytes; 2]>::from(parts.await?)));
         }
-        let (mut fetch, indexes) =
-            (self.start_fetch().skip_verification(None), self.list_indexes(&range));
+        let mut fetch = self.start_fetch().skip_verification(None);
+        let indexes = self.list_indexes(&range);
         fetch.fetch_fragments(Goal::Indexes(&indexes)).await?;
         reconstruct_fragments(&mut fetch.fragments, &indexes, self.chunk.layout);
         Ok(self.slice_fragments(&fetch.fragments, &range).expect("the fragments were rebuilt"))
@@ -152,10 +154,11 @@ impl<'a> ChunkRead<'a> {
             return Ok(Bytes::new());
         }
         let fragment_length = self.chunk.get_fragment_length() as usize;
-        let (index, start) = (range.start / fragment_length, range.start % fragment_length);
+        let index = range.start / fragment_length;
+        let start = range.start % fragment_length;
         let columns = start as u32..(start + range.len()) as u32;
-        let (mut fetch, indexes) =
-            (self.start_fetch().skip_verification(Some(columns)), [index as u8]);
+        let mut fetch = self.start_fetch().skip_verification(Some(columns));
+        let indexes = [index as u8];
         fetch.fetch_fragments(Goal::Indexes(&indexes)).await?;
         reconstruct_fragments(&mut fetch.fragments, &indexes, self.chunk.layout);
         Ok(fetch.fragments[index].take().expect("the fragment was rebuilt"))
@@ -175,8 +178,8 @@ impl<'a> ChunkRead<'a> {
     ) -> Option<Payload> {
         let length = self.chunk.get_fragment_length() as usize;
         let slice_fragment = |index: u8| {
-            let (bytes, offset) =
-                (fragments[usize::from(index)].as_ref()?, usize::from(index) * length);
+            let bytes = fragments[usize::from(index)].as_ref()?;
+            let offset = usize::from(index) * length;
             Some(bytes.slice(range.start.saturating_sub(offset)..length.min(range.end - offset)))
         };
         self.list_indexes(range).into_iter().map(slice_fragment).collect()

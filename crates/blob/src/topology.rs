@@ -77,9 +77,11 @@ pub struct Topology {
 impl Topology {
     pub fn new(map: &ClusterMap, previous: Option<&Self>) -> Self {
         let mut domain_indexes = std::collections::BTreeMap::new();
-        let (mut disks, mut ring) = (Vec::new(), Vec::new());
+        let mut disks = Vec::new();
+        let mut ring = Vec::new();
         for (&disk_id, disk) in &map.disks {
-            let (node, next_index) = (&map.nodes[&disk.node_id], domain_indexes.len());
+            let node = &map.nodes[&disk.node_id];
+            let next_index = domain_indexes.len();
             let known = previous.and_then(|previous| previous.find_disk(disk_id));
             let observed = known.map(|known| known.observed.clone()).unwrap_or_default();
             if known.is_none_or(|known| known.reported_free_bytes != disk.space.free_bytes) {
@@ -127,7 +129,8 @@ impl Topology {
         let width =
             usize::from(self.settings.max_data_count) + usize::from(self.settings.parity_count);
         let domain_count = self.active_domain_count.min(width + SPARE_DOMAINS_PER_SET);
-        let (mut sets, mut start) = (Vec::new(), 0);
+        let mut sets = Vec::new();
+        let mut start = 0;
         for node_index in 0..disk_counts.len() {
             let (before, after) = disk_counts.split_at(node_index);
             let mut set = start..start;

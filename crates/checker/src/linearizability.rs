@@ -122,7 +122,9 @@ fn explain_absent_reads(events: Vec<(Step, Event)>) -> Result<(), Conflict> {
                         now.1
                     ),
                 })?;
-                (is_absent, put_deadline, read_deadline) = (true, NEVER, NEVER);
+                is_absent = true;
+                put_deadline = NEVER;
+                read_deadline = NEVER;
             }
             Event::Deadline if put_deadline != now => {}
             Event::Deadline | Event::ExclusiveZone => (is_absent, put_deadline) = (false, NEVER),

@@ -68,7 +68,8 @@ fn cancelled_reads_of_a_hung_disk_block_neither_its_writes_nor_another_disk() {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_time().max_blocking_threads(POOL_THREAD_COUNT).build().unwrap();
     runtime.block_on(async {
-        let (hung_disk, good_disk) = (DiskThreads::default(), DiskThreads::default());
+        let hung_disk = DiskThreads::default();
+        let good_disk = DiskThreads::default();
         // Each read blocks until its sender is dropped.
         let mut senders = Vec::new();
         for _ in 0..2 * POOL_THREAD_COUNT {

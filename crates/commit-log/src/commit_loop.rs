@@ -352,7 +352,8 @@ impl CommitLoop {
 
     fn start_file_creation(&mut self, file_id: u64) -> JoinHandle<io::Result<OpenFile>> {
         self.next_file.take().unwrap_or_else(|| {
-            let (disk, options) = (self.disk.clone(), self.shared.options.clone());
+            let disk = self.disk.clone();
+            let options = self.shared.options.clone();
             tokio::spawn(async move {
                 let name = format_file_name(file_id, options.extension);
                 let file = match options.kind {

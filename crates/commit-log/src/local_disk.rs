@@ -54,7 +54,8 @@ impl Drop for LocalFile {
         if (self.was_created || !is_linked())
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let (file, frees) = (self.file.take(), self.threads.frees.clone());
+            let file = self.file.take();
+            let frees = self.threads.frees.clone();
             let close = move || {
                 drop(file);
                 Ok(())
@@ -93,7 +94,9 @@ fn read_remainder(file: &File, offset: u64, mut buffer: Vec<u8>) -> io::Result<B
 }
 
 fn list_holes(file: &File) -> io::Result<Vec<Range<u64>>> {
-    let (length, mut holes, mut offset) = (file.metadata()?.len(), Vec::new(), 0);
+    let length = file.metadata()?.len();
+    let mut holes = Vec::new();
+    let mut offset = 0;
     while offset < length {
         let start = seek(file, SeekFrom::Hole(offset))?;
         offset = match seek(file, SeekFrom::Data(start)) {
@@ -173,7 +176,8 @@ impl Disk for LocalDisk {
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        let (old_path, new_path) = (self.path.join(old_name), self.path.join(new_name));
+        let old_path = self.path.join(old_name);
+        let new_path = self.path.join(new_name);
         self.threads.writes.run(move || fs::rename(old_path, new_path)).await
     }
 

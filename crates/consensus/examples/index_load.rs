@@ -164,7 +164,8 @@ async fn insert_object(
     start: Instant,
     CycleOptions { is_read_back, is_unique, live_objects }: CycleOptions,
 ) -> anyhow::Result<(Duration, Option<Duration>)> {
-    let (object, request) = (ObjectKey { bucket_id: BucketId(1), key }, generate_request());
+    let object = ObjectKey { bucket_id: BucketId(1), key };
+    let request = generate_request();
     let command = generate_put(object.clone(), request);
     index.run_command(index.find_shard(&object), &command, start + REQUEST_TIMEOUT).await??;
     let insert_latency = start.elapsed();
@@ -180,7 +181,8 @@ async fn insert_object(
     let row = row.with_context(|| format!("{object:?} is missing"))?;
     ensure!(!is_unique || row.request.id == request.id, "{object:?} has another version");
     if let Some(object) = live_objects.and_then(|objects| objects.replace_object(object)) {
-        let (shard_id, request) = (index.find_shard(&object), generate_request());
+        let shard_id = index.find_shard(&object);
+        let request = generate_request();
         let command =
             Command::Mutate { object, request, conditions: Vec::new(), mutation: Mutation::Delete };
         index.run_command(shard_id, &command, Instant::now() + REQUEST_TIMEOUT).await??;
@@ -194,10 +196,12 @@ async fn offer_load(
     clients: Vec<IndexClient>,
     report: &Mutex<Report>,
 ) {
-    let (start, rate) = (Instant::now(), options.rate / options.client_threads);
+    let start = Instant::now();
+    let rate = options.rate / options.client_threads;
     let max_count = options.live_objects / options.client_threads as usize;
     let live_objects = Arc::new(LiveObjects { max_count, objects: Mutex::default() });
-    let (mut tasks, mut results) = (JoinSet::new(), Vec::new());
+    let mut tasks = JoinSet::new();
+    let mut results = Vec::new();
     for number in 0..rate * options.duration_seconds {
         let scheduled = start + Duration::from_secs(number.into()) / rate;
         if scheduled > Instant::now() {
@@ -239,7 +243,8 @@ fn main() -> anyhow::Result<()> {
     ensure!(options.replicas <= options.nodes, "--replicas exceeds --nodes");
     let directory = tempfile::tempdir_in(&options.parent_directory)?;
     let secret = ClusterSecret::generate(&Environment::new_production());
-    let (mut peers, mut nodes) = (Vec::new(), Vec::new());
+    let mut peers = Vec::new();
+    let mut nodes = Vec::new();
     let node_ids = Vec::from_iter((1..=options.nodes as u64).map(NodeId));
     for &node_id in &node_ids {
         let runtime = Builder::new_multi_thread()
@@ -264,7 +269,8 @@ fn main() -> anyhow::Result<()> {
     }
     nodes[0].0.block_on(connect_client(&options, &secret, &peers))?;
 
-    let (keys, report) = (KeyGenerator::new(options.keys, 1_000_000)?, Mutex::default());
+    let keys = KeyGenerator::new(options.keys, 1_000_000)?;
+    let report = Mutex::default();
     let run_client = || {
         let runtime = Builder::new_current_thread()
             .on_thread_park(polling::wait_for_next_poll)
@@ -285,7 +291,8 @@ fn main() -> anyhow::Result<()> {
         let metrics = nodes.iter().map(|(runtime, _)| runtime.metrics());
         metrics.map(|metrics| metrics.worker_total_busy_duration(0)).sum()
     };
-    let (start_cpu_time, start_busy_time) = (read_clock(ClockId::ProcessCPUTime), read_busy_time());
+    let start_cpu_time = read_clock(ClockId::ProcessCPUTime);
+    let start_busy_time = read_busy_time();
     std::thread::scope(|scope| {
         let clients: Vec<_> =
             (0..options.client_threads).map(|_| scope.spawn(run_client)).collect();

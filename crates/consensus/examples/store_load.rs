@@ -119,7 +119,8 @@ impl Shard {
             && self.is_in_cluster
         {
             let padding: [u8; 64] = self.random.random();
-            (value.content, value.digest) = (Content::Empty, Default::default());
+            value.content = Content::Empty;
+            value.digest = Default::default();
             let padding = padding.map(|byte| b'0' + byte % 64).to_vec();
             value.attributes.headers.push(("x-amz-meta-a".into(), padding));
         }
@@ -218,7 +219,8 @@ impl Load {
         let interval = self.count_writes(self.options.report_interval).max(1);
         let shards_per_thread = self.shards.len().div_ceil(self.options.thread_count);
         for first_batch in (0..batch_count).step_by(interval as usize) {
-            let (start, start_cpu_time) = (Instant::now(), read_clock(ClockId::ProcessCPUTime));
+            let start = Instant::now();
+            let start_cpu_time = read_clock(ClockId::ProcessCPUTime);
             let batches = first_batch..batch_count.min(first_batch + interval);
             let max_duration_us = AtomicU64::new(0);
             let run_thread = |shards: &mut [Shard], batches: Range<u64>| {
@@ -276,7 +278,8 @@ fn copy_store(source: &Path, target: &Path) -> anyhow::Result<()> {
     fs::create_dir(target)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
-        let (path, new_path) = (entry.path(), target.join(entry.file_name()));
+        let path = entry.path();
+        let new_path = target.join(entry.file_name());
         match path.extension().is_some_and(|extension| extension == "sst") {
             true => fs::hard_link(path, new_path)?,
             false => drop(fs::copy(path, new_path)?),

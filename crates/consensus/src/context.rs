@@ -84,7 +84,8 @@ impl Context {
     }
 
     pub fn start_snapshot_transfer(&self, group_id: RaftGroupId, request: Message) {
-        let (sender, events) = (self.snapshot_sender.clone(), self.events.clone());
+        let sender = self.snapshot_sender.clone();
+        let events = self.events.clone();
         let address =
             self.transport.addresses.get(&NodeId(request.to)).cloned().unwrap_or_default();
         self.events.spawn_critical(async move {

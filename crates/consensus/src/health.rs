@@ -146,7 +146,8 @@ impl HealthTracker {
 
     pub fn record_report(&mut self, follower_id: NodeId, report: HealthReport) {
         let follower = self.followers.entry(follower_id).or_default();
-        (follower.report, follower.age_ticks) = (report, 0);
+        follower.report = report;
+        follower.age_ticks = 0;
     }
 
     /// `None` if the follower is not responsive.

@@ -101,7 +101,9 @@ impl ProposalQueue {
             return None;
         }
         let now = Instant::now();
-        let (mut calls, mut commands, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let mut calls = Vec::new();
+        let mut commands = Vec::new();
+        let mut byte_count = 0;
         while calls.len() < MAX_ENTRY_COMMANDS
             && byte_count < MAX_ENTRY_BYTES
             && let Some(mut call) = self.queued.pop_front()

@@ -145,9 +145,12 @@ impl QueryRunner {
         for lane in [&mut self.short, &mut self.long, &mut self.bulk] {
             while let Some(queries) = lane.take_batch(self.last_thread_id + 1) {
                 self.last_thread_id += 1;
-                let (store, select_state_machine) = (self.store.clone(), self.select_state_machine);
-                let (limit, thread_id) = (lane.limit, self.last_thread_id);
-                let (deferred, thread_events) = (self.deferred.clone(), events.clone());
+                let store = self.store.clone();
+                let select_state_machine = self.select_state_machine;
+                let limit = lane.limit;
+                let thread_id = self.last_thread_id;
+                let deferred = self.deferred.clone();
+                let thread_events = events.clone();
                 events.spawn_blocking(environment, move || {
                     let snapshot = store.create_query_snapshot(limit);
                     let mut responses = Vec::new();
@@ -171,7 +174,8 @@ impl QueryRunner {
     }
 
     fn run_cached_queries(&mut self, events: &EventSender) -> Vec<Response> {
-        let (mut snapshot, limit) = (None, ReadLimit::NonBlocking);
+        let mut snapshot = None;
+        let limit = ReadLimit::NonBlocking;
         let mut responses = Vec::new();
         for (index, query) in self.confirmed.drain(..).enumerate() {
             if query.call.input.len() > MAX_SHORT_INPUT_BYTES {

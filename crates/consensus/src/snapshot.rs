@@ -155,7 +155,8 @@ pub fn read_page(
     start_key: &[u8],
 ) -> io::Result<(RaftGroupMeta, Rows)> {
     let meta = RaftGroupMeta::load(snapshot, group_id)?;
-    let (mut rows, mut byte_count) = (Rows::new(), 0);
+    let mut rows = Rows::new();
+    let mut byte_count = 0;
     Reader::new(snapshot, group_id, meta.generation).scan(
         start_key,
         &[0xff],

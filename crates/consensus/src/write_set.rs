@@ -66,7 +66,8 @@ impl WriteSet {
     /// `next` must follow this write set.
     pub fn append(&mut self, mut next: Self) {
         self.transactions.append(&mut next.transactions);
-        (self.last_entry, self.elapsed_ms) = (next.last_entry, next.elapsed_ms);
+        self.last_entry = next.last_entry;
+        self.elapsed_ms = next.elapsed_ms;
     }
 
     /// `encode_key` turns a row's key into the store's.
@@ -116,7 +117,8 @@ mod tests {
     #[test]
     fn write_set_of_random_transactions_makes_the_same_rows() {
         const GROUP_ID: RaftGroupId = RaftGroupId(1);
-        let (leader_store, follower_store) = (MemoryStore::default(), MemoryStore::default());
+        let leader_store = MemoryStore::default();
+        let follower_store = MemoryStore::default();
         let mut random = SmallRng::seed_from_u64(0);
         for _ in 0..200 {
             let mut transactions = Vec::new();
@@ -135,7 +137,8 @@ mod tests {
             }
             let last_entry = EntryId::default();
             let write_set = WriteSet { first_index: 0, last_entry, elapsed_ms: 0, transactions };
-            let (mut mutations, prefix) = (Vec::new(), RowPrefix::new(GROUP_ID, 0));
+            let mut mutations = Vec::new();
+            let prefix = RowPrefix::new(GROUP_ID, 0);
             write_set.add_mutations(&mut mutations, |key| prefix.encode_key(key)).unwrap();
             follower_store.write(mutations).unwrap();
             assert_eq!(list_rows(&follower_store), list_rows(&leader_store));

@@ -12,9 +12,11 @@ use rand::{RngExt, SeedableRng};
 fn evicted_filters_and_indexes_never_hide_a_row_or_a_deletion() {
     let directory = tempfile::tempdir().unwrap();
     let store = RocksStore::open(directory.path(), 64 << 20).unwrap();
-    let (mut random, mut model) = (StdRng::seed_from_u64(0), BTreeMap::new());
+    let mut random = StdRng::seed_from_u64(0);
+    let mut model = BTreeMap::new();
     let mut draw_key = || random.random_range(0..200_000_u32).to_be_bytes().to_vec();
-    let (mut answered_count, mut blocked_count) = (0, 0);
+    let mut answered_count = 0;
+    let mut blocked_count = 0;
     for version in 0..20 {
         let mut mutations = Vec::new();
         for _ in 0..10_000 {

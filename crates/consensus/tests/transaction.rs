@@ -9,8 +9,9 @@ use rand::{RngExt, SeedableRng};
 
 #[test]
 fn scan_merges_stored_rows_with_buffered_writes() {
-    let (mut random, store, mut model) =
-        (StdRng::seed_from_u64(0), MemoryStore::default(), BTreeMap::new());
+    let mut random = StdRng::seed_from_u64(0);
+    let store = MemoryStore::default();
+    let mut model = BTreeMap::new();
     let mut draw_key = || random.random_range(0..24_u8);
     for value in 0..=u8::MAX {
         let mut transaction = Transaction::new(Reader::new(&store, RaftGroupId(1), 0));
@@ -31,8 +32,10 @@ fn scan_merges_stored_rows_with_buffered_writes() {
                 }
             }
         }
-        let (start, end, seek_after, mut rows) =
-            (draw_key(), draw_key() + 8, draw_key(), Vec::new());
+        let start = draw_key();
+        let end = draw_key() + 8;
+        let seek_after = draw_key();
+        let mut rows = Vec::new();
         let mut visit = |key: &[u8], value: &[u8]| {
             rows.push((key[0], value[0]));
             Ok(match key[0] {
@@ -57,8 +60,9 @@ fn scan_merges_stored_rows_with_buffered_writes() {
 fn cached_and_filtered_reads_see_every_earlier_write() {
     let directory = tempfile::tempdir().unwrap();
     let store = RocksStore::open(directory.path(), 64 << 20).unwrap();
-    let (mut random, mut cache, mut model) =
-        (StdRng::seed_from_u64(0), RowCache::default(), BTreeMap::new());
+    let mut random = StdRng::seed_from_u64(0);
+    let mut cache = RowCache::default();
+    let mut model = BTreeMap::new();
     for value in 0..2000_u32 {
         let reader = Reader::new(&store, RaftGroupId(1), 0);
         let mut transaction = Transaction::with_cache(reader, cache);
@@ -95,7 +99,8 @@ fn cached_and_filtered_reads_see_every_earlier_write() {
 
 #[test]
 fn filtered_reads_find_every_row_of_a_table_that_outgrows_its_filter() {
-    let (store, mut cache) = (MemoryStore::default(), RowCache::default());
+    let store = MemoryStore::default();
+    let mut cache = RowCache::default();
     let encode_key = |number: u32| [&b"q"[..], &number.to_be_bytes()].concat();
     let create_reader = || Reader::new(&store, RaftGroupId(1), 0);
     for row_count in (0..160_000).step_by(10_000) {

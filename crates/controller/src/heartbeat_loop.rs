@@ -49,7 +49,9 @@ impl ControllerClient {
         let (sender, receiver) = watch::channel(map.clone());
         let client = self.clone();
         tokio::spawn(async move {
-            let (mut interval, mut leader_address, mut probe_index) = (INITIAL_INTERVAL, None, 0);
+            let mut interval = INITIAL_INTERVAL;
+            let mut leader_address = None;
+            let mut probe_index = 0;
             while !sender.is_closed() {
                 let address = leader_address.take().unwrap_or_else(|| {
                     let mut peers = client.list_controller_peers(Some(&map));
@@ -71,7 +73,9 @@ impl ControllerClient {
                             tracing::warn!(address, "the index was restored or initialized again");
                             client.request_restart();
                         }
-                        (leader_address, delay, probe_index) = (Some(address), interval, 0);
+                        leader_address = Some(address);
+                        delay = interval;
+                        probe_index = 0;
                     } else if let Some(leader) = response.leader_id.and_then(|id| map.find_peer(id))
                     {
                         leader_address = Some(leader.address);

@@ -90,8 +90,9 @@ impl ControllerService {
     }
 
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
-        let (service, controller, descriptor) =
-            (self.clone(), self.controller.clone(), self.descriptor.clone());
+        let service = self.clone();
+        let controller = self.controller.clone();
+        let descriptor = self.descriptor.clone();
         router.add_handler(move |request: Request<Heartbeat>, responder| {
             responder.respond(&service.receive_heartbeat(request.message))
         });

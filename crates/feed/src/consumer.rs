@@ -126,7 +126,8 @@ impl Consumer {
     /// Returns the entries after `position`, once the subscription's rules are known to be at least
     /// as new as the entries.
     pub async fn read_page(&mut self, max_entry_count: usize) -> Result<FeedPage, OwnershipLost> {
-        let (bucket_id, position) = (self.subscription.bucket_id, Some(self.position));
+        let bucket_id = self.subscription.bucket_id;
+        let position = Some(self.position);
         let query = ReadFeed { bucket_id, position, max_entry_count };
         let attempt = |deadline| self.objects.index().query(self.shard_id, query.clone(), deadline);
         let page = retry_index_call(attempt).await;
@@ -144,11 +145,13 @@ impl Consumer {
             expected_token: self.saved.token,
             checkpoint: checkpoint.clone(),
         };
-        let (index, bucket_id) = (self.objects.index(), self.subscription.bucket_id);
+        let index = self.objects.index();
+        let bucket_id = self.subscription.bucket_id;
         let attempt =
             |deadline| run_action(index, self.shard_id, bucket_id, action.clone(), deadline);
         retry_index_call(attempt).await.map_err(|_| OwnershipLost)?;
-        (self.saved_position, self.saved) = (self.position, checkpoint);
+        self.saved_position = self.position;
+        self.saved = checkpoint;
         self.saved_at = Instant::now();
         Ok(())
     }

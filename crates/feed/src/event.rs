@@ -37,7 +37,8 @@ impl Event {
     /// Returns `None` if `entry` is not a change.
     pub(crate) fn from_entry(entry: Entry) -> Option<Self> {
         let EntryContent::Change(change) = entry.content else { return None };
-        let (sequencer, unix_time_ms) = (entry.sequence, entry.unix_time_ms);
+        let sequencer = entry.sequence;
+        let unix_time_ms = entry.unix_time_ms;
         Some(Self { sequencer, unix_time_ms, change, rule_id: String::new() })
     }
 
@@ -150,7 +151,8 @@ mod tests {
     use super::*;
 
     fn create_event(key: &str) -> Event {
-        let (key, kind) = (key.into(), ChangeKind::Put);
+        let key = key.into();
+        let kind = ChangeKind::Put;
         let change = ObjectChange {
             key,
             kind,

@@ -249,7 +249,8 @@ impl Subscriptions {
             let query = ReadFeed { bucket_id, position: None, max_entry_count: 0 };
             self.index.query(shard_id, query, self.compute_deadline())
         });
-        let (heads, start) = (try_join_all(reads).await?, Instant::now());
+        let heads = try_join_all(reads).await?;
+        let start = Instant::now();
         let late_targets = loop {
             let elapsed = start.elapsed();
             let statuses = fetch_statuses(&self.index, &settings, self.compute_deadline()).await;

@@ -92,7 +92,8 @@ impl Watcher {
     ) -> Result<Self, ExecuteError> {
         let readers = try_join_all(index.list_shards().map(|shard_id| {
             let position = cursor.as_ref().map(|cursor| cursor.positions[usize::from(shard_id.0)]);
-            let (index, renewed_at) = (index.clone(), Instant::now());
+            let index = index.clone();
+            let renewed_at = Instant::now();
             let mut reader = ShardReader {
                 index,
                 shard_id,

@@ -143,7 +143,8 @@ impl Context {
     }
 
     async fn refresh_settings(&self) -> Result<(), SubscriptionError> {
-        let (active, shard_revision) = (self.get_active(), self.max_shard_revision.load(Relaxed));
+        let active = self.get_active();
+        let shard_revision = self.max_shard_revision.load(Relaxed);
         let changed = self.subscriptions.fetch_other_revision(active.settings.revision).await?;
         let current = changed.as_ref().unwrap_or(&active.settings);
         if current.revision < shard_revision {
@@ -173,7 +174,8 @@ impl Context {
             }
             SubscriptionKind::Replication(rule) => {
                 let site = connector.connect_site(target, &rule.target_bucket);
-                let (objects, maps) = (objects.clone(), self.maps.clone());
+                let objects = objects.clone();
+                let maps = self.maps.clone();
                 let replication = Replication::new(objects, maps, subscription.clone(), rule, site);
                 TargetClient::Site(Arc::new(replication))
             }
@@ -247,7 +249,8 @@ impl Context {
 
     /// Finishes interrupted changes of subscriptions, and removes the entries that are due.
     async fn maintain_feeds(&self, shard_id: ShardId) -> Result<(), ExecuteError> {
-        let (index, active) = (&self.subscriptions.index, self.get_active());
+        let index = &self.subscriptions.index;
+        let active = self.get_active();
         let feeds = self.list_feeds(shard_id).await;
         let mut states = BTreeMap::from_iter(feeds.into_iter().map(|x| (x.bucket_id, x.state)));
         for subscription in &active.settings.subscriptions {
@@ -259,8 +262,8 @@ impl Context {
         };
         for (bucket_id, state) in states {
             let run = |action| run_action(index, shard_id, bucket_id, action, get_deadline());
-            let (revision, consumer_ids) =
-                (active.settings.revision, active.settings.list_consumer_ids(bucket_id));
+            let revision = active.settings.revision;
+            let consumer_ids = active.settings.list_consumer_ids(bucket_id);
             let installed_ids = BTreeSet::from_iter(state.cursors.iter().map(|x| x.consumer_id));
             if state.revision < revision && !installed_ids.iter().eq(&consumer_ids) {
                 _ = run(Action::SetConsumers { revision, consumer_ids }).await?;
@@ -301,7 +304,8 @@ impl Connection {
         signal: watch::Receiver<FeedSignal>,
     ) {
         loop {
-            let (objects, subscription) = (objects.clone(), self.subscription.clone());
+            let objects = objects.clone();
+            let subscription = self.subscription.clone();
             let Err(OwnershipLost) = async {
                 let consumer =
                     Consumer::load(objects, subscription, shard_id, signal.clone()).await?;

@@ -50,7 +50,8 @@ pub struct CreateSecretOptions {
 
 impl CreateSecretOptions {
     pub fn run(self) -> anyhow::Result<()> {
-        let (path, environment) = (self.secret_file, Environment::new_production());
+        let path = self.secret_file;
+        let environment = Environment::new_production();
         let secret = if self.rotate {
             let mut secret: ClusterSecret = read_secret_file(&path)?;
             secret.rotate_key(&environment);

@@ -40,7 +40,8 @@ impl Input {
         let length = max_length.min(self.get_buffered().len() as u64) as usize;
         self.offset += length;
         if self.offset == self.buffer.len() {
-            (self.buffer, self.offset) = (Vec::new(), 0);
+            self.buffer = Vec::new();
+            self.offset = 0;
         }
         length
     }

@@ -105,7 +105,8 @@ impl BucketTable {
             CountState::Counting { cursor } => cursor.clone(),
             CountState::Complete => return Ok(true),
         };
-        let (mut state, mut rows) = (CountState::Complete, 0..MAX_COUNTED_ROWS_PER_COMMAND);
+        let mut state = CountState::Complete;
+        let mut rows = 0..MAX_COUNTED_ROWS_PER_COMMAND;
         transaction.scan(&start, &[OBJECT_TAG + 1], &mut |row_key, value| {
             if rows.next().is_none() {
                 state = CountState::Counting { cursor: row_key.to_vec() };

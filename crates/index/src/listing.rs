@@ -113,8 +113,9 @@ pub fn list_uploads(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<U
 /// Merges the object rows with the version rows.
 pub fn list_versions(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<VersionSummary>> {
     let create_object = |key: &str| ObjectKey { bucket_id: query.bucket_id, key: key.into() };
-    let (mut key_query, mut min_object_key, mut min_version_key) =
-        (query.clone(), Vec::new(), Vec::new());
+    let mut key_query = query.clone();
+    let mut min_object_key = Vec::new();
+    let mut min_version_key = Vec::new();
     if let Some((name, max_sequence)) = decode_versions_start(&query.start) {
         let object = create_object(name);
         key_query.start = name.into();

@@ -46,8 +46,8 @@ impl IndexClient {
         deadline: Instant,
     ) -> Result<Cow<'a, Command>, ExecuteError> {
         let group_id = get_raft_group_id(shard_id);
-        let (level, max_level) =
-            (self.groups().get_space_level(group_id), get_max_space_level(command));
+        let level = self.groups().get_space_level(group_id);
+        let max_level = get_max_space_level(command);
         let is_exempt = (level, max_level) == (SpaceLevel::Critical, SpaceLevel::Low)
             && Box::pin(self.adds_no_net_row(shard_id, command, deadline)).await?;
         if !is_exempt {
@@ -76,7 +76,8 @@ impl IndexClient {
         };
         let removes_row = match mutation {
             Mutation::AbortUpload(upload_id) => {
-                let (object, upload_id) = (object.clone(), *upload_id);
+                let object = object.clone();
+                let upload_id = *upload_id;
                 let query = GetUpload { object, upload_id, first_part_number: 0, max_parts: 0 };
                 self.query(shard_id, query, deadline).await?.is_ok()
             }

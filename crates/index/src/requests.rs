@@ -226,7 +226,8 @@ impl RequestTable {
 
     /// Keeps the record of a row that is being replaced, for the rest of its retention.
     pub fn store_object_record(&self, transaction: &mut Transaction, row: &ObjectRow) {
-        let (id, record) = (row.request.id, self.get_object_record(row));
+        let id = row.request.id;
+        let record = self.get_object_record(row);
         let key = match row.request.applied_minute {
             Some(_) => {
                 self.is_retained(record.period).then(|| encode_request_key(record.period, id))

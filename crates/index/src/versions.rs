@@ -44,7 +44,8 @@ pub trait RowSource {
         max_sequence: u64,
         max_count: usize,
     ) -> io::Result<Vec<VersionRow>> {
-        let (start, mut rows) = (encode_version_key(object, max_sequence), Vec::new());
+        let start = encode_version_key(object, max_sequence);
+        let mut rows = Vec::new();
         self.scan_rows(&start, &encode_versions_end(object), &mut |_, value| {
             rows.push(codec::decode(value)?);
             Ok(if rows.len() < max_count { ScanStep::Next } else { ScanStep::Stop })

@@ -167,7 +167,8 @@ impl Context {
         let Some(chunk) = chunk.filter(|chunk| chunk.locations.contains(&location)) else {
             return Ok(());
         };
-        let (chunks, is_reported) = ([(owner, chunk)], |other: &Location| *other == location);
+        let chunks = [(owner, chunk)];
+        let is_reported = |other: &Location| *other == location;
         let mut defects = self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?;
         self.add_wrong_fragments(&chunks, &mut defects, None).await?;
         defects.retain(|_, defect| *defect != Defect::Unreachable);

@@ -48,8 +48,8 @@ impl ObjectStore {
         options: StoreOptions,
         damage_handler: impl Fn(DamageReport) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (client, memory) =
-            (controller.rpc_client(), BodyMemory::new(options.body_memory_bytes));
+        let client = controller.rpc_client();
+        let memory = BodyMemory::new(options.body_memory_bytes);
         let environment = client.environment().clone();
         let index = controller.create_index_client(&maps.borrow());
         let shard_count = index.list_shards().count();
@@ -58,7 +58,8 @@ impl ObjectStore {
             .with_chunk_cache(memory.lend_free_memory())
             .with_damage_handler(damage_handler);
         let get_cluster_latencies = Arc::new({
-            let (blobs, groups) = (blobs.clone(), index.groups().clone());
+            let blobs = blobs.clone();
+            let groups = index.groups().clone();
             move || ClusterLatencies {
                 storage_sync: blobs.get_sync_latency(),
                 index_sync: groups.get_sync_latency(),

@@ -76,8 +76,8 @@ impl Backup {
         groups.insert(0, export(CONTROLLER_RAFT_GROUP_ID).await?);
         disk.sync_directory().await?;
 
-        let (cluster_id, restore_count) =
-            (client.secret().cluster_id, client.secret().restore_count);
+        let cluster_id = client.secret().cluster_id;
+        let restore_count = client.secret().restore_count;
         let manifest = Manifest { cluster_id, started_unix_ms, restore_count, groups };
         write_state_file(&*disk, MANIFEST_FILE_NAME, &manifest).await?;
         Ok(Self { disk, manifest })
@@ -103,7 +103,8 @@ impl Backup {
         group_id: RaftGroupId,
         page: &Page,
     ) -> Result<Rows, Error> {
-        let (file_name, offset) = (format_file_name(group_id), page.offset);
+        let file_name = format_file_name(group_id);
+        let offset = page.offset;
         let read = async {
             let bytes = self.disk.open_file(&file_name).await?.read_at(offset, page.length).await?;
             if compute_crc(&bytes) != page.crc {
@@ -126,7 +127,8 @@ async fn export_group(
         RaftGroupExport::start(controller.raft_group_client(), group_id, compute_deadline())
             .await?;
     let file = disk.create_file(&format_file_name(group_id)).await?;
-    let (mut pages, mut offset) = (Vec::new(), 0);
+    let mut pages = Vec::new();
+    let mut offset = 0;
     while let Some(rows) = export.read_rows().await? {
         let bytes = codec::encode(&rows);
         let page =

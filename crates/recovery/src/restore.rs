@@ -85,7 +85,8 @@ impl Backup {
         id_floor: u32,
         peers: Vec<Peer>,
     ) -> Result<(ClusterMap, Rows), Error> {
-        let (store, group) = (MemoryStore::default(), &self.manifest.groups[0]);
+        let store = MemoryStore::default();
+        let group = &self.manifest.groups[0];
         let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
         for page in &group.pages {
             let rows = self.read_page(CONTROLLER_RAFT_GROUP_ID, page).await?.into_iter();
@@ -98,9 +99,11 @@ impl Backup {
         let create_reader = || Reader::new(&store, CONTROLLER_RAFT_GROUP_ID, 0);
         let query = codec::encode(&Query::GetIncarnationFloor);
         let backup_floor = decode_response(&state_machine.query(&create_reader(), &query)?)?;
-        let (id_floor, node_count) = (id_floor.max(find_next_range(backup_floor)?), peers.len());
+        let id_floor = id_floor.max(find_next_range(backup_floor)?);
+        let node_count = peers.len();
         let command = codec::encode(&Command::Recover { id_floor, index_nodes: Some(peers) });
-        let (elapsed_ms, unix_time_ms) = (group.elapsed_ms, self.manifest.started_unix_ms);
+        let elapsed_ms = group.elapsed_ms;
+        let unix_time_ms = self.manifest.started_unix_ms;
         let time = LogTime { elapsed_ms, previous_elapsed_ms: elapsed_ms, unix_time_ms };
         let mut transaction = Transaction::new(create_reader());
         let map: ClusterMap =

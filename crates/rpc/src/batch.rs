@@ -130,7 +130,8 @@ impl Batch {
 
     /// No part is empty.
     pub fn list_parts(&self) -> PerWrite<Part<'_>> {
-        let (mut parts, mut start) = (PerWrite::with_capacity(2 * self.segments.len() + 1), 0);
+        let mut parts = PerWrite::with_capacity(2 * self.segments.len() + 1);
+        let mut start = 0;
         for SharedSegment { inline_offset, segment } in &self.segments {
             parts.push(Part::Stream(&self.inline_bytes[start..*inline_offset]));
             parts.push(match segment {

@@ -26,7 +26,8 @@ impl CallRate {
             if now < self.window_start + RATE_WINDOW {
                 self.busy_until = now + RATE_WINDOW;
             }
-            (self.window_start, self.call_count) = (now, 0);
+            self.window_start = now;
+            self.call_count = 0;
         }
         now < self.busy_until
     }

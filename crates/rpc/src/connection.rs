@@ -242,12 +242,14 @@ impl Connection {
             split_stream(timeout(HANDSHAKE_TIMEOUT, connect).await??)?;
         {
             let mut state = self.state.lock();
-            (state.received_at, state.session) = (Instant::now(), link.session);
+            state.received_at = Instant::now();
+            state.session = link.session;
         }
         // Before any call, so that the first round trip includes no queue.
         self.send_ping()?;
         self.settled.set(()).expect("a connection is established once");
-        let (mut tasks, outbox) = (ConnectionTasks::default(), self.outbox.clone());
+        let mut tasks = ConnectionTasks::default();
+        let outbox = self.outbox.clone();
         tasks.spawn(async move { outbox.write_frames(writer).await });
         tasks.spawn(self.clone().read_responses(reader));
         tasks.spawn(self.clone().send_pings());
@@ -294,7 +296,8 @@ impl Connection {
 
     /// Returns the time at which to call it again.
     fn remove_expired_waiters(&self) -> Instant {
-        let (now, mut state) = (Instant::now(), self.state.lock());
+        let now = Instant::now();
+        let mut state = self.state.lock();
         let mut expired_waiters = Vec::new();
         if state.next_expiry <= now {
             expired_waiters.extend(state.waiters.extract_if(|_, waiter| waiter.deadline <= now));

@@ -37,7 +37,8 @@ pub enum Side {
 
 impl ClusterSecret {
     pub fn generate(environment: &Environment) -> Self {
-        let (cluster_id, key) = (environment.generate_bytes(), environment.generate_bytes());
+        let cluster_id = environment.generate_bytes();
+        let key = environment.generate_bytes();
         Self { cluster_id, key, restore_count: 0, is_restore_pending: false }
     }
 
@@ -167,7 +168,8 @@ mod tests {
 
     #[tokio::test]
     async fn another_cluster_or_key_is_refused() {
-        let (secret, environment) = (generate_secret(), Environment::new_production());
+        let secret = generate_secret();
+        let environment = Environment::new_production();
         let mut rotated = secret.clone();
         rotated.rotate_key(&environment);
         for (other, expected) in
@@ -185,7 +187,8 @@ mod tests {
         let (mut client, server) = duplex(1024);
         let (mut reader, mut writer) = split(server);
         tokio::spawn(async move { copy(&mut reader, &mut writer).await });
-        let (secret, environment) = (generate_secret(), Environment::new_production());
+        let secret = generate_secret();
+        let environment = Environment::new_production();
         let result = perform_handshake(&mut client, Side::Client, &secret, &environment).await;
         assert!(result.unwrap_err().to_string().contains("different cluster secret"));
     }

@@ -80,7 +80,8 @@ impl Outbox {
     /// Queues `frame`, to share a write with the frames that follow until the next timer tick.
     pub fn defer_frame(self: &Arc<Self>, frame: OutgoingFrame<impl Serialize>) {
         if self.push_frame(frame, MAX_DEFERRED_BYTES) {
-            let (outbox, deferral) = (self.clone(), tokio::time::sleep(DEFERRAL));
+            let outbox = self.clone();
+            let deferral = tokio::time::sleep(DEFERRAL);
             tokio::spawn(async move {
                 deferral.await;
                 outbox.flush();

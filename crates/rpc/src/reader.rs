@@ -66,7 +66,8 @@ impl<R: AsyncRead + Unpin> SocketInput<R> {
 
     /// Appends the next `length` bytes to `output`, which must have the capacity.
     async fn read_into(&mut self, length: usize, output: &mut BytesMut) -> io::Result<()> {
-        let (end, buffered_length) = (output.len() + length, length.min(self.buffer.len()));
+        let end = output.len() + length;
+        let buffered_length = length.min(self.buffer.len());
         output.extend_from_slice(&self.buffer[..buffered_length]);
         self.buffer.advance(buffered_length);
         while output.len() < end {
@@ -171,7 +172,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// May overwrite the spare capacity of `output` after the payload.
     pub async fn append_payload(&mut self, head: &Head, output: &mut BytesMut) -> io::Result<()> {
         let (Envelope { transport, call_id, .. }, length) = (head.envelope, head.payload_length);
-        let (start, end) = (output.len(), output.len() + length);
+        let start = output.len();
+        let end = output.len() + length;
         output.reserve(length);
         let Some(tls) = &mut self.tls else { return self.socket.read_into(length, output).await };
         if !transport.is_detached(length) {

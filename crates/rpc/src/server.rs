@@ -211,8 +211,9 @@ impl Router {
                     continue;
                 }
             };
-            let (router, environment, secret) =
-                (router.clone(), environment.clone(), secret.clone());
+            let router = router.clone();
+            let environment = environment.clone();
+            let secret = secret.clone();
             tokio::spawn(async move {
                 match router.serve_connection(stream, &environment, &secret).await {
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -240,7 +241,8 @@ impl Router {
         )
         .await??;
         let SplitStream { reader, writer, link } = split_stream(stream)?;
-        let (outbox, has_received) = (Outbox::default(), AtomicBool::new(false));
+        let outbox = Outbox::default();
+        let has_received = AtomicBool::new(false);
         let session = Arc::new(Session { outbox, accepted_at, link, has_received });
         let mut tasks = ConnectionTasks::default();
         tasks.spawn(self.read_requests(reader, session.clone()));

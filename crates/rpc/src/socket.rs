@@ -127,7 +127,8 @@ struct Section<'a> {
 impl<'a> Section<'a> {
     /// Ends a section only before more plaintext, so a payload stays with the end of its head.
     fn take_from(parts: &mut &mut [Part<'a>]) -> Self {
-        let (mut section, mut free_length) = (Self::default(), MAX_SECTION_PLAINTEXT_LENGTH);
+        let mut section = Self::default();
+        let mut free_length = MAX_SECTION_PLAINTEXT_LENGTH;
         while let Some(part) = parts.first_mut() {
             match part {
                 Part::Stream(bytes) if bytes.len() > free_length => {
@@ -176,7 +177,8 @@ impl Socket {
                     return Err(io::Error::other("sending a file requires TCP"));
                 };
                 let socket: &TcpStream = (*writer).as_ref();
-                let (mut offset, mut length) = (range.offset, range.length);
+                let mut offset = range.offset;
+                let mut length = range.length;
                 while length > 0 {
                     let send = || Ok(sendfile(socket, &range.file, Some(&mut offset), length)?);
                     length -= check_progress(socket.async_io(Interest::WRITABLE, send).await?)?;

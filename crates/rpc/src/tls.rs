@@ -94,8 +94,8 @@ impl TlsSession {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             let state = connection.process_new_packets().map_err(create_data_error)?;
-            let (mut unread_length, mut reader) =
-                (state.plaintext_bytes_to_read(), connection.reader());
+            let mut unread_length = state.plaintext_bytes_to_read();
+            let mut reader = connection.reader();
             while unread_length > 0 {
                 let bytes = reader.fill_buf()?;
                 let length = bytes.len();
@@ -109,14 +109,16 @@ impl TlsSession {
 
     /// Returns the GMAC of `payload`: AES-GCM with an empty plaintext.
     pub fn compute_mac(&self, call_id: u64, payload: &[u8]) -> [u8; MAC_LENGTH] {
-        let (nonce, aad) = (create_nonce(call_id), Aad::from(payload));
+        let nonce = create_nonce(call_id);
+        let aad = Aad::from(payload);
         let tag = self.send_mac_key.seal_in_place_separate_tag(nonce, aad, &mut []);
         let tag = tag.expect("a frame is within the length limit of AES-GCM");
         tag.as_ref().try_into().expect("an AES-GCM tag has 16 bytes")
     }
 
     pub fn verify_mac(&self, call_id: u64, payload: &[u8], mac: &[u8]) -> io::Result<()> {
-        let (nonce, aad) = (create_nonce(call_id), Aad::from(payload));
+        let nonce = create_nonce(call_id);
+        let aad = Aad::from(payload);
         match self.receive_mac_key.open_in_place_separate_tag(nonce, aad, mac, &mut []) {
             Ok(_) => Ok(()),
             Err(_) => Err(create_data_error(format!(

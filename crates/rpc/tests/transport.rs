@@ -84,7 +84,8 @@ impl Setup {
         environment.network = Arc::new(network.unwrap());
         let listener = environment.network.listen("127.0.0.1:0").await.unwrap();
         let server_address = listener.get_local_address().unwrap();
-        let (mut router, handled_count) = (Router::default(), Arc::new(AtomicUsize::new(0)));
+        let mut router = Router::default();
+        let handled_count = Arc::new(AtomicUsize::new(0));
         let counter = handled_count.clone();
         let allocate = |_: &Echo, length: usize| {
             let mut buffer = BytesMut::with_capacity(BUFFER_PREFIX.len() + length + length % 2000);
@@ -106,8 +107,10 @@ impl Setup {
 
         let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let relay_address = relay.local_addr().unwrap().to_string();
-        let (requests, responses) = (Arc::<Mutex<Wire>>::default(), Arc::<Mutex<Wire>>::default());
-        let (request_wire, response_wire) = (requests.clone(), responses.clone());
+        let requests = Arc::<Mutex<Wire>>::default();
+        let responses = Arc::<Mutex<Wire>>::default();
+        let request_wire = requests.clone();
+        let response_wire = responses.clone();
         let (close_sender, server_close) = oneshot::channel();
         tokio::spawn(async move {
             let client = relay.accept().await.unwrap().0;
@@ -159,14 +162,16 @@ fn has_seen(wire: &Mutex<Wire>, expected: &[u8]) -> bool {
 #[tokio::test]
 async fn any_mix_of_lengths_and_transports_arrives_intact() {
     for mode in [InternalTlsMode::Always, InternalTlsMode::Off] {
-        let (setup, random) = (&Setup::start(mode).await, &mut StdRng::seed_from_u64(1));
+        let setup = &Setup::start(mode).await;
+        let random = &mut StdRng::seed_from_u64(1);
         for _ in 0..20 {
             let calls = (0..40).map(|_| {
                 let [text_length, length] = [19, 20].map(|max_bit_count| {
                     let bit_count = random.random_range(0..max_bit_count);
                     random.random_range(0..1usize << bit_count)
                 });
-                let (text, payload) = ("x".repeat(text_length), generate_payload(random, length));
+                let text = "x".repeat(text_length);
+                let payload = generate_payload(random, length);
                 let transport = TRANSPORTS[random.random_range(0..TRANSPORTS.len())];
                 async move {
                     let response =

@@ -32,7 +32,8 @@ struct PollSchedule {
 
 impl PollSchedule {
     fn new(now: Instant) -> Self {
-        let (total_latency, interval) = (Duration::ZERO, Duration::ZERO);
+        let total_latency = Duration::ZERO;
+        let interval = Duration::ZERO;
         Self { window_start: now, commit_count: 0, total_latency, interval, last_poll_time: now }
     }
 

@@ -27,7 +27,8 @@ fn lock_problems() -> MutexGuard<'static, BTreeMap<&'static str, Subjects>> {
 /// `name` is the kind, in snake case. `subject` distinguishes a bounded number of instances, such
 /// as disks, and may be empty. `description` is a clause that follows the node's name in `status`.
 pub fn raise_problem(name: &'static str, subject: impl Display, description: impl Display) {
-    let (subject, description) = (subject.to_string(), description.to_string());
+    let subject = subject.to_string();
+    let description = description.to_string();
     let mut problems = lock_problems();
     let subjects = problems.entry(name).or_default();
     if !subjects.contains_key(&subject) {

@@ -138,7 +138,8 @@ impl ByteRange {
             ("", length) => Some(Self::Suffix { length: parse_position(length)? }),
             (first, "") => Some(Self::From { first: parse_position(first)? }),
             (first, last) => {
-                let (first, last) = (parse_position(first)?, parse_position(last)?);
+                let first = parse_position(first)?;
+                let last = parse_position(last)?;
                 (first <= last).then_some(Self::Bounded { first, last })
             }
         }

@@ -201,7 +201,8 @@ impl World {
         drop(context);
         drop(process);
         self.fabric.lock().discards_writes = false;
-        (host.resume_time, host.pending_clock_jump) = (self.now + downtime, Duration::ZERO);
+        host.resume_time = self.now + downtime;
+        host.pending_clock_jump = Duration::ZERO;
         if self.random.draw_bool(0.3) {
             host.directory.store.flush().expect("a MemoryStore cannot fail");
         }

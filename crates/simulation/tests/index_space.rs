@@ -17,8 +17,10 @@ use tokio::time::{Instant, sleep};
 
 #[tokio::test]
 async fn disk_that_fails_or_hangs_is_not_reported_with_its_last_free_space() {
-    let (environment, disk) = (Environment::new_production(), SimulatedDisk::new(Random::new(0)));
-    let (secret, mut router) = (ClusterSecret::generate(&environment), Router::default());
+    let environment = Environment::new_production();
+    let disk = SimulatedDisk::new(Random::new(0));
+    let secret = ClusterSecret::generate(&environment);
+    let mut router = Router::default();
     let listener = environment.network.listen("127.0.0.1:0").await.unwrap();
     let address = listener.get_local_address().unwrap();
     add_space_handler(&mut router, Arc::new(disk.clone()));

@@ -73,7 +73,8 @@ async fn read_to_end(stream: ByteStream) -> Result<Vec<u8>, GatewayError> {
 impl Gateway {
     fn start(body_memory_bytes: usize) -> Self {
         let cluster = Cluster::start(0, NODE_COUNT, 4, create_options());
-        let (controller, map) = (&cluster.controller, cluster.fetch_map());
+        let controller = &cluster.controller;
+        let map = cluster.fetch_map();
         let chunk_length = CHUNK_LENGTH as u32;
         let options = StoreOptions { body_memory_bytes, chunk_length, ..StoreOptions::default() };
         let start =
@@ -117,14 +118,16 @@ impl Gateway {
     /// Stores `parts` as format 2 did: without seals, and with one unit per chunk. Each chunk has a
     /// data fragment on the first node, so it needs its parity without that node.
     async fn put_unsealed_object(&self, key: &str, parts: &[Bytes], etag: ETag) {
-        let (object, mut extents) = (create_object(key), Vec::new());
+        let object = create_object(key);
+        let mut extents = Vec::new();
         let mut last_body = None;
         for part in parts {
             let blob_id = BlobId(self.store.environment().generate_bytes());
             for (chunk_index, bytes) in (0..).zip(part.chunks(CHUNK_LENGTH)) {
                 let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index };
                 let chunk = loop {
-                    let (blobs, data) = (&self.cluster.blobs, bytes.to_vec().into());
+                    let blobs = &self.cluster.blobs;
+                    let data = bytes.to_vec().into();
                     let write = blobs.write_unsealed_chunk(&owner, data, start_deadline());
                     let chunk = write.await.unwrap();
                     let data_locations = &chunk.locations[..chunk.layout.data_count.into()];
@@ -137,7 +140,8 @@ impl Gateway {
                 self.cluster.run_command(&object, command).await.unwrap();
                 last_body = Some(Body { owner, chunk, bytes: Vec::new() });
             }
-            let (size, chunk_length) = (part.len() as u64, CHUNK_LENGTH as u32);
+            let size = part.len() as u64;
+            let chunk_length = CHUNK_LENGTH as u32;
             extents.push(BlobExtent { blob_id, size, chunk_length });
         }
         let size = extents.iter().map(|extent| extent.size).sum();
@@ -157,7 +161,8 @@ fn every_request_of_an_overload_is_answered_within_two_seconds_and_then_none_is_
         [(&slow_disks, 1 << 30), (&stalled_disks, 1 << 30), (&slow_disks, 200_000)];
     for (create_condition, body_memory_bytes) in conditions {
         let gateway = Gateway::start(body_memory_bytes);
-        let (hosts, body) = (&gateway.cluster.hosts, gateway.generate_bytes(1000));
+        let hosts = &gateway.cluster.hosts;
+        let body = gateway.generate_bytes(1000);
         hosts.run(put_object(&gateway.store, "existing", body)).unwrap();
         gateway.set_disk_conditions(create_condition);
         assert!(gateway.run_load(6000, Duration::from_micros(500)) > 0);
@@ -172,7 +177,8 @@ fn every_request_of_an_overload_is_answered_within_two_seconds_and_then_none_is_
 #[test]
 fn running_download_outlasts_an_outage_of_the_storage_nodes() {
     let gateway = Gateway::start(1 << 20);
-    let (hosts, body) = (&gateway.cluster.hosts, gateway.generate_bytes(5 * CHUNK_LENGTH));
+    let hosts = &gateway.cluster.hosts;
+    let body = gateway.generate_bytes(5 * CHUNK_LENGTH);
     hosts.run(put_object(&gateway.store, "video", body.clone())).unwrap();
     let stream = hosts.run(open_download(&gateway.store, "video")).unwrap();
     (0..NODE_COUNT).for_each(|index| hosts.cut_power(index));

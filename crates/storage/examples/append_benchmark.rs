@@ -46,7 +46,8 @@ async fn run_writer(
     payload: Payload,
     end: Instant,
 ) -> anyhow::Result<Vec<Duration>> {
-    let (payload_crc, mut latencies) = (payload.compute_crc(), Vec::new());
+    let payload_crc = payload.compute_crc();
+    let mut latencies = Vec::new();
     while Instant::now() < end {
         let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
         let blob_id = BlobId(client.environment().generate_bytes());
@@ -55,8 +56,8 @@ async fn run_writer(
             fragment_index: 0,
             chunk: None,
         };
-        let (message, start) =
-            (AppendFragment { disk_id: DISK_ID, header, payload_crc }, Instant::now());
+        let message = AppendFragment { disk_id: DISK_ID, header, payload_crc };
+        let start = Instant::now();
         client
             .call_with_payload(&address, &message, payload.clone(), start + APPEND_TIMEOUT)
             .await?
@@ -80,12 +81,14 @@ async fn measure_batch_cap(options: &Options, batch_cap: ByteSize) -> anyhow::Re
         vec![Arc::new(Volume::open(disk, DISK_ID, 1, volume_options).await?)],
     );
     let listener = environment.network.listen("127.0.0.1:0").await?;
-    let (address, secret) = (listener.get_local_address()?, ClusterSecret::generate(&environment));
+    let address = listener.get_local_address()?;
+    let secret = ClusterSecret::generate(&environment);
     tokio::spawn(router.serve(listener, environment.clone(), secret.clone()));
 
     let mut bytes = vec![0; options.size.0 as usize];
     environment.system.fill_random(&mut bytes);
-    let (client, payload) = (Client::new(environment, secret), Payload::from(bytes));
+    let client = Client::new(environment, secret);
+    let payload = Payload::from(bytes);
     let sync_counter = metrics::get_event_counter("group_sync");
     sync_counter.reset();
     let start = Instant::now();

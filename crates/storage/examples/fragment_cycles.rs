@@ -100,7 +100,8 @@ async fn call_node<M: groupstore_rpc::Method>(
     transport: Transport,
 ) -> CallResult<M> {
     let (sender, receiver) = oneshot::channel();
-    let (deadline, completion) = (Instant::now() + TIMEOUT, |result| drop(sender.send(result)));
+    let deadline = Instant::now() + TIMEOUT;
+    let completion = |result| drop(sender.send(result));
     client.start_transfer(address, message, payload.into(), transport, deadline, completion);
     receiver.await.expect("every call completes")
 }
@@ -112,19 +113,21 @@ async fn run_cycle(
     payload: Bytes,
     layout: Layout,
 ) -> anyhow::Result<Duration> {
-    let (environment, length) = (client.environment(), payload.len() as u32);
+    let environment = client.environment();
+    let length = payload.len() as u32;
     let blob_id = BlobId(environment.generate_bytes());
     let fragment_index = environment.generate_in_range(0..layout.fragment_count() as u64) as u8;
     let key = format!("photos/{:x}.jpg", environment.generate_in_range(0..u64::MAX));
     let object = ObjectKey { bucket_id: BucketId(1), key };
     let chunk = Some(ChunkDescription { length, layout, seal: None, written_unix_ms: 0 });
     let owner = ChunkOwner { object, blob_id, chunk_index: 0 };
-    let (header, payload_crc) =
-        (FragmentHeader { owner, fragment_index, chunk }, compute_crc(&payload));
-    let (append, start) =
-        (AppendFragment { disk_id: DISK_ID, header, payload_crc }, Instant::now());
+    let header = FragmentHeader { owner, fragment_index, chunk };
+    let payload_crc = compute_crc(&payload);
+    let append = AppendFragment { disk_id: DISK_ID, header, payload_crc };
+    let start = Instant::now();
     let response = call_node(&client, &address, append, payload.clone(), Transport::Authenticated);
-    let (location, latency) = (response.await?.0?.location, start.elapsed());
+    let location = response.await?.0?.location;
+    let latency = start.elapsed();
     if fragment_index < layout.data_count {
         sleep(Duration::from_millis(environment.generate_in_range(0..900))).await;
         let read =
@@ -140,9 +143,10 @@ async fn run_cycle(
 async fn run_load(options: &Options, clients: &[Client], address: Arc<str>) -> anyhow::Result<()> {
     let mut payload = vec![0; options.fragment_length as usize];
     clients[0].environment().system.fill_random(&mut payload);
-    let (payload, layout) =
-        (Bytes::from(payload), Layout { data_count: options.data_count, parity_count: 2 });
-    let (mut cycles, mut send_time) = (JoinSet::new(), Instant::now());
+    let payload = Bytes::from(payload);
+    let layout = Layout { data_count: options.data_count, parity_count: 2 };
+    let mut cycles = JoinSet::new();
+    let mut send_time = Instant::now();
     let mut cpu_times = Vec::new();
     for duration in [WARMUP_DURATION, Duration::from_secs(options.duration_seconds)] {
         cycles.detach_all();

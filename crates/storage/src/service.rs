@@ -160,7 +160,9 @@ impl Service {
         request: Request<Background<ReadFragment>>,
         responder: Responder<Background<ReadFragment>>,
     ) {
-        let (service, message, deadline) = (self.clone(), request.message.0, request.deadline);
+        let service = self.clone();
+        let message = request.message.0;
+        let deadline = request.deadline;
         tokio::spawn(async move {
             match service.admit_background_read(&message, deadline).await {
                 Ok((volume, _permit)) => read_and_respond(volume, &message, responder).await,

@@ -174,7 +174,8 @@ impl Volume {
         let Some(record) = Record::from_buffer(buffer, payload_crc) else {
             return completion(Err(StorageError::PayloadCrcMismatch));
         };
-        let (disk_id, byte_count) = (self.disk_id, record.encoded_length() as u64);
+        let disk_id = self.disk_id;
+        let byte_count = record.encoded_length() as u64;
         if self.disk.is_hung() {
             return completion(
                 Err(AppendError::Io("the disk's I/O does not return".into()).into()),
@@ -190,7 +191,8 @@ impl Volume {
         };
         let is_read_back = purpose == AppendPurpose::Upload && header.is_read_first();
         let recent = is_read_back.then(|| self.recent.clone());
-        let (space, lists) = (self.space.clone(), self.lists.clone());
+        let space = self.space.clone();
+        let lists = self.lists.clone();
         let ChunkOwner { blob_id, chunk_index, .. } = header.owner;
         let fragment_index = header.fragment_index;
         self.writer.append_with_priority(record, priority, Some(deadline), move |result| {
@@ -205,7 +207,8 @@ impl Volume {
                 lists.add_record(group_id, record.get_extent(), record.get_head());
                 if let Some(recent) = recent {
                     let payload = record.get_payload();
-                    let (length, range) = (payload.len() as u32, None);
+                    let length = payload.len() as u32;
+                    let range = None;
                     let fragment = ReadFragment {
                         location,
                         blob_id,

@@ -34,7 +34,8 @@ fn get_deadline() -> Instant {
 
 impl TestNode {
     async fn start() -> Self {
-        let (directory, environment) = (TempDir::new().unwrap(), Environment::new_production());
+        let directory = TempDir::new().unwrap();
+        let environment = Environment::new_production();
         let disk = Arc::new(LocalDisk::open(directory.path()).unwrap());
         let options = VolumeOptions { max_cached_bytes: 0, ..VolumeOptions::default() };
         let volume = Volume::open(disk, DiskId(1), 1, options).await.unwrap();
@@ -97,7 +98,8 @@ async fn payloads_that_exceed_the_socket_buffers_arrive_intact() {
 
 #[tokio::test]
 async fn damage_in_the_page_cache_is_detected_without_closing_the_connection() {
-    let (node, mut requests) = (TestNode::start().await, Vec::new());
+    let node = TestNode::start().await;
+    let mut requests = Vec::new();
     for number in 0..4 {
         requests.push(node.append_fragment(number).await);
     }

@@ -140,7 +140,8 @@ async fn erased_records_free_space_and_leave_the_rest_scannable() {
         volume.erase_records(FIRST_GROUP_ID, &extents).await.unwrap();
     }
     assert!(volume.get_group_status(FIRST_GROUP_ID).await.unwrap().allocated_bytes <= 3 * 4096);
-    let (kept, erased) = (&requests[0], &requests[1]);
+    let kept = &requests[0];
+    let erased = &requests[1];
     assert_eq!(
         volume.read_fragment(erased).await.unwrap_err(),
         StorageError::Missing(erased.location)

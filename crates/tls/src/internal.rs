@@ -104,7 +104,8 @@ struct InternalListener {
 impl Listener for InternalListener {
     async fn accept(&self) -> StreamResult {
         let mut stream = BufReader::with_capacity(PEEK_LENGTH, self.inner.accept().await?);
-        let (requires_tls, acceptor) = (self.requires_tls, self.acceptor.clone());
+        let requires_tls = self.requires_tls;
+        let acceptor = self.acceptor.clone();
         Ok(defer_handshake(async move {
             let first_byte =
                 *stream.fill_buf().await?.first().ok_or(io::ErrorKind::UnexpectedEof)?;

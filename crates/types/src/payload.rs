@@ -52,7 +52,8 @@ impl Payload {
     /// Returns `range`, which must be in bounds, without copying.
     pub fn slice(&self, range: Range<usize>) -> Self {
         assert!(range.end <= self.length, "range={range:?} exceeds length={}", self.length);
-        let (mut slice, mut offset) = (Self::default(), 0);
+        let mut slice = Self::default();
+        let mut offset = 0;
         for segment in &self.segments {
             let clamp = |position: usize| position.saturating_sub(offset).min(segment.len());
             slice.push(segment.slice(clamp(range.start)..clamp(range.end)));

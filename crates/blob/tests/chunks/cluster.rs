@@ -142,7 +142,8 @@ impl TestNode {
         let offset = self.fragments.len() as u64;
         self.fragments.push(Bytes::copy_from_slice(&payload));
         let location = Location { disk_id: message.disk_id, group_id: GroupId::default(), offset };
-        let (writable_bytes, sync_latency_us) = (self.writable_bytes, self.sync_latency_us);
+        let writable_bytes = self.writable_bytes;
+        let sync_latency_us = self.sync_latency_us;
         Ok((AppendReceipt { location, writable_bytes, sync_latency_us }, Bytes::new()))
     }
 
@@ -235,7 +236,8 @@ impl TestCluster {
 
     pub async fn add_node(&mut self) {
         let node = TestNode { latency_ms: 10, writable_bytes: 1 << 30, ..TestNode::default() };
-        let (node, mut router) = (Arc::new(Mutex::new(node)), Router::default());
+        let node = Arc::new(Mutex::new(node));
+        let mut router = Router::default();
         add_node_handler(&mut router, &node, TestNode::append_fragment);
         add_node_handler(&mut router, &node, TestNode::read_fragment);
         add_node_handler(&mut router, &node, |node, Background(message), payload| {
@@ -244,7 +246,8 @@ impl TestCluster {
         add_node_handler(&mut router, &node, |node, Background(message), payload| {
             node.read_fragment(message, payload)
         });
-        let (environment, name) = (self.client.environment(), self.nodes.len().to_string());
+        let environment = self.client.environment();
+        let name = self.nodes.len().to_string();
         let listener = environment.network.listen(&name).await.unwrap();
         tokio::spawn(router.serve(listener, environment.clone(), self.client.secret().clone()));
         let node_id = NodeId(environment.generate_in_range(1..u64::MAX));

@@ -69,7 +69,8 @@ fn list_disks(chunk: &Chunk) -> BTreeSet<u32> {
 async fn run_load(blobs: &BlobClient, chunk_count: usize) -> (Vec<Chunk>, Vec<u128>) {
     let mut writes = tokio::task::JoinSet::new();
     for _ in 0..chunk_count {
-        let (blobs, start) = (blobs.clone(), Instant::now());
+        let blobs = blobs.clone();
+        let start = Instant::now();
         writes.spawn(async move {
             (write_unsealed_chunk(&blobs, CODED_LENGTH).await, start.elapsed().as_millis())
         });
@@ -239,7 +240,8 @@ async fn slow_or_paused_nodes_delay_few_writes() {
         run_load(&cluster.blobs, 200).await;
         cluster.nodes[..slow_count].iter().for_each(|node| node.lock().latency_ms = latency_ms);
         let (_, latencies) = run_load(&cluster.blobs, 3000).await;
-        let (p90_ms, max_ms) = (latencies[2700], latencies[2999]);
+        let p90_ms = latencies[2700];
+        let max_ms = latencies[2999];
         let max_expected_ms = if slow_count == 1 { 50 } else { 400 };
         assert!(
             p90_ms < 20 && max_ms < max_expected_ms,
@@ -329,7 +331,8 @@ async fn in_a_large_cluster_load_is_even_and_a_node_shares_chunks_with_few_other
 
 #[tokio::test(start_paused = true)]
 async fn short_replicas_share_disks_within_a_period_and_spread_over_time() {
-    let (cluster, mut writes) = (TestCluster::start(8).await, Vec::new());
+    let cluster = TestCluster::start(8).await;
+    let mut writes = Vec::new();
     for index in 0..24_000 {
         let blobs = cluster.blobs.clone();
         writes.push(tokio::spawn(async move {
@@ -349,7 +352,8 @@ async fn short_replicas_share_disks_within_a_period_and_spread_over_time() {
 #[tokio::test(start_paused = true)]
 async fn short_replicas_share_disks_at_a_moderate_rate_but_not_at_a_low_one() {
     for (interval_ms, expected_repeat_count) in [(4, 560..590), (40, 0..10)] {
-        let (cluster, mut writes) = (TestCluster::start(30).await, Vec::new());
+        let cluster = TestCluster::start(30).await;
+        let mut writes = Vec::new();
         run_load(&cluster.blobs, 200).await;
         for _ in 0..600 {
             let blobs = cluster.blobs.clone();

@@ -17,7 +17,8 @@ fn is_plaintext_stored(cluster: &TestCluster) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn any_range_of_any_length_is_read_back_and_no_node_has_plaintext() {
-    let (cluster, random) = (TestCluster::start(8).await, &mut StdRng::seed_from_u64(1));
+    let cluster = TestCluster::start(8).await;
+    let random = &mut StdRng::seed_from_u64(1);
     for length in [
         1,
         99,

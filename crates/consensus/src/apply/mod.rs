@@ -181,7 +181,8 @@ impl Workers {
             }
             // A background backlog gets a further worker only if it lasts until the next tick.
             self.start_worker(state, Priority::Foreground);
-            let (start, mut output) = (Instant::now(), Output::default());
+            let start = Instant::now();
+            let mut output = Output::default();
             batch.iter_mut().try_for_each(|work| self.run_jobs(work, &mut output))?;
             self.write_output(output)?;
             match priority {
@@ -273,11 +274,13 @@ impl Workers {
         write_set: &WriteSet,
         output: &mut Output,
     ) -> io::Result<()> {
-        let (group_id, mut meta) = (work.group_id, self.take_cache(work)?.meta);
+        let group_id = work.group_id;
+        let mut meta = self.take_cache(work)?.meta;
         assert_eq!(write_set.first_index, meta.applied.index + 1, "{group_id:?} has a gap");
         let prefix = RowPrefix::new(group_id, meta.generation);
         write_set.add_mutations(&mut output.mutations, |key| prefix.encode_key(key))?;
-        (meta.applied, meta.elapsed_ms) = (write_set.last_entry, write_set.elapsed_ms);
+        meta.applied = write_set.last_entry;
+        meta.elapsed_ms = write_set.elapsed_ms;
         output.finish_group(group_id, &meta, None);
         // The cached rows are outdated, and the memory of the filters is left to the leaders.
         work.cache = Some(ApplyCache { meta, rows: RowCache::default() });

@@ -117,7 +117,8 @@ impl JobQueue {
 
     /// The batch's groups are held until [`Self::release_batch`].
     pub fn acquire_batch(&mut self, priority: Priority) -> Vec<ReplicaJobs> {
-        let (mut batch, mut entry_bytes) = (Vec::new(), 0);
+        let mut batch = Vec::new();
+        let mut entry_bytes = 0;
         let max_bytes = priority.get_max_batch_bytes();
         while entry_bytes < max_bytes
             && let Some(group_id) = self.waiting_ids[priority as usize].pop_front()

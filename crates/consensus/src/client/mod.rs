@@ -162,7 +162,8 @@ impl RaftGroupClient {
         input: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, ExecuteError> {
-        let (group_id, is_write) = (message.group_id, message.operation.is_write());
+        let group_id = message.group_id;
+        let is_write = message.operation.is_write();
         let RaftGroup { route, backpressure } = self.get_group(group_id);
         let mut tracked = is_write.then(|| backpressure.track_command());
         // The time until which an unanswered attempt can still be appended to the log.

@@ -47,7 +47,8 @@ impl Driver {
     }
 
     pub(super) fn answer_leader_requests(&mut self) {
-        let (now, mut requests) = (Instant::now(), std::mem::take(&mut self.leader_requests));
+        let now = Instant::now();
+        let mut requests = std::mem::take(&mut self.leader_requests);
         let is_due = |request: &mut LeaderRequest| {
             request.deadline <= now || self.is_answerable(&request.message)
         };

@@ -97,7 +97,8 @@ impl Driver {
         // A node that was paused or starved of CPU must not conclude that its leaders are gone.
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut pacing_timer = std::pin::pin!(sleep_until(Instant::now()));
-        let (mut events, mut tasks) = (Vec::new(), Vec::new());
+        let mut events = Vec::new();
+        let mut tasks = Vec::new();
         loop {
             let deadline = self.pacer.get_deadline();
             if let Some(deadline) = deadline.filter(|time| *time != pacing_timer.deadline()) {
@@ -195,7 +196,8 @@ impl Driver {
 
     /// Recomputes what depends on the replicas' roles, and makes every group confirm its leader.
     fn start_epoch(&mut self) {
-        let (context, replicas) = (&mut self.context, &mut self.replicas);
+        let context = &mut self.context;
+        let replicas = &mut self.replicas;
         let heartbeat = &mut context.transport.heartbeat;
         heartbeat.epoch = Epoch(heartbeat.epoch.0.wrapping_add(1));
         heartbeat.is_rejoining = replicas.list_all().any(Replica::is_rejoining);
@@ -284,7 +286,8 @@ impl Driver {
             if !peer.has_epoch(batch.heartbeat.epoch) {
                 self.replicas.wake_all();
             }
-            (peer.heartbeat, peer.silent_ticks) = (Some(batch.heartbeat), 0);
+            peer.heartbeat = Some(batch.heartbeat);
+            peer.silent_ticks = 0;
             self.clock.record_reading(sender_id, batch.unix_time_ms);
         }
         for (group_id, message) in batch.messages {

@@ -103,7 +103,8 @@ impl Pacer {
 
     pub fn send_due_responses(&mut self, now: Instant) {
         if self.get_response_deadline().is_some_and(|deadline| deadline <= now) {
-            (self.responded_at, self.has_query_response) = (now, false);
+            self.responded_at = now;
+            self.has_query_response = false;
             self.responses.drain(..).for_each(Response::send);
         }
     }

@@ -126,7 +126,8 @@ impl StorePasses {
             state.find_required_number(trigger, self.environment().system.get_unix_time_ms());
         state.required_number = state.required_number.max(number);
         let is_finished = state.finished_number >= number;
-        let (done_bytes, total_bytes) = (state.done_bytes, state.total_bytes);
+        let done_bytes = state.done_bytes;
+        let total_bytes = state.total_bytes;
         let blocker = state.blocker.clone().filter(|_| !is_finished);
         PassStatus { node_id: self.node_id, is_finished, done_bytes, total_bytes, blocker }
     }
@@ -158,12 +159,13 @@ impl StorePasses {
                 if state.required_number <= state.finished_number {
                     continue;
                 }
-                (state.done_bytes, state.total_bytes) = (0, 0);
+                state.done_bytes = 0;
+                state.total_bytes = 0;
                 state.started_number += 1;
                 state.started_number
             };
-            let (start, start_unix_ms) =
-                (Instant::now(), self.environment().system.get_unix_time_ms());
+            let start = Instant::now();
+            let start_unix_ms = self.environment().system.get_unix_time_ms();
             match self.run_pass(kind, start_unix_ms).await {
                 Ok(()) => {
                     self.set_blocker(kind, None);
@@ -223,7 +225,8 @@ impl StorePasses {
                 }
             }
         }
-        let (store, key) = (self.store.clone(), encode_pass_key(kind as u8));
+        let store = self.store.clone();
+        let key = encode_pass_key(kind as u8);
         let record = Mutation::Put(key, codec::encode(&start_unix_ms));
         let save_record = move || store.write(vec![record]).and_then(|()| store.flush());
         self.environment().run_blocking(save_record).await
@@ -269,7 +272,8 @@ impl StorePasses {
     async fn run_step(&self, step: &TaskStep, kind: Option<PassKind>) -> io::Result<Duration> {
         let mut has_waited = false;
         loop {
-            let (start, run) = (Instant::now(), step.run.clone());
+            let start = Instant::now();
+            let run = step.run.clone();
             match self.environment().run_blocking(move || run()).await {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     kind.inspect(|kind| self.set_blocker(*kind, Some(error.to_string())));

@@ -90,7 +90,8 @@ impl RaftGroupExport {
             address: self.address.clone(),
             reason,
         })?;
-        (self.elapsed_ms, self.applied_index) = (meta.elapsed_ms, meta.applied.index);
+        self.elapsed_ms = meta.elapsed_ms;
+        self.applied_index = meta.applied.index;
         Ok(std::mem::replace(&mut self.next_page, rows))
     }
 }
@@ -134,7 +135,8 @@ impl ExportService {
     }
 
     fn find_snapshot(&self, request: &ReadExport) -> io::Result<Arc<dyn StoreReader>> {
-        let (mut sessions, used_at) = (self.sessions.lock(), Instant::now());
+        let mut sessions = self.sessions.lock();
+        let used_at = Instant::now();
         if request.start_key.is_empty() {
             if sessions.len() >= MAX_SESSION_COUNT {
                 return Err(io::Error::other(format!("{MAX_SESSION_COUNT} exports are running")));

@@ -65,7 +65,8 @@ impl RaftGroupImport {
         rows: Rows,
         initial_state: Option<InitialState>,
     ) -> Result<(), RecoveryError> {
-        let (group_id, chunk_id) = (self.group_id, self.next_chunk);
+        let group_id = self.group_id;
+        let chunk_id = self.next_chunk;
         self.next_chunk = chunk_id.get_next();
         let request = ImportRows { group_id, chunk_id, rows, initial_state };
         let deadline = Instant::now() + CALL_TIMEOUT;

@@ -91,7 +91,8 @@ mod tests {
 
     #[test]
     fn floor_goes_to_the_first_nonce_alone() {
-        let (mut custodian, floor) = (Custodian::default(), Floor { term: 7, ..Floor::default() });
+        let mut custodian = Custodian::default();
+        let floor = Floor { term: 7, ..Floor::default() };
         let challenge = custodian.issue_challenge(PEER, [1; 16]);
         assert!(custodian.store_floor(PEER, challenge, floor));
         let claims = [5, 5, 6, 5].map(|byte| custodian.claim_floor(PEER, [byte; 16]));

@@ -54,7 +54,8 @@ impl Replica {
         if leader.is_some_and(|leader| leader.is_disconnected && leader.silent_ticks > 1) {
             self.forget_leader();
         }
-        let (state, elapsed_ticks) = (self.node.raft.state, self.node.raft.election_elapsed);
+        let state = self.node.raft.state;
+        let elapsed_ticks = self.node.raft.election_elapsed;
         if is_waiting {
             if elapsed_ticks > 2 * ELECTION_TICKS {
                 self.node.raft.leader_id = raft::INVALID_ID;
@@ -101,7 +102,8 @@ impl Replica {
         last_entry: EntryId,
         term: u64,
     ) {
-        let (raft, own_entry) = (&self.node.raft, self.get_last_entry());
+        let raft = &self.node.raft;
+        let own_entry = self.get_last_entry();
         let is_better = match raft.state {
             StateRole::Follower => {
                 let is_free = raft.leader_id == raft::INVALID_ID && raft.vote == raft::INVALID_ID;

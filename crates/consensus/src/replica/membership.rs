@@ -144,13 +144,15 @@ impl Replica {
     /// Commits the whole local log, followed by a membership of `voters`, without a quorum.
     /// Returns false if this replica is empty or not one of `voters`.
     pub fn force_membership(&mut self, voters: Vec<NodeId>) -> bool {
-        let (node_id, last) = (self.node.raft.id, self.get_last_entry());
+        let node_id = self.node.raft.id;
+        let last = self.get_last_entry();
         if self.log().is_empty() || self.node.snap().is_some() || !voters.contains(&NodeId(node_id))
         {
             return false;
         }
         tracing::warn!(group_id = self.group_id.0, ?voters, "forcing a membership");
-        let (term, index) = (self.node.raft.term + FORCED_TERM_INCREMENT, last.index + 1);
+        let term = self.node.raft.term + FORCED_TERM_INCREMENT;
+        let index = last.index + 1;
         let context = codec::encode(&Membership { index, voters, learners: Vec::new() }).into();
         let entry = Entry {
             entry_type: EntryType::EntryConfChange,

@@ -74,8 +74,8 @@ impl Replica {
 
     fn receive_raft_message(&mut self, context: &mut Context, mut message: Message) {
         let sender_id = NodeId(message.from);
-        let (last_entry, term) =
-            (EntryId { term: message.log_term, index: message.index }, message.term);
+        let last_entry = EntryId { term: message.log_term, index: message.index };
+        let term = message.term;
         let is_vote_request = matches!(
             message.msg_type,
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote

@@ -38,7 +38,8 @@ impl Replica {
             self.step_message(message);
             self.is_installing_snapshot = self.node.snap().is_some();
         }
-        let (group_id, is_accepted) = (self.group_id, self.is_installing_snapshot);
+        let group_id = self.group_id;
+        let is_accepted = self.is_installing_snapshot;
         context.apply_pool.submit_task(group_id, move |store| {
             let local = RaftGroupMeta::load(store, group_id)?;
             let staging = local.get_staging_prefix(group_id);
@@ -88,7 +89,8 @@ impl Replica {
     ) {
         tracing::info!(group_id = self.group_id.0, ?applied, "installed a snapshot");
         self.is_installing_snapshot = false;
-        (self.scanned_index, self.submitted_index) = (applied.index, applied.index);
+        self.scanned_index = applied.index;
+        self.submitted_index = applied.index;
         self.durable_membership = membership.clone();
         let log = self.log_mut();
         log.reset(applied);

@@ -8,7 +8,8 @@ use crate::protocol::{FollowerStatus, ReplicaStatus, WaitReason};
 
 impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
-        let (raft, membership) = (&self.node.raft, &self.durable_membership);
+        let raft = &self.node.raft;
+        let membership = &self.durable_membership;
         ReplicaStatus {
             group_id: self.group_id,
             leader_id: self.get_leader_id(),

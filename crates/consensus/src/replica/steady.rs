@@ -46,7 +46,8 @@ impl Replica {
             is_rejoining: self.is_rejoining(),
         });
         if self.steady.published_role != role {
-            (self.steady.published_role, self.steady.leader_epoch) = (role, None);
+            self.steady.published_role = role;
+            self.steady.leader_epoch = None;
             context.is_epoch_outdated = true;
             self.record_current_leader();
         }
@@ -68,8 +69,8 @@ impl Replica {
 
     /// The leader's node, if its last frame showed that it still leads.
     pub(super) fn find_confirmed_leader<'a>(&self, context: &'a Context) -> Option<&'a PeerState> {
-        let (epoch, leader) =
-            (self.steady.leader_epoch?, context.peers.get(self.get_leader_id()?)?);
+        let epoch = self.steady.leader_epoch?;
+        let leader = context.peers.get(self.get_leader_id()?)?;
         leader.has_epoch(epoch).then_some(leader)
     }
 

@@ -104,7 +104,8 @@ impl Replica {
                 }
             }
             _ => {
-                let (recipient_id, term) = (NodeId(message.to), message.term);
+                let recipient_id = NodeId(message.to);
+                let term = message.term;
                 let is_heartbeat = message.msg_type == MessageType::MsgHeartbeat;
                 context.transport.queue_raft_message(self.group_id, message);
                 if is_heartbeat {

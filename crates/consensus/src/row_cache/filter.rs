@@ -63,7 +63,8 @@ impl KeyFilter {
     pub fn load(reader: &Reader, prefix: &[u8]) -> io::Result<Self> {
         let mut filter =
             Self { prefix: prefix.to_vec(), segments: Some(Vec::new()), free_key_count: 0 };
-        let (mut end, mut key_count) = (prefix.to_vec(), 0);
+        let mut end = prefix.to_vec();
+        let mut key_count = 0;
         while end.pop_if(|byte| *byte == 0xff).is_some() {}
         *end.last_mut().expect("no row key starts with 0xff") += 1;
         reader.scan(prefix, &end, &mut |key, _| {

@@ -164,7 +164,8 @@ impl SharedLog {
     pub async fn verify_file(&self, file_id: u64, last_offset: u64) -> io::Result<()> {
         let name = format_file_name(file_id, EXTENSION);
         let mut scanner = Scanner::new(self.disk.open_file(&name).await?, file_id);
-        let (mut is_complete, mut paused_offset) = (false, 0);
+        let mut is_complete = false;
+        let mut paused_offset = 0;
         while let Some(record) = scanner.read_next().await? {
             is_complete = record.offset >= last_offset;
             if record.offset >= paused_offset + VERIFICATION_STEP_BYTES {
@@ -202,7 +203,8 @@ impl SharedLog {
 /// Makes `log` agree with the store, which may be ahead of it: the commit index is not synced on
 /// its own, and an entry or a snapshot may be flushed before its log record is synced.
 pub fn reconcile_with_store(group_id: RaftGroupId, log: &mut ReplicaLog) -> io::Result<()> {
-    let (base, applied) = (log.base(), log.applied);
+    let base = log.base();
+    let applied = log.applied;
     if base.index > applied.index || (base.index > 0 && base.term == 0) {
         let detail = format!("{group_id:?} starts after {base:?}, but the store is at {applied:?}");
         return Err(create_corruption_error(detail));

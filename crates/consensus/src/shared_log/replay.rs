@@ -103,7 +103,8 @@ pub async fn replay_files(
     file_ids: &[u64],
     groups: &mut BTreeMap<RaftGroupId, ReplicaLog>,
 ) -> io::Result<LastOffsets> {
-    let (mut nonempty_files, mut last_offsets) = (Vec::new(), LastOffsets::new());
+    let mut nonempty_files = Vec::new();
+    let mut last_offsets = LastOffsets::new();
     for &file_id in file_ids {
         let file = disk.open_file(&format_file_name(file_id, EXTENSION)).await?;
         if file.get_length().await? > 0 {

@@ -80,7 +80,8 @@ pub(super) fn encode_row_key(access_key: &str) -> Vec<u8> {
 }
 
 pub fn store_root_key(transaction: &mut Transaction, credential: Credential) {
-    let (name, grants) = ("root".into(), Vec::new());
+    let name = "root".into();
+    let grants = Vec::new();
     let key = AccessKey { credential, name, is_admin: true, grants, expires_unix_ms: None };
     transaction.put(encode_row_key(&key.credential.access_key), &key);
 }

@@ -58,7 +58,8 @@ impl ControllerService {
         let map = self.controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
         let statuses = self.fetch_statuses(&map).await;
         let leaders = find_leaders(&statuses);
-        let (mut groups, mut changes) = (BTreeMap::new(), Vec::new());
+        let mut groups = BTreeMap::new();
+        let mut changes = Vec::new();
         for (group_id, recorded) in (0..).map(RaftGroupId).zip(&map.groups) {
             let Some(leader) = leaders.get(&group_id) else { continue };
             let mut voters = leader.voters.clone();

@@ -259,7 +259,8 @@ impl Replicator {
             self.sweep_error = result.map(|key| Sweep::advance(&mut self.state.sweep, key)).err();
         }
         if let Some(sweep) = self.state.sweep.as_ref().filter(|_| self.sweeps.is_empty()) {
-            let (replication, sweep) = (self.replication.clone(), sweep.clone());
+            let replication = self.replication.clone();
+            let sweep = sweep.clone();
             let delay =
                 self.sweep_error.as_ref().map_or(Duration::ZERO, |_| compute_backoff(u32::MAX));
             self.sweeps.spawn(async move {
@@ -282,7 +283,8 @@ impl Replicator {
     }
 
     async fn save_state(&mut self) -> Result<(), OwnershipLost> {
-        let (state, report) = (&mut self.state, &mut self.consumer.report);
+        let state = &mut self.state;
+        let report = &mut self.consumer.report;
         let tasks = || state.tasks.values();
         report.oldest_pending_unix_ms = tasks().filter_map(|task| task.pending_since_unix_ms).min();
         report.is_scanning = state.scan_start.is_some()
@@ -318,7 +320,8 @@ impl Replicator {
         for (key, task) in due_tasks {
             let is_uncertain =
                 std::mem::replace(&mut task.phase, Phase::Running) == Phase::Uncertain;
-            let (replication, key) = (self.replication.clone(), key.clone());
+            let replication = self.replication.clone();
+            let key = key.clone();
             let Task { write_id, cause, .. } = *task;
             self.attempts.spawn(async move {
                 let result = match is_uncertain {
@@ -357,7 +360,8 @@ impl Replicator {
                     let now_unix_ms = self.get_unix_time_ms();
                     self.state.rechecks.add_key(&key, now_unix_ms);
                 }
-                (task.write_id, task.phase) = (self.generate_write_id(), Phase::Unsaved);
+                task.write_id = self.generate_write_id();
+                task.phase = Phase::Unsaved;
             }
             AttemptResult::Failed { description, is_write_sent } => {
                 get_event_counter("replication_failed").inc();

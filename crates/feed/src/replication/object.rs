@@ -66,7 +66,8 @@ impl Replication {
         rule: ReplicationRule,
         site: Arc<dyn Site>,
     ) -> Self {
-        let (target_site_id, permits) = (Mutex::default(), Semaphore::new(MAX_CONCURRENT_ATTEMPTS));
+        let target_site_id = Mutex::default();
+        let permits = Semaphore::new(MAX_CONCURRENT_ATTEMPTS);
         Self { objects, subscription, rule, site, maps, target_site_id, permits }
     }
 

@@ -64,7 +64,9 @@ mod tests {
 
     /// Returns the second of each recheck within an hour, and the last recheck.
     fn run_rechecks(key_count: usize) -> (Vec<u64>, DueRecheck) {
-        let (mut rechecks, mut seconds, mut last) = (Rechecks::default(), Vec::new(), None);
+        let mut rechecks = Rechecks::default();
+        let mut seconds = Vec::new();
+        let mut last = None;
         (0..key_count).for_each(|number| rechecks.add_key(&number.to_string(), 0));
         for second in 0..3600 {
             let due = rechecks.take_due(second * 1000);

@@ -47,7 +47,8 @@ impl Replication {
         let page =
             self.site.list_objects(&sweep.start_after).await.map_err(|error| error.to_string())?;
         let last_key = page.items.last().filter(|_| page.is_truncated).map(|item| item.key.clone());
-        let (index, bucket_id) = (self.objects.index(), self.subscription.bucket_id);
+        let index = self.objects.index();
+        let bucket_id = self.subscription.bucket_id;
         let lookups = stream::iter(page.items).map(|item| async move {
             let object = ObjectKey { bucket_id, key: item.key };
             Ok::<_, TargetError>(self.find_row(&object).await?.is_none().then_some(object))

@@ -127,8 +127,8 @@ impl EncryptOptions {
         let encryption = &Encryption { index, blobs, current_key_id, rekey: self.rekey };
         let style =
             ProgressStyle::with_template("{spinner} scanned {human_pos} chunks in {elapsed}")?;
-        let (bar, mut report) =
-            (ProgressBar::no_length().with_style(style), EncryptReport::default());
+        let bar = ProgressBar::no_length().with_style(style);
+        let mut report = EncryptReport::default();
         for shard_id in encryption.index.client.list_shards() {
             let mut next_cursor = Some(Vec::new());
             while let Some(cursor) = next_cursor {

@@ -190,7 +190,8 @@ impl DrainScope {
                 let others = map
                     .list_nodes(Role::Index)
                     .filter(|(id, other)| *id != node_id && other.is_up && !other.is_draining);
-                let (count, required) = (others.count(), map.settings.index_replica_count);
+                let count = others.count();
+                let required = map.settings.index_replica_count;
                 ensure!(
                     count >= required.into(),
                     "{count} working index nodes would remain, but each shard needs {required}; add one first"

@@ -177,8 +177,8 @@ impl RecoveryOptions {
             "nothing was changed: every group on --index-nodes has a leader or a majority there"
         );
         for quorum in &quorums {
-            let (name, survivor_count) =
-                (describe_group(quorum.group_id), quorum.surviving_voters.len());
+            let name = describe_group(quorum.group_id);
+            let survivor_count = quorum.surviving_voters.len();
             println!("{name}: {survivor_count} of {} voters survive", quorum.voter_count);
         }
         self.require_confirmation(QUORUM_WARNING)?;

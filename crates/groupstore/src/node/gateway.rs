@@ -106,7 +106,8 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
 
 /// Other roles may share the machine, but a control group with a limit is usually the gateway's own.
 fn compute_default_memory_budget() -> anyhow::Result<ByteSize> {
-    let (mut system, pid) = (System::new()?, sysinfo::Pid::from_u32(std::process::id()));
+    let mut system = System::new()?;
+    let pid = sysinfo::Pid::from_u32(std::process::id());
     system.refresh_memory();
     let processes = ProcessesToUpdate::Some(&[pid]);
     system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());

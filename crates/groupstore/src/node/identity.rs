@@ -102,9 +102,11 @@ impl Node {
         paths: &[impl AsRef<Path>],
     ) -> anyhow::Result<Vec<(Arc<dyn Disk>, Identity)>> {
         let environment = self.client().environment();
-        let (cluster_id, role) = (self.client().secret().cluster_id, self.descriptor.role);
+        let cluster_id = self.client().secret().cluster_id;
+        let role = self.descriptor.role;
         let mut node_id = None;
-        let (mut opened, mut disk_errors) = (Vec::new(), Vec::new());
+        let mut opened = Vec::new();
+        let mut disk_errors = Vec::new();
         let openings = paths
             .iter()
             .map(|path| timeout(DEFAULT_IO_TIMEOUT, self.open_directory(path.as_ref())));

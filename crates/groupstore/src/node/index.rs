@@ -210,7 +210,8 @@ fn report_condition(condition: NodeCondition) {
 
 fn create_quarantine_hook(directory: PathBuf, controller: ControllerClient) -> ErasureHook {
     Box::new(move || {
-        let (directory, controller) = (directory.clone(), controller.clone());
+        let directory = directory.clone();
+        let controller = controller.clone();
         Box::pin(async move {
             let result = remove_quarantined_files(&directory, &controller).await;
             result.map_err(|error| std::io::Error::other(format!("{error:#}")))

@@ -44,8 +44,8 @@ pub fn schedule_restart() {
 /// The returned future resolves on the first SIGTERM or SIGINT after this call.
 pub fn listen_for_shutdown() -> impl Future<Output = ()> + Send {
     let listen = |kind| signal(kind).expect("SIGTERM and SIGINT can be handled");
-    let (mut terminate, mut interrupt) =
-        (listen(SignalKind::terminate()), listen(SignalKind::interrupt()));
+    let mut terminate = listen(SignalKind::terminate());
+    let mut interrupt = listen(SignalKind::interrupt());
     let task = tokio::spawn(async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -63,7 +63,8 @@ impl Node {
         &self,
         node_id: NodeId,
     ) -> impl Future<Output = ()> + Send + use<> {
-        let (signal, controller) = (listen_for_shutdown(), self.controller.clone());
+        let signal = listen_for_shutdown();
+        let controller = self.controller.clone();
         async move {
             signal.await;
             let deadline = Instant::now() + DEREGISTRATION_TIMEOUT;
@@ -87,7 +88,8 @@ impl Node {
     /// Resolves on SIGTERM or SIGINT, or when the node must register again. The role then finishes
     /// its requests and returns.
     pub(super) fn wait_for_shutdown(&self) -> impl Future<Output = ()> + Send + use<> {
-        let (signal, controller) = (listen_for_shutdown(), self.controller.clone());
+        let signal = listen_for_shutdown();
+        let controller = self.controller.clone();
         async move {
             tokio::select! {
                 biased;

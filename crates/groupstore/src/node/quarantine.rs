@@ -81,7 +81,8 @@ pub async fn remove_quarantined_files(
 ) -> anyhow::Result<()> {
     let mut entries = tokio::fs::read_dir(directory).await?;
     while let Some(entry) = entries.next_entry().await? {
-        let (name, path) = (entry.file_name(), entry.path());
+        let name = entry.file_name();
+        let path = entry.path();
         if name != PENDING_NAME && is_quarantine_entry(&name.to_string_lossy()) {
             (check_all_replicas(controller).await)
                 .with_context(|| format!("keeping {}", path.display()))?;

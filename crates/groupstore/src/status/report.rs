@@ -287,8 +287,10 @@ impl ClusterReport {
 
     pub(super) fn add_storage(&mut self, map: &ClusterMap, answers: &BTreeMap<NodeId, NodeHealth>) {
         let parity_count = usize::from(map.settings.parity_count);
-        let (mut failed_domains, mut writable_domains) = (BTreeSet::new(), BTreeSet::new());
-        let (mut failed_disks, mut lost_disks) = (Vec::new(), Vec::new());
+        let mut failed_domains = BTreeSet::new();
+        let mut writable_domains = BTreeSet::new();
+        let mut failed_disks = Vec::new();
+        let mut lost_disks = Vec::new();
         for (disk_id, disk) in
             map.disks.iter().filter(|(_, disk)| disk.state != DiskState::Evacuated)
         {

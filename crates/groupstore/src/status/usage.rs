@@ -26,7 +26,8 @@ pub async fn fetch_buckets(
     map: &ClusterMap,
     deadline: Instant,
 ) -> Option<Vec<BucketReport>> {
-    let (catalog, index) = (Catalog::new(controller.clone()), controller.create_index_client(map));
+    let catalog = Catalog::new(controller.clone());
+    let index = controller.create_index_client(map);
     let queries = async { tokio::join!(catalog.list_buckets(), index.fetch_usage(deadline)) };
     let (buckets, usage) = timeout_at(deadline, queries).await.ok()?;
     let mut usage = usage.ok()??;

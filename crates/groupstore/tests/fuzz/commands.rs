@@ -60,12 +60,16 @@ fn fuzz_state_machine<C: DeserializeOwned, Q: DeserializeOwned>(
     group_id: RaftGroupId,
     first_command: &[u8],
 ) {
-    let (mut commands, mut queries) = (Corpus::new::<C>(), Corpus::new::<Q>());
-    let (machine, random) = (select_state_machine(group_id), &mut create_generator());
+    let mut commands = Corpus::new::<C>();
+    let mut queries = Corpus::new::<Q>();
+    let machine = select_state_machine(group_id);
+    let random = &mut create_generator();
     for _ in 0..scale_count(100) {
-        let (store, mut command) = (MemoryStore::default(), first_command.to_vec());
+        let store = MemoryStore::default();
+        let mut command = first_command.to_vec();
         for hour in 0..COMMANDS_PER_STORE {
-            let (previous_elapsed_ms, elapsed_ms) = (hour * 3_600_000, (hour + 1) * 3_600_000);
+            let previous_elapsed_ms = hour * 3_600_000;
+            let elapsed_ms = (hour + 1) * 3_600_000;
             let time = LogTime { elapsed_ms, previous_elapsed_ms, unix_time_ms: elapsed_ms };
             let mut transaction = Transaction::new(Reader::new(&store, group_id, 0));
             let result = machine.apply(&mut transaction, time, &[&command]);

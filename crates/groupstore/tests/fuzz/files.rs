@@ -108,7 +108,8 @@ async fn group_file_yields_exactly_the_intact_records() {
         let expected = Vec::from_iter(fixture.mutate_log().into_iter().flatten());
         let file = fixture.disk.open_file(MUTATED_FILE_NAME).await.unwrap();
         let mut scanner = SparseScanner::open(file.clone(), ScanMode::Payloads).await.unwrap();
-        let (mut scanned, mut read) = (Vec::<RecordContents>::new(), Vec::<RecordContents>::new());
+        let mut scanned = Vec::<RecordContents>::new();
+        let mut read = Vec::<RecordContents>::new();
         while let Some(entry) = scanner.read_next().await.unwrap() {
             if let SparseEntry::Record(record) = entry
                 && let Some(payload) = record.payload
@@ -127,7 +128,8 @@ async fn group_file_yields_exactly_the_intact_records() {
 
 #[tokio::test]
 async fn state_file_is_accepted_only_if_it_is_unchanged() {
-    let (mut fixture, value) = (Fixture::new(), (u64::MAX, "identity".to_owned()));
+    let mut fixture = Fixture::new();
+    let value = (u64::MAX, "identity".to_owned());
     write_state_file(&*fixture.disk, "state", &value).await.unwrap();
     fixture.load_original("state");
     for iteration in 0..scale_count(500) {

@@ -107,7 +107,8 @@ impl Applier<'_, '_> {
         Ok(match content {
             Content::Empty => BlobExtent::EMPTY,
             Content::Inline { blob_id, chunk } => {
-                let (object, state) = (object.clone(), BlobState::Closed);
+                let object = object.clone();
+                let state = BlobState::Closed;
                 let blob = BlobRow { object, chunk_count: 1, state };
                 self.transaction.put(encode_blob_key(blob_id), &blob);
                 self.transaction.put(encode_chunk_key(blob_id, 0), &chunk);

@@ -54,7 +54,8 @@ impl Applier<'_, '_> {
             return Ok(Receipt::Done);
         };
         self.push_marker(key, version)?;
-        let (version_id, change) = (version.id, deleter.create_change(key.object, true));
+        let version_id = version.id;
+        let change = deleter.create_change(key.object, true);
         self.record_change(Change { version_id: Some(version_id), ..change })?;
         Ok(Receipt::Version(VersionReceipt { version_id, is_delete_marker: true, summary: None }))
     }

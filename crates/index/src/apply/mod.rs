@@ -84,7 +84,8 @@ impl<'a, 'store> Applier<'a, 'store> {
             }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
-                let (target, filter) = (ExpiryTarget::Current, Default::default());
+                let target = ExpiryTarget::Current;
+                let filter = Default::default();
                 let rule = ExpiryRule { target, filter, cutoff_unix_ms };
                 let keys = keys.into_iter().map(|key| ExpiredKey { key, ..Default::default() });
                 let keys = keys.collect();
@@ -160,7 +161,8 @@ impl<'a, 'store> Applier<'a, 'store> {
         let bucket = self.buckets.load_bucket(self.transaction, bucket_id)?;
         // Version rows may exist, so a bucket never becomes unversioned again.
         if revision > bucket.revision && versioning != Versioning::Unversioned {
-            (bucket.revision, bucket.versioning) = (revision, versioning);
+            bucket.revision = revision;
+            bucket.versioning = versioning;
         }
         Ok(())
     }

@@ -74,7 +74,8 @@ impl Applier<'_, '_> {
                 self.create_upload(object, id, attributes, checksum_scheme, None)
             }
             Mutation::CreateEncryptedUpload { attributes, checksum_scheme, customer_key_check } => {
-                let (id, check) = (request.get_unique_id(), Some(customer_key_check));
+                let id = request.get_unique_id();
+                let check = Some(customer_key_check);
                 self.create_upload(object, id, attributes, checksum_scheme, check)
             }
             Mutation::PutPart(part) => {
@@ -220,7 +221,8 @@ impl Applier<'_, '_> {
         request: RequestIdentity,
         affects_current: bool,
     ) -> io::Result<()> {
-        let (version_id, digest) = (row.get_version_id(), Some(&row.value.digest));
+        let version_id = row.get_version_id();
+        let digest = Some(&row.value.digest);
         let origin = request.source.get_origin();
         self.record_change(Change { object, kind, version_id, digest, origin, affects_current })
     }

@@ -91,7 +91,8 @@ impl Applier<'_, '_> {
         upload: &UploadRow,
         used_part_numbers: Vec<u16>,
     ) {
-        let (upload_id, max_part_number) = (upload.summary.upload_id, upload.max_part_number);
+        let upload_id = upload.summary.upload_id;
+        let max_part_number = upload.max_part_number;
         self.transaction.delete(encode_upload_key(object, upload_id));
         self.cancel_task(CleanupKind::OpenUpload, upload.updated_elapsed_ms, upload_id.0);
         let task = CleanupTask::RemoveParts { max_part_number, used_part_numbers };

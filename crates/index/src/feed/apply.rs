@@ -178,7 +178,8 @@ impl<'a, 'store> Feed<'a, 'store> {
         retention_ms: u64,
         discard_through: Sequence,
     ) -> io::Result<Receipt> {
-        let (state, now_ms) = (&mut self.state, self.time.elapsed_ms);
+        let state = &mut self.state;
+        let now_ms = self.time.elapsed_ms;
         state.watch.take_if(|lease| lease.expires_elapsed_ms <= now_ms);
         let slowest_position = state.cursors.iter().map(|cursor| cursor.position).min();
         let watch_retention_ms = state.watch.map_or(0, |lease| lease.retention_ms);

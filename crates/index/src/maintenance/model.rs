@@ -132,7 +132,9 @@ impl Model {
     }
 
     fn list_record_steps(&self, state: &State, location: usize) -> Vec<Record> {
-        let (shard, record, mut steps) = (&state.shard, state.records[location], Vec::new());
+        let shard = &state.shard;
+        let record = state.records[location];
+        let mut steps = Vec::new();
         let read_row_count = if self.has_rule(Rule::LookupReadsBothRows) { 2 } else { 1 };
         let is_unreferenced = !shard.rows[..read_row_count].contains(&Some(location));
         let is_fenced = shard.is_fenced[location];
@@ -201,7 +203,8 @@ impl Model {
 
     /// Returns the reachable states, or one that frees referenced bytes.
     fn explore_states(&self) -> Result<BTreeSet<State>, State> {
-        let (mut visited, mut frontier) = (BTreeSet::new(), vec![State::default()]);
+        let mut visited = BTreeSet::new();
+        let mut frontier = vec![State::default()];
         while let Some(state) = frontier.pop() {
             let is_lost = |location: &usize| {
                 state.records[*location].is_freed && !state.records[*location].is_excused

@@ -46,7 +46,8 @@ pub enum Attempt {
 impl RequestIdentity {
     /// The identity of a request whose ID is never used for another.
     pub fn new(id: RequestId, fingerprint: [u8; 8], needs_summary: bool) -> Self {
-        let (attempt, applied_minute) = (Attempt::Unmarked, Some(0));
+        let attempt = Attempt::Unmarked;
+        let applied_minute = Some(0);
         let source = RequestSource::Client;
         Self { id, fingerprint, needs_summary, scope: 0, attempt, applied_minute, source }
     }

@@ -76,7 +76,8 @@ pub struct VersionSummary {
 
 impl VersionSummary {
     pub(crate) fn new(row: VersionRow, is_latest: bool) -> Self {
-        let (version, modified_unix_ms) = (row.get_version(), row.get_modified_unix_ms());
+        let version = row.get_version();
+        let modified_unix_ms = row.get_modified_unix_ms();
         let digest = row.into_object().map(|row| row.value.digest);
         Self { version, is_latest, modified_unix_ms, digest }
     }

@@ -123,7 +123,8 @@ fn completion_keeps_exactly_the_current_blobs_of_its_parts() {
         shard.put_part(number, upload_id, part_number).unwrap();
     }
     let create_completion = |number, overwrite_count| {
-        let (part_numbers, value) = (vec![1], create_value(number, 2));
+        let part_numbers = vec![1];
+        let value = create_value(number, 2);
         Mutation::CompleteUpload(
             Completion { upload_id, overwrite_count, part_numbers, value }.into(),
         )
@@ -150,7 +151,8 @@ fn chunks_of_several_units_are_found_by_any_unit_and_all_removed() {
     for units in unit_ranges.clone() {
         assert_eq!(shard.put_blob(1, 516), Err(Rejection::BlobClosed));
         let owner = ChunkOwner { object: create_object_key(), blob_id, chunk_index: units.start };
-        let (layout, unit_count) = (Layout { data_count: 1, parity_count: 0 }, units.len() as u32);
+        let layout = Layout { data_count: 1, parity_count: 0 };
+        let unit_count = units.len() as u32;
         let chunk = Chunk { length: unit_count, layout, locations: Default::default(), seal: None };
         shard.run_command(Command::AppendUnits { owner, chunk, unit_count }).unwrap();
     }

@@ -66,7 +66,8 @@ impl Shard {
     }
 
     fn mutate_if(&mut self, number: u8, conditions: &[Condition], mutation: Mutation) -> Outcome {
-        let (object, request) = (create_object_key(), create_identity(number));
+        let object = create_object_key();
+        let request = create_identity(number);
         self.run_command(Command::Mutate {
             object,
             request,

@@ -105,7 +105,8 @@ fn first_attempt_is_a_duplicate_after_any_delay_and_across_a_period_boundary() {
 
 #[test]
 fn calls_that_repeat_an_id_in_different_periods_keep_their_own_outcomes() {
-    let (mut shard, failure) = (Shard::default(), Err(Rejection::PreconditionFailed));
+    let mut shard = Shard::default();
+    let failure = Err(Rejection::PreconditionFailed);
     for (number, size) in [(1, 1), (2, 2), (3, 2)] {
         shard.advance_time(1000);
         shard.create_if_absent(shard.create_first_attempt(), size).unwrap();

@@ -115,7 +115,8 @@ fn operations_that_share_an_id_are_different_requests() {
 fn a_record_of_format_2_deduplicates_a_scoped_request() {
     let mut shard = Shard::default();
     let request = codec::decode(&[&[200; 16][..], &[0; 8], &[0]].concat()).unwrap();
-    let (object, conditions) = (create_object_key(), Vec::new());
+    let object = create_object_key();
+    let conditions = Vec::new();
     let command = Command::Mutate { object, request, conditions, mutation: Mutation::Delete };
     shard.run_command(command).unwrap();
     shard.mutate_object(1, create_put(1)).unwrap();

@@ -92,7 +92,8 @@ impl History {
     fn run_step(&mut self, random: &mut StdRng) {
         self.shard.unix_time_ms += 1;
         self.shard.elapsed_ms += 1;
-        let (now, key) = (self.shard.unix_time_ms, *KEYS.choose(random).unwrap());
+        let now = self.shard.unix_time_ms;
+        let key = *KEYS.choose(random).unwrap();
         let versions = self.keys.entry(key).or_default();
         let current_size = versions.first().and_then(|version| version.size);
         let chosen = versions.choose(random).copied();
@@ -140,7 +141,8 @@ impl History {
         let list_items = |delimiter| self.shard.list_versions(delimiter, page_size).into_iter();
         let actual = list_items("").map(|item| {
             let summary = item.summary.unwrap();
-            let (id, modified_unix_ms) = (summary.version.id, summary.modified_unix_ms);
+            let id = summary.version.id;
+            let modified_unix_ms = summary.modified_unix_ms;
             let size = summary.digest.map(|digest| digest.size);
             (item.name, summary.is_latest, ModelVersion { id, modified_unix_ms, size })
         });
@@ -192,7 +194,8 @@ impl History {
 fn versions_counts_and_chunks_match_the_model() {
     for seed in 0..100 {
         println!("seed={seed}");
-        let (mut random, mut history) = (StdRng::seed_from_u64(seed), History::default());
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut history = History::default();
         for _ in 0..STEP_COUNT {
             history.run_step(&mut random);
             history.check_listing(random.random_range(1..8));

@@ -105,7 +105,8 @@ impl Shard {
 
     /// Returns the offsets of all referenced fragments. Calls `between_pages` after each page.
     pub fn scan_fragments(&mut self, mut between_pages: impl FnMut(&mut Self)) -> BTreeSet<u64> {
-        let (mut offsets, mut next_cursor) = (BTreeSet::new(), Some(Vec::new()));
+        let mut offsets = BTreeSet::new();
+        let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
             let page: ChunkPage =
                 self.query_maintenance(maintenance::Query::ScanChunks { cursor, filter: None });
@@ -129,9 +130,11 @@ impl Shard {
 
     /// Returns the command for each page of a scan, without applying any.
     pub fn plan_expiry(&self, rule: &ExpiryRule) -> Vec<Command> {
-        let (mut commands, mut next_cursor) = (Vec::new(), Some(ExpiryCursor::default()));
+        let mut commands = Vec::new();
+        let mut next_cursor = Some(ExpiryCursor::default());
         while let Some(cursor) = next_cursor {
-            let (bucket_id, rule) = (BUCKET_ID, rule.clone());
+            let bucket_id = BUCKET_ID;
+            let rule = rule.clone();
             let query = ExpiredQuery { bucket_id, prefix: "".into(), rule: rule.clone(), cursor };
             let ScanPage::<ExpiredKey, _> { items: keys, next_cursor: cursor } =
                 self.run_query(Query::ListExpired(query));

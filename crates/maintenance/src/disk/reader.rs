@@ -21,7 +21,8 @@ pub struct BatchReader<'a> {
 impl BatchReader<'_> {
     /// Returns the next records, which span about `max_bytes` of the file at most.
     pub async fn read_batch(&mut self, max_bytes: u64) -> Result<Option<Vec<ScannedFragment>>> {
-        let (mut batch, mut read_bytes) = (Vec::<ScannedFragment>::new(), 0);
+        let mut batch = Vec::<ScannedFragment>::new();
+        let mut read_bytes = 0;
         while let Some(entry) = self.scanner.read_next().await? {
             match entry {
                 GroupEntry::Damage(range) => self.damage.push(range),

@@ -262,7 +262,8 @@ impl Worker<'_> {
             let checkpoint = encoded.clone();
             let command = Command::SaveCheckpoint { expected_version, checkpoint, taken_suspects };
             self.context.index.run_command(self.shard_id, command).await?;
-            (stored.version, stored.checkpoint) = (expected_version + 1, encoded);
+            stored.version = expected_version + 1;
+            stored.checkpoint = encoded;
         }
         Ok(())
     }

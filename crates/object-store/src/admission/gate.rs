@@ -104,8 +104,10 @@ impl Gate {
         request: &AdmissionRequest,
         shard_id: Option<ShardId>,
     ) -> Result<Entry, RefusalReason> {
-        let (now, mut state) = (Instant::now(), self.state.lock());
-        let (limit, history) = (state.limit.get_limit(), &mut state.history);
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        let limit = state.limit.get_limit();
+        let history = &mut state.history;
         history.advance_time(now);
         history.arrival_count += 1;
         let is_shedding = history.is_shedding();
@@ -164,7 +166,8 @@ impl Gate {
         is_new: bool,
         now: Instant,
     ) -> Entry {
-        let (limit, is_contended) = (state.limit.get_limit(), state.history.is_shedding());
+        let limit = state.limit.get_limit();
+        let is_contended = state.history.is_shedding();
         if state.load.main < limit {
             return Entry::Admitted(self.create_slot(state, claim, Lane::Main, is_contended, now));
         }
@@ -273,7 +276,8 @@ impl Gate {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let (now, mut state) = (Instant::now(), self.gate.state.lock());
+        let now = Instant::now();
+        let mut state = self.gate.state.lock();
         state.load.remove_claim(&self.claim, self.lane);
         if self.is_sample {
             let sample = Sample {

@@ -68,7 +68,8 @@ impl FromStr for KeyLimit {
 
 fn parse_key_limit(text: &str) -> Option<KeyLimit> {
     let (access_key, rates) = text.split_once(':').filter(|(key, _)| !key.is_empty())?;
-    let (mut requests_per_second, mut bytes_per_second) = (None, None);
+    let mut requests_per_second = None;
+    let mut bytes_per_second = None;
     for rate in rates.split(',') {
         let previous_rate = match rate.split_once('=')? {
             ("requests", count) => requests_per_second.replace(count.parse().ok()?),

@@ -158,7 +158,9 @@ impl History {
 
     pub fn start_shedding(&mut self, now: Instant) {
         self.refused_keys = Some(vec![0; REFUSED_KEY_CAPACITY].into());
-        (self.period_start, self.arrival_count, self.refusal_count) = (now, 0, 0);
+        self.period_start = now;
+        self.arrival_count = 0;
+        self.refusal_count = 0;
     }
 
     pub fn advance_time(&mut self, now: Instant) {
@@ -171,7 +173,9 @@ impl History {
             self.refused_keys = None;
         }
         self.shares.decay_counts(period_count);
-        (self.period_start, self.arrival_count, self.refusal_count) = (now, 0, 0);
+        self.period_start = now;
+        self.arrival_count = 0;
+        self.refusal_count = 0;
     }
 
     pub fn record_refusal(&mut self, object_key: Option<&str>) {

@@ -128,8 +128,8 @@ fn release_slot() {
 pub async fn admit_chunk(length: usize, deadline: Instant) -> Result<Option<Slot>, RefusalReason> {
     let slot_count = length.div_ceil(BYTES_PER_SLOT).max(1);
     let Some((mut own_slot, gate, claim, client_wait, is_first)) = access_ticket(|ticket| {
-        let (claim, client_wait) =
-            (Claim { slot_count, ..ticket.claim }, take(&mut ticket.client_wait));
+        let claim = Claim { slot_count, ..ticket.claim };
+        let client_wait = take(&mut ticket.client_wait);
         let is_first = !replace(&mut ticket.has_chunk, true);
         (ticket.slot.take(), ticket.gate.clone(), claim, client_wait, is_first)
     }) else {

@@ -126,10 +126,12 @@ impl Cluster {
     }
 
     async fn run_upload(&self, client_index: u32, clients: Clients, summary: &Mutex<Summary>) {
-        let (key_number, first_start) = (self.next_key.fetch_add(1, Relaxed), Instant::now());
+        let key_number = self.next_key.fetch_add(1, Relaxed);
+        let first_start = Instant::now();
         let gateway = &self.gateways[client_index as usize % GATEWAY_COUNT];
         let shard_id = ShardId(self.random.lock().random_range(0..SHARD_COUNT));
-        let (shard_id, key) = (clients.shard_id.unwrap_or(shard_id), key_number.to_string());
+        let shard_id = clients.shard_id.unwrap_or(shard_id);
+        let key = key_number.to_string();
         for attempt_index in 0..=clients.retry_count {
             let request = AdmissionRequest {
                 class: RequestClass::Upload,
@@ -137,7 +139,8 @@ impl Cluster {
                 object_key: Some(&key),
                 is_retry: attempt_index > 0 && clients.marks_retries,
             };
-            let (start, mut upload_duration) = (Instant::now(), Duration::ZERO);
+            let start = Instant::now();
+            let mut upload_duration = Duration::ZERO;
             let is_stored = share_timeout(async {
                 if gateway.admit_request(request, Some(shard_id)).await.is_err() {
                     return false;
@@ -171,11 +174,13 @@ impl Cluster {
         self: &Arc<Self>,
         clients: Clients,
     ) -> impl Future<Output = Summary> + use<> {
-        let (start, summary) = (Instant::now(), Arc::new(Mutex::new(Summary::default())));
+        let start = Instant::now();
+        let summary = Arc::new(Mutex::new(Summary::default()));
         let mut tasks = Vec::new();
         for index in 0..clients.rate * clients.duration_seconds {
             sleep_until(start + Duration::from_secs(index.into()) / clients.rate).await;
-            let (cluster, summary) = (self.clone(), summary.clone());
+            let cluster = self.clone();
+            let summary = summary.clone();
             tasks.push(tokio::spawn(
                 async move { cluster.run_upload(index, clients, &summary).await },
             ));
@@ -206,7 +211,8 @@ async fn overload_keeps_goodput_with_marked_and_unmarked_retries_and_ends_within
         let recovered = cluster.run_load(Clients::new(CAPACITY * 8 / 10, 2)).await;
         assert_eq!(recovered.timely_count, CAPACITY * 8 / 10 * 2);
 
-        let (summary, max_count) = (overload.await, 20 * CAPACITY);
+        let summary = overload.await;
+        let max_count = 20 * CAPACITY;
         assert!(summary.success_count > max_count * 99 / 100, "{summary:?}");
         assert!(summary.timely_count > max_count * 88 / 100, "{summary:?}");
         assert!(summary.retry_success_count > max_count * 2 / 100, "{summary:?}");
@@ -257,9 +263,11 @@ async fn overload_without_an_unloaded_sample_converges_to_the_target() {
 
 #[tokio::test(start_paused = true)]
 async fn thousand_closed_loop_clients_are_not_refused() {
-    let (cluster, summary) = (Cluster::new(25), Mutex::default());
+    let cluster = Cluster::new(25);
+    let summary = Mutex::default();
     let end = Instant::now() + Duration::from_secs(12);
-    let (cluster, shared_summary) = (&cluster, &summary);
+    let cluster = &cluster;
+    let shared_summary = &summary;
     join_all((0..1000).map(|index| async move {
         while Instant::now() < end {
             cluster.run_upload(index, Clients::new(1, 1), shared_summary).await;
@@ -272,7 +280,8 @@ async fn thousand_closed_loop_clients_are_not_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn timeouts_cut_a_limit_that_the_load_has_not_reached() {
-    let (cluster, clients) = (Cluster::new(250), Clients::new(CAPACITY, 3));
+    let cluster = Cluster::new(250);
+    let clients = Clients::new(CAPACITY, 3);
     cluster.run_load(clients).await;
     cluster.unloaded_latency_ms.store(5000, Relaxed);
     drop(cluster.start_load(Clients { duration_seconds: 5, ..clients }).await);
@@ -338,7 +347,8 @@ async fn distant_cluster_reaches_its_capacity() {
 
 #[tokio::test(start_paused = true)]
 async fn refusals_end_with_a_stall_although_the_latency_exceeds_the_target_of_an_overload() {
-    let (cluster, clients) = (Cluster::new(25), Clients::new(CAPACITY * 9 / 10, 2));
+    let cluster = Cluster::new(25);
+    let clients = Clients::new(CAPACITY * 9 / 10, 2);
     cluster.run_load(clients).await;
     cluster.extra_latency_ms.store(70, Relaxed);
     assert_eq!(cluster.run_load(clients).await.refusal_count, 0);
@@ -350,7 +360,8 @@ async fn refusals_end_with_a_stall_although_the_latency_exceeds_the_target_of_an
 
 #[tokio::test(start_paused = true)]
 async fn gateway_recovers_from_an_overload_although_others_keep_the_latency_high() {
-    let (cluster, clients) = (Cluster::new(25), Clients::new(CAPACITY * 8 / 10, 2));
+    let cluster = Cluster::new(25);
+    let clients = Clients::new(CAPACITY * 8 / 10, 2);
     drop(cluster.start_load(Clients::new(3 * CAPACITY, 4)).await);
     cluster.extra_latency_ms.store(70, Relaxed);
     drop(cluster.start_load(Clients { duration_seconds: 4, ..clients }).await);

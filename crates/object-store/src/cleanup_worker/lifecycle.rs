@@ -57,7 +57,8 @@ impl<'a> LifecycleScanner<'a> {
     /// A time that has passed even if one machine's clock is fast, and that machine runs both this
     /// gateway and an index node.
     async fn fetch_confirmed_time(&self, map: &ClusterMap) -> Option<u64> {
-        let (client, deadline) = (self.objects.index().groups().rpc_client(), get_deadline());
+        let client = self.objects.index().groups().rpc_client();
+        let deadline = get_deadline();
         let nodes: Vec<_> = map.list_nodes(Role::Index).collect();
         let calls: Vec<_> = (nodes.iter().filter(|(_, node)| node.is_up))
             .map(|(_, node)| client.call(&node.address, &GetStatus, deadline))
@@ -128,7 +129,8 @@ impl RuleScan<'_> {
     }
 
     async fn expire_keys(&self, shard_id: ShardId, rule: &ExpiryRule) -> Result<(), GatewayError> {
-        let (index, bucket_id) = (self.objects.index(), self.bucket.id);
+        let index = self.objects.index();
+        let bucket_id = self.bucket.id;
         let not_before_unix_ms = self.now_unix_ms / DAY_MS * DAY_MS;
         let mut next_cursor = Some(ExpiryCursor::default());
         while let Some(cursor) = next_cursor {
@@ -140,7 +142,8 @@ impl RuleScan<'_> {
                 if !self.is_rule_current().await? {
                     break;
                 }
-                let (rule, keys) = (rule.clone(), page.items);
+                let rule = rule.clone();
+                let keys = page.items;
                 let command = Command::Expire { bucket_id, rule, keys, not_before_unix_ms };
                 index.run_command(shard_id, &command, deadline).await??;
             }
@@ -151,7 +154,8 @@ impl RuleScan<'_> {
 
     async fn abort_uploads(&self) -> Result<(), GatewayError> {
         let Some(days) = self.rule.abort_upload_days else { return Ok(()) };
-        let (objects, bucket_id) = (self.objects, self.bucket.id);
+        let objects = self.objects;
+        let bucket_id = self.bucket.id;
         let cutoff_unix_ms = Expiration::Days(days).compute_cutoff(self.now_unix_ms);
         let mut query = ListQuery::new(bucket_id, &self.rule.prefix, 256);
         while self.is_rule_current().await? {

@@ -129,7 +129,8 @@ impl ObjectStore {
         let mut fences: Vec<(BucketId, u32)> = try_join_all(queries).await?.concat();
         let mut tentative_attempts = Vec::new();
         for bucket in catalog.list_buckets().await? {
-            let (name, id) = (&bucket.name, bucket.id);
+            let name = &bucket.name;
+            let id = bucket.id;
             if bucket.needs_installation
                 && let Some(bucket) = catalog.fetch_bucket(name).await?
             {

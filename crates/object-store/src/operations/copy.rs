@@ -64,8 +64,8 @@ impl ObjectStore {
         options: CopyOptions,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
         let scope = options.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart);
-        let (parameters, source_version_id) =
-            (("copy", &source, &options), request.source_version_id);
+        let parameters = ("copy", &source, &options);
+        let source_version_id = request.source_version_id;
         let identity = match source_version_id {
             Some(version_id) => request.create_summary_identity(scope, (parameters, version_id)),
             None => request.create_summary_identity(scope, parameters),

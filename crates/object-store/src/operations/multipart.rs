@@ -230,7 +230,8 @@ impl CompletionRequest {
     }
 
     fn assemble_object(self, stored: UploadParts) -> Result<Completion, Rejection> {
-        let (upload, upload_id) = (stored.upload, self.upload_id);
+        let upload = stored.upload;
+        let upload_id = self.upload_id;
         let parts = self.select_parts(stored.parts)?;
         let sizes = parts.iter().map(|part| part.extent.size);
         let scheme = upload.summary.checksum_scheme;

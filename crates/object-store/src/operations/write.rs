@@ -71,7 +71,8 @@ impl ObjectStore {
         let BodySource { reader, size, checksum_algorithm } = source;
         let mut reader = HashingReader { reader, hasher: checksum_algorithm.map(Hasher::new) };
         let body = self.store_body(request, size, &mut reader).await?;
-        let (size, etag) = (body.size, ETag { md5: body.md5, part_count: 0 });
+        let size = body.size;
+        let etag = ETag { md5: body.md5, part_count: 0 };
         Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
     }
 

@@ -66,7 +66,8 @@ impl ObjectStore {
         observe_stage!("gateway_read", start);
         let mut held_length = window.get_fetched_length();
         if bytes.len() < held_length / 2 {
-            (held_length, bytes) = (bytes.len(), Bytes::copy_from_slice(&bytes));
+            held_length = bytes.len();
+            bytes = Bytes::copy_from_slice(&bytes);
         }
         reservation.shrink_to(held_length);
         Ok(ChunkData { bytes: reservation.attach_to(bytes), is_verified })

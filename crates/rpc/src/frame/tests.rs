@@ -21,12 +21,14 @@ fn generate_bytes(random: &mut StdRng) -> Vec<u8> {
 
 /// Returns random messages and their concatenated frames.
 fn generate_stream(random: &mut StdRng) -> (Vec<Message>, Vec<u8>) {
-    let (mut messages, mut stream) = (Vec::new(), Vec::new());
+    let mut messages = Vec::new();
+    let mut stream = Vec::new();
     for _ in 0..random.random_range(1..12) {
         let mut envelope = Envelope::new(random.random(), random.random(), random.random());
         envelope.trace_id = NonZeroU64::new(random.random_range(0..3)).map(TraceId);
         envelope.transport = Transport::ALL[random.random_range(0..3)];
-        let (header, payload) = (generate_bytes(random), generate_bytes(random));
+        let header = generate_bytes(random);
+        let payload = generate_bytes(random);
         let mut head = Vec::new();
         encode_head(&mut head, envelope, &header, payload.len());
         assert_eq!(find_frame_length(&head), Some(head.len() + payload.len()));

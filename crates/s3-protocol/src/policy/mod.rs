@@ -134,7 +134,8 @@ impl Policy {
 
 /// In `pattern`, `*` matches any text and `?` any one character.
 fn matches_pattern(pattern: &str, text: &str) -> bool {
-    let (mut pattern, mut text) = (pattern.chars(), text.chars());
+    let mut pattern = pattern.chars();
+    let mut text = text.chars();
     // The positions after the latest `*`. A mismatch lets it consume one more character.
     let mut resumption = None;
     loop {
@@ -152,7 +153,8 @@ fn matches_pattern(pattern: &str, text: &str) -> bool {
                 if resumed_text.next().is_none() {
                     return false;
                 }
-                (pattern, text) = (resumed_pattern.clone(), resumed_text.clone());
+                pattern = resumed_pattern.clone();
+                text = resumed_text.clone();
             }
         }
     }

@@ -67,7 +67,8 @@ fn discarded_log_holds_no_earlier_entry_even_on_a_replica_that_lagged() {
     assert!(cluster.has_marker(0));
     let min_applied = vec![(GROUP_ID, cluster.get_status(0).commit_index)];
     let start_discard = |cluster: &Cluster, host| {
-        let (node, min_applied) = (cluster.get_node(host), min_applied.clone());
+        let node = cluster.get_node(host);
+        let min_applied = min_applied.clone();
         cluster.spawn_task_on(host, async move { node.discard_log(min_applied).await.unwrap() })
     };
     let lagging = start_discard(&cluster, 2);

@@ -84,7 +84,8 @@ fn leaderships_move_to_a_restarted_node_without_overshooting() {
 #[test]
 fn follower_that_loses_its_connections_causes_no_election() {
     let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
-    let (old_terms, load) = (cluster.list_terms(0), cluster.start_load(GROUP_ID, 1000));
+    let old_terms = cluster.list_terms(0);
+    let load = cluster.start_load(GROUP_ID, 1000);
     for _ in 0..8 {
         cluster.run_for(SECOND / 2);
         cluster.fabric.lock().reset_connections(1);
@@ -100,7 +101,8 @@ fn retransmission_delays_cause_no_election() {
     cluster.run_for(2 * SECOND);
     let old_terms = cluster.list_terms(0);
     for step in 0..100 {
-        let (source, destination) = (step % 3, (step + 1 + step / 3 % 2) % 3);
+        let source = step % 3;
+        let destination = (step + 1 + step / 3 % 2) % 3;
         cluster.fabric.lock().delay_packets((source, destination), SECOND * 21 / 100);
         cluster.run_for(SECOND / 10);
     }

@@ -201,7 +201,8 @@ fn leader_is_elected_when_every_sync_exceeds_the_election_timeout() {
 
 #[test]
 fn backlog_of_one_group_is_reported_and_spares_the_others() {
-    let (mut cluster, healthy_id) = (Cluster::start(3, 3, 2, LONG_LOG), RaftGroupId(1));
+    let mut cluster = Cluster::start(3, 3, 2, LONG_LOG);
+    let healthy_id = RaftGroupId(1);
     cluster.run_for(SECOND);
     let throttle = ReplicaThrottle { added_latency_ms: 4000, entries_per_second: None };
     (0..3).for_each(|host| cluster.get_node(host).set_throttle(Some(GROUP_ID), throttle));

@@ -93,7 +93,8 @@ impl Cluster {
     }
 
     pub fn start_empty_with_seed(node_count: usize, options: NodeOptions, seed: u64) -> Self {
-        let (random, fabric) = (Random::new(seed), Arc::<Mutex<Fabric>>::default());
+        let random = Random::new(seed);
+        let fabric = Arc::<Mutex<Fabric>>::default();
         fabric.lock().host_names = (0..=node_count).map(|host| get_peer(host).address).collect();
         let create_host = |host_index| {
             let unix_time_ms = INITIAL_UNIX_TIME_MS.into();
@@ -177,9 +178,11 @@ impl Cluster {
     }
 
     pub fn spawn_node(&mut self, host_index: usize) {
-        let (secret, options) = (self.client.rpc_client().secret().clone(), self.options);
+        let secret = self.client.rpc_client().secret().clone();
+        let options = self.options;
         let host = &mut self.hosts[host_index];
-        let (environment, slot) = (host.environment.clone(), host.node.clone());
+        let environment = host.environment.clone();
+        let slot = host.node.clone();
         let resources = NodeResources {
             client: Client::new(environment.clone(), secret.clone()),
             local: get_peer(host_index),
@@ -201,7 +204,8 @@ impl Cluster {
     pub fn kill_node(&mut self, host: usize) {
         let host = &mut self.hosts[host];
         self.fabric.lock().discards_writes = true;
-        (host.node, host.process) = (Arc::default(), None);
+        host.node = Arc::default();
+        host.process = None;
         self.fabric.lock().discards_writes = false;
         host.directory.store = Arc::new(host.directory.store.clone_flushed());
         host.rocks_directory = host.rocks_directory.as_ref().map(RocksDirectory::clone_flushed);

@@ -115,7 +115,8 @@ fn unsafe_changes_are_refused() {
 
     cluster.change_membership(AddLearner(get_peer(3)));
     cluster.wait_until(|cluster| cluster.get_membership_index() > 1);
-    let (membership_index, node_id) = (cluster.get_membership_index(), get_peer(3).node_id);
+    let membership_index = cluster.get_membership_index();
+    let node_id = get_peer(3).node_id;
     assert_eq!(
         cluster.request_change(membership_index, Promote(node_id)),
         Err(MembershipError::NotCaughtUp { node_id })

@@ -14,7 +14,8 @@ impl Cluster {
     }
 
     fn start_change(&mut self, change: MembershipChange) {
-        let (client, index) = (self.create_client([0]), self.get_status(0).membership_index);
+        let client = self.create_client([0]);
+        let index = self.get_status(0).membership_index;
         self.spawn_task(async move {
             client
                 .change_membership(GROUP_ID, index, change, create_deadline() - SECOND * 9 / 5)

@@ -91,8 +91,8 @@ impl Cluster {
         self.spawn_task(async move {
             let mut writes = JoinSet::new();
             for key in 0..write_count {
-                let (start, write) =
-                    (Instant::now(), write_row(client.clone(), group_id, key, create_value(key)));
+                let start = Instant::now();
+                let write = write_row(client.clone(), group_id, key, create_value(key));
                 writes.spawn(async move { write.await.map(|_| (key, start.elapsed())).unwrap() });
                 sleep(WRITE_INTERVAL).await;
             }

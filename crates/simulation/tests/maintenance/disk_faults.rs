@@ -15,7 +15,8 @@ use crate::harness::{Body, Cluster, create_options, start_deadline};
 #[test]
 fn hung_disk_is_reported_and_its_fragments_are_rebuilt() {
     let cluster = Cluster::start_replicated(1, 4);
-    let (bodies, disk_id) = (cluster.put_objects(20, 1000), cluster.find_disk_id(0));
+    let bodies = cluster.put_objects(20, 1000);
+    let disk_id = cluster.find_disk_id(0);
     cluster.hosts.disks[0].set_condition(DiskCondition { hangs_io: true, ..Default::default() });
     cluster.wait_until(|| cluster.fetch_map().disks[&disk_id].has_failed);
     // The controller does this after its repair delay.
@@ -61,7 +62,8 @@ fn node_whose_only_disk_hangs_fails_to_start_and_starts_once_it_works() {
 fn periodic_scrub_repairs_unreadable_heads_and_payloads() {
     let options = MaintenanceOptions { scrub_period: Duration::from_secs(3), ..create_options() };
     let cluster = Cluster::start(2, 4, 1, options);
-    let (bodies, disk_id) = (cluster.put_objects(40, 20_000), cluster.find_disk_id(0));
+    let bodies = cluster.put_objects(40, 20_000);
+    let disk_id = cluster.find_disk_id(0);
     let locations = bodies.iter().flat_map(|body| &body.chunk.locations);
     let locations = locations.filter(|location| location.disk_id == disk_id).step_by(3);
     for (location, distance) in locations.zip([0, 10_000].into_iter().cycle()) {
@@ -112,8 +114,8 @@ fn scrub_repairs_a_parity_fragment_that_passes_its_crc_with_wrong_bytes() {
     let header = FragmentHeader { owner: owner.clone(), fragment_index: 5, chunk: None };
     let append = AppendFragment { disk_id, header, payload_crc: compute_crc(&payload) };
     let map = cluster.fetch_map();
-    let (client, address) =
-        (cluster.controller.rpc_client(), &map.nodes[&map.disks[&disk_id].node_id].address);
+    let client = cluster.controller.rpc_client();
+    let address = &map.nodes[&map.disks[&disk_id].node_id].address;
     let call = async {
         client.call_with_payload(address, &append, payload.into(), start_deadline()).await
     };

@@ -146,7 +146,8 @@ impl Hosts {
     }
 
     fn create_controller_client(&self, host_index: usize) -> ControllerClient {
-        let (fabric, random) = (self.fabric.clone(), self.system.random.clone());
+        let fabric = self.fabric.clone();
+        let random = self.system.random.clone();
         let network = Arc::new(SimulatedNetwork { fabric, host_index, random });
         let environment = Environment { network, system: self.system.clone() };
         let secret = self.secret.get_or_init(|| ClusterSecret::generate(&environment)).clone();
@@ -178,14 +179,16 @@ impl Hosts {
     }
 
     pub fn start_node(&self, index: usize) {
-        let (controller, options) = (self.create_controller_client(index), self.options);
-        let (id, name) = (index as u64 + 1, format!("storage-{index}"));
+        let controller = self.create_controller_client(index);
+        let options = self.options;
+        let id = index as u64 + 1;
+        let name = format!("storage-{index}");
         let disks = vec![(id, Arc::new(self.disks[index].clone()) as Arc<dyn Disk>)];
         let shutdown_signal = self.shutdown_signals[index].clone();
         let start_errors = self.start_errors.clone();
         self.storage_processes.lock()[index] = Some(Process::start(async move {
-            let (node, mut router) =
-                (NodeDescriptor::new(Role::Storage, &name, &name), Router::default());
+            let node = NodeDescriptor::new(Role::Storage, &name, &name);
+            let mut router = Router::default();
             let sizes = VolumeOptions { max_group_bytes: 128 << 10, ..Default::default() };
             let node = start_storage_node(
                 &controller,
@@ -238,8 +241,8 @@ impl Hosts {
 
     /// Advances simulated time until `future` is ready.
     pub fn run<T>(&self, future: impl Future<Output = T>) -> T {
-        let (mut future, handle) =
-            (pin!(future), self.main_process.lock().runtime.handle().clone());
+        let mut future = pin!(future);
+        let handle = self.main_process.lock().runtime.handle().clone();
         loop {
             let guard = handle.enter();
             if let Some(output) = future.as_mut().now_or_never() {
@@ -276,7 +279,8 @@ pub struct Cluster {
 }
 
 pub fn create_options() -> MaintenanceOptions {
-    let (poll_interval, fence_delay) = (Duration::from_millis(50), Duration::from_millis(200));
+    let poll_interval = Duration::from_millis(50);
+    let fence_delay = Duration::from_millis(200);
     MaintenanceOptions { poll_interval, fence_delay, ..Default::default() }
 }
 
@@ -345,7 +349,8 @@ impl Cluster {
             };
             let mut bytes = vec![0; length];
             environment.system.fill_random(&mut bytes);
-            let (payload, deadline) = (bytes.clone().into(), start_deadline());
+            let payload = bytes.clone().into();
+            let deadline = start_deadline();
             let chunk = if index == 0 || bytes[1].is_multiple_of(2) {
                 let sealed = self.blobs.seal_chunk(&owner, &payload, None, deadline).await.unwrap();
                 self.blobs.write_sealed_chunk(&owner, sealed, deadline).await.unwrap()
@@ -361,7 +366,8 @@ impl Cluster {
     async fn read_stored_suffix(&self, owner: &ChunkOwner, chunk: &Chunk) -> [u8; 8] {
         let map = self.controller.get_cached_map().unwrap();
         let address = &map.nodes[&map.disks[&chunk.locations[0].disk_id].node_id].address;
-        let (client, request) = (self.controller.rpc_client(), ReadFragment::new(owner, chunk, 0));
+        let client = self.controller.rpc_client();
+        let request = ReadFragment::new(owner, chunk, 0);
         let call =
             client.call_with_payload(address, &request, Default::default(), start_deadline());
         let (result, payload) = call.await.unwrap();
@@ -446,7 +452,8 @@ impl Cluster {
     }
 
     fn read_synced_files(&self, disk: &SimulatedDisk) -> Vec<u8> {
-        let (disk, mut contents) = (disk.take_snapshot(), Vec::new());
+        let disk = disk.take_snapshot();
+        let mut contents = Vec::new();
         self.hosts.run(async {
             for name in disk.list_files().await.unwrap() {
                 let file = disk.open_file(&name).await.unwrap();
@@ -479,7 +486,8 @@ impl Cluster {
 
     /// The space that a node's groups and their record lists take.
     pub fn count_group_bytes(&self, node_index: usize) -> u64 {
-        let (disk, mut byte_count) = (&self.hosts.disks[node_index], 0);
+        let disk = &self.hosts.disks[node_index];
+        let mut byte_count = 0;
         self.hosts.run(async {
             for name in disk.list_files().await.unwrap() {
                 if (name.contains(".group") || name.contains(".list"))

@@ -16,7 +16,8 @@ use crate::harness::{Body, Cluster, create_options};
 const COPIED_LENGTH: usize = 1000;
 
 fn create_blob_value(body: &Body) -> ObjectValue {
-    let (blob_id, chunk_length) = (body.owner.blob_id, body.chunk.length);
+    let blob_id = body.owner.blob_id;
+    let chunk_length = body.chunk.length;
     let extent = BlobExtent { blob_id, size: chunk_length.into(), chunk_length };
     ObjectValue { content: Content::Blobs(vec![extent]), ..Default::default() }
 }
@@ -24,7 +25,8 @@ fn create_blob_value(body: &Body) -> ObjectValue {
 #[test]
 fn put_paused_across_a_whole_collection_is_rejected() {
     let cluster = Cluster::start_replicated(1, 3);
-    let (live, paused) = (cluster.put_objects(4, 5000), cluster.write_bodies(8, 5000));
+    let live = cluster.put_objects(4, 5000);
+    let paused = cluster.write_bodies(8, 5000);
     assert!(cluster.has_remains(&paused));
     cluster.collect_all_groups();
     assert!(!cluster.has_remains(&paused));
@@ -247,8 +249,8 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
 fn orphans_are_erased_within_the_erasure_period() {
     let options = MaintenanceOptions { erasure_period: Duration::from_secs(3), ..create_options() };
     let cluster = Cluster::start(6, 3, 1, options);
-    let (live, orphans) =
-        (cluster.put_objects(50, COPIED_LENGTH), cluster.write_bodies(1, COPIED_LENGTH));
+    let live = cluster.put_objects(50, COPIED_LENGTH);
+    let orphans = cluster.write_bodies(1, COPIED_LENGTH);
     assert!(cluster.has_remains(&orphans));
     cluster.hosts.advance_time(2800);
     assert!(!cluster.has_remains(&orphans));

@@ -21,7 +21,8 @@ fn start_with_erasure_period(seed: u64) -> Cluster {
 #[test]
 fn duplicate_put_at_any_moment_after_its_release_is_intact_or_rejected() {
     for length in LENGTHS {
-        let (mut accepted_count, delays_ms) = (0, (0..600).step_by(40));
+        let mut accepted_count = 0;
+        let delays_ms = (0..600).step_by(40);
         for delay_ms in delays_ms.clone() {
             let cluster = Cluster::start_replicated(delay_ms, 3);
             let bodies = cluster.put_objects(200_000 / length, length);
@@ -134,7 +135,8 @@ fn dead_bytes_that_only_wait_for_their_fence_are_no_backlog() {
 #[test]
 fn key_of_a_large_record_that_is_punched_from_a_packed_group_is_erased_within_the_period() {
     let cluster = start_with_erasure_period(4);
-    let (mut large, small) = (cluster.put_objects(3, 20_000), cluster.put_objects(50, 1000));
+    let mut large = cluster.put_objects(3, 20_000);
+    let small = cluster.put_objects(50, 1000);
     let (mut live, _) = cluster.keep_every_nth(&small, 10);
     cluster.hosts.advance_time(ERASURE_PERIOD_MS + 500);
     let deleted = [large.remove(1)];

@@ -137,7 +137,8 @@ fn repair_damaged_groups(seed: u64) {
         Cluster::start(seed, 3, 1, MaintenanceOptions { poll_interval, ..create_options() });
     let bodies: Vec<_> = (0..GROUP_COUNT).flat_map(|_| cluster.put_objects(1, 128 << 10)).collect();
     let damaged_count = cluster.hosts.run(async {
-        let (disk, mut damaged_count) = (&cluster.hosts.disks[0], 0);
+        let disk = &cluster.hosts.disks[0];
+        let mut damaged_count = 0;
         for name in disk.list_files().await.unwrap() {
             let file = disk.open_file(&name).await.unwrap();
             if file.read_at(0, 1 << 20).await.unwrap().len() > 128 << 10 {

@@ -57,7 +57,8 @@ fn unreadable_chunks_are_reported_until_they_are_deleted_or_readable() {
 fn silent_or_unverified_node_counts_as_failed() {
     let cluster = Cluster::start_replicated(2, 4);
     cluster.put_objects(10, 1000);
-    let (map, disk_id) = (cluster.fetch_map(), cluster.find_disk_id(0));
+    let map = cluster.fetch_map();
+    let disk_id = cluster.find_disk_id(0);
     assert_eq!(cluster.fetch_status().count_tolerated_failures(&map), 2);
 
     cluster.hosts.cut_power(0);
@@ -100,7 +101,8 @@ fn fsck_resumes_from_any_state_that_it_reported() {
     let extra_latency = Duration::from_millis(4);
     cluster.hosts.disks[1].set_condition(DiskCondition { extra_latency, ..Default::default() });
     cluster.hosts.cut_power(0);
-    let (map, states) = (cluster.fetch_map(), Mutex::new(Vec::new()));
+    let map = cluster.fetch_map();
+    let states = Mutex::new(Vec::new());
     let save_state = |state: &FsckState| states.lock().push(state.clone());
     let check = run_fsck(&cluster.controller, map.clone(), ScanMode::Headers, save_state);
     let expected = cluster.hosts.run(check).unwrap();

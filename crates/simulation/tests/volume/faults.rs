@@ -56,7 +56,8 @@ async fn unreadable_sectors_are_corruption_of_their_own_records_only() {
         assert_eq!(test.volume.read_fragment(request).await.err(), expected);
     }
 
-    let (mut intact_offsets, mut bad_extents) = (Vec::new(), Vec::new());
+    let mut intact_offsets = Vec::new();
+    let mut bad_extents = Vec::new();
     for entry in test.scan_first_group(ScanMode::Payloads).await {
         match entry {
             GroupEntry::Fragment(record) if !record.is_corrupt => {
@@ -83,7 +84,8 @@ async fn record_that_a_scan_could_not_read_never_verifies_although_the_error_end
     for broken_index in [0, 1] {
         let test = TestVolume::start().await;
         let requests = test.create_sealed_group(&[40_000; 3]).await;
-        let (request, name) = (&requests[broken_index], format_first_group_name());
+        let request = &requests[broken_index];
+        let name = format_first_group_name();
         let file = test.disk.open_file(&name).await.unwrap();
         let contents = file.read_at(0, 1 << 20).await.unwrap();
         test.disk.break_sector(&name, request.location.offset);

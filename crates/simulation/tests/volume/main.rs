@@ -62,7 +62,8 @@ impl TestVolume {
         let object = ObjectKey { bucket_id: BucketId(1), key: format_key(number) };
         let owner = ChunkOwner { object, blob_id, chunk_index: 0 };
         let header = FragmentHeader { owner, fragment_index: 0, chunk: None };
-        let (crc, deadline) = (compute_crc(&payload), Instant::now() + Duration::from_secs(600));
+        let crc = compute_crc(&payload);
+        let deadline = Instant::now() + Duration::from_secs(600);
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let completion = |result| drop(sender.send(result));
         self.volume.append_fragment(&header, payload.into(), crc, purpose, deadline, completion);

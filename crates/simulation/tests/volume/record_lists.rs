@@ -47,7 +47,8 @@ impl TestVolume {
 
     /// Whether the synced contents of any file include `text`.
     async fn has_remains(&self, text: &str) -> bool {
-        let (disk, mut contents) = (self.disk.take_snapshot(), Vec::new());
+        let disk = self.disk.take_snapshot();
+        let mut contents = Vec::new();
         for name in disk.list_files().await.unwrap() {
             let file = disk.open_file(&name).await.unwrap();
             contents.extend(file.read_at(0, 1 << 30).await.unwrap());

@@ -46,7 +46,8 @@ fn find_origin(headers: &Headers) -> Option<ReplicaOrigin> {
 
 /// Adds the write's ID and origin, which endpoints other than a groupstore ignore.
 fn identify_write(write: &RemoteWrite) -> impl Fn(&mut HttpRequest) + Send + Sync + 'static {
-    let (write_id, origin) = (write.write_id, write.origin);
+    let write_id = write.write_id;
+    let origin = write.origin;
     move |request| {
         request.headers_mut().insert("idempotency-key", format!("replica-{write_id:016x}"));
         request.headers_mut().insert(ORIGIN_HEADER, format_origin(origin));

@@ -138,7 +138,8 @@ where
     let (SdkError::ServiceError(_), Some(response)) = (&error, error.raw_response()) else {
         return describe_error(&error);
     };
-    let (status, code) = (response.status().as_u16(), error.code().unwrap_or_default());
+    let status = response.status().as_u16();
+    let code = error.code().unwrap_or_default();
     let description = sanitize_text(format!("the target answered {status} {code}").trim_end());
     if REJECTION_CODES.contains(&code) {
         TargetError::Rejected(description)

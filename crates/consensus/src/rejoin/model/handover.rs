@@ -36,7 +36,8 @@ impl<const N: usize> State<N> {
     }
 
     fn hand_over(mut self, custodian: usize, model: &Model) -> Option<Self> {
-        let (own, other) = (self.disks[0], self.disks[custodian]);
+        let own = self.disks[0];
+        let other = self.disks[custodian];
         let voters = own.get_membership(model.memberships).voters;
         let is_ready = match self.roles[0] {
             Role::Follower { floor_entry } => {

@@ -135,7 +135,8 @@ fn explore_states<const N: usize>(model: Model) -> Result<usize, Violation> {
         committed: Log::default(),
         terms_with_leader: 0,
     };
-    let (mut visited, mut frontier) = (FxHashSet::from_iter([initial]), vec![initial]);
+    let mut visited = FxHashSet::from_iter([initial]);
+    let mut frontier = vec![initial];
     while let Some(state) = frontier.pop() {
         // States that differ only in an unused backup recover alike.
         let is_intact = state.backup == initial.backup && !model.is_restart_a_rollback;

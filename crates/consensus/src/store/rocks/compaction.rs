@@ -100,12 +100,15 @@ impl Database {
                 Ok(())
             })
         };
-        let (mut steps, mut start, mut byte_count) = (Vec::new(), None, 0);
+        let mut steps = Vec::new();
+        let mut start = None;
+        let mut byte_count = 0;
         for file in files {
             byte_count += file.size as u64;
             if byte_count >= step_bytes {
                 steps.push(create_step(byte_count, start, file.end_key.clone()));
-                (start, byte_count) = (file.end_key, 0);
+                start = file.end_key;
+                byte_count = 0;
             }
         }
         steps.push(create_step(byte_count, start, None));

@@ -133,7 +133,8 @@ fn retry_while_full(operation: impl Fn() -> Result<(), rocksdb::Error>) -> io::R
 
 impl Database {
     fn write(&self, mutations: &[Mutation]) -> io::Result<()> {
-        let (mut byte_count, mut deletion_count) = (0, 0);
+        let mut byte_count = 0;
+        let mut deletion_count = 0;
         for mutation in mutations {
             match mutation {
                 Mutation::Put(key, value) => byte_count += key.len() + value.len(),

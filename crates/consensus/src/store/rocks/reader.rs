@@ -81,7 +81,8 @@ impl<'a> RocksReader<'a> {
         max_skip_count: u64,
         visit: &mut RowVisitor,
     ) -> io::Result<bool> {
-        let (mut options, mut step_count) = (self.create_options(), 0);
+        let mut options = self.create_options();
+        let mut step_count = 0;
         options.set_iterate_upper_bound(end);
         options.set_max_skippable_internal_keys(max_skip_count);
         self.count_steps(&mut step_count, SEEK_COST)?;

@@ -189,13 +189,16 @@ fn erasure_waits_for_older_snapshots_and_leaves_no_deleted_key_or_value_in_any_f
 #[test]
 fn short_scans_return_the_current_rows_or_fail_while_blocks_are_evicted() {
     let (_directory, store) = create_store();
-    let (mut random, mut model) = (StdRng::seed_from_u64(0), BTreeMap::new());
+    let mut random = StdRng::seed_from_u64(0);
+    let mut model = BTreeMap::new();
     let mut draw_key = || random.random_range(0..50_000_u32).to_be_bytes().to_vec();
-    let (mut answered_count, mut blocked_count) = (0, 0);
+    let mut answered_count = 0;
+    let mut blocked_count = 0;
     for version in 0..12 {
         let mut mutations = Vec::new();
         for _ in 0..5000 {
-            let (deleted_key, key) = (draw_key(), draw_key());
+            let deleted_key = draw_key();
+            let key = draw_key();
             model.remove(&deleted_key);
             model.insert(key.clone(), version);
             mutations

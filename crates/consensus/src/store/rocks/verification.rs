@@ -102,7 +102,8 @@ impl Database {
     /// One step per file. A file that compaction removes meanwhile was verified by that compaction.
     /// Only the last step flushes, because a flush can start a compaction of a damaged file.
     pub fn plan_verification(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {
-        let (mut steps, mut has_old_files) = (Vec::new(), false);
+        let mut steps = Vec::new();
+        let mut has_old_files = false;
         for TableFile { name, byte_count, crc } in list_table_files(&self.rocks)? {
             has_old_files |= crc.is_none();
             let database = self.clone();

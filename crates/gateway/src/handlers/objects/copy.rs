@@ -71,7 +71,8 @@ async fn run_copy(
     }
     // Otherwise the data stays as it is, and may be older than encryption.
     let is_encrypted = !is_onto_itself || write.rewrites_data;
-    let (objects, catalog) = (service.objects.clone(), service.catalog.clone());
+    let objects = service.objects.clone();
+    let catalog = service.catalog.clone();
     let is_part = options.part.is_some();
     let copy = async move {
         let result = objects.copy_object(write, source, options).await;

@@ -99,7 +99,8 @@ async fn delete_target(
 ) -> RequestResult<Deleted> {
     check_key(&target.key)?;
     let version_id = target.version_id.as_deref().map(parse_version_id).transpose()?;
-    let (operation, bucket) = (Operation::DeleteObject, request.get_bucket());
+    let operation = Operation::DeleteObject;
+    let bucket = request.get_bucket();
     service.check_version_access(request, operation, bucket, &target.key, version_id).await?;
     let mut write = request.create_write_for_key(service, &target.key)?;
     write.version_id = version_id;

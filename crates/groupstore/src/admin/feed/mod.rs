@@ -89,7 +89,8 @@ struct FeedClient {
 
 impl FeedClient {
     async fn query_catalog<R: DeserializeOwned>(&self, query: Query) -> anyhow::Result<R> {
-        let (query, deadline) = (protocol::Query::Catalog(query), Instant::now() + REQUEST_TIMEOUT);
+        let query = protocol::Query::Catalog(query);
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         Ok(self.subscriptions.controller.run_query(&query, deadline).await?)
     }
 

@@ -48,7 +48,8 @@ struct Pair {
 impl FeedClient {
     /// Sends nothing to the target.
     async fn connect_pair(&self, options: &PairOptions) -> anyhow::Result<Pair> {
-        let (bucket, name) = (self.fetch_bucket(&options.bucket).await?, &options.target);
+        let bucket = self.fetch_bucket(&options.bucket).await?;
+        let name = &options.target;
         let settings = self.subscriptions.fetch_settings().await?;
         let Some(target) = settings.find_target(name).filter(|target| !target.is_webhook()) else {
             bail!("target={name:?} is not an S3 target; see `groupstore admin create-target`");

@@ -41,7 +41,8 @@ impl FeedClient {
     ) -> anyhow::Result<()> {
         let valid_range = MIN_WATCH_RETENTION..=MAX_WATCH_RETENTION;
         ensure!(valid_range.contains(&retention), "--keep must be 1s to 24h");
-        let (index, bucket) = (&self.subscriptions.index, self.fetch_bucket(name).await?);
+        let index = &self.subscriptions.index;
+        let bucket = self.fetch_bucket(name).await?;
         ensure!(
             cursor.as_ref().is_none_or(|cursor| cursor.belongs_to(index, bucket.id)),
             "the cursor belongs to another bucket, or to an earlier one with the name {name:?}"
