@@ -275,3 +275,42 @@ stalled senders. These remain:
 | Format 3 fixture | It has no object of several chunks |
 | Corrupt packed file | It waits 3 s before the corruption, with the same assertions |
 | `test_upgrade.py` | Removed, because releases no longer run together |
+
+## Check of versions, events and replication
+
+Made by a model that wrote none of the product, but did write the checker of versions (`history-checker.md`). It read the
+index's versions and feed, the consumers, and most of the changes to reads, elections, apply and the blob client.
+
+**Load.** That of the previous check, with its recorder, slow clients and cluster. Its bucket also had a webhook that
+refused 3% of requests, and replication to a second cluster, which started under load. Six more clients
+(`tests/faults/version_recorder.py`) used a versioned bucket with both. **Faults** were those of the previous check, and pauses and
+crashes of the second site. Partitions and power losses were not covered.
+
+| Promise | Check |
+|---|---|
+| The five promises, encryption, erasure | As before. Each run detected 20 of 20 added stale reads. |
+| Versions | Every answer fits the order of the events; every version is read at the end, with three nodes dead |
+| Events | An acknowledged write has exactly one, in real-time order; none lacks a write; a key's last one is its final state |
+| Replication | Both listings are equal once `status` reports no lag, except for SSE-C; the versioned bucket's replica never went back |
+
+| Commit | Faults | Requests | Versioned writes | Events | Slowest refusal, ms | Successes over 2 s | Wrong answers |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| def2ca1 | 7 | 24,411 | 2,003 | 7,002 | 1,733 | 5 | 0 |
+| cb5998b | 10 | 17,340 | 1,414 | 3,953 | 1,839 | 7 | 0 |
+| 0602e09 | 6 | 64,197 | 5,185 | 10,481 | 1,582 | 0 | 0 |
+| a4dd123, on ext4 | 6 | 54,193 | 4,327 | 8,239 | 1,631 | 0 | 0 |
+| **7e6f8b9** | 10 | 54,049 | 2,753 | 16,785 | 1,549 | 0 | 0 |
+
+Requests and events are those of the unversioned bucket. The first four runs shared a machine with a load average of 30 to 80,
+so the late successes may be stalls of the recorder. The last had six cores of an otherwise quiet machine.
+
+| Finding | Evidence | State |
+|---|---|---|
+| An older object replaced a newer write of the second site | Found by reading, and reproduced: removing or tagging a noncurrent version, or setting an ACL, counted as a later write | Fixed in cb33631 |
+| Deleted keys remained in the index after `admin reclaim` | 2 of 1,369, in a replication's last reason for a skip | Fixed: none of 9,314 in the later runs |
+| Admission kept shedding with no node down | On 0602e09, 38% of requests failed while a PUT's median was 82 ms. On 7e6f8b9 it did not: without a fault, 0 to 5% of small PUTs were refused at a median of 80 to 290 ms. | Not separated from CPU starvation; see `admission.md` |
+| A scrub of corrupt files is slow under load | On 0602e09, two calls of 90 s did not finish while further scrubs were requested. Without those, scrub and fsck took 79 s on a4dd123. | Open; fsck was clean afterward |
+
+**Changed tests.** Three had become weaker, partly on this check's own advice about stalls, and were restored: the 2 s limit at
+the descriptor limit, the first client at the connection limit, and the small XML document beside stalled ones. The other replaced
+tests that were compared lost no assertion. Test clusters now run on tmpfs, so only those that use `disk_directory` cover a real file system.

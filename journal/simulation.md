@@ -137,3 +137,32 @@ Seeds 1 to 40 cost 79 CPU-seconds before and 90 after, in one run of each, side 
 while their shard is available. At 16 to 256 ms, 48 seeds have about 25.
 
 **What it missed.** Its second site has no writer of its own, so it could not find the lost write in `independent-check.md`.
+
+## Planted defects on 7e6f8b9
+
+One scratch build has all of them, each behind an environment variable. Seeds start at 0.
+
+| Defect | Failing seeds | Mostly shows as |
+|---|--:|---|
+| A PUT's event is committed before the PUT, in an unversioned bucket | 9 of 20 | wrong event |
+| The cursor passes a failed delivery | 8 of 40 | wrong or missing event |
+| The cursor is saved before the delivery | 13 of 40 | a gap within the retention, wrong event |
+| A version is freed when it becomes noncurrent | 8 of 10 | `fsck` fails |
+| A copy does not count its reference to shared bytes | 8 of 10 | `fsck` fails |
+| A removed delete marker stays in the usage | 7 of 10 | wrong usage |
+| Replication ignores a change during a key's transfer | 1 of 400 | wrong replica |
+| Replication does not fence an unanswered write | 2 of 600 | the replica goes back |
+| Storage acknowledges before the sync | 3 of 100 | `fsck` fails |
+| The Raft log acknowledges before the sync | 7 of 50 | an undamaged log is rejected |
+| No directory sync for a group file | 6 of 100 | `fsck` fails |
+| No directory sync for a Raft log file | 5 of 20 | an undamaged log is rejected, not linearizable |
+| Reads skip the ReadIndex quorum | 5 of 100 | not linearizable |
+| No deduplication | 10 of 10 | applied twice |
+| A restarted replica votes at once | 9 of 100 | not linearizable |
+| Apply ignores the fence | 5 of 100 | `fsck` fails |
+| A failed sync counts as a success | 1 of 100 | an undamaged log is rejected |
+| The leader appends expired commands | 5 of 400 | late commit |
+
+The 48 fixed seeds miss both replication defects. The first shows only if it hits a key's last change, and the second only if the
+target's ETag is the same again. Three older rows are weaker than before: the early storage acknowledgement (9 of 100 then), the group
+file's directory (34) and the failed sync (9). The cause was not examined; there are now more kinds of faults to share a seed's time.
