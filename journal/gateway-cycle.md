@@ -81,7 +81,8 @@ profile. Alternating runs of 4 s at 4,000 photos/s on 8 cores:
 | 3dbf55d | 568, 594 | 1,445, 1,497 | 49, 43; 315, 70 |
 | With the stacks and polling intervals | 527, 526 | 1,384, 1,391 | 52, 50; 69, 63 |
 
-The CPU time is recovered. The latency is not: each role now waits for its batches.
+At this rate the total is lower than 0.2.0's, but [near saturation](total-gain.md) it is still 7% higher. The latency is not
+recovered either, probably because each role waits for its batches.
 
 ## Left
 

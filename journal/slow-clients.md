@@ -71,8 +71,10 @@ One run each, on the same 8 cores, with the [new TLS path](gateway-cycle.md):
 | 10,500 photos of 4 s | None | 73 ms | 2,656 MiB |
 | 2,000 uploads of 3 MB | None | 102 ms | 4,535 MiB |
 | 10,500 forms of 4 s, with only 6 GiB of memory warmed | 6,882 | 733 ms | 2,468 MiB |
+| The same with 24 GiB warmed, on a later build | None | 96 ms | 1,680 MiB |
+| 15,000 photos of 4 s, likewise | None | 143 ms | 2,856 MiB |
 
-In the last run, half of the gateway's time went to first touches of the virtual machine's memory.
+In the run with refusals, half of the gateway's time went to first touches of the virtual machine's memory.
 
 A slow photo cost 1,760 us, mostly in wakeups: one for each of its 13 TLS records, and one for the 200 ms timeout between
 any two. While partial chunks fill under half of the pool, that timeout is now 2 s. Two gateways side by side, in both

@@ -2,6 +2,54 @@
 
 ## Version 0.3.0 against 0.2.0
 
+a4dd123 and 780b24a (0.2.0) on one machine of CPU family 25, with `scripts/measure_release.py --baseline-binary`. The runs
+alternated, each with 10 s of warm-up, 60 s of measurement and no CPU steal. CPU is in microseconds per cycle.
+
+| Build | Rate | p50 of a PUT; worst p99, ms | Gateway, storage, index CPU | Total | Disk use | Held |
+|---|--:|---|---|--:|--:|---|
+| a4dd123 | 5,830 | 64; 144 | 1,359, 817, 335 | 2,511 | 1.22 | No |
+| 780b24a | 3,300 | 33; 57 | 1,556, 1,578, 736 | 3,870 | 1.33 | Yes |
+| a4dd123 | 5,420 | 53; 97 | 1,287, 772, 337 | 2,396 | 1.22 | Yes |
+| 780b24a | 3,700 | 35; 68 | 1,483, 1,522, 675 | 3,680 | 1.33 | Yes |
+| a4dd123 | 5,420 | 52; 82 | 1,279, 763, 331 | 2,373 | 1.22 | Yes |
+| 780b24a | 4,140 | 37; 68 | 1,387, 1,433, 596 | 3,416 | 1.34 | Yes |
+
+**The goodput is at most 1.31 times that of 0.2.0**, which held every rate that was tried. It used 14.1 cores at 4,140/s, so
+its limit is below about 4,700. Earlier comparisons assumed 3,300. A cycle costs 30% less CPU, nearly all of it on storage and index
+nodes, although every chunk is now also encrypted at rest. But the median PUT takes 15 ms longer, so 0.3.0 reaches the latency limit
+with only 13 of 16 cores busy. The waits for batches in each role are the likely cause; they were not measured separately.
+
+In runs of 12 s, a4dd123 held 5,830/s, and missed 6,100 (103 ms), 6,390 (111 ms) and 7,000 (163 ms), which it still completed.
+
+Plaintext PUTs alone remain more expensive than in 0.2.0. One run of 5 s each, while the host withheld some CPU time:
+
+| Offered | 780b24a: p99; gateway, storage, index CPU | a4dd123 |
+|---|---|---|
+| 200 KiB at 16,000/s | 248 ms; 407, 396, 99 us | 647 ms; 526, 367, 72 us |
+| 4 KiB at 110,000/s | 139 ms; 81, 23, 31 us | 668 ms; 96, 26, 27 us |
+
+### Targets
+
+[docs/performance.md](../docs/performance.md) has the runs.
+
+| Target | Result | Bottleneck of a miss |
+|---|---|---|
+| 9,000 photo cycles/s at 1.45 ms | Missed: 5,420/s at 2.38 ms | CPU, over half of it [in gateways](gateway-cycle.md), and latency |
+| 4 times the best peer | Missed: 3.3 times in runs of equal length | The same |
+| 6,500/s with a connection per PUT | Missed: 2,420/s held. 3,480 to 5,000 missed, with 5.5-15.5% steal | Full handshakes add 0.6 ms in gateways. At 3,480 and 5,000/s, 66 and 275 handshakes were reset |
+| 40,000 small cycles/s | Missed: 13,500/s held, 19,400/s had a p99 of 109 ms | CPU: 352, 171 and 147 us by role |
+| 20,000 and 140,000 plaintext PUTs/s | Missed: about 15,800 and 102,000 at any latency | CPU |
+| A DELETE costs less than a 4 KiB PUT | Missed: 153 against 118 us | Not profiled; the figure includes reclamation |
+| A short LIST costs at most three such PUTs | Missed: 1,134 us | It asks every shard |
+| 15,000 slow uploads; 2,000 of 3 MB; 2,000 downloads | Met, also as forms | |
+| 80% of goodput within 100 ms at 3x load, 100% in all | Missed: 45% and 68% marked; 43% and 68% unmarked; 0% and 45% with `Expect` | Gateways use 10 cores, mostly on attempts that they refuse |
+| Meanwhile: answers within 2 s, refusals within 100 ms, read-backs within 1 s, recovery within 2 s | PUT answers met, and recovery except with `Expect`. Refusals missed (107-741 ms). 1-2% of read-backs failed in two of four runs | The same. The cause of the failed read-backs was not recorded |
+| A quiet key: none refused, p99 100 ms | None refused, but 578 ms | The flood was not refused either |
+
+**Not measured on a4dd123:** runs of 120 s, a budget of 2 GiB, 30-100 ms syncs without overload, overload on 4 cores, and node faults.
+
+## An earlier state of 0.3.0
+
 The [lifecycle load](lifecycle-load.md) on the [reference setup](../docs/performance.md#setup). Both machines were EPYCs of CPU family
 25. The targets were set elsewhere, where 780b24a (0.2.0) held 3,300 cycles/s, so compare only within a machine.
 The rows are in the order of their runs. CPU is in microseconds per cycle.
@@ -34,7 +82,7 @@ while 780b24a held 3,300/s at 3.7-3.8 ms.
 
 Gateways now [encrypt every chunk](encryption.md), which is the likely cause for photos. Neither load was profiled.
 
-### Targets
+### Its targets
 
 f163cec, unless marked \* for d712d28. Admission changed between the two, and again afterward (7fed773, 39e08f5).
 
