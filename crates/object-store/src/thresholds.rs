@@ -66,6 +66,9 @@ pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 pub const MIN_TIMED_OUT_LATENCY: Duration = REQUEST_TIMEOUT.saturating_sub(ADMISSION_TIMEOUT);
 /// A backlog that lasts this long is an overload. That of a stall or a failover ends sooner.
 pub const OVERLOAD_ONSET_DELAY: Duration = Duration::from_secs(1);
+/// Short queues cost throughput, so they can prolong an overload that longer ones would end. After
+/// this long, the normal target is tried again.
+pub const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(30);
 /// The target of an overload is given up after the latency has exceeded this multiple of it for so long.
 pub const UNREACHABLE_TARGET_FACTOR: f64 = 1.25;
 pub const UNREACHABLE_TARGET_DELAY: Duration = Duration::from_secs(2);

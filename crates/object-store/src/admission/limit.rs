@@ -11,10 +11,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::thresholds::{
-    BASE_WINDOW_COUNT, IDLE_LIMIT, MAX_TARGET_LATENCY, MIN_LIMIT, MIN_TIMED_OUT_LATENCY,
-    MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION, OVERLOAD_ONSET_DELAY,
-    QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT, UNREACHABLE_TARGET_DELAY,
-    UNREACHABLE_TARGET_FACTOR,
+    BASE_WINDOW_COUNT, IDLE_LIMIT, MAX_OVERLOAD_DURATION, MAX_TARGET_LATENCY, MIN_LIMIT,
+    MIN_TIMED_OUT_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION,
+    OVERLOAD_ONSET_DELAY, QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT,
+    UNREACHABLE_TARGET_DELAY, UNREACHABLE_TARGET_FACTOR,
 };
 
 /// One completed request or chunk.
@@ -49,7 +49,7 @@ enum Mode {
     /// A queue in the cluster makes batches larger, and is better than a refusal.
     Normal { overloaded_since: Option<Instant> },
     /// The backlog stays at the gateway, so that the admitted requests are fast.
-    Overloaded { late_since: Option<Instant> },
+    Overloaded { start: Instant, late_since: Option<Instant> },
 }
 
 /// The medians and means of a window's samples.
@@ -152,15 +152,16 @@ impl AdaptiveLimit {
             Mode::Normal { overloaded_since } => {
                 let is_overloaded = load.has_refusal || has_long_queue;
                 if track_condition(overloaded_since, is_overloaded, now) >= OVERLOAD_ONSET_DELAY {
-                    self.mode = Mode::Overloaded { late_since: None };
+                    self.mode = Mode::Overloaded { start: now, late_since: None };
                 }
             }
-            Mode::Overloaded { late_since } => {
+            Mode::Overloaded { start, late_since } => {
                 // If a low limit does not shorten the queue, then other gateways fill it, and
                 // refusing more would only give them this gateway's share.
                 let is_futile =
                     track_condition(late_since, is_late, now) >= UNREACHABLE_TARGET_DELAY;
-                if is_futile || !(load.is_shedding || has_long_queue) {
+                let has_expired = now >= *start + MAX_OVERLOAD_DURATION;
+                if is_futile || has_expired || !(load.is_shedding || has_long_queue) {
                     self.mode = Mode::Normal { overloaded_since: None };
                 }
             }
@@ -194,4 +195,33 @@ impl AdaptiveLimit {
         };
         self.limit = limit.max(MIN_LIMIT);
     }
+}
+
+/// Batches make this cluster serve 1,000 requests per second at 50 ms, and 2,000 at 100 ms.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn overload_ends_if_a_longer_queue_serves_the_whole_load() {
+    const DEMANDED_LOAD: usize = 200;
+    let mut limit = AdaptiveLimit::new(crate::thresholds::UPLOAD_QUEUE_DELAYS);
+    let start = Instant::now();
+    limit.mode = Mode::Overloaded { start, late_since: None };
+    let mut now = start;
+    let mut min_limit = usize::MAX;
+    while now < start + MAX_OVERLOAD_DURATION + Duration::from_secs(3) {
+        let load = limit.get_limit().min(DEMANDED_LOAD);
+        let latency = Duration::from_millis(50).mul_f64((load as f64 / 50.0).sqrt());
+        now += latency / load as u32;
+        let sample =
+            Sample { latency, size_allowance: Duration::ZERO, load, waits: Waits::default() };
+        if limit.record_sample(sample, now) {
+            // The first windows of the overload still have the load that started it.
+            let is_shedding = load < DEMANDED_LOAD || now < start + Duration::from_secs(1);
+            let base_latency = Duration::from_millis(20);
+            let window = WindowLoad { base_latency, is_shedding, has_refusal: is_shedding };
+            limit.finish_window(window, now);
+            min_limit = min_limit.min(limit.get_limit());
+        }
+    }
+    assert!(min_limit < DEMANDED_LOAD / 2, "min_limit={min_limit}");
+    assert!(limit.get_limit() >= DEMANDED_LOAD, "limit={}", limit.get_limit());
 }
