@@ -133,3 +133,9 @@ and failed no read-back, where the old design had failed 39,816. Their slowest a
 which served 816/s, one took 2.9 s, and 767 read-backs failed. Those runs had the higher idle limit.
 
 The flood test that had failed passed 20 of 20 times. On 60 machines at 120,000 cycles/s, no PUT was refused.
+
+**The low target can prolong an overload.** On a host whose cores were two to four times oversubscribed, the independent check saw a
+gateway refuse 38% of its PUTs for minutes, at a median of 82 ms. Short queues make batches small, so the refusals that keep the
+target low may be caused by it. Leaving the low target when few requests are refused was rejected: at three times goodput on four
+cores, only 30-50% were. So the normal target is tried again every 30 s, which costs a real overload about a second of slow
+requests each time. A unit test reproduces the trap; the change was not measured on a real cluster.

@@ -60,7 +60,8 @@ Every other answer took at most 1.53 s.
 
 ## Version 0.3.0: the whole lifecycle
 
-The setup and the figures are in `docs/scaling.md`. No build had link-time optimization.
+These runs had 12 index nodes of 8 cores and gateways of 4, and no link-time optimization. [Later ones](#the-tunnels-queue-and-the-final-runs)
+replaced their figures in `docs/scaling.md`.
 
 | Run | Commit | Read-backs through | Connections per generator |
 |---|---|--:|--:|
@@ -169,3 +170,29 @@ Thumbnails in a closed loop on 8 cores, three alternating runs, PUT/s:
 | Thin LTO (kept) | 52,877 | 42,985 | 40,947 |
 | Fat LTO, one codegen unit | 52,196 | 43,112 | 38,802 |
 | mimalloc 2 instead of the per-worker block cache | 47,968 | 37,930 | 37,140 |
+
+## The tunnel's queue, and the final runs
+
+**Problem.** At 120,000 small cycles/s the PUT p99 was 187-242 ms (e451682), and an index query took 40 ms although it needs no sync.
+
+| Build, index nodes | PUT p50; p99 at 120,000/s | Index query | Index commit | 256 shards with five replicas |
+|---|--:|--:|--:|---|
+| e451682, 12 of 8 cores | 111-124; 187-242 ms | 40-47 ms | 90 ms | 71,000-99,000/s served |
+| b24b74a without LTO, 12 of 8 cores | 120-125; 268-294 ms | 41 ms | 89 ms | 112,000-120,000/s, with refusals, read-backs seconds late and 132 leadership transfers in 20 s |
+| 7e6f8b9, 16 of 7 cores, and gateways with 5 cores instead of 4 | 92-101; 167-210 ms | 15 ms | 51-56 ms | 120,000/s, with no refusal and no transfer |
+
+The last row changed both the code ([index-scale.md](index-scale.md)) and the machines, so it does not separate them.
+
+**Wrong guess.** The index's one driver task looked like the bottleneck. But it proposed every 6-7 ms on every node, and the network
+threads were under a third busy. Timing bare TCP connections between index nodes settled it: their median rose from 2-3 ms to
+8-15 ms at the peak, with a p99 of 20-60 ms, while the tunnel's processes took over a core on each node. A ReadIndex round took 10.8 ms, which is one such
+round trip. So this network cannot show whether the target of 100 ms holds at 120,000/s. The target of 0.6 ms per cycle is missed on any network.
+
+**A fix that did not work.** Reclamation made 3.7 index lookups per cycle here, against 1.1 on one host. Making disks wait for a whole round
+of releases should have removed them, but the final run made 4.3. An object lives for 3 s in this load, so most die before their group is
+fenced. The cause is not established. Storage nodes take 0.63 ms per cycle at 40,000/s once reclamation runs, and 0.25 ms before.
+
+**Caveat.** In the last window of the run with five replicas, the nodes were stopped while late generators were still running. Their
+errors are not counted as the store's.
+
+The simulation passed seeds 300,000 to 309,999 at 7e6f8b9, with versions, events and replication.
