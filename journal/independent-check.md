@@ -308,7 +308,7 @@ so the late successes may be stalls of the recorder. The last had six cores of a
 |---|---|---|
 | An older object replaced a newer write of the second site | Found by reading, and reproduced: removing or tagging a noncurrent version, or setting an ACL, counted as a later write | Fixed in cb33631 |
 | Deleted keys remained in the index after `admin reclaim` | 2 of 1,369, in a replication's last reason for a skip | Fixed: none of 9,314 in the later runs |
-| Admission kept shedding with no node down | On 0602e09, 38% of requests failed while a PUT's median was 82 ms. On 7e6f8b9 it did not: without a fault, 0 to 5% of small PUTs were refused at a median of 80 to 290 ms. | Not separated from CPU starvation; see `admission.md` |
+| Admission kept shedding with no node down | On 0602e09, 38% of requests failed while a PUT's median was 82 ms. On 7e6f8b9 it did not: without a fault, 0 to 5% of small PUTs were refused at a median of 80 to 290 ms. | Not separated from CPU starvation. A later change bounds it to 30 s (`admission.md`) |
 | A scrub of corrupt files is slow under load | On 0602e09, two calls of 90 s did not finish while further scrubs were requested. Without those, scrub and fsck took 79 s on a4dd123. | Open; fsck was clean afterward |
 
 **Changed tests.** Three had become weaker, partly on this check's own advice about stalls, and were restored: the 2 s limit at
