@@ -57,9 +57,10 @@ pub struct QueueDelays {
 
 pub const UPLOAD_QUEUE_DELAYS: QueueDelays =
     QueueDelays { normal: Duration::from_millis(200), overloaded: Duration::from_millis(30) };
-/// Reads and deletions tolerate more than uploads, so uploads are shed first.
+/// Reads and deletions tolerate more than uploads, so uploads are shed first. At the onset of an
+/// overload of uploads, reads wait for the same saturated cores.
 pub const OTHER_QUEUE_DELAYS: QueueDelays =
-    QueueDelays { normal: Duration::from_millis(400), overloaded: Duration::from_millis(400) };
+    QueueDelays { normal: MAX_TARGET_LATENCY, overloaded: Duration::from_millis(400) };
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 /// What is left of [`REQUEST_TIMEOUT`] after the longest wait for admission.
