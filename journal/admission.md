@@ -139,3 +139,19 @@ gateway refuse 38% of its PUTs for minutes, at a median of 82 ms. Short queues m
 target low may be caused by it. Leaving the low target when few requests are refused was rejected: at three times goodput on four
 cores, only 30-50% were. So the normal target is tried again every 30 s, which costs a real overload about a second of slow
 requests each time. A unit test reproduces the trap; the change was not measured on a real cluster.
+
+### Read-backs at the onset
+
+At three times goodput on 16 slow cores, 1-2% of read-backs failed. It did not happen on faster cores, until 17,000 cycles/s were offered to nine
+of them. The gauges then showed the limit for reads falling from about 2,000 to 116 in the overload's third second. Uploads still had their
+normal target, refusals had begun to saturate the cores, and reads took over 400 ms. Limiting reads does nothing against that.
+Reads and deletions now have the longest target, 800 ms, until they are themselves refused for a second.
+
+| Build, in the order of the runs | Failed read-backs | Slowest read-back |
+|---|--:|--:|
+| Before | 17 | 2.8 s |
+| After | 0 | 1.6 s |
+| Before | 948 | 2.5 s |
+| After | 0 | 1.4 s |
+
+That load is far beyond three times the goodput of nine cores. The runs on the slow cores were not repeated.

@@ -43,10 +43,25 @@ Plaintext PUTs alone remain more expensive than in 0.2.0. One run of 5 s each, w
 | A short LIST costs at most three such PUTs | Missed: 1,134 us | It asks every shard |
 | 15,000 slow uploads; 2,000 of 3 MB; 2,000 downloads | Met, also as forms | |
 | 80% of goodput within 100 ms at 3x load, 100% in all | Missed: 45% and 68% marked; 43% and 68% unmarked; 0% and 45% with `Expect` | Gateways use 10 cores, mostly on attempts that they refuse |
-| Meanwhile: answers within 2 s, refusals within 100 ms, read-backs within 1 s, recovery within 2 s | PUT answers met, and recovery except with `Expect`. Refusals missed (107-741 ms). 1-2% of read-backs failed in two of four runs | The same. The cause of the failed read-backs was not recorded |
+| Meanwhile: answers within 2 s, refusals within 100 ms, read-backs within 1 s, recovery within 2 s | PUT answers met, and recovery except with `Expect`. Refusals missed (107-741 ms). 1-2% of read-backs failed in two of four runs | The same. For the failed read-backs, see [admission.md](admission.md#read-backs-at-the-onset) |
 | A quiet key: none refused, p99 100 ms | None refused, but 578 ms | The flood was not refused either |
 
 **Not measured on a4dd123:** runs of 120 s, a budget of 2 GiB, 30-100 ms syncs without overload, overload on 4 cores, and node faults.
+
+### A long run
+
+7e6f8b9 on a machine of CPU family 26 held 6,000/s (p99 73 ms, 2,115 us) and 7,000/s (93 ms, 1,901 us) for 20 s each. A run of 30 minutes
+at 6,500/s was stopped after 16, to free the machine for the investigation of failed read-backs. So it has only per-second figures:
+
+| Minutes | Mean of each second's PUT p99, per 30 s | Other load on the machine |
+|---|--:|---|
+| 0-2 | 89-112 ms | A compiler and a fault test on other cores |
+| 2-8 | 69-81 ms | Light |
+| 8-15 | 90-147 ms | Simulations until about minute 12; none afterward |
+| 15-16.5 | 80-100 ms | None |
+
+No PUT was refused or failed, and the worst second's p99 was 338 ms. At the end the disks held 1.29 times the live fragments, and an index
+node 1.1 GiB of memory. The slow period is unexplained: it outlasted the other load and then ended by itself. **A flat half hour is not shown.**
 
 ## An earlier state of 0.3.0
 
