@@ -155,3 +155,5 @@ Reads and deletions now have the longest target, 800 ms, until they are themselv
 | After | 0 | 1.4 s |
 
 That load is far beyond three times the goodput of nine cores. The runs on the slow cores were not repeated.
+On 16 faster cores, with 19,500 cycles/s offered for 60 s, no read-back failed and the slowest took 0.8 s. 2,283 PUTs/s succeeded within 100 ms
+and 3,463 in all, which is 35% and 53% of 6,500. Refusals had a p99 of 137 ms, and the slowest answer took 1.3 s.

@@ -82,5 +82,8 @@ half are in the consumers' threads, 13% in the allocator, 10% in the SDK's own c
 saturated, so we lowered those threads' priority: the lag should grow, and not the PUTs' latency. That is one run. Without a consumer, 1,400 cycles/s only just
 missed 100 ms on the busier machine, so 700 is about half of its goodput; on an idle one, half is about 1,400.
 
+On 16 otherwise idle cores of CPU family 26, at 3,250 cycles/s for 30 s (6ac0718), the lag was 1.1 s at the median, 1.6 s at p99 and 2.4 s
+at most. A cycle took 2,764 us in gateways, the worst operation's p99 was 99 ms, and `compare` found the sites equal.
+
 Not tried: sending a new key's
 PUT without its HEAD, which would save one request in four, and waste a body on every overwrite.
