@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use groupstore_rpc::{Client, Lane, Method};
-use groupstore_types::{NodeId, Payload};
+use groupstore_types::NodeId;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -173,9 +173,6 @@ impl Transport {
         while let Some((Destination { recipient_id, is_data }, frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
             let max_peer_bytes = self.max_queued_bytes / self.addresses.len();
-            if is_data && self.client.get_queued_bytes(address, Lane::Data) > max_peer_bytes {
-                continue;
-            }
             let mut known_peers = Vec::new();
             if !is_data {
                 let now = Instant::now();
@@ -196,9 +193,9 @@ impl Transport {
                 messages: frame.messages,
             };
             let result = if is_data {
-                self.client.send(address, &Deliver::<true>(batch), Payload::default())
+                self.client.send(address, &Deliver::<true>(batch), max_peer_bytes)
             } else {
-                self.client.send(address, &Deliver::<false>(batch), Payload::default())
+                self.client.send(address, &Deliver::<false>(batch), usize::MAX)
             };
             if let Err(error) = result {
                 tracing::trace!(%error, "dropped Raft messages");

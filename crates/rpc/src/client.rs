@@ -115,31 +115,22 @@ impl Client {
         }));
     }
 
-    /// Queues a message that has no response and may be lost.
+    /// Queues a message that has no response and may be lost. Fails with [`RpcError::QueueFull`]
+    /// while more than `max_queued_bytes` wait for the current connection.
     pub fn send<M: Method>(
         &self,
         address: &str,
         message: &M,
-        payload: Payload,
+        max_queued_bytes: usize,
     ) -> Result<(), RpcError> {
-        self.get_connection(address, M::LANE).send_one_way(M::ID, message, payload)
-    }
-
-    /// The unsent bytes on `lane` to `address`. Opens no connection.
-    pub fn get_queued_bytes(&self, address: &str, lane: Lane) -> usize {
-        let connections = self.get_lane(lane).read();
-        connections.get(address).map_or(0, |connection| connection.get_queued_bytes())
-    }
-
-    fn get_lane(&self, lane: Lane) -> &Connections {
-        &self.0.workers[get_worker_index()].lanes[lane as usize]
+        self.get_connection(address, M::LANE).send_one_way(M::ID, message, max_queued_bytes)
     }
 
     fn get_connection(&self, address: &str, lane: Lane) -> Arc<Connection> {
         let find_usable = |connections: &FxHashMap<String, Arc<Connection>>| {
             connections.get(address).filter(|connection| !connection.is_replaceable()).cloned()
         };
-        let connections = self.get_lane(lane);
+        let connections = &self.0.workers[get_worker_index()].lanes[lane as usize];
         if let Some(connection) = find_usable(&connections.read()) {
             return connection;
         }

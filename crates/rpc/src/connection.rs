@@ -149,10 +149,6 @@ impl Connection {
         state.failure.as_ref().is_some_and(|failure| failure.failed_at.elapsed() >= RECONNECT_DELAY)
     }
 
-    pub fn get_queued_bytes(&self) -> usize {
-        self.outbox.get_queued_bytes()
-    }
-
     pub fn is_settled(&self) -> bool {
         self.settled.initialized()
     }
@@ -212,11 +208,14 @@ impl Connection {
         &self,
         code: u16,
         header: &impl Serialize,
-        payload: Payload,
+        max_queued_bytes: usize,
     ) -> Result<(), RpcError> {
         self.check_writable(&self.state.lock())?;
+        if self.outbox.get_queued_bytes() > max_queued_bytes {
+            return Err(RpcError::QueueFull { address: self.address.clone() });
+        }
         let envelope = Envelope::new(code, ONE_WAY_CALL_ID, 0);
-        let payload = FramePayload::Bytes(payload);
+        let payload = FramePayload::default();
         self.outbox.send_frame(OutgoingFrame { envelope, header, payload, session: None });
         Ok(())
     }

@@ -109,7 +109,8 @@ impl Outbox {
         writer.into_iter().for_each(Waker::wake);
     }
 
-    /// Frees the unsent frames of a connection that has failed.
+    /// Frees the unsent frames of a connection that has failed. The byte count is meaningless
+    /// afterward, so a limit on it applies only after a check for that failure.
     pub fn discard_frames(&self) {
         self.queue.lock().batch = Batch::default();
     }

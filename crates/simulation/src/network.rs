@@ -2,18 +2,22 @@
 //!
 //! Invariant: bytes move only in [`Fabric::deliver_packets`], between two steps of the processes.
 //! A connection keeps its order, and a partition holds its packets until it heals. Messages are
-//! reordered across connections, and lost when a connection is reset or abandoned.
+//! reordered across connections, and lost when a connection is reset or abandoned. A write blocks
+//! while the receiver has not read [`Fabric::socket_buffer_bytes`] of the earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::Hash;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::task::AtomicWaker;
 use groupstore_runtime::{Listener, Network, Stream};
 use parking_lot::Mutex;
 use rustc_hash::FxHasher;
@@ -58,6 +62,8 @@ pub struct Fabric {
     pub silent_hosts: BTreeSet<usize>,
     pub condition: NetworkCondition,
     pub discards_writes: bool,
+    /// The capacity of each direction of a connection. `None` is unlimited.
+    pub socket_buffer_bytes: Option<usize>,
     /// Covers every delivered byte and its arrival time.
     pub traffic_hash: FxHasher,
     listeners: BTreeMap<usize, UnboundedSender<SimulatedStream>>,
@@ -153,6 +159,7 @@ impl SimulatedNetwork {
                 incoming,
                 unread: Bytes::new(),
                 duplicate: None,
+                socket_buffer: Arc::default(),
             }
         }))
     }
@@ -190,6 +197,39 @@ impl Listener for SimulatedListener {
     }
 }
 
+/// Counts the bytes that one end has written and the other end has not read.
+#[derive(Default)]
+struct SocketBuffer {
+    byte_count: AtomicUsize,
+    writer: AtomicWaker,
+}
+
+/// Occupies its [`SocketBuffer`] until it is read or discarded.
+struct BufferedBytes {
+    bytes: Bytes,
+    socket_buffer: Arc<SocketBuffer>,
+}
+
+impl SocketBuffer {
+    fn track_bytes(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        self.byte_count.fetch_add(bytes.len(), Relaxed);
+        Bytes::from_owner(BufferedBytes { bytes, socket_buffer: self.clone() })
+    }
+}
+
+impl AsRef<[u8]> for BufferedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for BufferedBytes {
+    fn drop(&mut self) {
+        self.socket_buffer.byte_count.fetch_sub(self.bytes.len(), Relaxed);
+        self.socket_buffer.writer.wake();
+    }
+}
+
 struct SimulatedStream {
     network: SimulatedNetwork,
     outgoing_pipe_id: u64,
@@ -198,6 +238,7 @@ struct SimulatedStream {
     unread: Bytes,
     /// Earlier requests that will be sent again after a later one.
     duplicate: Option<Bytes>,
+    socket_buffer: Arc<SocketBuffer>,
 }
 
 impl SimulatedStream {
@@ -216,9 +257,16 @@ impl SimulatedStream {
         fabric.busy_pipe_ids.insert(self.outgoing_pipe_id);
     }
 
-    fn send_bytes(&mut self, bytes: Bytes) -> Poll<io::Result<usize>> {
+    /// Accepts all of `bytes` or none, so the last write can exceed the buffer's capacity.
+    fn send_bytes(&mut self, context: &Context<'_>, bytes: Bytes) -> Poll<io::Result<usize>> {
+        let capacity = self.network.fabric.lock().socket_buffer_bytes;
+        if capacity.is_some_and(|capacity| self.socket_buffer.byte_count.load(Relaxed) >= capacity)
+        {
+            self.socket_buffer.writer.register(context.waker());
+            return Poll::Pending;
+        }
         let length = bytes.len();
-        self.send_packet(Packet::Data(bytes.clone()));
+        self.send_packet(Packet::Data(self.socket_buffer.track_bytes(bytes.clone())));
         let probability = self.network.fabric.lock().condition.duplicate_probability;
         if self.is_client && probability > 0.0 && holds_whole_frames(&bytes) {
             let random = &self.network.random;
@@ -267,18 +315,19 @@ impl AsyncRead for SimulatedStream {
 impl AsyncWrite for SimulatedStream {
     fn poll_write(
         mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
+        context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.send_bytes(Bytes::copy_from_slice(bytes))
+        self.send_bytes(context, Bytes::copy_from_slice(bytes))
     }
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
+        context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.send_bytes(slices.iter().map(|slice| &**slice).collect::<Vec<_>>().concat().into())
+        let bytes = slices.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
+        self.send_bytes(context, bytes.into())
     }
 
     fn is_write_vectored(&self) -> bool {

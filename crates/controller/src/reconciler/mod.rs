@@ -11,7 +11,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_types::Payload;
 use liveness::{LivenessTracker, PASSES_PER_TIMEOUT};
 use tokio::time::{Instant, sleep};
 
@@ -92,7 +91,7 @@ impl ControllerService {
         for node in tracker.list_timed_out_nodes().map(|node_id| &map.nodes[&node_id]) {
             if node.role == Role::Index {
                 let client = self.controller.rpc_client();
-                drop(client.send(&node.address, &AnnounceMap(map.clone()), Payload::default()));
+                drop(client.send(&node.address, &AnnounceMap(map.clone()), usize::MAX));
             }
         }
         self.publish_changes(&map, changes).await

@@ -34,6 +34,25 @@ fn follower_catches_up_from_a_snapshot_after_truncation() {
     assert!(verify_catch_up(SHORT_LOG) > 100);
 }
 
+#[test]
+fn follower_catches_up_after_its_connection_failed_with_a_full_send_queue() {
+    let mut cluster = Cluster::start(3, 3, 1, NodeOptions { pool_bytes: 16 << 10, ..LONG_LOG });
+    cluster.fabric.lock().socket_buffer_bytes = Some(4 << 10);
+    for round in 0..20 {
+        cluster.kill_node(2);
+        cluster.write_rows(round * 100..(round + 1) * 100);
+        cluster.start_node(2);
+        cluster.run_for(SECOND * round / 100);
+        cluster.hosts[2].is_paused = true;
+        // The leader closes a connection after three unanswered pings.
+        cluster.run_for(6 * SECOND);
+        cluster.hosts[2].is_paused = false;
+        cluster.wait_for_catch_up(2);
+    }
+    cluster.transfer_leadership(2);
+    cluster.assert_rows(0..2000);
+}
+
 fn verify_power_losses_during_catch_up(mut cluster: Cluster) {
     for round in 0..30 {
         let follower = round as usize % 3;
