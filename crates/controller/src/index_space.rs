@@ -102,7 +102,10 @@ impl IndexSpaces {
 /// The fullest level at which the controller still takes `command`.
 fn get_max_space_level(command: &Command) -> SpaceLevel {
     match command {
-        Command::Catalog(catalog::Command::CreateBucket { .. }) => SpaceLevel::Normal,
+        Command::Catalog(
+            catalog::Command::CreateBucket { .. }
+            | catalog::Command::CreateBucketWithoutBlock { .. },
+        ) => SpaceLevel::Normal,
         Command::Catalog(catalog::Command::ChangeBucket { change, .. }) => match change {
             BucketChange::BeginDeletion
             | BucketChange::DecideDeletion { .. }

@@ -131,9 +131,11 @@ fn apply_command(
             })?;
             codec::encode(&result.map(drop))
         }
-        Command::Catalog(catalog::Command::CreateBucket { .. })
-            if transaction.get::<()>(UNCHECKED_RESTORE_KEY)?.is_some()
-                && load_map(transaction)?.reclamation_hold.is_some() =>
+        Command::Catalog(
+            catalog::Command::CreateBucket { .. }
+            | catalog::Command::CreateBucketWithoutBlock { .. },
+        ) if transaction.get::<()>(UNCHECKED_RESTORE_KEY)?.is_some()
+            && load_map(transaction)?.reclamation_hold.is_some() =>
         {
             encode_rejection(Rejection::StorageNotStarted)
         }

@@ -59,6 +59,8 @@ pub struct Catalog {
     controller: ControllerClient,
     buckets: Cache<Bucket>,
     keys: Cache<AccessKey>,
+    /// Whether the buckets that [`Self::create_bucket`] creates have a public access block.
+    pub blocks_new_buckets: bool,
 }
 
 fn is_present(bucket: &Arc<Bucket>) -> bool {
@@ -71,6 +73,7 @@ impl Catalog {
             controller,
             buckets: Cache { entries: RwLock::default(), create_query: Query::GetBucket },
             keys: Cache { entries: RwLock::default(), create_query: Query::GetKey },
+            blocks_new_buckets: true,
         }
     }
 
@@ -108,7 +111,11 @@ impl Catalog {
 
     /// Returns the bucket that has `name`, even if its deletion is committed.
     pub async fn create_bucket(&self, name: String) -> Result<Bucket, GatewayError> {
-        self.run_command(Command::CreateBucket { name }).await
+        let command = match self.blocks_new_buckets {
+            true => Command::CreateBucket { name },
+            false => Command::CreateBucketWithoutBlock { name },
+        };
+        self.run_command(command).await
     }
 
     pub async fn change_bucket(

@@ -66,11 +66,26 @@ pub struct Quota {
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PublicAccess {
-    /// Never configured. The gateway decides.
+    /// A block with every setting on.
     #[default]
     Default,
     Configured(PublicAccessBlock),
     BlockDeleted,
+}
+
+impl PublicAccess {
+    pub fn get_block(self) -> Option<PublicAccessBlock> {
+        match self {
+            Self::Default => Some(PublicAccessBlock {
+                blocks_public_acls: true,
+                ignores_public_acls: true,
+                blocks_public_policy: true,
+                restricts_public_buckets: true,
+            }),
+            Self::Configured(block) => Some(block),
+            Self::BlockDeleted => None,
+        }
+    }
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,6 +220,7 @@ pub(super) fn create_bucket(
     counters: &mut Counters,
     time: LogTime,
     name: String,
+    public_access: PublicAccess,
 ) -> io::Result<Result<Bucket, Rejection>> {
     let key = encode_row_key(&name);
     if let Some(bucket) = transaction.get(&key)? {
@@ -223,7 +239,7 @@ pub(super) fn create_bucket(
         acl: CannedAcl::Private,
         cors_rules: Vec::new(),
         lifecycle_rules: Vec::new(),
-        settings: BucketSettings::default(),
+        settings: BucketSettings { public_access, ..Default::default() },
     };
     transaction.put(key, &bucket);
     Ok(Ok(bucket))
@@ -325,7 +341,8 @@ mod tests {
             Transaction::new(Reader::new(store, crate::CONTROLLER_RAFT_GROUP_ID, 0));
         let mut counters = Counters::default();
         let time = LogTime { elapsed_ms: 0, previous_elapsed_ms: 0, unix_time_ms: 0 };
-        let bucket = create_bucket(&mut transaction, &mut counters, time, "a".into());
+        let bucket =
+            create_bucket(&mut transaction, &mut counters, time, "a".into(), PublicAccess::Default);
         Fixture { transaction, counters, id: bucket.unwrap().unwrap().id }
     }
 

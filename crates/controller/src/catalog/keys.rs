@@ -34,6 +34,9 @@ pub enum Permission {
     Read,
     /// Create, tag and delete objects.
     Write,
+    /// Both of the above, and writing on behalf of another site. Such a write is not replicated
+    /// back to that site.
+    Replicate,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,8 +64,10 @@ impl AccessKey {
 
     /// Whether `permission` covers every object key that starts with `prefix`.
     pub fn is_permitted(&self, permission: Permission, bucket: &str, prefix: &str) -> bool {
-        let is_covered =
-            |grant: &Grant| grant.permission == permission && prefix.starts_with(&grant.prefix);
+        let is_covered = |grant: &Grant| {
+            [permission, Permission::Replicate].contains(&grant.permission)
+                && prefix.starts_with(&grant.prefix)
+        };
         self.is_admin || self.list_grants(bucket).any(is_covered)
     }
 

@@ -52,6 +52,9 @@ pub enum Command {
     AddDataKey { key: DataKey, purpose: DataKeyPurpose },
     /// Stores `document` with a new revision, if it has the stored one's. Returns the stored one.
     ReplaceFeeds { document: FeedDocument, min_revision: u64 },
+    /// Like `CreateBucket`, but a new bucket has no public access block. An existing one keeps its
+    /// block.
+    CreateBucketWithoutBlock { name: String },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,7 +163,12 @@ pub(crate) fn apply_command(
     let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
     let response = match command {
         Command::CreateBucket { name } => {
-            encode_result(buckets::create_bucket(transaction, &mut counters, time, name)?)
+            let access = PublicAccess::Default;
+            encode_result(buckets::create_bucket(transaction, &mut counters, time, name, access)?)
+        }
+        Command::CreateBucketWithoutBlock { name } => {
+            let access = PublicAccess::BlockDeleted;
+            encode_result(buckets::create_bucket(transaction, &mut counters, time, name, access)?)
         }
         Command::ChangeBucket { name, id, change } => {
             encode_success(buckets::change_bucket(transaction, &mut counters, &name, id, change)?)

@@ -12,9 +12,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use groupstore_controller::catalog::{
-    AccessKey, Bucket, Permission, PublicAccess, PublicAccessBlock,
-};
+use groupstore_controller::catalog::{AccessKey, Bucket, Permission};
 use groupstore_s3_protocol::Operation::{self, *};
 use groupstore_s3_protocol::attributes::parse_acl;
 use groupstore_s3_protocol::headers::get_text;
@@ -232,8 +230,10 @@ impl Service {
             "" => bucket.name.clone(),
             _ => format!("{}/{object_key}", bucket.name),
         });
-        let is_restricted = self
-            .get_public_access_block(bucket)
+        let is_restricted = bucket
+            .settings
+            .public_access
+            .get_block()
             .is_some_and(|block| block.restricts_public_buckets);
         match policy.evaluate(request.get_requester(), action, resource.as_deref(), is_restricted) {
             Some(Effect::Deny) => {
@@ -243,7 +243,7 @@ impl Service {
         }
     }
 
-    /// Checks the options that need a permission of their own, and the quota of an upload.
+    /// Checks the options that need a permission of their own.
     pub(super) fn authorize_options(&self, request: &Request) -> RequestResult {
         let Request { operation, head, .. } = request;
         let Some(bucket) = &request.bucket else { return Ok(()) };
@@ -278,7 +278,7 @@ impl Service {
         {
             Err(s3_error!(AccessDenied, "The bucket's encryption settings block SSE-C."))?;
         }
-        Ok(self.quotas.check_bucket(bucket)?)
+        Ok(())
     }
 
     /// Checks `operation`, whose effect an upload includes. A bucket's ACL permits the whole upload.
@@ -312,7 +312,7 @@ impl Service {
         if !self.settings.allows_public_acls {
             Err(s3_error!(NotImplemented, "This ACL needs gateways with --allow-public-acls."))?;
         }
-        let block = bucket.and_then(|bucket| self.get_public_access_block(bucket));
+        let block = bucket.and_then(|bucket| bucket.settings.public_access.get_block());
         if block.is_some_and(|block| block.blocks_public_acls) {
             Err(s3_error!(AccessDenied, "The bucket's BlockPublicAcls setting refuses this ACL."))?;
         }
@@ -321,21 +321,11 @@ impl Service {
 
     fn is_acl_effective(&self, bucket: &Bucket) -> bool {
         self.settings.allows_public_acls
-            && self.get_public_access_block(bucket).is_none_or(|block| !block.ignores_public_acls)
-    }
-
-    pub(crate) fn get_public_access_block(&self, bucket: &Bucket) -> Option<PublicAccessBlock> {
-        match bucket.settings.public_access {
-            PublicAccess::Configured(block) => Some(block),
-            PublicAccess::BlockDeleted => None,
-            PublicAccess::Default if self.settings.allows_public_acls => None,
-            PublicAccess::Default => Some(PublicAccessBlock {
-                blocks_public_acls: true,
-                ignores_public_acls: true,
-                blocks_public_policy: true,
-                restricts_public_buckets: true,
-            }),
-        }
+            && bucket
+                .settings
+                .public_access
+                .get_block()
+                .is_none_or(|block| !block.ignores_public_acls)
     }
 
     /// Whether the bucket's policy or its ACL names everyone.

@@ -59,7 +59,8 @@ pub fn require_bucket<T>(bucket: Option<T>) -> RequestResult<T> {
 
 impl Service {
     /// Also keeps `catalog` current until the service is dropped.
-    pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Self {
+    pub fn new(objects: Arc<ObjectStore>, mut catalog: Catalog, settings: Settings) -> Self {
+        catalog.blocks_new_buckets = !settings.allows_public_acls;
         let catalog = Arc::new(catalog);
         tokio::spawn(catalog.clone().refresh_periodically());
         let domains = Domains::new(&settings.domains);
@@ -150,7 +151,12 @@ impl Service {
         }
         check_headers(request.operation, &request.head)?;
         request.encryption = EncryptionRequest::parse(&request.head.headers, request.is_https)?;
-        self.authorize_options(request)
+        self.authorize_options(request)?;
+        let is_upload = request.operation.get_admission_class() == AdmissionClass::Upload;
+        if is_upload || request.operation == Operation::CreateMultipartUpload {
+            self.quotas.check_bucket(request.get_bucket())?;
+        }
+        Ok(())
     }
 
     async fn admit_request(&self, request: &Request<'_>) -> RequestResult {

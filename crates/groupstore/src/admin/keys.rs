@@ -31,8 +31,12 @@ pub enum Command {
         #[arg(long, value_name = "BUCKET[/PREFIX]", group = "scope")]
         #[arg(value_parser = |scope: &str| parse_grant(Permission::Write, scope))]
         write: Vec<Grant>,
+        /// Permit reading, writing and replicating from another site; repeatable, and BUCKET may be *
+        #[arg(long, value_name = "BUCKET[/PREFIX]", group = "scope")]
+        #[arg(value_parser = |scope: &str| parse_grant(Permission::Replicate, scope))]
+        replicate: Vec<Grant>,
         /// Permit everything, including creating, configuring and deleting buckets
-        #[arg(long, group = "scope", conflicts_with_all = ["read", "write"])]
+        #[arg(long, group = "scope", conflicts_with_all = ["read", "write", "replicate"])]
         admin: bool,
         /// Import the access_key and secret_key in this JSON file instead of generating them
         #[arg(long, value_name = "FILE")]
@@ -152,9 +156,9 @@ impl Command {
         | Self::RevokeKey { cluster, .. }) = &self;
         let client = KeyClient(cluster.connect().await?.0);
         match self {
-            Self::CreateKey { name, read, write, admin, import, .. } => {
+            Self::CreateKey { name, read, write, replicate, admin, import, .. } => {
                 let imported = import.as_deref().map(read_credential).transpose()?;
-                client.create_key(name, admin, [read, write].concat(), imported).await?;
+                client.create_key(name, admin, [read, write, replicate].concat(), imported).await?;
             }
             Self::ListKeys(_) => {
                 let keys: Vec<AccessKey> = client.run_query(catalog::Query::ListKeys).await?;

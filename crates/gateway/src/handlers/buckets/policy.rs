@@ -42,7 +42,7 @@ pub async fn put_bucket_policy(
     let json = str::from_utf8(request.get_document())
         .map_err(|_| s3_error!(MalformedPolicy, "The policy is not UTF-8."))?;
     let policy = Policy::parse(json, &request.head.bucket)?;
-    let block = service.get_public_access_block(&*request.fetch_bucket(service).await?);
+    let block = request.fetch_bucket(service).await?.settings.public_access.get_block();
     if policy.is_public() && block.is_some_and(|block| block.blocks_public_policy) {
         Err(s3_error!(
             AccessDenied,
@@ -66,7 +66,7 @@ pub async fn get_public_access_block(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let bucket = request.fetch_bucket(service).await?;
-    let block = service.get_public_access_block(&bucket).ok_or_else(|| {
+    let block = bucket.settings.public_access.get_block().ok_or_else(|| {
         s3_error!(NoSuchPublicAccessBlockConfiguration, "The bucket has no public access block.")
     })?;
     Ok(create_xml_response(BLOCK_ROOT_NAME, |xml| {
