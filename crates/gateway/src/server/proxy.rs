@@ -1,10 +1,12 @@
 //! Finds the real client behind a load balancer.
 //!
-//! Invariant: only a trusted proxy's claims are believed.
+//! Invariant: only a trusted proxy's claims are believed, and a hop that cannot be parsed never
+//! resolves to a proxy's address.
 
 use std::io;
 use std::net::IpAddr;
 
+use groupstore_s3_protocol::policy::UNKNOWN_ADDRESS;
 use http::{HeaderMap, HeaderName};
 use ipnet::IpNet;
 use ppp::{v1, v2};
@@ -44,23 +46,26 @@ impl ProxySettings {
         }
         let list_from_last = |name| {
             let values = headers.get_all(name).iter().rev();
-            values.flat_map(|value| value.to_str().unwrap_or_default().rsplit(',').map(str::trim))
+            // A proxy appends to the client's own value, which may hold any bytes.
+            let items = values.flat_map(|value| value.as_bytes().rsplit(|byte| *byte == b','));
+            items.map(<[u8]>::trim_ascii)
         };
         let mut address = peer.address;
-        for forwarded in list_from_last(FORWARDED_FOR_HEADER).map_while(parse_address) {
-            address = forwarded;
-            if !self.is_trusted(address) {
+        for forwarded in list_from_last(FORWARDED_FOR_HEADER).map(parse_address) {
+            address = forwarded.unwrap_or(UNKNOWN_ADDRESS);
+            if forwarded.is_none() || !self.is_trusted(address) {
                 break;
             }
         }
         let protocol = list_from_last(FORWARDED_PROTOCOL_HEADER).next();
-        let is_https = protocol.map_or(peer.is_https, |name| name.eq_ignore_ascii_case("https"));
+        let is_https = protocol.map_or(peer.is_https, |name| name.eq_ignore_ascii_case(b"https"));
         Origin { address, is_https }
     }
 }
 
 /// Some proxies append the port.
-fn parse_address(text: &str) -> Option<IpAddr> {
+fn parse_address(bytes: &[u8]) -> Option<IpAddr> {
+    let text = str::from_utf8(bytes).ok()?;
     let address =
         text.parse().or_else(|_| text.parse().map(|socket: std::net::SocketAddr| socket.ip()));
     address.ok().as_ref().map(IpAddr::to_canonical)
@@ -140,7 +145,10 @@ fn client_is_the_last_forwarded_address_that_is_not_trusted() {
         ("192.0.2.1", &["192.0.2.2"][..], "192.0.2.1"),
         ("10.0.0.1", &[], "10.0.0.1"),
         ("10.0.0.1", &["192.0.2.3, 192.0.2.2", "10.0.0.2"], "192.0.2.2"),
-        ("10.0.0.1", &["192.0.2.3, unknown, 10.0.0.2"], "10.0.0.2"),
+        ("10.0.0.1", &["192.0.2.3, unknown, 10.0.0.2"], "0.0.0.0"),
+        ("10.0.0.1", &["é, 192.0.2.2"], "192.0.2.2"),
+        ("10.0.0.1", &["10.0.0.2", "é"], "0.0.0.0"),
+        ("10.0.0.1", &[""], "0.0.0.0"),
         ("10.0.0.1", &["[2001:db8::1]:443"], "2001:db8::1"),
     ] {
         let mut headers = HeaderMap::new();

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::document::{create_error, refuse_variables};
-use super::{Requester, matches_pattern};
+use super::{Effect, Requester, UNKNOWN_ADDRESS, matches_pattern};
 use crate::Operation::{CompleteMultipartUpload, UploadPart, UploadPartCopy};
 use crate::S3Result;
 
@@ -131,13 +131,20 @@ impl Condition {
 
     /// Whether the condition tests a header that the request's multipart upload got when it was
     /// created. The later requests of an upload do not repeat it.
-    pub fn was_decided_for_upload(&self, requester: Requester) -> bool {
+    fn was_decided_for_upload(&self, requester: Requester) -> bool {
         matches!(requester.operation, UploadPart | UploadPartCopy | CompleteMultipartUpload)
             && matches!(self.key, Key::Header(name)
                 if HEADER_KEYS.contains(&name) && name != "x-amz-content-sha256")
     }
 
-    pub fn is_met(&self, requester: Requester) -> bool {
+    /// `effect` is that of the condition's statement.
+    pub fn is_met(&self, requester: Requester, effect: Effect) -> bool {
+        if self.was_decided_for_upload(requester) {
+            return effect == Effect::Allow;
+        }
+        if matches!(self.key, Key::SourceAddress) && requester.address == UNKNOWN_ADDRESS {
+            return effect == Effect::Deny;
+        }
         let Some(text) = self.key.find_text(requester) else {
             return self.is_met_if_absent;
         };

@@ -6,11 +6,15 @@
 mod conditions;
 mod document;
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use conditions::Condition;
 
 use crate::{Head, Operation};
+
+/// Stands for a client whose address a proxy did not report. A condition on the address then holds
+/// in every `Deny`, and in no `Allow`.
+pub const UNKNOWN_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 
 pub struct Policy {
     statements: Vec<Statement>,
@@ -78,13 +82,9 @@ impl Statement {
             (Principal::KeyName(name), Some(identity)) => name == identity.name,
             (_, None) => false,
         };
-        let is_met = |condition: &Condition| match condition.was_decided_for_upload(requester) {
-            true => self.effect == Effect::Allow,
-            false => condition.is_met(requester),
-        };
         self.actions.is_selected(|other| *other == action)
             && self.principals.is_selected(is_requester)
-            && self.conditions.iter().all(is_met)
+            && self.conditions.iter().all(|condition| condition.is_met(requester, self.effect))
     }
 
     /// Whether it allows anyone, from more than a fixed range of addresses.

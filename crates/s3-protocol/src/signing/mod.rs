@@ -1,7 +1,8 @@
 //! Verifies signatures, in two steps: [`Signature::parse`] names an access key, and
 //! [`Signature::verify`] takes that key's secret.
 //!
-//! Invariant: every `x-amz-` header of a verified request is covered by its signature.
+//! Invariant: every `x-amz-` header of a verified request is covered by its signature, except
+//! `x-amz-cf-id`, which has no effect, and `x-amz-content-sha256`, which can only refuse a body.
 
 pub(crate) mod v2;
 pub(crate) mod v4;
@@ -16,6 +17,8 @@ use crate::{Head, S3Error, S3Result, s3_error};
 pub(crate) const PAYLOAD_HEADER: HeaderName = HeaderName::from_static("x-amz-content-sha256");
 pub(crate) const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 const DATE_HEADER: HeaderName = HeaderName::from_static("x-amz-date");
+/// CloudFront adds this to every request that it forwards, after the client has signed it.
+const CLOUDFRONT_ID_HEADER: &str = "x-amz-cf-id";
 const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -5,7 +5,8 @@ use http::header;
 use sha1::Sha1;
 
 use super::{
-    DATE_HEADER, Mechanism, Proof, check_clock_skew, check_expiry, create_mismatch, start_hmac,
+    CLOUDFRONT_ID_HEADER, DATE_HEADER, Mechanism, Proof, check_clock_skew, check_expiry,
+    create_mismatch, start_hmac,
 };
 use crate::headers::get_text;
 use crate::query::Parameter;
@@ -101,7 +102,9 @@ impl<'a> SignatureV2<'a> {
             self.date_line.into(),
         ];
         let names = head.headers.keys().map(|name| name.as_str());
-        let mut names: Vec<_> = names.filter(|name| name.starts_with("x-amz-")).collect();
+        let mut names: Vec<_> = names
+            .filter(|name| name.starts_with("x-amz-") && *name != CLOUDFRONT_ID_HEADER)
+            .collect();
         names.sort_unstable();
         lines.extend(names.iter().map(|name| [name.as_bytes(), &join_values(name)].join(&b':')));
         lines.push(Vec::new());

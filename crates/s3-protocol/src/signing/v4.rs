@@ -11,8 +11,8 @@ use time::UtcDateTime;
 use time::macros::format_description;
 
 use super::{
-    DATE_HEADER, Mechanism, PAYLOAD_HEADER, Proof, UNSIGNED_PAYLOAD, check_clock_skew,
-    check_expiry, create_mismatch, start_hmac,
+    CLOUDFRONT_ID_HEADER, DATE_HEADER, Mechanism, PAYLOAD_HEADER, Proof, UNSIGNED_PAYLOAD,
+    check_clock_skew, check_expiry, create_mismatch, start_hmac,
 };
 use crate::headers::get_text;
 use crate::request_id::IDEMPOTENCY_KEY;
@@ -233,6 +233,7 @@ impl<'a> SignatureV4<'a> {
             (name.starts_with("x-amz-") || *name == "host")
                 && !names.contains(name)
                 && *name != PAYLOAD_HEADER
+                && *name != CLOUDFRONT_ID_HEADER
                 && !head.is_header_from_query(name)
         };
         match head.headers.keys().map(|name| name.as_str()).find(is_unsigned) {
