@@ -69,8 +69,9 @@ impl S3TlsOptions {
             .with_cert_resolver(certificate);
         configuration.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
         configuration.ignore_client_order = true;
-        // A TLS 1.2 ticket contains the keys of its connection, so the cluster secret would decrypt
-        // recorded traffic. Such sessions resume only from this process's memory.
+        // The sealer refuses every TLS 1.2 session, and the client then gets an empty ticket. One
+        // that cannot use TLS 1.3 is not promised any. Such sessions resume only from this
+        // process's memory.
         let without_tickets = Arc::new(configuration.clone());
         configuration.ticketer = Arc::new(TicketSealer::new(ticket_seed));
         let with_tickets = Arc::new(configuration);

@@ -2,11 +2,15 @@
 //!
 //! A ticket is `period | salt | sealed session`. Its key is the HMAC of `period | salt` under a seed
 //! from the cluster secret, so each key seals one ticket, and all keys change with the period.
+//!
+//! Invariant: only a TLS 1.3 session is sealed. A TLS 1.2 session contains the keys of its
+//! connection, so the cluster secret would decrypt recorded traffic.
 
 use std::time::{Duration, SystemTime};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
+use rustls::ProtocolVersion;
 use rustls::server::ProducesTickets;
 
 /// A ticket is accepted in its own period and in the two adjacent ones, which allows for clock skew.
@@ -47,6 +51,21 @@ impl TicketSealer {
     }
 }
 
+/// Returns the negotiated version of a session. rustls tells a ticket producer nothing else about
+/// the connection, and encodes a session as a flag, an optional server name and then the version.
+fn parse_session_version(session: &[u8]) -> Option<ProtocolVersion> {
+    let remainder = match session {
+        [0, remainder @ ..] => remainder,
+        [1, name_length, remainder @ ..] => remainder.get(usize::from(*name_length)..)?,
+        _ => return None,
+    };
+    Some(u16::from_be_bytes(*remainder.first_chunk()?).into())
+}
+
+fn is_tls_13_session(session: &[u8]) -> bool {
+    parse_session_version(session) == Some(ProtocolVersion::TLSv1_3)
+}
+
 fn get_current_period() -> Option<u64> {
     Some(SystemTime::UNIX_EPOCH.elapsed().ok()?.as_secs() / PERIOD.as_secs())
 }
@@ -61,11 +80,14 @@ impl ProducesTickets for TicketSealer {
     }
 
     fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
-        self.seal_session(session, get_current_period()?)
+        self.seal_session(
+            Some(session).filter(|session| is_tls_13_session(session))?,
+            get_current_period()?,
+        )
     }
 
     fn decrypt(&self, ticket: &[u8]) -> Option<Vec<u8>> {
-        self.open_ticket(ticket, get_current_period()?)
+        self.open_ticket(ticket, get_current_period()?).filter(|session| is_tls_13_session(session))
     }
 }
 
