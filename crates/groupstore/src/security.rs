@@ -1,6 +1,6 @@
 //! The cluster secret, from which internal authentication and mutual TLS derive.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use groupstore_rpc::{Client, ClusterSecret};
@@ -43,9 +43,21 @@ pub struct CreateSecretOptions {
     /// Where to write the secret; copy this one file to every machine of the cluster
     #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
     secret_file: PathBuf,
-    /// Replace the key in an existing file; all nodes must then restart with it
+    /// Replace the key in an existing file, and keep the old one in FILE.old-N; all nodes must then restart with the new one
     #[arg(long)]
     rotate: bool,
+}
+
+/// An earlier rotation may not be installed yet, so its old secret may still be the running one.
+fn find_unused_old_path(path: &Path) -> anyhow::Result<PathBuf> {
+    let mut number = 1;
+    loop {
+        let old_path = path.with_added_extension(format!("old-{number}"));
+        if !old_path.try_exists()? {
+            return Ok(old_path);
+        }
+        number += 1;
+    }
 }
 
 impl CreateSecretOptions {
@@ -54,6 +66,13 @@ impl CreateSecretOptions {
         let environment = Environment::new_production();
         let secret = if self.rotate {
             let mut secret: ClusterSecret = read_secret_file(&path)?;
+            let old_path = find_unused_old_path(&path)?;
+            write_secret_file(&old_path, &secret)?;
+            println!(
+                "The old secret is in {}. Commands need it until the nodes have restarted; delete \
+                 it then.",
+                old_path.display()
+            );
             secret.rotate_key(&environment);
             secret
         } else {
