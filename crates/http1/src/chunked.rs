@@ -61,9 +61,13 @@ impl ChunkDecoder {
             let mut line = ready!(self.poll_line(source, context))?;
             self.state = match self.state {
                 State::Header => {
-                    let digit_count = line.iter().take_while(|byte| **byte != b';').count();
-                    let Some(length) = parse_number(line.drain(..digit_count).as_slice(), 16)
-                    else {
+                    let size_length = line.iter().take_while(|byte| **byte != b';').count();
+                    let extension = line.split_off(size_length);
+                    // RFC 9112 allows spaces and tabs only before an extension.
+                    while !extension.is_empty() && matches!(line.last(), Some(b' ' | b'\t')) {
+                        line.pop();
+                    }
+                    let Some(length) = parse_number(&line, 16) else {
                         return create_error("a chunk's size is not a hexadecimal number");
                     };
                     let is_last = length == 0;
@@ -71,7 +75,7 @@ impl ChunkDecoder {
                         true => State::Trailers { count: 0 },
                         false => State::Data { remaining_length: length },
                     };
-                    return Poll::Ready(Ok(ChunkEvent::Header { extension: line, is_last }));
+                    return Poll::Ready(Ok(ChunkEvent::Header { extension, is_last }));
                 }
                 State::Data { .. } if line.is_empty() => State::Header,
                 State::Data { .. } => return create_error("a chunk is longer than its size"),

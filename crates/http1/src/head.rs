@@ -17,6 +17,8 @@ pub enum HeadError {
     Malformed,
     #[error("The request has more than one {0} header.")]
     Repeated(HeaderName),
+    #[error("An HTTP/1.1 request needs a Host header.")]
+    MissingHost,
     #[error("Content-Length is not a decimal number.")]
     InvalidLength,
     #[error("Transfer-Encoding must be chunked, in HTTP/1.1 and without Content-Length.")]
@@ -61,7 +63,9 @@ pub fn parse_head(input: &[u8]) -> Result<Option<(Parts, Framing)>, HeadError> {
     let head = convert_head(&parser, input).map_err(|_| HeadError::Malformed)?;
     let headers = &head.headers;
     let is_http_11 = parser.version == Some(1);
-    get_unique(headers, header::HOST)?;
+    if get_unique(headers, header::HOST)?.is_none() && is_http_11 {
+        return Err(HeadError::MissingHost);
+    }
     let length = get_unique(headers, header::CONTENT_LENGTH)?;
     let body_length = match get_unique(headers, header::TRANSFER_ENCODING)? {
         None => Some(parse_number(length.unwrap_or(b"0"), 10).ok_or(HeadError::InvalidLength)?),

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::*;
 use groupstore_types::read_body;
 
-const NEXT_REQUEST: &str = "GET /next HTTP/1.1\r\n\r\n";
+const NEXT_REQUEST: &str = "GET /next HTTP/1.1\r\nHost: a\r\n\r\n";
 
 fn create_response(status: StatusCode, body: impl Into<Bytes>) -> Response {
     http::Response::builder().status(status).body(ResponseBody::Whole(body.into())).unwrap()
@@ -126,22 +126,27 @@ async fn ambiguous_head_is_refused_and_ends_the_connection() {
         "Transfer-Encoding: identity",
         "Transfer-Encoding: chunked\r\nTransfer-Encoding: chunked",
         "Transfer-Encoding:\r\n chunked",
-        "Host: a\r\nHost: b",
+        "Host: b",
         "Name: a\nContent-Length: 5",
         "Name: a\rContent-Length: 5",
     ] {
-        check_exchange(&format!("PUT / HTTP/1.1\r\n{headers}\r\n\r\n0\r\n\r\n"), &["400 "]).await;
+        check_exchange(
+            &format!("PUT / HTTP/1.1\r\nHost: a\r\n{headers}\r\n\r\n0\r\n\r\n"),
+            &["400 "],
+        )
+        .await;
     }
+    check_exchange("GET / HTTP/1.1\r\n\r\n", &["400 "]).await;
     check_exchange("PUT / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n", &["400 "]).await;
-    for headers in [format!("Name: {}\r\n", "a".repeat(32 << 10)), "Name: a\r\n".repeat(101)] {
-        check_exchange(&format!("GET / HTTP/1.1\r\n{headers}\r\n"), &["431 "]).await;
+    for headers in [format!("Name: {}\r\n", "a".repeat(32 << 10)), "Name: a\r\n".repeat(100)] {
+        check_exchange(&format!("GET / HTTP/1.1\r\nHost: a\r\n{headers}\r\n"), &["431 "]).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn malformed_chunk_ends_the_connection() {
-    let head = "PUT / HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n";
-    let valid = format!("{head}1;a=b\r\nx\r\n00A\r\n0123456789\r\n0\r\nName: a\r\n\r\n");
+    let head = "PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: Chunked\r\n\r\n";
+    let valid = format!("{head}1;a=b\r\nx\r\n00A \t;c\r\n0123456789\r\n0\r\nName: a\r\n\r\n");
     check_exchange(&valid, &["200 /x0123456789", "200 /next"]).await;
     for chunks in [
         "1\nx\r\n",
@@ -151,6 +156,8 @@ async fn malformed_chunk_ends_the_connection() {
         "+1\r\nx\r\n",
         "0x1\r\nx\r\n",
         " 1\r\nx\r\n",
+        "1 \r\nx\r\n",
+        " ;a\r\n",
         "\r\n",
         "10000000000000001\r\nx\r\n",
         &format!("1;{}\r\nx\r\n", "a".repeat(1024)),
@@ -166,15 +173,18 @@ async fn connection_is_reused_only_if_the_next_request_is_unambiguous() {
     let length = format!("Content-Length: {}", NEXT_REQUEST.len());
     let echo = &*format!("200 /{NEXT_REQUEST}");
     for (head, expected) in [
-        (format!("/refused HTTP/1.1\r\n{length}"), &["503 ", "200 /next"][..]),
-        (format!("/refused HTTP/1.1\r\n{length}\r\nExpect: 100-continue"), &["503 "]),
-        ("/refused HTTP/1.1\r\nContent-Length: 20000000".into(), &["503 "]),
-        ("/refused HTTP/1.1\r\nTransfer-Encoding: chunked".into(), &["503 "]),
-        (format!("/ HTTP/1.1\r\n{length}\r\nExpect: 100-Continue"), &["100 ", echo, "200 /next"]),
-        (format!("/ HTTP/1.1\r\n{length}\r\nConnection: TE, Close"), &[echo]),
+        (format!("/refused HTTP/1.1\r\nHost: a\r\n{length}"), &["503 ", "200 /next"][..]),
+        (format!("/refused HTTP/1.1\r\nHost: a\r\n{length}\r\nExpect: 100-continue"), &["503 "]),
+        ("/refused HTTP/1.1\r\nHost: a\r\nContent-Length: 20000000".into(), &["503 "]),
+        ("/refused HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked".into(), &["503 "]),
+        (
+            format!("/ HTTP/1.1\r\nHost: a\r\n{length}\r\nExpect: 100-Continue"),
+            &["100 ", echo, "200 /next"],
+        ),
+        (format!("/ HTTP/1.1\r\nHost: a\r\n{length}\r\nConnection: TE, Close"), &[echo]),
         (format!("/ HTTP/1.0\r\n{length}\r\nExpect: 100-continue"), &[echo]),
-        ("/ HTTP/1.1\r\nContent-Length: 1000".into(), &["400 "]),
-        (format!("/short HTTP/1.1\r\n{length}"), &[]),
+        ("/ HTTP/1.1\r\nHost: a\r\nContent-Length: 1000".into(), &["400 "]),
+        (format!("/short HTTP/1.1\r\nHost: a\r\n{length}"), &[]),
     ] {
         check_exchange(&format!("PUT {head}\r\n\r\n{NEXT_REQUEST}"), expected).await;
     }
@@ -182,8 +192,11 @@ async fn connection_is_reused_only_if_the_next_request_is_unambiguous() {
 
 #[tokio::test(start_paused = true)]
 async fn head_response_has_a_length_and_no_body() {
-    let output =
-        exchange_bytes(b"HEAD /abc HTTP/1.1\r\n\r\nHEAD /short HTTP/1.1\r\n\r\n", 99).await;
+    let output = exchange_bytes(
+        b"HEAD /abc HTTP/1.1\r\nHost: a\r\n\r\nHEAD /short HTTP/1.1\r\nHost: a\r\n\r\n",
+        99,
+    )
+    .await;
     let heads: Vec<_> = output.split("\r\n\r\n").collect();
     assert!(heads[0].contains("content-length: 4\r\n") && heads[1].starts_with("HTTP/1.1 200"));
     assert!(heads[1].contains("content-length: 100\r\n") && heads[2].is_empty());
@@ -193,7 +206,10 @@ async fn head_response_has_a_length_and_no_body() {
 async fn disconnection_cancels_the_handler() {
     let slots = SlotTable::new(1);
     let mut client = connect_client(100, Some(slots.acquire_slot().await));
-    client.write_all(b"PUT /pending HTTP/1.1\r\nContent-Length: 1\r\n\r\nx").await.unwrap();
+    client
+        .write_all(b"PUT /pending HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\nx")
+        .await
+        .unwrap();
     drop(client);
     sleep(Duration::from_secs(1)).await;
     assert_eq!(slots.count_free_slots(), 1);
@@ -201,22 +217,24 @@ async fn disconnection_cancels_the_handler() {
 
 #[tokio::test(start_paused = true)]
 async fn half_closed_client_gets_its_answer() {
-    check_exchange("GET /slow HTTP/1.1\r\n\r\n", &["200 /slow", "200 /next"]).await;
-    check_exchange("DELETE /slow HTTP/1.1\r\n\r\n", &["100 ", "200 /slow", "200 /next"]).await;
+    check_exchange("GET /slow HTTP/1.1\r\nHost: a\r\n\r\n", &["200 /slow", "200 /next"]).await;
+    check_exchange("DELETE /slow HTTP/1.1\r\nHost: a\r\n\r\n", &["100 ", "200 /slow", "200 /next"])
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn empty_body_gets_100_continue_even_if_it_is_refused() {
     for (path, expected) in [("/", "200 /"), ("/refused", "503 ")] {
-        let request =
-            format!("PUT {path} HTTP/1.1\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n");
+        let request = format!(
+            "PUT {path} HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n"
+        );
         check_exchange(&request, &["100 ", expected, "200 /next"]).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn body_of_unknown_length_is_chunked_only_in_http_11() {
-    let output = exchange_bytes(b"PUT /chunked HTTP/1.1\r\n\r\n", 7).await;
+    let output = exchange_bytes(b"PUT /chunked HTTP/1.1\r\nHost: a\r\n\r\n", 7).await;
     assert!(output.contains("transfer-encoding: chunked\r\n") && !output.contains("close"));
     assert!(output.ends_with("\r\n\r\n1\r\na\r\na\r\n0123456789\r\n0\r\n\r\n"), "{output}");
     let output = exchange_bytes(b"PUT /chunked HTTP/1.0\r\n\r\n", 7).await;
@@ -230,11 +248,11 @@ async fn only_a_wait_for_the_client_expires() {
     for (input, expected_kind) in [
         ("", Some(WaitKind::Idle)),
         ("PUT", Some(WaitKind::Head)),
-        ("PUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\n", Some(WaitKind::BodyStart)),
-        ("PUT / HTTP/1.1\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Body)),
-        ("PUT /refused HTTP/1.1\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Discard)),
+        ("PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n", Some(WaitKind::BodyStart)),
+        ("PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Body)),
+        ("PUT /refused HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nx", Some(WaitKind::Discard)),
         (&NEXT_REQUEST.repeat(5), Some(WaitKind::Response)),
-        ("GET /pending HTTP/1.1\r\n\r\n", None),
+        ("GET /pending HTTP/1.1\r\nHost: a\r\n\r\n", None),
     ] {
         let mut client = connect_client(300, Some(slots.acquire_slot().await));
         client.write_all(input.as_bytes()).await.unwrap();
@@ -260,11 +278,11 @@ fn generate_requests(random: &mut StdRng) -> (String, Vec<String>) {
         let chunks = chunks.collect::<String>();
         let plain = format!("Content-Length: {}\r\n\r\n{body}", body.len());
         let framed = match random.random_range(0..3) {
-            0 => return (format!("PUT /refused HTTP/1.1\r\n{plain}"), "503 ".into()),
+            0 => return (format!("PUT /refused HTTP/1.1\r\nHost: a\r\n{plain}"), "503 ".into()),
             1 => format!("Transfer-Encoding: chunked\r\n\r\n{chunks}0\r\n\r\n"),
             _ => plain,
         };
-        (format!("PUT /{index} HTTP/1.1\r\n{framed}"), format!("200 /{index}{body}"))
+        (format!("PUT /{index} HTTP/1.1\r\nHost: a\r\n{framed}"), format!("200 /{index}{body}"))
     };
     (0..4).map(generate_request).collect()
 }

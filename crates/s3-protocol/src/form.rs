@@ -18,6 +18,7 @@ use http::header;
 use multer::{Field, Multipart};
 
 use crate::body::{MAX_DATA_SIZE, convert_body_error};
+use crate::form_disposition::Disposition;
 pub use crate::form_policy::FormFields;
 use crate::form_policy::MAX_FIELD_BYTES;
 use crate::headers::get_text;
@@ -101,10 +102,18 @@ async fn read_fields<'a>(
 ) -> S3Result<(FormFields, Field<'a>)> {
     let mut fields = FormFields::default();
     while let Some(field) = parser.next_field().await.map_err(convert_form_error)? {
-        let name = field.name().unwrap_or_default().to_ascii_lowercase();
+        let disposition = field.headers().get(header::CONTENT_DISPOSITION);
+        let Some(Disposition { field_name: Some(name), file_name }) =
+            disposition.and_then(|value| Disposition::parse(value.as_bytes()))
+        else {
+            return Err(s3_error!(
+                MalformedPOSTRequest,
+                "Each field needs a well-formed Content-Disposition with a name in UTF-8."
+            ));
+        };
+        let name = name.to_ascii_lowercase();
         if name == "file" {
-            let file_name = field.file_name().and_then(|path| path.rsplit(['/', '\\']).next());
-            fields.finish_fields(file_name.unwrap_or_default(), bucket)?;
+            fields.finish_fields(file_name.as_deref(), bucket)?;
             return Ok((fields, field));
         }
         let value = String::from_utf8(field.bytes().await.map_err(convert_form_error)?.into())

@@ -92,11 +92,18 @@ impl FormFields {
     }
 
     /// Completes the fields with what follows them and with the request's `bucket`.
-    pub(crate) fn finish_fields(&mut self, file_name: &str, bucket: &str) -> S3Result {
+    pub(crate) fn finish_fields(&mut self, file_name: Option<&str>, bucket: &str) -> S3Result {
         let counts = self.values.values().map(|value| value.matches(FILE_NAME_VARIABLE).count());
-        self.count_bytes(counts.sum::<usize>() * file_name.len())?;
+        self.count_bytes(counts.sum::<usize>() * file_name.map_or(0, str::len))?;
         for (name, value) in &mut self.values {
             if value.contains(FILE_NAME_VARIABLE) {
+                let file_name = file_name.ok_or_else(|| {
+                    s3_error!(
+                        InvalidArgument,
+                        "The field {name} has {FILE_NAME_VARIABLE}, but the file's name is \
+                         missing or is not UTF-8."
+                    )
+                })?;
                 let expanded = value.replace(FILE_NAME_VARIABLE, file_name);
                 self.templates.insert(name.clone(), std::mem::replace(value, expanded));
             }

@@ -13,6 +13,7 @@ mod copy_source;
 pub mod encryption;
 mod errors;
 pub mod form;
+mod form_disposition;
 mod form_policy;
 mod head;
 pub mod headers;

@@ -108,6 +108,11 @@ fn check_rule(rule: &LifecycleRule) -> S3Result {
     let acts_on_others = rule.removes_expired_markers || rule.abort_upload_days.is_some();
     if rule.id.chars().count() > MAX_ID_LENGTH {
         Err(s3_error!(InvalidArgument, "A rule ID has at most {MAX_ID_LENGTH} characters."))
+    } else if !rule.has_filter && rule.omits_prefix {
+        Err(s3_error!(
+            MalformedXML,
+            "A rule needs a Filter or a Prefix. An empty one selects the whole bucket."
+        ))
     } else if !acts_on_versions && !acts_on_others {
         Err(s3_error!(InvalidRequest, "A rule needs at least one action."))
     } else if acts_on_others && rule.filter != ObjectFilter::default() {
