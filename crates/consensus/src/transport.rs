@@ -69,6 +69,8 @@ pub struct Transport {
     local: Peer,
     /// Bounds the unsent entries of all peers together.
     max_queued_bytes: usize,
+    /// The nodes that share a group with this one. `addresses` also keeps all former ones.
+    pub peer_count: usize,
     pub addresses: AddressBook,
     /// What every frame says about this node.
     pub heartbeat: NodeHeartbeat,
@@ -93,6 +95,7 @@ impl Transport {
             client,
             local,
             max_queued_bytes,
+            peer_count: 0,
             addresses,
             next_announcements: BTreeMap::new(),
             frames: BTreeMap::new(),
@@ -172,7 +175,7 @@ impl Transport {
         }
         while let Some((Destination { recipient_id, is_data }, frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
-            let max_peer_bytes = self.max_queued_bytes / self.addresses.len();
+            let max_peer_bytes = self.max_queued_bytes / self.peer_count.max(1);
             let mut known_peers = Vec::new();
             if !is_data {
                 let now = Instant::now();

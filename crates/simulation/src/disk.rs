@@ -34,6 +34,8 @@ pub struct DiskCondition {
     pub extra_latency: Duration,
     /// File syncs that start now never finish.
     pub stalls_syncs: bool,
+    /// File syncs fail with EIO, while all other operations succeed.
+    pub fails_syncs: bool,
     /// Every operation waits until the condition ends, and then completes.
     pub hangs_io: bool,
 }
@@ -135,7 +137,8 @@ impl SimulatedDisk {
     }
 
     pub fn has_transient_errors(&self) -> bool {
-        self.condition.lock().error_probability > 0.0
+        let DiskCondition { error_probability, fails_syncs, .. } = *self.condition.lock();
+        error_probability > 0.0 || fails_syncs
     }
 
     pub fn set_condition(&self, condition: DiskCondition) {
@@ -367,7 +370,10 @@ impl DiskFile for SimulatedFile {
             return std::future::pending().await;
         }
         let change_count = self.inode.lock().change_count;
-        let result = self.disk.perform_io(20).await;
+        let mut result = self.disk.perform_io(20).await;
+        if self.disk.condition.lock().fails_syncs {
+            result = Err(io::Error::from_raw_os_error(EIO));
+        }
         let probability = if result.is_ok() { 1.0 } else { 0.3 };
         self.inode.lock().store_changes(change_count, probability, &self.disk.random);
         result

@@ -3,9 +3,9 @@
 //! Invariant: a run is a pure function of its seed.
 //!
 //! A run alternates between faults under load and recovery. After each round of faults, every
-//! gateway must serve requests again and full redundancy must return. Then all hosts lose power,
-//! every key and version is read, and the whole history is checked: the clients', the webhook's and
-//! the second site's.
+//! gateway must serve requests again, all replicas must catch up and hold identical rows, and full
+//! redundancy must return. Then all hosts lose power, every key and version is read, and the whole
+//! history is checked: the clients', the webhook's and the second site's.
 
 pub mod disk;
 #[cfg(test)]
@@ -18,6 +18,7 @@ mod parameters;
 pub mod process;
 mod production;
 pub mod random;
+mod replicas;
 mod scenario;
 mod workload;
 mod world;

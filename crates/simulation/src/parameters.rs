@@ -27,6 +27,11 @@ pub struct Parameters {
     pub max_cached_bytes: usize,
     pub max_log_file_bytes: u64,
     pub retained_log_file_count: u64,
+    /// Of an index node, as in [`groupstore_consensus::NodeOptions`].
+    pub pool_bytes: usize,
+    pub max_unsent_bytes: usize,
+    /// Messages queue up in a process only behind a full socket. `None` is unlimited.
+    pub socket_buffer_bytes: Option<usize>,
     pub hot_key_count: u32,
     pub down_timeout: Duration,
     /// How long a node is down before its fragments and replicas are rebuilt elsewhere.
@@ -59,6 +64,9 @@ impl Parameters {
             max_cached_bytes: random.choose_value(&[0, 1 << 20]),
             max_log_file_bytes: random.choose_value(&[2 << 10, 8 << 10, 64 << 10]),
             retained_log_file_count: random.choose_value(&[1, 2, 8]),
+            pool_bytes: random.choose_value(&[32 << 10, 256 << 10, 64 << 20]),
+            max_unsent_bytes: random.choose_value(&[0, 1 << 10, 16 << 10, 64 << 20]),
+            socket_buffer_bytes: random.choose_value(&[Some(512), Some(4 << 10), None]),
             down_timeout: random.draw_duration(512..2048),
             repair_delay: random.draw_duration(128..8192),
             grace_period: random.draw_duration(32..1024),

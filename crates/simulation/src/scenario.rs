@@ -16,11 +16,18 @@ use crate::faults::{Fault, FaultInjector};
 use crate::parameters::{ERASURE_PERIOD, LONG_FEED_RETENTION, Parameters};
 use crate::production::{BUCKET, BUCKET_ID, FEED_BUCKET_ID, Gateway, Operator, list_event_counts};
 use crate::random::Random;
+use crate::replicas::wait_for_identical_replicas;
 use crate::workload::Workload;
-use crate::world::{Directory, World};
+use crate::world::{Directory, Host, World};
 
 const FAULT_ROUND_COUNT: usize = 2;
 const FAULT_ROUND_DURATION: Duration = Duration::from_secs(5);
+/// After the rounds of random faults, one round for each of these lists injects a single fault.
+const SINGLE_FAULT_ROUNDS: [&[Fault]; 3] = [
+    &[Fault::PowerLossDuringSync, Fault::PowerLossAfterSyncErrors],
+    &[Fault::StaleLeader, Fault::RollbackOfLastCopy, Fault::LongPause],
+    &[Fault::LateCommands, Fault::SuspensionAcrossCollection, Fault::TargetDelay],
+];
 /// The simulated time that each step of a recovery may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -82,16 +89,14 @@ impl Scenario {
         let configuration =
             self.world.spawn_client_task(self.workload.clone().configure_feed_bucket(states));
         for _ in 0..FAULT_ROUND_COUNT {
-            let load = self.world.spawn_client_task(self.workload.clone().run_load());
-            self.injector.run_faults(&mut self.world, FAULT_ROUND_DURATION)?;
-            self.wait_for_service()?;
-            self.workload.records.lock().is_stopping = true;
-            self.world.run_client_task(load)??;
-            self.wait_for_redundancy()?;
+            self.run_round(|injector, world| injector.run_faults(world, FAULT_ROUND_DURATION))?;
         }
         self.run_with_timeout(async { Ok(configuration.await?) })
             .flatten()
             .context("cannot configure the bucket with a feed")?;
+        for faults in SINGLE_FAULT_ROUNDS {
+            self.run_round(|injector, world| injector.run_single_fault(world, faults))?;
+        }
         if self.injector.fault_counts.contains_key(&Fault::Reinitialization) {
             self.reinitialize_index()?;
         }
@@ -102,6 +107,19 @@ impl Scenario {
         self.wait_for_service()?;
         self.wait_until("a key is unreadable", |scenario| scenario.workload.clone().sweep_keys())?;
         self.check_feed_bucket()?;
+        self.wait_for_redundancy()
+    }
+
+    /// Runs the load from before `inject_faults` until the service has returned.
+    fn run_round(
+        &mut self,
+        inject_faults: impl FnOnce(&mut FaultInjector, &mut World) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let load = self.world.spawn_client_task(self.workload.clone().run_load());
+        inject_faults(&mut self.injector, &mut self.world)?;
+        self.wait_for_service()?;
+        self.workload.records.lock().is_stopping = true;
+        self.world.run_client_task(load)??;
         self.wait_for_redundancy()
     }
 
@@ -150,19 +168,25 @@ impl Scenario {
         })
     }
 
+    /// The only wait in which the operator may intervene.
     fn wait_for_replicas(&mut self) -> anyhow::Result<()> {
-        self.wait_until("the index did not recover", |scenario| {
-            Operator(scenario.world.create_node(0)).check_replicas()
+        let intervention_time = self.world.now + OPERATOR_DELAY;
+        self.wait_until("the index did not recover", |Self { world, .. }| {
+            let mut hosts = world.hosts.iter().filter(|host| host.role == Some(Role::Index));
+            if world.now > intervention_time && hosts.clone().any(|host| host.is_damaged) {
+                let intact_hosts = hosts.clone().filter(|host| !host.is_damaged);
+                let addresses = intact_hosts.map(|host| host.name.clone()).collect();
+                let operator = Operator(world.create_node(0));
+                world.spawn_client_task(operator.resolve_double_faults(addresses));
+            }
+            // The replicas of such a node look complete, but its restart is still to come.
+            let is_terminating = hosts.any(Host::is_terminating);
+            let check = Operator(world.create_node(0)).check_replicas();
+            async move {
+                ensure!(!is_terminating, "an index node is shutting down");
+                check.await
+            }
         })
-    }
-
-    fn resolve_double_faults(&self) {
-        let hosts = self.world.hosts.iter().filter(|host| host.role == Some(Role::Index));
-        if hosts.clone().any(|host| host.is_damaged) {
-            let addresses = hosts.filter(|host| !host.is_damaged).map(|host| host.name.clone());
-            let operator = Operator(self.world.create_node(0));
-            self.world.spawn_client_task(operator.resolve_double_faults(addresses.collect()));
-        }
     }
 
     /// Renews the failure budget, once nothing remains of the damage.
@@ -176,6 +200,8 @@ impl Scenario {
         }
         // A node may have replaced its store since service returned.
         self.wait_for_replicas()?;
+        // Before any restart below, which would reset the state that keeps a replica behind.
+        wait_for_identical_replicas(&mut self.world, RECOVERY_TIMEOUT)?;
         // Only a restart finds bit rot in an identity file or an old part of a Raft log.
         for host_index in 0..self.world.hosts.len() {
             if std::mem::take(&mut self.world.hosts[host_index].has_bit_rot) {
@@ -206,14 +232,10 @@ impl Scenario {
         failure_message: &'static str,
         check: impl Fn(&Self) -> F,
     ) -> anyhow::Result<()> {
-        let start = self.world.now;
+        let deadline = self.world.now + RECOVERY_TIMEOUT;
         while let Err(error) = self.run_with_timeout(check(self))? {
             tracing::info!("waiting for recovery: {error:#}");
-            ensure!(self.world.now < start + RECOVERY_TIMEOUT, error.context(failure_message));
-            // A node can stop, or meet its damage, after an earlier wait has seen all replicas.
-            if self.world.now > start + OPERATOR_DELAY {
-                self.resolve_double_faults();
-            }
+            ensure!(self.world.now < deadline, error.context(failure_message));
             self.world.run_for(POLL_INTERVAL)?;
         }
         Ok(())

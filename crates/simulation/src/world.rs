@@ -12,7 +12,7 @@ use groupstore_controller::Role;
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::SetOnce;
 
 use crate::disk::SimulatedDisk;
 use crate::network::{Fabric, SimulatedNetwork};
@@ -60,13 +60,13 @@ pub struct Host {
     pub directory: Directory,
     pub system: Arc<SimulatedSystem>,
     pub gateway: GatewaySlot,
-    /// Delivers SIGTERM to the running process.
-    pub termination: Arc<Notify>,
     /// Whether it has lost synced data since the cluster was last fully redundant.
     pub is_damaged: bool,
     pub has_bit_rot: bool,
     network: Arc<SimulatedNetwork>,
     process: Option<Process>,
+    /// Set once the running process has received SIGTERM.
+    termination: Arc<SetOnce<()>>,
     /// The process is down or paused until this time.
     resume_time: Duration,
     /// How far its monotonic clock jumps when it resumes.
@@ -85,6 +85,15 @@ pub struct World {
 }
 
 impl Host {
+    /// Sends SIGTERM. Returns false if no process runs, or it is already shutting down.
+    pub fn terminate_process(&self) -> bool {
+        self.process.is_some() && self.termination.set(()).is_ok()
+    }
+
+    pub fn is_terminating(&self) -> bool {
+        self.termination.initialized()
+    }
+
     fn get_environment(&self) -> Environment {
         Environment { network: self.network.clone(), system: self.system.clone() }
     }
@@ -93,6 +102,7 @@ impl Host {
 impl World {
     pub fn new(random: Random, parameters: Parameters) -> Self {
         let fabric = Arc::<Mutex<Fabric>>::default();
+        fabric.lock().socket_buffer_bytes = parameters.socket_buffer_bytes;
         let mut hosts = Vec::new();
         for (role, count) in [
             (None, 1),
@@ -201,6 +211,7 @@ impl World {
         drop(context);
         drop(process);
         self.fabric.lock().discards_writes = false;
+        host.termination = Arc::default();
         host.resume_time = self.now + downtime;
         host.pending_clock_jump = Duration::ZERO;
         if self.random.draw_bool(0.3) {

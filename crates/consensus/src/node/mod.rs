@@ -67,8 +67,10 @@ pub struct NodeOptions {
     pub disk_timeout: Duration,
     /// An upper bound for the leaders' workers, and for the followers'. Workers start as the backlog grows.
     pub apply_worker_count: usize,
-    /// The capacity of each of the node's [`Self::POOL_COUNT`] memory pools.
+    /// The capacity of each of the node's [`Self::POOL_COUNT`] memory pools, except the next one.
     pub pool_bytes: usize,
+    /// The capacity of the pool of unsent messages, which the node's peers share equally.
+    pub max_unsent_bytes: usize,
 }
 
 impl NodeOptions {
@@ -87,6 +89,7 @@ impl Default for NodeOptions {
             disk_timeout: Duration::from_secs(30),
             apply_worker_count: 16,
             pool_bytes: 64 << 20,
+            max_unsent_bytes: 64 << 20,
         }
     }
 }
@@ -148,7 +151,7 @@ impl ConsensusNode {
                 client.clone(),
                 local,
                 load_address_book(&*store)?,
-                options.pool_bytes,
+                options.max_unsent_bytes,
             ),
             peers: Peers::default(),
             is_epoch_outdated: true,

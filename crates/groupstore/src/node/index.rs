@@ -120,6 +120,7 @@ impl Options {
         };
         let options = ConsensusOptions {
             pool_bytes: budget.pool_bytes,
+            max_unsent_bytes: budget.pool_bytes,
             max_absence: *self.replace_delay * 2,
             ..Default::default()
         };

@@ -92,7 +92,7 @@ impl FaultInjector {
                 world.kill_process(host_index, duration);
             }
             Fault::Drain | Fault::Termination if host.role == Some(Role::Gateway) => return false,
-            Fault::Termination => host.termination.notify_waiters(),
+            Fault::Termination => return host.terminate_process(),
             Fault::Drain => {
                 let name = host.name.clone();
                 world.spawn_client_task(Operator(world.create_node(0)).drain_node(name, duration));

@@ -9,14 +9,20 @@ pub enum Fault {
     Pause,
     /// A pause during which the monotonic clock stops too.
     Suspension,
+    /// Pauses an index node until its peers have closed their connections to it.
+    LongPause,
     Partition,
     OneWayPartition,
     /// Partitions one host from the hosts of one role only.
     PartialPartition,
+    /// One gateway's commands reach the index nodes after their deadlines.
+    LateCommands,
     /// Pauses an index node, and resumes it where only one gateway can reach it.
     StaleLeader,
     /// Stalls the syncs of all hosts of a role, and then cuts their power.
     PowerLossDuringSync,
+    /// Fails the syncs of all hosts of a role, and then cuts their power.
+    PowerLossAfterSyncErrors,
     /// Drains an index node, and meanwhile stalls the index nodes' syncs one by one and cuts
     /// their power.
     PowerLossDuringMove,

@@ -4,28 +4,24 @@
 //! redundant states at most `parity_count` storage nodes and a minority of `index_replica_count`
 //! index nodes lose synced data. The promises cover exactly that.
 
+mod compound;
 mod host;
 mod kind;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use groupstore_controller::Role;
 
-use self::host::reserve_damage;
 pub use self::kind::Fault;
 use crate::disk::DiskCondition;
 use crate::network::{Link, NetworkCondition};
-use crate::production::{Operator, TargetCondition};
+use crate::production::TargetCondition;
 use crate::random::Random;
 use crate::world::World;
 
 /// Enough for a new leader to be elected and to acknowledge writes.
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
-const COLLECTION_TIME: Duration = Duration::from_secs(2);
-/// Enough for the controller to start and finish the move of a replica.
-const MOVE_TIME: Duration = Duration::from_millis(500);
 /// The age at which the workload's objects expire. No sum of clock jumps reaches it.
 pub const EXPIRATION_DAYS: u32 = 1000;
 
@@ -39,6 +35,7 @@ pub struct FaultInjector {
     random: Random,
     /// Each seed enables a subset, so that frequent faults do not mask the rare ones.
     enabled_faults: Vec<Fault>,
+    excluded_faults: Vec<Fault>,
     pending_actions: Vec<PendingAction>,
     pub fault_counts: BTreeMap<Fault, u64>,
     /// False after a fault that the late-commit rule does not cover.
@@ -57,6 +54,7 @@ impl FaultInjector {
         Self {
             random,
             enabled_faults,
+            excluded_faults: excluded_faults.to_vec(),
             pending_actions: Vec::new(),
             fault_counts: BTreeMap::new(),
             forbids_late_commits: true,
@@ -73,16 +71,33 @@ impl FaultInjector {
             if (next_fault_time..end).contains(&world.now)
                 && let Some(&fault) = self.random.choose_item(&self.enabled_faults)
             {
-                self.inject_fault(world, fault);
+                self.inject_fault(world, fault, self.random.draw_duration(128..4096));
                 next_fault_time = world.now + self.random.draw_duration(8..max_gap_ms);
             }
-            let now = world.now;
-            for action in self.pending_actions.extract_if(.., |action| action.time <= now) {
-                (action.run)(world);
-            }
-            world.run_step()?;
+            self.run_step(world)?;
         }
         Ok(())
+    }
+
+    /// Injects one of `faults` into a healthy cluster, where no other fault masks its effect, and
+    /// returns when it has ended.
+    pub fn run_single_fault(&mut self, world: &mut World, faults: &[Fault]) -> anyhow::Result<()> {
+        let faults = faults.iter().filter(|fault| !self.excluded_faults.contains(fault));
+        let Some(&fault) = self.random.choose_item(faults) else { return Ok(()) };
+        world.run_for(self.random.draw_duration(256..512))?;
+        self.inject_fault(world, fault, self.random.draw_duration(1024..2048));
+        while !self.pending_actions.is_empty() {
+            self.run_step(world)?;
+        }
+        Ok(())
+    }
+
+    fn run_step(&mut self, world: &mut World) -> anyhow::Result<()> {
+        let now = world.now;
+        for action in self.pending_actions.extract_if(.., |action| action.time <= now) {
+            (action.run)(world);
+        }
+        world.run_step()
     }
 
     fn schedule_action(&mut self, time: Duration, action: impl FnOnce(&mut World) + 'static) {
@@ -101,8 +116,7 @@ impl FaultInjector {
         }
     }
 
-    fn inject_fault(&mut self, world: &mut World, fault: Fault) {
-        let duration = self.random.draw_duration(128..4096);
+    fn inject_fault(&mut self, world: &mut World, fault: Fault, duration: Duration) {
         let hosts = self.choose_hosts(world);
         let names: Vec<_> = hosts.iter().map(|&index| &world.hosts[index].name).collect();
         tracing::warn!(?fault, ?duration, hosts = ?names, "injecting");
@@ -150,57 +164,24 @@ impl FaultInjector {
                     [Role::Index, Role::Index],
                 ]);
                 let host = self.random.choose_value(&world.list_hosts(role));
-                let mut links = list_crossing_links(world, &[host]);
-                links.retain(|&(source, destination)| {
-                    world.hosts[if source == host { destination } else { source }].role
-                        == Some(other_role)
-                });
+                let links = list_links_to_role(world, host, other_role);
                 tracing::warn!(host = world.hosts[host].name, ?other_role, "partitioning");
                 self.block_links(links, world.now, duration + ELECTION_TIME);
                 true
             }
-            Fault::StaleLeader => {
-                let hosts = [Role::Index, Role::Gateway]
-                    .map(|role| self.random.choose_value(&world.list_hosts(role)));
-                tracing::warn!(hosts = ?hosts.map(|index| &world.hosts[index].name), "isolating");
-                world.pause_process(hosts[0], ELECTION_TIME, false);
-                self.block_links(
-                    list_crossing_links(world, &hosts),
-                    world.now,
-                    ELECTION_TIME + duration,
-                );
-                true
+            Fault::LongPause => self.pause_until_disconnection(world),
+            Fault::LateCommands => self.delay_commands(world),
+            Fault::StaleLeader => self.isolate_stale_leader(world, duration),
+            Fault::PowerLossDuringSync | Fault::PowerLossAfterSyncErrors => {
+                let condition = DiskCondition {
+                    stalls_syncs: fault == Fault::PowerLossDuringSync,
+                    fails_syncs: fault == Fault::PowerLossAfterSyncErrors,
+                    ..DiskCondition::default()
+                };
+                self.cut_power_of_role(world, condition, duration)
             }
-            Fault::PowerLossDuringSync => {
-                let role = self.random.choose_value(&[Role::Index, Role::Storage]);
-                tracing::warn!(?role, "stalling syncs before a power loss");
-                for host_index in world.list_hosts(role) {
-                    self.stall_syncs_until_power_loss(
-                        world,
-                        host_index,
-                        world.now..world.now + duration / 4,
-                    );
-                }
-                true
-            }
-            Fault::PowerLossDuringMove => {
-                let hosts = world.list_hosts(Role::Index);
-                let name = world.hosts[self.random.choose_value(&hosts)].name.clone();
-                world.spawn_client_task(Operator(world.create_node(0)).drain_node(name, MOVE_TIME));
-                let end = world.now + self.random.draw_number(MOVE_TIME / 10..MOVE_TIME);
-                for host_index in hosts {
-                    let start = end - self.random.draw_duration(4..128);
-                    self.stall_syncs_until_power_loss(world, host_index, start..end);
-                }
-                true
-            }
-            Fault::SuspensionAcrossCollection => {
-                let gateway = self.random.choose_value(&world.list_hosts(Role::Gateway));
-                tracing::warn!(host = world.hosts[gateway].name, "suspending");
-                world.pause_process(gateway, COLLECTION_TIME + duration, true);
-                world.spawn_client_task(Operator(world.create_node(0)).request_collection());
-                true
-            }
+            Fault::PowerLossDuringMove => self.cut_power_during_move(world),
+            Fault::SuspensionAcrossCollection => self.suspend_across_collection(world, duration),
             Fault::RollbackOfLastCopy => self.roll_back_last_copy(world),
             Fault::WrongClock => self.set_wrong_clock(world, duration),
             // The scenario runs it, because no client can be served meanwhile.
@@ -213,23 +194,6 @@ impl FaultInjector {
         *self.fault_counts.entry(fault).or_default() += u64::from(is_injected);
     }
 
-    fn stall_syncs_until_power_loss(
-        &mut self,
-        world: &World,
-        host_index: usize,
-        period: Range<Duration>,
-    ) {
-        let disk = world.hosts[host_index].directory.disk.clone();
-        let stalled_disk = disk.clone();
-        self.schedule_action(period.start, move |_| {
-            disk.set_condition(DiskCondition { stalls_syncs: true, ..DiskCondition::default() });
-        });
-        self.schedule_action(period.end, move |world| {
-            stalled_disk.set_condition(DiskCondition::default());
-            world.cut_power(host_index, Duration::ZERO);
-        });
-    }
-
     fn block_links(&mut self, links: Vec<Link>, start: Duration, duration: Duration) {
         let blocked_links = links.clone();
         self.schedule_action(start, |world| {
@@ -239,25 +203,6 @@ impl FaultInjector {
             world.fabric.lock().blocked_links.retain(|link| !links.contains(link));
         });
     }
-
-    fn roll_back_last_copy(&mut self, world: &mut World) -> bool {
-        let mut hosts = world.list_hosts(Role::Index);
-        let [lagging, rolled_back, isolated] =
-            [(); 3].map(|()| hosts.swap_remove(self.random.draw_number(0..hosts.len())));
-        if !reserve_damage(world, rolled_back) {
-            return false;
-        }
-        let [lag, isolation] = [(); 2].map(|()| self.random.draw_duration(512..3000));
-        let names = [lagging, rolled_back, isolated].map(|index| &world.hosts[index].name);
-        tracing::warn!(?lag, ?isolation, "lagging, rolled back, isolated: {names:?}");
-        self.block_links(list_crossing_links(world, &[lagging]), world.now, lag);
-        self.schedule_rollback(world, rolled_back, world.now + lag);
-        self.schedule_action(world.now + lag, move |world| {
-            world.fabric.lock().reset_connections(lagging);
-        });
-        self.block_links(list_crossing_links(world, &[isolated]), world.now + lag, isolation);
-        true
-    }
 }
 
 /// The links, in both directions, between `hosts` and the other nodes.
@@ -265,4 +210,10 @@ fn list_crossing_links(world: &World, hosts: &[usize]) -> Vec<Link> {
     let others = (1..world.hosts.len()).filter(|index| !hosts.contains(index));
     let pairs = others.flat_map(|other| hosts.iter().map(move |&host| (host, other)));
     pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect()
+}
+
+/// The links, in both directions, between the host `host_index` and the other hosts of `role`.
+fn list_links_to_role(world: &World, host_index: usize, role: Role) -> Vec<Link> {
+    let others = world.list_hosts(role).into_iter().filter(|&other| other != host_index);
+    others.flat_map(|other| [(host_index, other), (other, host_index)]).collect()
 }

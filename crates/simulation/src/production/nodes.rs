@@ -24,7 +24,7 @@ use groupstore_storage::VolumeOptions;
 use groupstore_storage_node::start_storage_node;
 use groupstore_types::NodeId;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::SetOnce;
 
 use super::{Gateway, GatewaySlot, Targets};
 use crate::parameters::{DISK_TIMEOUT, ERASURE_PERIOD, Parameters};
@@ -38,7 +38,7 @@ pub struct Node {
     pub index_addresses: Vec<String>,
     pub directory: Directory,
     pub gateway: GatewaySlot,
-    pub termination: Arc<Notify>,
+    pub termination: Arc<SetOnce<()>>,
     pub targets: Targets,
     pub parameters: Parameters,
 }
@@ -117,6 +117,8 @@ impl Node {
             max_log_file_bytes: self.parameters.max_log_file_bytes,
             retained_log_file_count: self.parameters.retained_log_file_count,
             disk_timeout: DISK_TIMEOUT,
+            pool_bytes: self.parameters.pool_bytes,
+            max_unsent_bytes: self.parameters.max_unsent_bytes,
             ..NodeOptions::default()
         };
         let (consensus, failure) = ConsensusNode::start(resources, options).await?;
@@ -133,7 +135,7 @@ impl Node {
         add_space_handler(&mut router, Arc::new(self.directory.disk.clone()));
         self.start_server(router).await?;
         let shut_down = async {
-            self.termination.notified().await;
+            self.termination.wait().await;
             consensus.hand_off_leadership().await;
         };
         tokio::select! {
@@ -180,7 +182,7 @@ impl Node {
         self.start_server(router).await?;
         tokio::select! {
             biased;
-            () = self.termination.notified() => {}
+            () = self.termination.wait() => {}
             () = controller.wait_for_restart_request() => {}
         }
         storage.shut_down().await;

@@ -18,6 +18,7 @@ use crate::production::{FEED_BUCKET, FEED_BUCKET_ID, Gateway, VersionedAction, V
 use crate::world::take_timestamp;
 
 const KEY_COUNT: u32 = 6;
+const NEW_KEY_PROBABILITY: f64 = 0.15;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
@@ -74,6 +75,9 @@ impl Workload {
     }
 
     pub(super) async fn run_versioned_operation(self: Arc<Self>) -> anyhow::Result<()> {
+        if self.random.draw_bool(NEW_KEY_PROBABILITY) {
+            return self.change_new_key_twice().await;
+        }
         let key = format!("versioned/{}", self.random.draw_number(0..KEY_COUNT));
         let version_id = self.choose_version_id(&key);
         let route = self.choose_route();
@@ -92,6 +96,25 @@ impl Workload {
             80..95 => return self.read_version(route, &key, version_id).await,
             _ => return self.list_versions(route, &key).await.map(drop),
         };
+        self.write_version(key, action).await;
+        Ok(())
+    }
+
+    /// The second change races with the replication of the first, and no later change repairs the
+    /// second site. A deletion also returns the key to the state that a delayed write expects.
+    async fn change_new_key_twice(&self) -> anyhow::Result<()> {
+        let key = format!("twice/{:012x}", self.random.draw_number(0..1_u64 << 48));
+        self.write_version(key.clone(), VersionedAction::Put(self.generate_body())).await;
+        sleep(self.random.draw_duration(4..1024)).await;
+        let action = match self.random.draw_bool(0.5) {
+            true => VersionedAction::Put(self.generate_body()),
+            false => VersionedAction::Delete { version_id: None },
+        };
+        self.write_version(key, action).await;
+        Ok(())
+    }
+
+    async fn write_version(&self, key: String, action: VersionedAction) {
         let write = self.add_versioned_write(key, action);
         for _ in 0..self.random.draw_number(1..4) {
             if self.attempt_versioned_write(self.choose_route(), &write).await.is_ok() {
@@ -99,7 +122,6 @@ impl Workload {
             }
             sleep(self.random.draw_duration(4..512)).await;
         }
-        Ok(())
     }
 
     /// Resends each write that has no answer, which decides whether it took effect.

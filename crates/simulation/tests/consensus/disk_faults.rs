@@ -112,7 +112,12 @@ fn verification_finds_and_removes_a_damaged_log_file() {
 
 #[test]
 fn leader_with_a_damaged_log_sends_a_snapshot_and_keeps_running() {
-    let mut cluster = Cluster::start(3, 3, 1, NodeOptions { pool_bytes: 64 << 10, ..LONG_LOG });
+    let mut cluster = Cluster::start(
+        3,
+        3,
+        1,
+        NodeOptions { pool_bytes: 64 << 10, max_unsent_bytes: 64 << 10, ..LONG_LOG },
+    );
     cluster.kill_node(2);
     cluster.write_rows(0..100);
     cluster.damage_log(0, false);

@@ -36,7 +36,8 @@ fn follower_catches_up_from_a_snapshot_after_truncation() {
 
 #[test]
 fn follower_catches_up_after_its_connection_failed_with_a_full_send_queue() {
-    let mut cluster = Cluster::start(3, 3, 1, NodeOptions { pool_bytes: 16 << 10, ..LONG_LOG });
+    let mut cluster =
+        Cluster::start(3, 3, 1, NodeOptions { max_unsent_bytes: 16 << 10, ..LONG_LOG });
     cluster.fabric.lock().socket_buffer_bytes = Some(4 << 10);
     for round in 0..20 {
         cluster.kill_node(2);
