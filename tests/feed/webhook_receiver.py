@@ -4,7 +4,10 @@ import json
 import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import unquote_plus
+
+TCP_ESTABLISHED = "01"
 
 
 def get_key(record):
@@ -20,6 +23,8 @@ class WebhookHandler(BaseHTTPRequestHandler):
         status = receiver.status
         if self.headers["Authorization"] != receiver.authorization:
             status = 401
+        if status == 200 and receiver.is_refused(document):
+            status = receiver.refusal_status
         if status == 200:
             for record in document["Records"]:
                 receiver.handle_record(record)
@@ -33,7 +38,10 @@ class WebhookHandler(BaseHTTPRequestHandler):
 
 
 class WebhookReceiver(ThreadingHTTPServer):
-    """A context manager. It answers `status`, after calling `handle_record` for each record."""
+    """A context manager. It answers `status`, after calling `handle_record` for each record.
+
+    It answers `refusal_status` instead to a document for which `is_refused` is true.
+    """
 
     request_queue_size = 128
 
@@ -42,6 +50,8 @@ class WebhookReceiver(ThreadingHTTPServer):
         self.handle_record = handle_record
         self.authorization = authorization
         self.status = 200
+        self.is_refused = lambda _document: False
+        self.refusal_status = 500
         self.documents = []
         self.name = f"hook-{uuid.uuid4()}"
         self.url = f"http://127.0.0.1:{self.server_port}/events"
@@ -54,6 +64,12 @@ class WebhookReceiver(ThreadingHTTPServer):
     def __exit__(self, *_):
         self.shutdown()
         self.server_close()
+
+    def count_open_connections(self):
+        """The established connections to this receiver, whether or not it has accepted them."""
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        peer_address = f"0100007F:{self.server_port:04X}"
+        return len({row[1] for row in rows if row[2] == peer_address and row[3] == TCP_ESTABLISHED})
 
     def create_target(self, cluster, *options):
         return cluster.read_json(

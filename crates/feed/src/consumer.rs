@@ -9,7 +9,8 @@ use std::time::Duration;
 use groupstore_consensus::ExecuteError;
 use groupstore_index::IndexClient;
 use groupstore_index::feed::{
-    self, Action, Checkpoint, ConsumerReport, Cursor, FeedPage, GetCheckpoint, ReadFeed, Sequence,
+    self, Action, Checkpoint, ConsumerReport, Cursor, DeadLetterQueue, FeedPage, GetCheckpoint,
+    ReadFeed, SavedConsumer, Sequence,
 };
 use groupstore_index::protocol::{Command, Outcome};
 use groupstore_object_store::{ObjectStore, get_deadline};
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Subscription;
+use crate::dead_letters::DeadLetters;
 
 /// Progress that nothing depends on is saved this often. A new owner repeats that much work.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -74,6 +76,7 @@ pub struct Consumer {
     /// The entries up to here are delivered, or are part of the consumer's state.
     pub position: Sequence,
     pub report: ConsumerReport,
+    pub dead_letters: DeadLetters,
     signal: watch::Receiver<FeedSignal>,
     saved_position: Sequence,
     saved: Checkpoint,
@@ -90,13 +93,16 @@ impl Consumer {
         let query =
             GetCheckpoint { bucket_id: subscription.bucket_id, consumer_id: subscription.id };
         let attempt = |deadline| objects.index().query(shard_id, query.clone(), deadline);
-        let (position, saved) = retry_index_call(attempt).await.ok_or(OwnershipLost)?;
+        let SavedConsumer { position, checkpoint: saved, dead_letter_count } =
+            retry_index_call(attempt).await.ok_or(OwnershipLost)?;
+        let queue = DeadLetterQueue { bucket_id: query.bucket_id, consumer_id: query.consumer_id };
         Ok(Self {
             objects,
             subscription,
             shard_id,
             position,
             report: saved.report.clone(),
+            dead_letters: DeadLetters::new(queue, dead_letter_count),
             signal,
             saved_position: position,
             saved,
@@ -123,6 +129,22 @@ impl Consumer {
         }
     }
 
+    /// Like [`Self::wait_for_entries`] for a consumer without state, which takes no CPU time once
+    /// its progress is saved.
+    pub async fn wait_for_work(&mut self) {
+        if self.is_progress_saved() {
+            let position = self.position;
+            _ = self.signal.wait_for(|signal| signal.head > position).await;
+        }
+        self.wait_for_entries().await;
+    }
+
+    fn is_progress_saved(&self) -> bool {
+        self.position == self.saved_position
+            && self.report == self.saved.report
+            && self.dead_letters.unsaved_changes.is_empty()
+    }
+
     /// Returns the entries after `position`, once the subscription's rules are known to be at least
     /// as new as the entries.
     pub async fn read_page(&mut self, max_entry_count: usize) -> Result<FeedPage, OwnershipLost> {
@@ -136,14 +158,16 @@ impl Consumer {
         Ok(page)
     }
 
-    /// Saves `position`, `report` and `state`. Success proves that no other owner has saved since.
+    /// Saves `position`, `report`, the dead letters and `state`.
+    /// Success proves that no other owner has saved since.
     pub async fn save_checkpoint(&mut self, state: Vec<u8>) -> Result<(), OwnershipLost> {
         let token = u64::from_le_bytes(self.objects.environment().generate_bytes());
         let checkpoint = Checkpoint { token, report: self.report.clone(), state };
-        let action = Action::SaveCheckpoint {
+        let action = Action::SaveWithDeadLetters {
             cursor: Cursor { consumer_id: self.subscription.id, position: self.position },
             expected_token: self.saved.token,
             checkpoint: checkpoint.clone(),
+            changes: std::mem::take(&mut self.dead_letters.unsaved_changes),
         };
         let index = self.objects.index();
         let bucket_id = self.subscription.bucket_id;
@@ -165,14 +189,17 @@ impl Consumer {
             return Ok(());
         }
         let state = encode_state();
-        let is_saved = self.position == self.saved_position
-            && self.report == self.saved.report
-            && state == self.saved.state;
+        let is_saved = self.is_progress_saved() && state == self.saved.state;
         if is_saved { Ok(()) } else { self.save_checkpoint(state).await }
     }
 
     /// Counts the gap of `page`, and moves the position to its end.
     pub fn skip_gap(&mut self, page: &FeedPage) {
+        self.count_gap();
+        self.position = page.start_position;
+    }
+
+    pub fn count_gap(&mut self) {
         let Subscription { bucket_name, target_name, .. } = &*self.subscription;
         tracing::warn!(
             bucket = bucket_name,
@@ -181,7 +208,6 @@ impl Consumer {
             "changes passed the feed's retention before their delivery"
         );
         self.report.gap_count += 1;
-        self.position = page.start_position;
     }
 
     pub fn measure_age(&self, unix_time_ms: u64) -> Duration {

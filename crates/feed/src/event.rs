@@ -3,7 +3,6 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use groupstore_index::feed::{ChangeKind, Entry, EntryContent, ObjectChange, Sequence};
-use groupstore_types::VersionId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -36,7 +35,11 @@ pub struct Event {
 impl Event {
     /// Returns `None` if `entry` is not a change.
     pub(crate) fn from_entry(entry: Entry) -> Option<Self> {
-        let EntryContent::Change(change) = entry.content else { return None };
+        let EntryContent::Change(mut change) = entry.content else { return None };
+        if change.kind == ChangeKind::ExpireWithMarker {
+            // The entry describes the expired object, for replication. The event is the marker's.
+            change.body = None;
+        }
         let sequencer = entry.sequence;
         let unix_time_ms = entry.unix_time_ms;
         Some(Self { sequencer, unix_time_ms, change, rule_id: String::new() })
@@ -79,7 +82,7 @@ impl Event {
             object["size"] = body.size.into();
             object["eTag"] = body.etag.to_string().into();
         }
-        if let Some(version_id) = version_id.filter(|id| *id != VersionId::Null) {
+        if let Some(version_id) = version_id {
             object["versionId"] = version_id.to_string().into();
         }
         json!({
@@ -111,9 +114,17 @@ pub fn format_event_document(bucket_name: &str, region: &str, events: &[Event]) 
 }
 
 /// Has the shape of AWS's test event, and empty `Records` for a receiver that knows only those.
-pub fn format_gap_document(bucket_name: &str) -> String {
-    json!({ "Service": "groupstore", "Event": "groupstore:Gap", "Bucket": bucket_name, "Records": [] })
+fn format_notice(event_name: &str, bucket_name: &str) -> String {
+    json!({ "Service": "groupstore", "Event": event_name, "Bucket": bucket_name, "Records": [] })
         .to_string()
+}
+
+pub fn format_gap_document(bucket_name: &str) -> String {
+    format_notice("groupstore:Gap", bucket_name)
+}
+
+pub fn format_erasure_document(bucket_name: &str) -> String {
+    format_notice("groupstore:Erasure", bucket_name)
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]

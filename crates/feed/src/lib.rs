@@ -7,7 +7,9 @@
 
 mod compare;
 mod consumer;
+mod dead_letters;
 mod event;
+mod limiter;
 mod notifier;
 mod progress;
 mod replication;
@@ -18,8 +20,12 @@ mod watch;
 mod worker;
 
 pub use compare::{Comparison, Difference, DifferenceKind, compare_buckets, retry_request};
-pub use event::{Event, EventFilter, format_event_document, format_gap_document, is_event_name};
-pub use groupstore_index::feed::{ChangeKind, ConsumerId, Sequence};
+pub use dead_letters::DeadLetterReader;
+pub use event::{
+    Event, EventFilter, format_erasure_document, format_event_document, format_gap_document,
+    is_event_name,
+};
+pub use groupstore_index::feed::{ChangeKind, ConsumerId, DeadLetter, Sequence};
 pub use progress::{SubscriptionStatus, fetch_statuses};
 pub use settings::*;
 pub use subscriptions::{SubscriptionError, Subscriptions};

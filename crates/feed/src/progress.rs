@@ -30,6 +30,11 @@ pub struct SubscriptionStatus {
     pub skipped_count: u64,
     pub last_skip_reason: Option<String>,
     pub last_skip_age_seconds: Option<u64>,
+    /// The changes that the target keeps refusing, and the events that wait behind them.
+    pub dead_letter_count: u64,
+    /// The key of one dead letter.
+    pub dead_letter_key: Option<String>,
+    pub dead_letter_reason: Option<String>,
     pub error: Option<String>,
     /// The shards that did not answer, or do not record changes for the subscription yet.
     pub unknown_shard_count: usize,
@@ -65,8 +70,10 @@ pub async fn fetch_statuses(
                 None => status.unknown_shard_count += 1,
             }
         }
-        status.is_caught_up &=
-            status.unknown_shard_count == 0 && !status.is_scanning && !status.has_gap;
+        status.is_caught_up &= status.unknown_shard_count == 0
+            && status.dead_letter_count == 0
+            && !status.is_scanning
+            && !status.has_gap;
         status.kind = if status.target_bucket.is_some() { "replication" } else { "notification" };
         status.state = match status {
             SubscriptionStatus { error: Some(_), .. } => "failing",
@@ -100,6 +107,13 @@ impl SubscriptionStatus {
         {
             self.last_skip_age_seconds = Some(age_seconds);
             self.last_skip_reason = report.last_skip_reason;
+        }
+        self.dead_letter_count += progress.dead_letter_count;
+        if let Some(letter) =
+            progress.first_dead_letter.filter(|_| self.dead_letter_reason.is_none())
+        {
+            self.dead_letter_key = Some(letter.id.key);
+            self.dead_letter_reason = letter.reason;
         }
         self.error = self.error.take().or(report.error);
     }

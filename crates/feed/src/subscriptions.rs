@@ -10,15 +10,17 @@ use groupstore_consensus::ExecuteError;
 use groupstore_controller::catalog::{self, Bucket, FeedDocument};
 use groupstore_controller::{ControllerClient, ControllerError, protocol};
 use groupstore_index::IndexClient;
-use groupstore_index::feed::{Action, ConsumerId, ConsumerRequest, ReadFeed, Sequence};
+use groupstore_index::feed::{
+    Action, ConsumerId, ConsumerRequest, DeadLetterQueue, ListDeadLetters, ReadFeed, Sequence,
+};
 use groupstore_index::protocol::Receipt;
 use groupstore_types::{BucketId, codec};
 use tokio::time::{Instant, sleep};
 
 use crate::consumer::run_action;
 use crate::{
-    FeedSettings, NotificationRule, ReplicationRule, Subscription, SubscriptionKind, Target,
-    fetch_statuses,
+    DeadLetterReader, FeedSettings, NotificationRule, ReplicationRule, Subscription,
+    SubscriptionKind, Target, fetch_statuses,
 };
 
 const MAX_DOCUMENT_BYTES: usize = 512 << 10;
@@ -223,6 +225,32 @@ impl Subscriptions {
     pub async fn resynchronize(&self, subscription: &Subscription, prunes: bool) -> Result {
         let Subscription { bucket_id, id: consumer_id, .. } = *subscription;
         let requests = vec![ConsumerRequest::Resynchronize { prunes }];
+        self.run_in_shards(bucket_id, Action::AppendRequests { consumer_id, requests }).await
+    }
+
+    /// Returns one reader for each shard, of the dead letters whose keys start with `prefix`.
+    pub fn read_dead_letters(
+        &self,
+        subscription: &Subscription,
+        prefix: &str,
+    ) -> Vec<DeadLetterReader<'_>> {
+        let queue =
+            DeadLetterQueue { bucket_id: subscription.bucket_id, consumer_id: subscription.id };
+        let query =
+            ListDeadLetters { prefix: prefix.into(), ..ListDeadLetters::new(queue, usize::MAX) };
+        let Self { index, timeout, .. } = self;
+        let create_reader = |shard_id| DeadLetterReader {
+            index,
+            shard_id,
+            query: query.clone(),
+            timeout: *timeout,
+        };
+        index.list_shards().map(create_reader).collect()
+    }
+
+    pub async fn retry_dead_letters(&self, subscription: &Subscription) -> Result {
+        let Subscription { bucket_id, id: consumer_id, .. } = *subscription;
+        let requests = vec![ConsumerRequest::RetryDeadLetters];
         self.run_in_shards(bucket_id, Action::AppendRequests { consumer_id, requests }).await
     }
 

@@ -42,6 +42,9 @@ pub trait EventSink: Send + Sync {
 
     /// Tells the receiver that events were discarded before their delivery.
     async fn deliver_gap(&self, bucket_name: &str) -> TargetResult;
+
+    /// Tells the receiver that an erasure removed undelivered events of the erased keys.
+    async fn deliver_erasure(&self, bucket_name: &str) -> TargetResult;
 }
 
 /// One bucket of an S3 endpoint. Each call ends within a timeout.

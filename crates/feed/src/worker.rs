@@ -12,22 +12,23 @@ use futures::future::join;
 use groupstore_consensus::ExecuteError;
 use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
-use groupstore_index::feed::{Action, BucketFeed, ConsumerId, FeedState, ListFeeds};
+use groupstore_index::feed::{Action, BucketFeed, ConsumerId, FeedState, ListFeeds, Sequence};
 use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Receipt;
 use groupstore_object_store::{Catalog, ObjectStore, get_deadline};
 use groupstore_runtime::warn_rate_limited;
-use groupstore_types::{NodeId, ShardId};
+use groupstore_types::{BucketId, NodeId, ShardId};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::consumer::{Consumer, FeedSignal, OwnershipLost, retry_index_call, run_action};
-use crate::notifier::deliver_notifications;
+use crate::limiter::{TargetLimiter, compute_permit_count};
+use crate::notifier::{Webhook, deliver_notifications};
 use crate::replication::{Replication, replicate_shard};
 use crate::{
-    Connector, EventSink, FeedSettings, NotificationRule, Subscription, SubscriptionError,
-    SubscriptionKind, Subscriptions, Target, fetch_statuses,
+    Connector, FeedSettings, Subscription, SubscriptionError, SubscriptionKind, Subscriptions,
+    Target, fetch_statuses,
 };
 
 const SETTINGS_INTERVAL: Duration = Duration::from_millis(250);
@@ -37,6 +38,12 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// Applies while a shard's disks are nearly full, so that a slow consumer does not stop uploads.
 const LOW_SPACE_RETENTION: Duration = Duration::from_secs(60);
+/// How often a feed whose consumers do not advance is searched for entries beyond the retention.
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// The concurrent requests of one gateway to one target.
+const MAX_WEBHOOK_REQUEST_COUNT: usize = 32;
+/// Also bounds the memory of the downloads.
+const MAX_SITE_REQUEST_COUNT: usize = 256;
 
 pub struct FeedWorker {
     pub objects: Arc<ObjectStore>,
@@ -44,6 +51,8 @@ pub struct FeedWorker {
     pub connector: Arc<dyn Connector>,
     /// How long a change waits for its slowest consumer.
     pub retention: Duration,
+    /// The concurrent requests to all targets. Each target gets an equal share.
+    pub connection_limit: usize,
 }
 
 /// Aborts its task when it is dropped.
@@ -59,11 +68,12 @@ impl Drop for TaskGuard {
 struct Connection {
     subscription: Arc<Subscription>,
     target: Target,
+    limiter: Arc<TargetLimiter>,
     client: TargetClient,
 }
 
 enum TargetClient {
-    Webhook { rules: Vec<NotificationRule>, sink: Arc<dyn EventSink> },
+    Webhook(Webhook),
     Site(Arc<Replication>),
 }
 
@@ -71,6 +81,15 @@ enum TargetClient {
 struct ActiveSettings {
     settings: FeedSettings,
     connections: BTreeMap<ConsumerId, Arc<Connection>>,
+    /// By the target's name.
+    limiters: BTreeMap<String, Arc<TargetLimiter>>,
+}
+
+/// Spares a shard the commands that would trim nothing, such as those for a target that is down.
+struct TrimHistory {
+    /// The slowest cursor of each feed at its last trim.
+    positions: BTreeMap<BucketId, Sequence>,
+    cleared_at: Instant,
 }
 
 struct Context {
@@ -151,43 +170,90 @@ impl Context {
             // The controller was recovered from older state than the shards have seen.
             self.subscriptions.store_settings(current, shard_revision + 1, get_deadline()).await?;
         } else if let Some(settings) = changed {
+            let limiters = self.create_limiters(&settings, &active);
             let connections = settings.subscriptions.iter().filter_map(|subscription| {
                 let target = settings.find_target(&subscription.target_name)?;
+                let limiter = &limiters[&target.name];
                 let unchanged = active.connections.get(&subscription.id).filter(|connection| {
-                    *connection.subscription == *subscription && connection.target == *target
+                    *connection.subscription == *subscription
+                        && connection.target == *target
+                        && Arc::ptr_eq(&connection.limiter, limiter)
                 });
-                let connect = || Arc::new(self.connect_target(subscription, target));
+                let connect =
+                    || Arc::new(self.connect_target(subscription, target, limiter.clone()));
                 Some((subscription.id, unchanged.cloned().unwrap_or_else(connect)))
             });
             let connections = connections.collect();
-            self.active.send_replace(Arc::new(ActiveSettings { settings, connections }));
+            self.active.send_replace(Arc::new(ActiveSettings { settings, connections, limiters }));
         }
         Ok(())
     }
 
-    fn connect_target(&self, subscription: &Subscription, target: &Target) -> Connection {
+    /// Returns one limiter for each target in use, and keeps those whose share is unchanged.
+    fn create_limiters(
+        &self,
+        settings: &FeedSettings,
+        active: &ActiveSettings,
+    ) -> BTreeMap<String, Arc<TargetLimiter>> {
+        let used_names = BTreeSet::from_iter(settings.subscriptions.iter().map(|x| &x.target_name));
+        let used_targets =
+            settings.targets.iter().filter(|target| used_names.contains(&target.name));
+        let create_entry = |target: &Target| {
+            let max_count = if target.is_webhook() {
+                MAX_WEBHOOK_REQUEST_COUNT
+            } else {
+                MAX_SITE_REQUEST_COUNT
+            };
+            let count =
+                compute_permit_count(self.worker.connection_limit, used_names.len(), max_count);
+            let unchanged =
+                active.limiters.get(&target.name).filter(|x| x.get_permit_count() == count);
+            let limiter = unchanged.cloned().unwrap_or_else(|| Arc::new(TargetLimiter::new(count)));
+            (target.name.clone(), limiter)
+        };
+        used_targets.map(create_entry).collect()
+    }
+
+    fn connect_target(
+        &self,
+        subscription: &Subscription,
+        target: &Target,
+        limiter: Arc<TargetLimiter>,
+    ) -> Connection {
         let FeedWorker { objects, connector, .. } = &self.worker;
         let subscription = Arc::new(subscription.clone());
         let client = match subscription.kind.clone() {
-            SubscriptionKind::Notification(rules) => {
-                TargetClient::Webhook { rules, sink: connector.connect_webhook(target) }
-            }
+            SubscriptionKind::Notification(rules) => TargetClient::Webhook(Webhook {
+                bucket_name: subscription.bucket_name.clone(),
+                rules,
+                sink: connector.connect_webhook(target),
+                limiter: limiter.clone(),
+            }),
             SubscriptionKind::Replication(rule) => {
                 let site = connector.connect_site(target, &rule.target_bucket);
                 let objects = objects.clone();
                 let maps = self.maps.clone();
-                let replication = Replication::new(objects, maps, subscription.clone(), rule, site);
+                let replication = Replication::new(
+                    objects,
+                    maps,
+                    subscription.clone(),
+                    rule,
+                    site,
+                    limiter.clone(),
+                );
                 TargetClient::Site(Arc::new(replication))
             }
         };
-        Connection { subscription, target: target.clone(), client }
+        Connection { subscription, target: target.clone(), limiter, client }
     }
 
     async fn serve_shard(self: Arc<Self>, shard_id: ShardId) {
         let maintain_periodically = async {
+            let mut history =
+                TrimHistory { positions: BTreeMap::new(), cleared_at: Instant::now() };
             loop {
                 self.wait_for_tick(UPKEEP_INTERVAL).await;
-                if let Err(error) = self.maintain_feeds(shard_id).await {
+                if let Err(error) = self.maintain_feeds(shard_id, &mut history).await {
                     warn_rate_limited!(%shard_id, %error, "cannot maintain a shard's change feeds");
                 }
                 if shard_id == ShardId(0)
@@ -248,7 +314,11 @@ impl Context {
     }
 
     /// Finishes interrupted changes of subscriptions, and removes the entries that are due.
-    async fn maintain_feeds(&self, shard_id: ShardId) -> Result<(), ExecuteError> {
+    async fn maintain_feeds(
+        &self,
+        shard_id: ShardId,
+        history: &mut TrimHistory,
+    ) -> Result<(), ExecuteError> {
         let index = &self.subscriptions.index;
         let active = self.get_active();
         let feeds = self.list_feeds(shard_id).await;
@@ -260,6 +330,9 @@ impl Context {
             SpaceLevel::Normal => self.worker.retention,
             _ => self.worker.retention.min(LOW_SPACE_RETENTION),
         };
+        if history.cleared_at.elapsed() >= MAX_EXPIRY_INTERVAL.min(retention / 8) {
+            *history = TrimHistory { positions: BTreeMap::new(), cleared_at: Instant::now() };
+        }
         for (bucket_id, state) in states {
             let run = |action| run_action(index, shard_id, bucket_id, action, get_deadline());
             let revision = active.settings.revision;
@@ -268,9 +341,13 @@ impl Context {
             if state.revision < revision && !installed_ids.iter().eq(&consumer_ids) {
                 _ = run(Action::SetConsumers { revision, consumer_ids }).await?;
             }
-            if state.trimmed_through < state.head || state.watch.is_some() {
+            let slowest_position = state.cursors.iter().map(|cursor| cursor.position).min();
+            let slowest_position = slowest_position.unwrap_or(state.head);
+            let has_advanced = history.positions.get(&bucket_id) != Some(&slowest_position);
+            if has_advanced && state.trimmed_through < state.head || state.watch.is_some() {
                 let trim = Action::Trim { retention_ms: retention.as_millis() as u64 };
                 while run(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
+                history.positions.insert(bucket_id, slowest_position);
             }
         }
         Ok(())
@@ -310,8 +387,8 @@ impl Connection {
                 let consumer =
                     Consumer::load(objects, subscription, shard_id, signal.clone()).await?;
                 match &self.client {
-                    TargetClient::Webhook { rules, sink } => {
-                        deliver_notifications(consumer, rules, &**sink).await
+                    TargetClient::Webhook(webhook) => {
+                        deliver_notifications(consumer, webhook).await
                     }
                     TargetClient::Site(replication) => replicate_shard(consumer, replication).await,
                 }

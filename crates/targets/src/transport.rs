@@ -1,5 +1,6 @@
 //! Connections to a target.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -22,7 +24,31 @@ const MAX_ERROR_LENGTH: usize = 300;
 
 pub type HttpClient = Client<HttpsConnector<HttpConnector>, SdkBody>;
 
+/// All the clients of `target` share one pool, so that its connections follow its concurrent
+/// requests and not the number of its buckets.
 pub fn create_http_client(target: &Target) -> HttpClient {
+    struct Pool {
+        url: String,
+        ca_certificates: Option<String>,
+        client: HttpClient,
+    }
+    /// By the target's name.
+    static POOLS: Mutex<BTreeMap<String, Pool>> = Mutex::new(BTreeMap::new());
+    let mut pools = POOLS.lock();
+    let Target { name, url, ca_certificates, .. } = target.clone();
+    match pools.get(&name) {
+        Some(pool) if pool.url == url && pool.ca_certificates == ca_certificates => {
+            pool.client.clone()
+        }
+        _ => {
+            let client = create_pool(target);
+            pools.insert(name, Pool { url, ca_certificates, client: client.clone() });
+            client
+        }
+    }
+}
+
+fn create_pool(target: &Target) -> HttpClient {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(match &target.ca_certificates {
         Some(pem) => CertificateDer::pem_slice_iter(pem.as_bytes()).flatten().collect(),

@@ -213,7 +213,10 @@ impl Replicator {
                     Sweep::request(&mut self.state.sweep, prunes)
                 }
                 ConsumerRequest::Resynchronize { prunes } => self.resynchronize(prunes).await,
+                ConsumerRequest::RetryDeadLetters => self.consumer.dead_letters.request_retry(),
+                ConsumerRequest::ReportErasure => self.resynchronize(false).await,
             },
+            EntryContent::Erased => self.resynchronize(false).await,
         }
     }
 

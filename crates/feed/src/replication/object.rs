@@ -12,16 +12,13 @@ use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::ObjectKey;
 use groupstore_types::object::ReplicaOrigin;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use super::cause::Cause;
+use crate::limiter::TargetLimiter;
 use crate::{
     RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription, TargetError,
     TargetResult,
 };
-
-/// For all the shards of one gateway. It bounds the connections, and the memory of the downloads.
-const MAX_CONCURRENT_ATTEMPTS: usize = 256;
 
 pub enum AttemptResult {
     Done,
@@ -55,7 +52,7 @@ pub struct Replication {
     maps: MapWatch,
     /// The answer of [`Site::fetch_site_id`], until a request fails.
     target_site_id: Mutex<Option<Option<u64>>>,
-    permits: Semaphore,
+    limiter: Arc<TargetLimiter>,
 }
 
 impl Replication {
@@ -65,10 +62,10 @@ impl Replication {
         subscription: Arc<Subscription>,
         rule: ReplicationRule,
         site: Arc<dyn Site>,
+        limiter: Arc<TargetLimiter>,
     ) -> Self {
         let target_site_id = Mutex::default();
-        let permits = Semaphore::new(MAX_CONCURRENT_ATTEMPTS);
-        Self { objects, subscription, rule, site, maps, target_site_id, permits }
+        Self { objects, subscription, rule, site, maps, target_site_id, limiter }
     }
 
     async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
@@ -86,7 +83,7 @@ impl Replication {
     }
 
     pub(super) async fn fence_write(&self, key: &str, write_id: u64) -> AttemptResult {
-        let _permit = self.permits.acquire().await;
+        let _permit = self.limiter.acquire_permit(true).await;
         let fence = async {
             match self.get_target_site_id().await? {
                 Some(_) => {
@@ -104,7 +101,7 @@ impl Replication {
         write_id: u64,
         cause: Cause,
     ) -> AttemptResult {
-        let _permit = self.permits.acquire().await;
+        let _permit = self.limiter.acquire_permit(false).await;
         let plan = self.plan_write(key, write_id, cause).await;
         let is_write_sent = plan.is_ok();
         let result = match plan {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use groupstore_controller::MapWatch;
 use groupstore_feed::{FeedWorker, LISTENER_SLOTS};
+use groupstore_gateway::MIN_DESCRIPTOR_LIMIT;
 use groupstore_object_store::ObjectStore;
 use groupstore_runtime::{MAX_WORKER_COUNT, set_worker_index};
 use groupstore_targets::HttpConnector;
@@ -18,6 +19,14 @@ const S3_THREADS_PER_FEED_THREAD: usize = 2;
 
 /// On saturated cores, requests go first and the lag grows. Linux applies it to one thread.
 const NICE_INCREMENT: i32 = 10;
+
+/// Far below the number of ephemeral ports, which the connections within the cluster need too.
+const MAX_CONNECTION_COUNT: usize = 4096;
+
+/// The descriptors that the connections to all targets may take from `descriptor_limit`.
+pub fn compute_feed_connection_limit(descriptor_limit: usize) -> usize {
+    MAX_CONNECTION_COUNT.min(descriptor_limit.saturating_sub(MIN_DESCRIPTOR_LIMIT) / 8)
+}
 
 #[derive(clap::Args)]
 pub struct FeedOptions {
@@ -48,6 +57,7 @@ impl FeedOptions {
         node_id: NodeId,
         maps: &MapWatch,
         s3_thread_count: NonZeroUsize,
+        connection_limit: usize,
     ) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(s3_thread_count.get().div_ceil(S3_THREADS_PER_FEED_THREAD))
@@ -60,6 +70,7 @@ impl FeedOptions {
             controller: node.controller.clone(),
             connector: Arc::new(HttpConnector { region: maps.borrow().settings.region.clone() }),
             retention: self.feed_retention,
+            connection_limit,
         };
         let task = runtime.spawn(worker.run(node_id, maps.clone()));
         // The threads run until the process exits.

@@ -132,7 +132,8 @@ impl Options {
         let budget_bytes = memory_budget.as_u64() as usize;
         let connection_bytes = budget_bytes / 4;
         let unassigned_bytes = (budget_bytes / 8).max(MIN_UNASSIGNED_MEMORY.as_u64() as usize);
-        let capacity = Capacity::new(connection_bytes, descriptor_limit);
+        let feed_connection_limit = super::feed::compute_feed_connection_limit(descriptor_limit);
+        let capacity = Capacity::new(connection_bytes, descriptor_limit - feed_connection_limit);
         tracing::info!(%memory_budget, descriptor_limit, capacity.connection_count, "limits");
         let options = StoreOptions {
             body_memory_bytes: budget_bytes - connection_bytes - unassigned_bytes,
@@ -150,7 +151,14 @@ impl Options {
         let maps = node.controller.start_heartbeats(node_id, map, Vec::new);
         let damage_handler = create_damage_handler(node.client().clone(), maps.clone());
         let objects = ObjectStore::start(&node.controller, maps.clone(), options, damage_handler);
-        self.feed.start_worker(&node, &objects, node_id, &maps, worker_count)?;
+        self.feed.start_worker(
+            &node,
+            &objects,
+            node_id,
+            &maps,
+            worker_count,
+            feed_connection_limit,
+        )?;
         let cleanup_worker = CleanupWorker {
             objects: objects.clone(),
             catalog: Catalog::new(node.controller.clone()),

@@ -7,9 +7,9 @@ use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::{BucketId, codec};
 
 use super::{
-    Action, BodySummary, Checkpoint, Command, ConsumerId, Cursor, Entry, EntryContent, FeedState,
-    ObjectChange, Sequence, WatchLease, encode_checkpoint_key, encode_entry_key,
-    encode_entry_successor, encode_state_key,
+    Action, BodySummary, Checkpoint, Command, ConsumerId, Cursor, DeadLetterChange,
+    DeadLetterQueue, Entry, EntryContent, FeedState, ObjectChange, Sequence, WatchLease,
+    encode_checkpoint_key, encode_entry_key, encode_entry_successor, encode_state_key,
 };
 use crate::apply::ApplyResult;
 use crate::change::Change;
@@ -65,11 +65,18 @@ impl FeedWriter {
         let mut receipt = Receipt::Done;
         match command.action {
             Action::SetConsumers { revision, consumer_ids } => {
-                feed.set_consumers(revision, &consumer_ids);
+                feed.set_consumers(revision, &consumer_ids)?;
             }
             Action::Watch { retention_ms } => feed.extend_watch(retention_ms),
             Action::SaveCheckpoint { cursor, expected_token, checkpoint } => {
-                feed.save_checkpoint(cursor, expected_token, &checkpoint)?;
+                feed.save_checkpoint(cursor, expected_token, &checkpoint, Vec::new())?;
+            }
+            Action::SaveWithDeadLetters { cursor, expected_token, checkpoint, changes } => {
+                feed.save_checkpoint(cursor, expected_token, &checkpoint, changes)?;
+            }
+            Action::ChangeDeadLetters { consumer_id, changes } => {
+                feed.find_cursor(consumer_id)?;
+                feed.get_queue(consumer_id).apply_changes(feed.transaction, changes)?;
             }
             Action::AppendRequests { consumer_id, requests } => {
                 feed.find_cursor(consumer_id)?;
@@ -127,9 +134,9 @@ impl<'a, 'store> Feed<'a, 'store> {
         }
     }
 
-    fn set_consumers(&mut self, revision: u64, consumer_ids: &[ConsumerId]) {
+    fn set_consumers(&mut self, revision: u64, consumer_ids: &[ConsumerId]) -> io::Result<()> {
         if revision <= self.state.revision {
-            return;
+            return Ok(());
         }
         self.state.revision = revision;
         for &consumer_id in consumer_ids {
@@ -139,9 +146,15 @@ impl<'a, 'store> Feed<'a, 'store> {
             }
         }
         let is_removed = |cursor: &mut Cursor| !consumer_ids.contains(&cursor.consumer_id);
-        for cursor in self.state.cursors.extract_if(.., is_removed) {
+        for cursor in Vec::from_iter(self.state.cursors.extract_if(.., is_removed)) {
             self.transaction.delete(encode_checkpoint_key(self.bucket_id, cursor.consumer_id));
+            self.get_queue(cursor.consumer_id).remove_all(self.transaction)?;
         }
+        Ok(())
+    }
+
+    fn get_queue(&self, consumer_id: ConsumerId) -> DeadLetterQueue {
+        DeadLetterQueue { bucket_id: self.bucket_id, consumer_id }
     }
 
     fn extend_watch(&mut self, retention_ms: u64) {
@@ -162,6 +175,7 @@ impl<'a, 'store> Feed<'a, 'store> {
         cursor: Cursor,
         expected_token: u64,
         checkpoint: &Checkpoint,
+        changes: Vec<DeadLetterChange>,
     ) -> ApplyResult {
         let key = encode_checkpoint_key(self.bucket_id, cursor.consumer_id);
         let stored: Checkpoint = self.transaction.get(&key)?.unwrap_or_default();
@@ -170,6 +184,10 @@ impl<'a, 'store> Feed<'a, 'store> {
         }
         *self.find_cursor(cursor.consumer_id)? = cursor;
         self.transaction.put(key, checkpoint);
+        // A repeated command must not bring back a dead letter that was removed meanwhile.
+        if stored.token != checkpoint.token && !changes.is_empty() {
+            self.get_queue(cursor.consumer_id).apply_changes(self.transaction, changes)?;
+        }
         Ok(())
     }
 

@@ -9,12 +9,19 @@
 //! |---|---|
 //! | `e`, 0, bucket ID | [`FeedState`] |
 //! | `e`, 1, bucket ID, consumer ID | [`Checkpoint`] |
+//! | `e`, 2, bucket ID, consumer ID | the number of dead letters, unless it is 0 |
+//! | `e`, 3, bucket ID, consumer ID, key, `0xff`, sequence | [`DeadLetter`] |
 //! | `j`, bucket ID, sequence | [`Entry`] |
 
 mod apply;
+mod dead_letters;
 mod query;
 
 pub use apply::FeedWriter;
+pub use dead_letters::{
+    DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, FindDeadLetters, FoundDeadLetters,
+    ListDeadLetters,
+};
 use groupstore_types::object::{ETag, ReplicaOrigin};
 use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
@@ -48,6 +55,8 @@ pub enum EntryContent {
         consumer_id: ConsumerId,
         request: ConsumerRequest,
     },
+    /// An erasure removed changes up to this entry, which a reader that arrives here has missed.
+    Erased,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +88,10 @@ pub enum ConsumerRequest {
     SweepTarget { prunes: bool },
     /// Compare every key with the target, as after a gap.
     Resynchronize { prunes: bool },
+    /// Retry the dead letters now.
+    RetryDeadLetters,
+    /// An erasure removed dead letters. It is [`EntryContent::Erased`] for one consumer.
+    ReportErasure,
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +190,26 @@ pub enum Action {
     Discard {
         through: Sequence,
     },
+    /// `SaveCheckpoint`, which also applies `changes` when it replaces the checkpoint.
+    SaveWithDeadLetters {
+        cursor: Cursor,
+        expected_token: u64,
+        checkpoint: Checkpoint,
+        changes: Vec<DeadLetterChange>,
+    },
+    /// Answers `Conflict` if the consumer is gone.
+    ChangeDeadLetters {
+        consumer_id: ConsumerId,
+        changes: Vec<DeadLetterChange>,
+    },
+}
+
+/// What the next owner of a consumer starts from.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedConsumer {
+    pub position: Sequence,
+    pub checkpoint: Checkpoint,
+    pub dead_letter_count: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,6 +241,9 @@ pub struct ConsumerProgress {
     pub oldest_unread_unix_ms: Option<u64>,
     /// Whether entries that the consumer had not read were removed.
     pub has_gap: bool,
+    pub dead_letter_count: u64,
+    /// The oldest one of the first key.
+    pub first_dead_letter: Option<DeadLetter>,
 }
 
 const STATE_PREFIX: &[u8] = b"e\0";

@@ -8,8 +8,10 @@ use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BucketFeed, CHECKPOINT_PREFIX, Checkpoint, ConsumerId, ConsumerProgress, FeedPage, FeedState,
-    STATE_PREFIX, Sequence, encode_checkpoint_key, encode_entry_successor, encode_state_key,
+    BucketFeed, CHECKPOINT_PREFIX, Checkpoint, ConsumerId, ConsumerProgress, DeadLetter,
+    DeadLetterQueue, FeedPage, FeedState, FindDeadLetters, FoundDeadLetters, ListDeadLetters,
+    STATE_PREFIX, SavedConsumer, Sequence, encode_checkpoint_key, encode_entry_successor,
+    encode_state_key,
 };
 use crate::protocol;
 use crate::queries::ShardQuery;
@@ -60,7 +62,9 @@ define_queries! {
     ListFeeds -> Vec<BucketFeed>,
     ListProgress -> Vec<ConsumerProgress>,
     ReadFeed -> FeedPage,
-    GetCheckpoint -> Option<(Sequence, Checkpoint)>
+    GetCheckpoint -> Option<SavedConsumer>,
+    ListDeadLetters -> Vec<DeadLetter>,
+    FindDeadLetters -> FoundDeadLetters
 }
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
@@ -73,8 +77,16 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             let cursor = cursors.iter().find(|cursor| cursor.consumer_id == consumer_id);
             let checkpoint: Checkpoint =
                 reader.get(&encode_checkpoint_key(bucket_id, consumer_id))?.unwrap_or_default();
-            codec::encode(&cursor.map(|cursor| (cursor.position, checkpoint)))
+            let dead_letter_count = DeadLetterQueue { bucket_id, consumer_id }.get_count(reader)?;
+            let position = cursor.map(|cursor| cursor.position);
+            codec::encode(&position.map(|position| SavedConsumer {
+                position,
+                checkpoint,
+                dead_letter_count,
+            }))
         }
+        Query::ListDeadLetters(query) => codec::encode(&query.run(reader)?),
+        Query::FindDeadLetters(query) => codec::encode(&query.run(reader)?),
     })
 }
 
@@ -103,11 +115,16 @@ fn list_progress(reader: &Reader) -> io::Result<Vec<ConsumerProgress>> {
                 reader.get(&encode_checkpoint_key(bucket_id, cursor.consumer_id))?;
             let query = ReadFeed { bucket_id, position: Some(cursor.position), max_entry_count: 1 };
             let page = read_feed(reader, query)?;
+            let queue = DeadLetterQueue { bucket_id, consumer_id: cursor.consumer_id };
+            let dead_letter_count = queue.get_count(reader)?;
+            let first_letters = ListDeadLetters::new(queue, usize::from(dead_letter_count > 0));
             progress.push(ConsumerProgress {
                 consumer_id: cursor.consumer_id,
                 report: checkpoint.map(|checkpoint| checkpoint.report),
                 oldest_unread_unix_ms: page.entries.first().map(|entry| entry.unix_time_ms),
                 has_gap: page.has_gap,
+                dead_letter_count,
+                first_dead_letter: first_letters.run(reader)?.pop(),
             });
         }
     }

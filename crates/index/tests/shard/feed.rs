@@ -55,7 +55,7 @@ impl Shard {
 fn list_sizes(page: &FeedPage) -> Vec<u64> {
     let sizes = page.entries.iter().filter_map(|entry| match &entry.content {
         EntryContent::Change(change) => Some(change.body?.size),
-        EntryContent::Request { .. } => None,
+        EntryContent::Request { .. } | EntryContent::Erased => None,
     });
     sizes.collect()
 }

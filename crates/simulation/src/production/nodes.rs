@@ -214,6 +214,7 @@ impl Node {
             controller: controller.clone(),
             connector: Arc::new(self.targets.clone()),
             retention: self.parameters.feed_retention,
+            connection_limit: 64,
         };
         tokio::spawn(feed_worker.run(node_id, maps));
         self.start_server(Router::default()).await?;

@@ -143,6 +143,10 @@ impl EventSink for Targets {
         self.state.lock().gap_count += 1;
         Ok(())
     }
+
+    async fn deliver_erasure(&self, bucket_name: &str) -> TargetResult {
+        self.deliver_gap(bucket_name).await
+    }
 }
 
 #[async_trait]

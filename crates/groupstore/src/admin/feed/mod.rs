@@ -1,5 +1,6 @@
 //! Manages targets and replication, and watches a bucket. Every command prints JSON.
 
+mod dead_letters;
 mod replication;
 mod targets;
 mod watch;
@@ -15,6 +16,7 @@ use groupstore_targets::HttpConnector;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use self::dead_letters::{QueueOptions, SkipOptions};
 use self::replication::{PairOptions, ReplicateOptions};
 use self::targets::TargetOptions;
 use super::ClusterOptions;
@@ -38,6 +40,29 @@ pub enum Command {
     /// Delete a target that no bucket uses
     DeleteTarget {
         name: String,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
+    /// Print the changes that a target keeps refusing, as JSON lines
+    ListDeadLetters {
+        #[command(flatten)]
+        queue: QueueOptions,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
+    /// Retry the changes that a target keeps refusing now, instead of after the next pause
+    RetryDeadLetters {
+        #[command(flatten)]
+        queue: QueueOptions,
+        #[command(flatten)]
+        cluster: ClusterOptions,
+    },
+    /// Give up changes that a target keeps refusing, and print them. The target never gets them
+    SkipDeadLetters {
+        #[command(flatten)]
+        queue: QueueOptions,
+        #[command(flatten)]
+        selection: SkipOptions,
         #[command(flatten)]
         cluster: ClusterOptions,
     },
@@ -106,6 +131,9 @@ impl Command {
         let (Self::CreateTarget { cluster, .. }
         | Self::ListTargets(cluster)
         | Self::DeleteTarget { cluster, .. }
+        | Self::ListDeadLetters { cluster, .. }
+        | Self::RetryDeadLetters { cluster, .. }
+        | Self::SkipDeadLetters { cluster, .. }
         | Self::Watch { cluster, .. }
         | Self::Replicate { cluster, .. }
         | Self::StopReplication { cluster, .. }
@@ -124,6 +152,11 @@ impl Command {
             }
             Self::ListTargets(_) => client.list_targets().await?,
             Self::DeleteTarget { name, .. } => client.delete_target(&name).await?,
+            Self::ListDeadLetters { queue, .. } => return client.list_dead_letters(&queue).await,
+            Self::RetryDeadLetters { queue, .. } => return client.retry_dead_letters(&queue).await,
+            Self::SkipDeadLetters { queue, selection, .. } => {
+                return client.skip_dead_letters(&queue, selection).await;
+            }
             Self::Watch { bucket, cursor, keep, .. } => {
                 return client.watch_bucket(&bucket, cursor, *keep).await;
             }

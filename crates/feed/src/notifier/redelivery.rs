@@ -1,0 +1,109 @@
+//! Retries a webhook's dead letters, beside the delivery of new events and without delaying it.
+//!
+//! Invariant: a dead letter is removed only after its delivery, and is sent only after the earlier
+//! ones of its key. So passes need no checkpoint, and those of two owners only repeat events.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use groupstore_index::feed::{
+    Action, DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, ListDeadLetters, Sequence,
+};
+use groupstore_object_store::ObjectStore;
+use groupstore_types::{ShardId, codec};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::Webhook;
+use crate::consumer::{Consumer, compute_backoff, retry_index_call, run_action};
+use crate::dead_letters::MIN_PASS_INTERVAL;
+
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(30);
+
+pub struct Redelivery<'a> {
+    objects: Arc<ObjectStore>,
+    shard_id: ShardId,
+    queue: DeadLetterQueue,
+    webhook: &'a Webhook,
+    /// Notified after dead letters were saved.
+    pub additions: Notify,
+    /// Ends the pause between two passes.
+    pub retry_requests: Notify,
+}
+
+impl<'a> Redelivery<'a> {
+    pub fn new(consumer: &Consumer, webhook: &'a Webhook) -> Self {
+        let additions = Notify::new();
+        if consumer.dead_letters.may_exist {
+            additions.notify_one();
+        }
+        Self {
+            objects: consumer.objects.clone(),
+            shard_id: consumer.shard_id,
+            queue: consumer.dead_letters.queue,
+            webhook,
+            additions,
+            retry_requests: Notify::new(),
+        }
+    }
+
+    pub async fn run_passes(&self) -> Infallible {
+        loop {
+            self.additions.notified().await;
+            let mut interval = MIN_PASS_INTERVAL;
+            loop {
+                _ = timeout(interval, self.retry_requests.notified()).await;
+                if self.run_pass().await {
+                    break;
+                }
+                interval = MAX_PASS_INTERVAL.min(interval * 2);
+            }
+        }
+    }
+
+    /// Returns whether every dead letter that it met was delivered.
+    async fn run_pass(&self) -> bool {
+        let mut is_complete = true;
+        // One at a time, so that none is sent long after an operator has skipped or erased it.
+        let mut query = ListDeadLetters::new(self.queue, 1);
+        loop {
+            let read =
+                |deadline| self.objects.index().query(self.shard_id, query.clone(), deadline);
+            let Some(letter) = retry_index_call(read).await.pop() else { return is_complete };
+            let id = letter.id.clone();
+            match self.deliver_letter(&letter).await {
+                Ok(()) => {
+                    self.apply_change(DeadLetterChange::Remove(id.clone())).await;
+                    query.after = Some(id);
+                }
+                Err(reason) => {
+                    is_complete = false;
+                    // The key's later events stay behind this one.
+                    query.after = Some(DeadLetterId { sequence: Sequence(u64::MAX), ..id.clone() });
+                    if letter.reason.as_ref() != Some(&reason) {
+                        self.apply_change(DeadLetterChange::SetReason { id, reason }).await;
+                    }
+                    sleep(compute_backoff(1)).await;
+                }
+            }
+        }
+    }
+
+    async fn deliver_letter(&self, letter: &DeadLetter) -> Result<(), String> {
+        let message = codec::decode(&letter.payload)
+            .map_err(|error| format!("cannot decode the event: {error}"))?;
+        let permit = self.webhook.limiter.acquire_permit(true).await;
+        self.webhook.send_message(&message, permit).await.map_err(|error| error.to_string())
+    }
+
+    async fn apply_change(&self, change: DeadLetterChange) {
+        let DeadLetterQueue { bucket_id, consumer_id } = self.queue;
+        let action = Action::ChangeDeadLetters { consumer_id, changes: vec![change] };
+        let index = self.objects.index();
+        let attempt =
+            |deadline| run_action(index, self.shard_id, bucket_id, action.clone(), deadline);
+        // A rejection means that the subscription is being removed.
+        _ = retry_index_call(attempt).await;
+    }
+}
