@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::get_raft_group_id;
 use crate::listing::{Listable, compute_shard_page_size, merge_pages};
-use crate::protocol::{Command, ListPage, ListQuery, Outcome, Query, Rejection};
+use crate::protocol::{Command, ListItem, ListPage, ListQuery, Outcome, Query, Rejection};
 use crate::queries::GetObject;
 use crate::rows::ObjectRow;
 
@@ -69,18 +69,20 @@ impl IndexClient {
         Ok(self.query(self.find_shard(object), GetObject(object.clone()), deadline).await?.ok())
     }
 
-    /// Lists objects or uploads across all shards, and fails if any of them does not answer.
+    /// Lists objects, versions or uploads across all shards, and fails if any of them does not
+    /// answer. All items of one key are from one snapshot of its shard.
     pub async fn list_items<T: Listable>(
         &self,
         mut query: ListQuery,
         deadline: Instant,
     ) -> Result<Result<ListPage<T>, Rejection>, ExecuteError> {
         let mut result = ListPage { items: Vec::new(), is_truncated: false };
+        let first_start = query.start.clone();
+        let mut min_shard_page_size = 0;
         loop {
             let missing_count = query.max_items - result.items.len();
             let max_items = compute_shard_page_size(missing_count, self.shard_count.into());
-            // A common prefix may appear in every shard, so small pages can make slow progress.
-            let max_items = missing_count.min(max_items.max(result.items.len() * 4));
+            let max_items = missing_count.min(max_items.max(min_shard_page_size));
             let shard_query = T::create_query(ListQuery { max_items, ..query.clone() });
             let pages = self.list_shards().map(|shard_id| {
                 self.run_query::<Result<_, Rejection>>(shard_id, &shard_query, deadline)
@@ -91,12 +93,22 @@ impl IndexClient {
             };
             result.items.extend(page.items);
             result.is_truncated = page.is_truncated && query.max_items > 0;
-            match result.items.last() {
-                Some(last) if page.is_truncated && result.items.len() < query.max_items => {
-                    query.start = last.get_successor();
-                }
-                _ => return Ok(Ok(result)),
+            if !page.is_truncated || result.items.len() == query.max_items {
+                return Ok(Ok(result));
             }
+            // A common prefix may appear in every shard, and one key may fill a shard's page, so
+            // small pages can make slow progress. A page of `missing_count` items ends the loop.
+            min_shard_page_size = max_items.max(result.items.len()) * 4;
+            remove_last_key(&mut result.items);
+            query.start =
+                result.items.last().map_or_else(|| first_start.clone(), ListItem::get_successor);
         }
+    }
+}
+
+/// The last key may have more items. The next round reads another snapshot, so it repeats the key.
+fn remove_last_key<T>(items: &mut Vec<ListItem<T>>) {
+    if let Some(ListItem { name, .. }) = items.pop_if(|item| item.summary.is_some()) {
+        while items.pop_if(|item| item.name == name).is_some() {}
     }
 }

@@ -201,7 +201,7 @@ pub async fn list_object_versions(
         xml.write_text("VersionIdMarker", version_marker);
         if let Some(item) = listing.find_continuation() {
             listing.write_key(xml, "NextKeyMarker", &item.name);
-            let version_id = item.summary.as_ref().map(|summary| summary.version.id);
+            let version_id = item.summary.as_ref().map(VersionSummary::get_page_marker);
             xml.write_texts("NextVersionIdMarker", version_id);
         }
         let get_entry_name = |summary: &VersionSummary| match summary.digest {

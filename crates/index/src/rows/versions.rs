@@ -81,6 +81,18 @@ impl VersionSummary {
         let digest = row.into_object().map(|row| row.value.digest);
         Self { version, is_latest, modified_unix_ms, digest }
     }
+
+    /// The marker that continues a listing after this item. It holds the item's position, because
+    /// the null version may be deleted or replaced before the next page is read.
+    pub fn get_page_marker(&self) -> VersionId {
+        let is_only_version = self.is_latest && self.version == Version::UNVERSIONED;
+        match self.version {
+            Version { sequence, id: VersionId::Null } if !is_only_version => {
+                VersionId::Unique { sequence, nonce: 0 }
+            }
+            Version { id, .. } => id,
+        }
+    }
 }
 
 /// Names a version within a bucket.

@@ -83,8 +83,9 @@ impl ObjectStore {
             Some(VersionId::Unique { sequence, .. }) => sequence,
             Some(VersionId::Null) => {
                 match self.get_version(object, version_id, get_deadline()).await {
-                    // The position was deleted with the version. Repeating items is better than skipping any.
-                    Err(GatewayError::Rejected(Rejection::NoSuchVersion)) => u64::MAX,
+                    // The position was deleted with the version. A listing returns the marker `null`
+                    // only for a key's last item, so no other follows.
+                    Err(GatewayError::Rejected(Rejection::NoSuchVersion)) => 0,
                     result => result?.get_version().sequence,
                 }
             }
