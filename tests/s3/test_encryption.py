@@ -1,11 +1,15 @@
 """The S3 side of encryption: SSE-S3, SSE-C and a bucket's encryption settings."""
 
 import base64
+import hashlib
 import random
+import uuid
+from functools import partial
 
 import pytest
 
 from local_cluster import LocalCluster, create_certificate
+from request_headers import add_headers, encode_customer_key
 from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
 
 PART_SIZE = 5 << 20
@@ -160,3 +164,90 @@ def test_bucket_encryption_settings(client):
     client.delete_bucket_encryption(Bucket="settings")
     assert get_rules() == [default]
     client.put_object(Bucket="settings", Key="photo", **KEY)
+
+
+@pytest.mark.parametrize("operation", ["put", "self-copy", "copy", "upload"])
+@pytest.mark.parametrize(
+    ("first_key", "second_key"),
+    [(KEY, OTHER_KEY), ({}, KEY), (KEY, {})],
+    ids=["changed", "added", "removed"],
+)
+def test_request_id_is_bound_to_its_customer_key(client, operation, first_key, second_key):
+    target, source = ({"Bucket": "photos", "Key": str(uuid.uuid4())} for _ in range(2))
+    for location in target, source:
+        client.put_object(**location, Body=b"photo")
+    send_request = {
+        "put": partial(client.put_object, Body=b"photo"),
+        "self-copy": partial(client.copy_object, CopySource=target, MetadataDirective="REPLACE"),
+        "copy": partial(client.copy_object, CopySource=source),
+        "upload": client.create_multipart_upload,
+    }[operation]
+    with add_headers(client, {"Idempotency-Key": "1"}):
+        responses = [send_request(**target, **first_key) for _ in range(2)]
+        with expect_error("IdempotencyParameterMismatch"):
+            send_request(**target, **second_key)
+    first, duplicate = (response | {"ResponseMetadata": None} for response in responses)
+    assert duplicate == first
+    stored_key = {} if operation == "upload" else first_key
+    assert read_object(client, "photos", target["Key"], **stored_key) == b"photo"
+
+
+def test_request_id_is_bound_to_the_source_key_and_to_a_rewrite(client):
+    target = {"Bucket": "photos", "Key": str(uuid.uuid4())}
+    client.put_object(**target, Body=b"photo")
+    copy = partial(client.copy_object, **target, CopySource=target, MetadataDirective="REPLACE")
+    with add_headers(client, {"Idempotency-Key": "1"}):
+        copy()
+        for arguments in SOURCE_KEY, {"ServerSideEncryption": "AES256"}:
+            with expect_error("IdempotencyParameterMismatch"):
+                copy(**arguments)
+
+
+@pytest.mark.parametrize("size", [0, 1000, 9 << 20])
+def test_etag_does_not_reveal_the_plaintext(client, size):
+    body, prefix = random.Random(size).randbytes(size), str(uuid.uuid4())
+    md5 = hashlib.md5(body)
+    plain_etag, content_md5 = f'"{md5.hexdigest()}"', base64.b64encode(md5.digest()).decode()
+    first, second, rekeyed, plain = (
+        {"Bucket": "photos", "Key": f"{prefix}/{index}"} for index in range(4)
+    )
+    etag = client.put_object(**first, Body=body, ContentMD5=content_md5, **KEY)["ETag"]
+    client.put_object(**second, Body=body, **KEY)
+    client.put_object(**rekeyed, Body=body)
+    client.copy_object(**rekeyed, CopySource=rekeyed, **KEY)
+    client.copy_object(**plain, CopySource=first, **SOURCE_KEY)
+    listing = client.list_objects_v2(Bucket="photos", Prefix=prefix)["Contents"]
+    etags = [item["ETag"] for item in listing]
+    assert (etags[0], etags[3], len(set(etags))) == (etag, plain_etag, 4)
+    assert read_object(client, "photos", first["Key"], IfMatch=etag, **KEY) == body
+    with expect_error("PreconditionFailed"):
+        client.delete_object(**first, IfMatch=plain_etag)
+    with expect_error("BadDigest"):
+        client.put_object(**first, Body=b"other", ContentMD5=content_md5, **KEY)
+    assert client.put_object(**first, Body=body, **OTHER_KEY)["ETag"] != etag
+
+
+def test_parts_reveal_neither_md5_nor_checksum_without_the_key(client):
+    upload = {"Bucket": "photos", "Key": str(uuid.uuid4())}
+    client.put_object(**upload, Body=b"part")
+    source = dict(upload)
+    checksum = {"ChecksumAlgorithm": "SHA256"}
+    upload["UploadId"] = client.create_multipart_upload(**upload, **checksum, **KEY)["UploadId"]
+    uploaded = client.upload_part(**upload, PartNumber=1, Body=b"part", **checksum, **KEY)
+    client.upload_part_copy(**upload, PartNumber=2, CopySource=source, **KEY)
+    for part in client.list_parts(**upload)["Parts"]:
+        assert hashlib.md5(b"part").hexdigest() not in part["ETag"]
+        assert "ChecksumSHA256" not in part
+    listed = client.list_parts(**upload, **encode_customer_key(KEY))["Parts"]
+    assert [part["ChecksumSHA256"] for part in listed] == [uploaded["ChecksumSHA256"]] * 2
+    with expect_error("InvalidRequest"):
+        client.list_parts(**upload, **encode_customer_key(OTHER_KEY))
+    completion = upload | {
+        "MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": uploaded["ETag"]}]}
+    }
+    # The second round finds the upload completed.
+    for _ in range(2):
+        with expect_error("InvalidRequest"):
+            client.complete_multipart_upload(**completion)
+        assert "ChecksumSHA256" in client.complete_multipart_upload(**completion, **KEY)
+    assert read_object(client, "photos", upload["Key"], **KEY) == b"part"

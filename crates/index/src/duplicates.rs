@@ -10,6 +10,9 @@
 //! | by fingerprint | the latest request with the content of a retry |
 //! | latest retry | the retry that overtook a delayed first attempt |
 //!
+//! A request without a record of its own may have one from before an upgrade, under its
+//! [`crate::rows::Format3Identity`].
+//!
 //! Invariant: aliases are read only if the ID has a record, so a new ID costs no further lookup.
 
 use std::io;
@@ -35,6 +38,18 @@ pub enum RequestHistory {
     RepeatedId(RequestRow),
     /// The request gets this response and changes no object.
     Duplicate(Outcome),
+}
+
+impl RequestHistory {
+    /// The outcome of the recorded request with the same fingerprint.
+    fn get_original_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Duplicate(outcome) if *outcome != Err(Rejection::RequestIdReused) => {
+                Some(outcome)
+            }
+            _ => None,
+        }
+    }
 }
 
 impl RequestRow {
@@ -78,7 +93,44 @@ fn get_retry_alias_id(request: RequestIdentity) -> RequestId {
 }
 
 /// Looks `request` up in `current`, its object's row, and through `find_row` in `table`.
+/// `find_row` gets the ID of a record, and the identity for which it is looked up.
 pub fn find_history(
+    table: &RequestTable,
+    current: Option<&ObjectRow>,
+    request: RequestIdentity,
+    find_row: impl Fn(RequestId, RequestIdentity) -> io::Result<Option<RequestRow>>,
+) -> io::Result<RequestHistory> {
+    let search =
+        |identity| find_identity_history(table, current, identity, |id| find_row(id, identity));
+    let history = search(request)?;
+    let Some(old_request) = request.convert_to_format_3() else { return Ok(history) };
+    let may_have_old_record = match &history {
+        RequestHistory::New => {
+            old_request.id != request.id
+                || old_request.scope != 0 && table.may_have_unscoped_record(current)
+        }
+        history => history.get_original_outcome().is_none(),
+    };
+    if !may_have_old_record {
+        return Ok(history);
+    }
+    let old_history = search(old_request)?;
+    if old_history.get_original_outcome().is_none() {
+        return Ok(history);
+    }
+    let wrote_with_customer_key = current.is_some_and(|row| {
+        (row.request.id, row.request.fingerprint) == (old_request.id, old_request.fingerprint)
+            && row.value.multipart.is_none()
+            && row.value.customer_key_check.is_some()
+    });
+    let has_customer_key = request.format_3.is_some_and(|identity| identity.has_customer_key);
+    Ok(match wrote_with_customer_key || has_customer_key {
+        true => RequestHistory::Duplicate(Err(Rejection::RequestIdReused)),
+        false => old_history,
+    })
+}
+
+fn find_identity_history(
     table: &RequestTable,
     current: Option<&ObjectRow>,
     request: RequestIdentity,

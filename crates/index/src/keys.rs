@@ -19,6 +19,7 @@
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
 //! | `v`, bucket ID, escaped key, two NULs, inverted sequence | `VersionRow` |
 //! | `w`, bucket ID, key | the sequence of the null version's `VersionRow`, unless it is 0 |
+//! | `x` | the format of the mutations that the shard has applied, from 4 on |
 //! | `y` | the progress of counting the object rows of formats 1 and 2 |
 //!
 //! An escaped key has `0xff` after each NUL, so the version rows of different keys never interleave.
@@ -36,6 +37,7 @@ pub const REQUEST_TABLE_KEY: &[u8] = b"n";
 pub const FORMAT_2_REQUEST_TAG: u8 = b'q';
 pub const REQUEST_TAG: u8 = b'r';
 pub const OBJECT_TAG: u8 = b'o';
+pub const FORMAT_KEY: &[u8] = b"x";
 pub const COUNT_STATE_KEY: &[u8] = b"y";
 pub const BUCKET_TAG: u8 = b'a';
 pub const CHUNK_TAG: u8 = b'c';

@@ -9,7 +9,8 @@ use tokio::time::Instant;
 
 use crate::apply::check_conditions;
 use crate::protocol::{Command, Mutation};
-use crate::queries::{FindOutcome, GetObject, GetUpload, GetVersion};
+use crate::queries::{FindOutcome, GetUpload, GetVersion};
+use crate::rows::VersionRow;
 use crate::{IndexClient, get_raft_group_id};
 
 /// The fullest level at which a shard takes `command`, whatever the state of its object.
@@ -87,9 +88,13 @@ impl IndexClient {
                     .is_ok_and(|row| check_conditions(conditions, row.as_object()).is_ok())
             }
             // Deleting a versioned object keeps its row, and adds a marker.
-            _ => (self.query(shard_id, GetObject(object.clone()), deadline).await?).is_ok_and(
-                |row| row.version.is_none() && check_conditions(conditions, Some(&row)).is_ok(),
-            ),
+            _ => {
+                let query = GetVersion { object: object.clone(), version_id: None };
+                let row = self.query(shard_id, query, deadline).await?;
+                row.ok().and_then(VersionRow::into_object).is_some_and(|row| {
+                    row.version.is_none() && check_conditions(conditions, Some(&row)).is_ok()
+                })
+            }
         };
         let query = FindOutcome { object: object.clone(), request: *request };
         Ok(removes_row || self.query(shard_id, query, deadline).await?.is_some())

@@ -22,7 +22,7 @@ use crate::listing::{list_objects, list_uploads, list_versions};
 use crate::protocol::{IndexedChunk, Query, Rejection, UploadParts};
 use crate::requests::RequestTable;
 use crate::rows::{
-    BucketRow, BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, VersionRow,
+    BucketRow, BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectRow, VersionRow,
 };
 use crate::scan::{list_prefix_tasks, list_restorable};
 use crate::versions::RowSource;
@@ -61,7 +61,8 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::FindOutcome { object, request } => {
             let current = reader.get(&encode_object_key(&object))?;
             let table = RequestTable::open_snapshot(reader)?;
-            let find_row = |id| table.find_record(id, request, false, |key, _| reader.get(key));
+            let find_row =
+                |id, request| table.find_record(id, request, false, |key, _| reader.get(key));
             let history = find_history(&table, current.as_ref(), request, find_row)?;
             codec::encode(&match history {
                 RequestHistory::Duplicate(outcome) => Some(outcome),
@@ -91,19 +92,27 @@ fn get_version(
 ) -> io::Result<Vec<u8>> {
     /// The variant indexes of `Ok` and `VersionRow::Object`. They spare a GET decoding the row.
     const OBJECT_RESPONSE_PREFIX: &[u8] = &[0, 0];
+    let bucket: Option<BucketRow> = reader.get(&encode_bucket_key(object.bucket_id))?;
+    let is_versioned = bucket.is_some_and(|bucket| bucket.versioning != Versioning::Unversioned);
+    // An object from before its bucket was versioned is the null version.
+    let name_version = |row: ObjectRow| {
+        let version = is_versioned.then(|| row.get_version());
+        VersionRow::Object(ObjectRow { version, ..row })
+    };
     let response = if let Some(version_id) = version_id {
         match reader.find_current(object)?.filter(|row| row.get_version().id == version_id) {
-            Some(row) => Ok(VersionRow::Object(row)),
+            Some(row) => Ok(name_version(row)),
             None => reader.find_version_row(object, version_id)?.ok_or(Rejection::NoSuchVersion),
         }
     } else if let Some(row) = reader.get_bytes(&encode_object_key(object))? {
-        return Ok([OBJECT_RESPONSE_PREFIX, &row].concat());
+        return Ok(match is_versioned {
+            true => codec::encode(&Ok::<_, Rejection>(name_version(codec::decode(&row)?))),
+            false => [OBJECT_RESPONSE_PREFIX, &row].concat(),
+        });
+    } else if is_versioned {
+        reader.find_newest_version_row(object)?.ok_or(Rejection::NoSuchKey)
     } else {
-        let bucket: Option<BucketRow> = reader.get(&encode_bucket_key(object.bucket_id))?;
-        match bucket.unwrap_or_default().versioning {
-            Versioning::Unversioned => Err(Rejection::NoSuchKey),
-            _ => reader.find_newest_version_row(object)?.ok_or(Rejection::NoSuchKey),
-        }
+        Err(Rejection::NoSuchKey)
     };
     encode_response(reader, object.bucket_id, response)
 }

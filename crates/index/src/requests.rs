@@ -153,6 +153,12 @@ impl RequestTable {
         Some(elapsed_ms? / self.retention_ms)
     }
 
+    /// Whether the table or `current` may hold a record of format 1 or 2.
+    pub fn may_have_unscoped_record(&self, current: Option<&ObjectRow>) -> bool {
+        self.find_format_2_epoch().is_some()
+            || current.is_some_and(|row| row.request.applied_minute.is_none())
+    }
+
     /// The record of the request that wrote `row`.
     pub fn get_object_record(&self, row: &ObjectRow) -> RequestRow {
         let applied_ms = u64::from(row.request.applied_minute.unwrap_or(0)) * MINUTE_MS;

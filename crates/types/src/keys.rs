@@ -52,9 +52,21 @@ impl CustomerKey {
         self.start_verifier(salt).verify_truncated_left(verifier).is_ok()
     }
 
+    /// Returns an ETag that reveals nothing about the body with `body_md5`, not even that an object
+    /// with another `object_key` has the same one. It is equal in every attempt of an upload.
+    pub fn compute_etag(&self, object_key: &str, body_md5: &[u8; 16]) -> [u8; 16] {
+        let hmac = self.start_hmac(b"groupstore etag").chain_update(body_md5);
+        let digest = hmac.chain_update(object_key).finalize().into_bytes();
+        *digest.first_chunk().expect("SHA-256 yields 32 bytes")
+    }
+
     fn start_verifier(&self, salt: &[u8; 16]) -> Hmac<Sha256> {
+        self.start_hmac(b"groupstore customer key verifier").chain_update(salt)
+    }
+
+    fn start_hmac(&self, label: &[u8]) -> Hmac<Sha256> {
         let hmac = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC accepts any key length");
-        hmac.chain_update(b"groupstore customer key verifier").chain_update(salt)
+        hmac.chain_update(label)
     }
 }
 

@@ -27,20 +27,26 @@ impl Applier<'_, '_> {
             self.buckets.start_count(self.transaction)?;
             *applied_minute = compute_applied_minute(self.time);
         }
+        if request.format_3.is_some() {
+            self.switch_to_format_4();
+        }
         let mut key = self.open_key(object)?;
         let current = key.current.as_ref();
         let is_recent = is_recent_first_attempt(request, self.time);
-        let find_row = |id| self.requests.find_record_in(self.transaction, id, request, is_recent);
+        let find_row =
+            |id, request| self.requests.find_record_in(self.transaction, id, request, is_recent);
         let earlier_request = match find_history(&self.requests, current, request, find_row)? {
             RequestHistory::New => None,
             RequestHistory::RepeatedId(record) => Some(record),
             RequestHistory::Duplicate(outcome) => {
+                let find_row = |id| find_row(id, request);
                 if let Some(alias) = create_retry_alias(request, &outcome, find_row)? {
                     self.record_duplicate_retry(current, request, alias)?;
                 }
                 return Ok(outcome?);
             }
         };
+        request.format_3 = None;
         self.check_bucket(object.bucket_id)?;
         if let Some(content) = mutation.get_new_content() {
             self.check_new_content(&key, content)?;

@@ -19,7 +19,7 @@ use crate::buckets::BucketTable;
 use crate::change::Change;
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
 use crate::feed::FeedWriter;
-use crate::keys::{SETTINGS_KEY, encode_data_key_key, encode_deletion_key};
+use crate::keys::{FORMAT_KEY, SETTINGS_KEY, encode_data_key_key, encode_deletion_key};
 use crate::maintenance::LocationTracker;
 pub use crate::outcome::{ApplyError, ApplyResult};
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
@@ -35,13 +35,32 @@ pub struct Applier<'a, 'store> {
     feed: FeedWriter,
     /// Spares consecutive mutations of one bucket the lookup of its state.
     writable_bucket_id: Option<BucketId>,
+    /// Whether the shard has applied a mutation of format 4. Until then it writes the rows of
+    /// format 3, so replicas agree wherever each resumes an older log.
+    is_format_4: bool,
 }
 
 impl<'a, 'store> Applier<'a, 'store> {
     pub fn new(transaction: &'a mut Transaction<'store>, time: LogTime) -> io::Result<Self> {
         let requests = RequestTable::open(transaction, time)?;
         let (locations, buckets, feed) = Default::default();
-        Ok(Self { transaction, time, requests, locations, buckets, feed, writable_bucket_id: None })
+        let is_format_4 = transaction.get_cached::<u8>(FORMAT_KEY)?.is_some();
+        Ok(Self {
+            transaction,
+            time,
+            requests,
+            locations,
+            buckets,
+            feed,
+            writable_bucket_id: None,
+            is_format_4,
+        })
+    }
+
+    fn switch_to_format_4(&mut self) {
+        if !std::mem::replace(&mut self.is_format_4, true) {
+            self.transaction.put(FORMAT_KEY.to_vec(), &4_u8);
+        }
     }
 
     pub fn finish_entry(self) {

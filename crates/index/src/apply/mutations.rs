@@ -206,9 +206,14 @@ impl Applier<'_, '_> {
         let is_current =
             key.current.as_ref().is_some_and(|current| current.get_version() == row.get_version());
         self.record_object_change(key.object, &row, kind, request, is_current)?;
-        let receipt = row.get_version_id().map_or(Receipt::Done, |version_id| {
-            Receipt::Version(VersionReceipt { version_id, is_delete_marker: false, summary: None })
-        });
+        let receipt =
+            self.find_reported_id(key.object, &row)?.map_or(Receipt::Done, |version_id| {
+                Receipt::Version(VersionReceipt {
+                    version_id,
+                    is_delete_marker: false,
+                    summary: None,
+                })
+            });
         self.update_version(key, row);
         Ok(receipt)
     }
@@ -221,7 +226,7 @@ impl Applier<'_, '_> {
         request: RequestIdentity,
         affects_current: bool,
     ) -> io::Result<()> {
-        let version_id = row.get_version_id();
+        let version_id = self.find_reported_id(object, row)?;
         let digest = Some(&row.value.digest);
         let origin = request.source.get_origin();
         self.record_change(Change { object, kind, version_id, digest, origin, affects_current })

@@ -27,6 +27,17 @@ impl Applier<'_, '_> {
         Ok(self.buckets.load_bucket(self.transaction, object.bucket_id)?.versioning)
     }
 
+    /// The ID by which receipts and the feed name `row`, or `None` if its bucket was never versioned.
+    pub(super) fn find_reported_id(
+        &mut self,
+        object: &ObjectKey,
+        row: &ObjectRow,
+    ) -> io::Result<Option<VersionId>> {
+        let is_versioned =
+            self.is_format_4 && self.get_versioning(object)? != Versioning::Unversioned;
+        Ok(row.get_version_id().or(is_versioned.then_some(VersionId::Null)))
+    }
+
     /// Returns `None` if `versioning` is `Unversioned`.
     pub(super) fn issue_version(
         &mut self,

@@ -1,4 +1,4 @@
-//! Encodes the fields that format 3 added to the rows of formats 1 and 2.
+//! Encodes the fields that formats 3 and 4 added to the rows and commands of earlier formats.
 //!
 //! Each follows a new value of an existing tag, so a row without it is encoded as before.
 
@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    Attempt, Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, MultipartOrigin,
-    ObjectRow, ObjectValue, RequestIdentity, UploadId, UploadSummary, Version,
+    Attempt, Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, Format3Identity,
+    MultipartOrigin, ObjectRow, ObjectValue, RequestIdentity, UploadId, UploadSummary, Version,
 };
 
 /// Decodes a summary from the start of its row.
@@ -122,12 +122,24 @@ enum IdentityDetails {
         source: RequestSource,
         version: Option<Version>,
     },
+    Format4Command {
+        needs_summary: bool,
+        scope: u64,
+        attempt: Attempt,
+        source: RequestSource,
+        format_3: Format3Identity,
+    },
 }
 
 impl EncodedIdentity {
     fn new(identity: RequestIdentity, version: Option<Version>) -> Self {
         let RequestIdentity { id, fingerprint, needs_summary, scope, attempt, source, .. } =
             identity;
+        if let Some(format_3) = identity.format_3 {
+            let details =
+                IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 };
+            return Self { id, fingerprint, details };
+        }
         let details = match identity.applied_minute {
             applied_minute if version.is_some() || source != RequestSource::Client => {
                 IdentityDetails::Full {
@@ -178,6 +190,10 @@ impl EncodedIdentity {
                 RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base },
                 version,
             ),
+            IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 } => {
+                let base = RequestIdentity::new(self.id, self.fingerprint, needs_summary);
+                (RequestIdentity { scope, attempt, source, format_3: Some(format_3), ..base }, None)
+            }
         }
     }
 }

@@ -16,14 +16,26 @@ pub struct RequestIdentity {
     /// Whether the receipt carries an object's summary. A request with a body can compute its own
     /// response, which keeps its record small.
     pub needs_summary: bool,
-    /// What was mixed into an SDK's invocation ID to make `id`: a hash of the operation, upload ID
-    /// and part number, or 0 for none. Formats 1 and 2 recorded every ID without a scope.
+    /// What was mixed into the client's ID to make `id`: a hash of the operation, upload ID,
+    /// part number and batch entry, or 0 for none. Formats 1 and 2 recorded every ID without a scope.
     pub scope: u64,
     pub attempt: Attempt,
     /// In an object's row, the log's elapsed minutes when the request was applied, rounded up.
     /// `None` in the rows and commands of formats 1 and 2.
     pub applied_minute: Option<u32>,
     pub source: RequestSource,
+    /// `None` in rows, and in the commands of formats 1 to 3.
+    pub format_3: Option<Format3Identity>,
+}
+
+/// How formats 1 to 3 recorded the same request. Their fingerprints omit some options, and all
+/// entries of a batch that name one key shared an ID.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Format3Identity {
+    pub fingerprint: [u8; 8],
+    pub scope: u64,
+    /// Such a record does not show which customer key its request had, so it cannot confirm one.
+    pub has_customer_key: bool,
 }
 
 /// What an SDK's `amz-sdk-request` header says about a request.
@@ -49,7 +61,16 @@ impl RequestIdentity {
         let attempt = Attempt::Unmarked;
         let applied_minute = Some(0);
         let source = RequestSource::Client;
-        Self { id, fingerprint, needs_summary, scope: 0, attempt, applied_minute, source }
+        Self {
+            id,
+            fingerprint,
+            needs_summary,
+            scope: 0,
+            attempt,
+            applied_minute,
+            source,
+            format_3: None,
+        }
     }
 
     /// Makes the ID of this request differ from its ID in any other `scope`.
@@ -58,6 +79,13 @@ impl RequestIdentity {
             *signature_digest %= 1 << SIGNATURE_DIGEST_BITS;
         }
         Self { id: mix_into_id(self.id, scope), scope, attempt, ..self }
+    }
+
+    /// The identity with which formats 1 to 3 recorded this request.
+    pub(crate) fn convert_to_format_3(&self) -> Option<Self> {
+        let Format3Identity { fingerprint, scope, .. } = self.format_3?;
+        let id = mix_into_id(self.get_unscoped_id(), scope);
+        Some(Self { id, fingerprint, scope, format_3: None, ..*self })
     }
 
     pub(crate) fn get_unscoped_id(&self) -> RequestId {

@@ -21,7 +21,7 @@ pub use self::buckets::{BucketRow, BucketState, Usage};
 pub(crate) use self::encoding::decode_leading_fields;
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
-pub use self::identity::{Attempt, RequestIdentity};
+pub use self::identity::{Attempt, Format3Identity, RequestIdentity};
 pub use self::versions::{DeleteMarker, KeyVersion, Version, VersionRow, VersionSummary};
 
 /// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.

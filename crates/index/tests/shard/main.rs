@@ -7,6 +7,7 @@ mod deduplication;
 mod feed;
 mod periods;
 mod repeated_ids;
+mod upgraded_requests;
 mod usage;
 mod version_model;
 mod versioned_shard;

@@ -102,6 +102,7 @@ impl ObjectStore {
         let reader = StreamReader::new(limit_each_read(blocks));
         let source = BodySource::new(reader, Some(size), checksum_algorithm);
         let (body, digest) = self.store_source(&request, source).await?;
+        let digest = request.conceal_digest(digest);
         let content = body.content;
         let mutation = match options.part {
             Some(part) => part.create_mutation(digest, content),

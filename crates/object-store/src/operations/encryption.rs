@@ -1,8 +1,9 @@
 //! Which key encrypts an object, and whether a request has it.
 
-use groupstore_index::rows::{Content, CustomerKeyCheck, ObjectValue};
+use groupstore_index::rows::{BodyDigest, Content, CustomerKeyCheck, ObjectValue};
 use groupstore_types::{CustomerKey, ObjectKey};
 
+use super::WriteRequest;
 use crate::{CustomerKeyError, GatewayError, ObjectStore, get_deadline};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,6 +25,17 @@ pub fn check_customer_key(
         (Some(_), Some(_)) => Err(CustomerKeyError::Wrong),
         (Some(_), None) => Err(CustomerKeyError::Missing),
         (None, Some(_)) => Err(CustomerKeyError::Unexpected),
+    }
+}
+
+impl WriteRequest {
+    /// Returns the digest to store for a body whose ETag in `digest` is its MD5. With a customer key
+    /// the ETag is keyed, because listings and events show it to callers who lack that key.
+    pub(super) fn conceal_digest(&self, mut digest: BodyDigest) -> BodyDigest {
+        if let Some(key) = &self.customer_key {
+            digest.etag.md5 = key.compute_etag(&self.object.key, &digest.etag.md5);
+        }
+        digest
     }
 }
 

@@ -8,21 +8,21 @@ mod copy;
 mod encryption;
 mod multipart;
 mod read;
+mod request;
 mod versions;
 mod write;
 
 pub use buckets::DeletionResult;
 pub use copy::{CopyOptions, CopySource};
 pub use encryption::{Encryption, check_customer_key};
-use groupstore_index::protocol::{Command, Condition, Mutation, Outcome, Receipt, Rejection};
+use groupstore_index::protocol::{Command, Mutation, Outcome, Receipt, Rejection};
 use groupstore_index::queries::{FindOutcome, ShardQuery};
-use groupstore_index::rows::{Attempt, ObjectSummary, RequestIdentity, UploadId};
-use groupstore_types::object::RequestSource;
-use groupstore_types::{CustomerKey, ObjectKey, RequestId, VersionId, codec};
+use groupstore_index::rows::{ObjectSummary, RequestIdentity};
+use groupstore_types::{ObjectKey, VersionId};
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
-use serde::Serialize;
-use sha2::{Digest, Sha256};
+use request::RequestScope;
+pub use request::{BatchEntry, RequestToken, WriteRequest, compute_digest};
 use tokio::time::Instant;
 pub use versions::{EraseProgress, UndeleteProgress, UndeleteRequest};
 pub use write::BodySource;
@@ -30,104 +30,6 @@ pub use write::BodySource;
 use crate::admission::scope::record_work;
 pub use crate::transfer::checksum::compute_body_digest;
 use crate::{GatewayError, ObjectStore, RequestClass, get_deadline};
-
-/// The first `N` bytes of the SHA-256 of the encoding of `value`.
-pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
-    *Sha256::digest(codec::encode(value)).first_chunk().expect("N is at most 32")
-}
-
-/// How a client identifies a mutation.
-#[derive(Debug, Clone, Copy)]
-pub enum RequestToken {
-    /// The ID means exactly one request: it is an `Idempotency-Key`, or random.
-    Exact(RequestId),
-    /// An SDK's invocation ID. Some SDKs share one among the steps of a multipart upload, and
-    /// forked processes repeat it.
-    Invocation { id: RequestId, attempt: Attempt },
-}
-
-impl From<RequestId> for RequestToken {
-    fn from(id: RequestId) -> Self {
-        Self::Exact(id)
-    }
-}
-
-/// Requests in different scopes are different, even if they have the same invocation ID.
-/// Recorded IDs depend on the order of the variants.
-#[derive(Serialize)]
-enum RequestScope {
-    PutObject,
-    DeleteObject,
-    SetTags,
-    SetAcl,
-    CopyObject,
-    CreateUpload,
-    UploadPart(PartTarget),
-    CompleteUpload(UploadId),
-    AbortUpload(UploadId),
-}
-
-/// What every mutation names.
-#[derive(Clone)]
-pub struct WriteRequest {
-    pub object: ObjectKey,
-    pub token: RequestToken,
-    pub conditions: Vec<Condition>,
-    /// Encrypts the bytes that the request stores.
-    pub customer_key: Option<CustomerKey>,
-    /// Decrypts the source of a copy.
-    pub source_customer_key: Option<CustomerKey>,
-    /// Makes a copy onto itself store the bytes again, which encrypts them with the current key.
-    pub rewrites_data: bool,
-    /// The version to delete, or whose tags or ACL to set, instead of the current one.
-    pub version_id: Option<VersionId>,
-    /// The version that a copy reads, instead of the current one.
-    pub source_version_id: Option<VersionId>,
-    pub source: RequestSource,
-}
-
-impl WriteRequest {
-    pub fn new(object: ObjectKey, token: impl Into<RequestToken>) -> Self {
-        Self {
-            object,
-            token: token.into(),
-            conditions: Vec::new(),
-            customer_key: None,
-            source_customer_key: None,
-            rewrites_data: false,
-            version_id: None,
-            source_version_id: None,
-            source: RequestSource::Client,
-        }
-    }
-
-    /// The encoding of `parameters` must not change between releases, because records hold its hash.
-    fn create_identity(&self, scope: RequestScope, parameters: impl Serialize) -> RequestIdentity {
-        let fingerprint = compute_digest(&(parameters, &self.conditions));
-        let create_identity = |id| RequestIdentity {
-            source: self.source,
-            ..RequestIdentity::new(id, fingerprint, false)
-        };
-        match self.token {
-            RequestToken::Exact(id) => create_identity(id),
-            RequestToken::Invocation { id, attempt } => {
-                let scope = match scope {
-                    RequestScope::PutObject => 0,
-                    scope => u64::from_le_bytes(compute_digest(&scope)),
-                };
-                create_identity(id).with_scope(scope, attempt)
-            }
-        }
-    }
-
-    fn create_summary_identity(
-        &self,
-        scope: RequestScope,
-        parameters: impl Serialize,
-    ) -> RequestIdentity {
-        RequestIdentity { needs_summary: true, ..self.create_identity(scope, parameters) }
-    }
-}
 
 /// The result of a committed mutation, and the version that it created, changed or removed.
 #[derive(Debug, Clone, PartialEq, Eq)]

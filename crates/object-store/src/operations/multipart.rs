@@ -1,12 +1,12 @@
 //! Multipart uploads.
 
 use groupstore_index::protocol::{Completion, Mutation, NewPart, Receipt, Rejection, UploadParts};
-use groupstore_index::queries::GetUpload;
+use groupstore_index::queries::{GetUpload, GetVersion};
 use groupstore_index::rows::{
     Attempt, Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
-    ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId,
+    ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId, VersionRow,
 };
-use groupstore_types::{ObjectKey, ReadBody};
+use groupstore_types::{CustomerKey, ObjectKey, ReadBody};
 use md5::{Digest, Md5};
 use serde::Serialize;
 
@@ -57,7 +57,7 @@ impl ObjectStore {
     ) -> Result<UploadId, GatewayError> {
         let mut mutation =
             Mutation::CreateUpload { attributes: attributes.clone(), checksum_scheme };
-        // The key's check has a random salt, so it is not part of the fingerprint.
+        // The key's check has a random salt, so the fingerprint covers the key itself.
         let identity = request.create_identity(RequestScope::CreateUpload, ("bodiless", &mutation));
         if let Some(customer_key_check) = self.create_key_check(request.customer_key.as_ref()) {
             mutation =
@@ -108,11 +108,13 @@ impl ObjectStore {
     /// `verify_digest` can reject the body before it becomes a part.
     pub async fn upload_part<E: From<GatewayError>>(
         &self,
-        request: WriteRequest,
+        mut request: WriteRequest,
         part: PartTarget,
         mut source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<ObjectSummary, E> {
+        // The upload's own algorithm is unknown to a duplicate that outlives the upload.
+        request.checksum_algorithm = source.checksum_algorithm;
         let object = &request.object;
         let identity = request.create_identity(RequestScope::UploadPart(part), ());
         let any_attempt = RequestIdentity { attempt: Attempt::Unmarked, ..identity };
@@ -135,16 +137,18 @@ impl ObjectStore {
             RequestScope::UploadPart(part),
             ("part", part, digest.size, digest.etag),
         );
-        let mutation = part.create_mutation(digest, body.content);
+        let mutation = part.create_mutation(request.conceal_digest(digest), body.content);
         let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
         Ok(extract_summary(receipt)?.value)
     }
 
     pub async fn complete_upload(
         &self,
-        request: WriteRequest,
+        mut request: WriteRequest,
         completion: CompletionRequest,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
+        // A completion may repeat the key of its upload, but encrypts nothing.
+        let customer_key = request.customer_key.take();
         let identity = request.create_summary_identity(
             RequestScope::CompleteUpload(completion.upload_id),
             ("complete", &completion),
@@ -159,7 +163,9 @@ impl ObjectStore {
                 .map_err(GatewayError::from),
             Err(error @ GatewayError::Rejected(Rejection::NoSuchUpload)) => {
                 if self.find_outcome(&request.object, identity).await?.is_none()
-                    && let Some(summary) = self.find_completed(&request.object, &completion).await?
+                    && let Some(summary) = self
+                        .find_completed(&request.object, &completion, customer_key.as_ref())
+                        .await?
                 {
                     return Ok(summary);
                 }
@@ -182,12 +188,19 @@ impl ObjectStore {
         &self,
         object: &ObjectKey,
         completion: &CompletionRequest,
+        customer_key: Option<&CustomerKey>,
     ) -> Result<Option<Written<ObjectSummary>>, GatewayError> {
-        let row = self.index().get_object(object, get_deadline()).await?.filter(|row| {
+        let query = GetVersion { object: object.clone(), version_id: None };
+        let row = self.query_shard(object, query, get_deadline()).await?;
+        let row = row.ok().and_then(VersionRow::into_object).filter(|row| {
             row.value.multipart.as_ref().map(|origin| origin.upload_id)
                 == Some(completion.upload_id)
                 && row.value.digest.etag == completion.compute_etag()
         });
+        // As in the first attempt, a checksum is shown only to the holder of the customer key.
+        if let Some(row) = row.as_ref().filter(|row| row.value.digest.checksum.is_some()) {
+            check_customer_key(row.value.customer_key_check.as_ref(), customer_key)?;
+        }
         Ok(row.map(|row| Written {
             version_id: row.get_version_id(),
             value: ObjectSummary {

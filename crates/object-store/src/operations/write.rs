@@ -79,17 +79,19 @@ impl ObjectStore {
     /// Stores an object durably. `verify_digest` can reject the body before it becomes visible.
     pub async fn put_object<E: From<GatewayError>>(
         &self,
-        request: WriteRequest,
+        mut request: WriteRequest,
         attributes: Attributes,
         source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<Written<BodyDigest>, E> {
+        request.checksum_algorithm = source.checksum_algorithm;
         let (body, digest) = self.store_source(&request, source).await?;
         verify_digest(&digest)?;
         let identity = request.create_identity(
             RequestScope::PutObject,
             ("put", digest.size, digest.etag, &attributes),
         );
+        let digest = request.conceal_digest(digest);
         let value = ObjectValue {
             digest: digest.clone(),
             attributes,

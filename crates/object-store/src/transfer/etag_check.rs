@@ -27,7 +27,9 @@ pub struct EtagCheck {
 
 impl EtagCheck {
     pub fn new(request: &DownloadRequest) -> Option<Box<Self>> {
+        // With a customer key the ETag is no MD5, and every chunk is authenticated.
         let is_checkable = matches!(request.value.content, Content::Blobs(_))
+            && request.value.customer_key_check.is_none()
             && request.range == (0..request.value.digest.size);
         is_checkable.then(|| Box::new(Self { request: request.clone(), offset: 0, suspect: None }))
     }

@@ -1,9 +1,11 @@
 //! DeleteObject and DeleteObjects.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_object_store::{GatewayError, WriteRequest, Written};
+use groupstore_object_store::{BatchEntry, GatewayError, WriteRequest, Written};
 use groupstore_s3_protocol::conditions::{
     create_delete_conditions, create_etag_condition, parse_delete_conditions,
 };
@@ -92,10 +94,24 @@ fn parse_deletions(root: &mut Children) -> S3Result<Deletions> {
     })
 }
 
+/// Returns the [`BatchEntry::variant_index`] of each target. Equal targets are one deletion.
+fn list_variant_indexes(targets: &[Target]) -> Vec<usize> {
+    let mut variants_by_version = BTreeMap::<_, Vec<_>>::new();
+    let indexes = targets.iter().map(|Target { key, version_id, conditions }| {
+        let variants = variants_by_version.entry((key, version_id)).or_default();
+        variants.iter().position(|variant| *variant == conditions).unwrap_or_else(|| {
+            variants.push(conditions);
+            variants.len() - 1
+        })
+    });
+    indexes.collect()
+}
+
 async fn delete_target(
     service: &Service,
     request: &Request<'_>,
     target: &Target,
+    variant_index: usize,
 ) -> RequestResult<Deleted> {
     check_key(&target.key)?;
     let version_id = target.version_id.as_deref().map(parse_version_id).transpose()?;
@@ -103,6 +119,7 @@ async fn delete_target(
     let bucket = request.get_bucket();
     service.check_version_access(request, operation, bucket, &target.key, version_id).await?;
     let mut write = request.create_write_for_key(service, &target.key)?;
+    write.batch_entry = BatchEntry { version_id, variant_index };
     write.version_id = version_id;
     write.conditions.clone_from(&target.conditions);
     commit_deletion(service, write).await
@@ -113,15 +130,16 @@ fn write_target(xml: &mut XmlWriter, target: &Target) {
     xml.write_texts("VersionId", &target.version_id);
 }
 
-/// Each key has its own request ID, so a retry repeats only the deletions that were not decided.
+/// Each target has its own request ID, so a retry repeats only the deletions that were not decided.
 pub async fn delete_objects(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let Deletions { targets, is_quiet } =
         Element::parse(request.get_document(), &["Delete"])?.read_children(parse_deletions)?;
-    let mut results =
-        join_all(targets.iter().map(|target| delete_target(service, request, target))).await;
+    let deletions = (targets.iter().zip(list_variant_indexes(&targets)))
+        .map(|(target, variant_index)| delete_target(service, request, target, variant_index));
+    let mut results = join_all(deletions).await;
     // SDKs retry a failed request, but not a failed key.
     let fails_request = |result: &RequestResult<Deleted>| {
         let code = result.as_ref().err().map(|error| error.code());

@@ -2,9 +2,10 @@
 
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_index::rows::UploadId;
+use groupstore_index::rows::{UploadId, UploadSummary};
 use groupstore_object_store::{
-    CompletedPart, CompletionRequest, GatewayError, MAX_PART_NUMBER, PartTarget, check_customer_key,
+    CompletedPart, CompletionRequest, CustomerKeyError, GatewayError, MAX_PART_NUMBER, PartTarget,
+    check_customer_key,
 };
 use groupstore_s3_protocol::checksums::{
     ExpectedDigest, check_type_header, insert_scheme, parse_scheme, take_checksum, write_checksum,
@@ -101,9 +102,20 @@ async fn check_upload(
         Err(error) => return Err(error.into()),
     };
     check_type_header(&request.head.headers, upload.checksum_scheme)?;
+    let has_key = has_upload_key(request, &upload)?;
+    // As on AWS, because the response has the object's checksum.
+    if !has_key && upload.checksum_scheme.is_some() {
+        Err(GatewayError::from(CustomerKeyError::Missing))?;
+    }
+    Ok(has_key)
+}
+
+/// Whether the request has the customer key of `upload`, or both have none. Fails for a wrong key.
+/// A checksum describes the plaintext, so no other request gets one.
+fn has_upload_key(request: &Request, upload: &UploadSummary) -> Result<bool, GatewayError> {
     let key_check = upload.customer_key_check.as_ref();
     let Some(key) = &request.encryption.customer_key else { return Ok(key_check.is_none()) };
-    check_customer_key(key_check, Some(key)).map_err(GatewayError::from)?;
+    check_customer_key(key_check, Some(key))?;
     Ok(true)
 }
 
@@ -154,6 +166,7 @@ pub async fn list_parts(service: &Service, request: &mut Request<'_>) -> Request
     let marker = marker.min(MAX_PART_NUMBER.into()) as u16;
     let object = request.get_object();
     let stored = service.objects.list_parts(&object, upload_id, marker + 1, max_parts + 1).await?;
+    let shows_checksums = has_upload_key(request, &stored.upload.summary)?;
     let parts = &stored.parts[..max_parts.min(stored.parts.len())];
     Ok(create_xml_response("ListPartsResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);
@@ -169,7 +182,8 @@ pub async fn list_parts(service: &Service, request: &mut Request<'_>) -> Request
                 write_time(xml, "LastModified", part.summary.modified_unix_ms);
                 write_etag(xml, part.summary.digest.etag);
                 xml.write_text("Size", part.extent.size);
-                write_checksum(xml, part.summary.digest.checksum.as_ref(), 0);
+                let checksum = part.summary.digest.checksum.as_ref();
+                write_checksum(xml, checksum.filter(|_| shows_checksums), 0);
             });
         }
     }))
