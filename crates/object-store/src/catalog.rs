@@ -132,6 +132,11 @@ impl Catalog {
         self.run_query(Query::ListBuckets).await
     }
 
+    /// Includes the keys that are revoked or expired.
+    pub async fn list_keys(&self) -> Result<Vec<AccessKey>, GatewayError> {
+        self.run_query(Query::ListKeys).await
+    }
+
     /// Keeps the cached entries current for as long as the catalog has another owner.
     pub async fn refresh_periodically(self: Arc<Self>) {
         while Arc::strong_count(&self) > 1 {

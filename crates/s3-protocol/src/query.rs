@@ -42,6 +42,15 @@ impl<'a> Query<'a> {
         pairs.map(parse_parameter).collect::<S3Result<_>>().map(Self)
     }
 
+    /// A copy that outlives the request's head.
+    pub fn to_static(&self) -> Query<'static> {
+        let copy_parameter = |Parameter { name, value }: &Parameter| Parameter {
+            name: name.to_string().into(),
+            value: value.to_vec().into(),
+        };
+        Query(self.0.iter().map(copy_parameter).collect())
+    }
+
     /// In the order of the request.
     pub fn list_parameters(&self) -> &[Parameter<'a>] {
         &self.0

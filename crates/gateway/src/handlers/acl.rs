@@ -7,7 +7,7 @@ use groupstore_s3_protocol::headers::get_text;
 use groupstore_s3_protocol::xml::{Element, XmlWriter};
 use groupstore_s3_protocol::{OWNER_ID, S3Result, s3_error};
 use groupstore_types::object::CannedAcl;
-use http::StatusCode;
+use http::{HeaderValue, StatusCode};
 
 use super::buckets::configure_bucket;
 use super::objects::{add_version_id, create_version_write, fetch_row};
@@ -103,12 +103,30 @@ fn parse_acl_document(xml: &[u8]) -> S3Result<CannedAcl> {
     })
 }
 
-fn parse_new_acl(service: &Service, request: &Request) -> RequestResult<CannedAcl> {
+fn get_acl_name(acl: CannedAcl) -> &'static str {
+    match acl {
+        CannedAcl::Private => "private",
+        CannedAcl::AuthenticatedRead => "authenticated-read",
+        CannedAcl::PublicRead => "public-read",
+        CannedAcl::PublicReadWrite => "public-read-write",
+    }
+}
+
+/// Also authorizes the ACL, which a policy's condition sees as `x-amz-acl` however it was sent.
+async fn parse_new_acl(service: &Service, request: &mut Request<'_>) -> RequestResult<CannedAcl> {
     let acl = match (get_text(&request.head.headers, "x-amz-acl"), request.get_document()) {
         (_, []) => parse_acl(&request.head.headers)?,
         (None, document) => parse_acl_document(document)?,
         (Some(_), _) => Err(s3_error!(InvalidRequest, "Send either x-amz-acl or a document."))?,
     };
+    if get_text(&request.head.headers, "x-amz-acl").is_none() {
+        let original_headers = request.head.headers.clone();
+        request.head.headers.insert("x-amz-acl", HeaderValue::from_static(get_acl_name(acl)));
+        let result = service.authorize_request(request).await;
+        // The handler may run a second time.
+        request.head.headers = original_headers;
+        result?;
+    }
     service.check_new_acl(Some(request.get_bucket()), acl).map(|()| acl)
 }
 
@@ -123,7 +141,7 @@ pub async fn put_bucket_acl(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let change = BucketChange::SetAcl(parse_new_acl(service, request)?);
+    let change = BucketChange::SetAcl(parse_new_acl(service, request).await?);
     configure_bucket(service, request, change, StatusCode::OK).await
 }
 
@@ -139,7 +157,7 @@ pub async fn put_object_acl(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let acl = parse_new_acl(service, request)?;
+    let acl = parse_new_acl(service, request).await?;
     let written = service.objects.set_acl(create_version_write(service, request)?, acl).await?;
     Ok(add_version_id(Response::default(), written.version_id))
 }

@@ -7,13 +7,15 @@ mod authenticate;
 mod authorize;
 mod cors;
 mod errors;
+mod options;
+mod permissions;
 mod quota;
+mod renewal;
 mod request;
 pub mod response;
 
 use std::sync::Arc;
 
-use authorize::PolicyCache;
 pub use authorize::{Authority, create_denial};
 pub use cors::CorsRequest;
 pub use errors::{RequestError, RequestResult};
@@ -26,7 +28,11 @@ use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind, route_request}
 use groupstore_s3_protocol::request_id::is_retry;
 use groupstore_s3_protocol::{Domains, ErrorCode, Head, Operation, S3Error, s3_error};
 use http::request::Parts;
+pub use options::OptionTarget;
+use permissions::PolicyCache;
+pub use permissions::get_identity;
 use quota::QuotaMonitor;
+pub use renewal::RenewableAuthorization;
 pub use request::{Request, Upload};
 use response::create_error_response;
 

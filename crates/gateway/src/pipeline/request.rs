@@ -17,14 +17,14 @@ use groupstore_s3_protocol::checksums::{ExpectedDigest, parse_algorithm_header};
 use groupstore_s3_protocol::encryption::EncryptionRequest;
 use groupstore_s3_protocol::form::{Form, FormFields, FormFile};
 use groupstore_s3_protocol::operation::BodyKind;
-use groupstore_s3_protocol::policy::{Identity, Requester};
+use groupstore_s3_protocol::policy::Requester;
 use groupstore_s3_protocol::request_id::{ClientRequestId, find_request_id};
 use groupstore_s3_protocol::{Head, Operation, s3_error};
 use groupstore_types::object::CannedAcl;
 use groupstore_types::{ObjectKey, ReadBody, RequestId};
 
 use super::authenticate::Caller;
-use super::{Authority, RequestError, RequestResult, Service};
+use super::{Authority, RequestError, RequestResult, Service, get_identity};
 use crate::server::RequestRecord;
 
 /// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
@@ -120,14 +120,15 @@ impl<'a> Request<'a> {
     }
 
     pub(super) fn get_requester(&self) -> Requester<'_> {
-        let identity = (self.caller.key.as_deref())
-            .map(|key| Identity { access_key: &key.credential.access_key, name: &key.name });
+        let proof = self.caller.proof.as_ref();
         Requester {
-            identity,
+            identity: self.caller.key.as_deref().map(get_identity),
             address: self.client_address,
             is_https: self.is_https,
             operation: self.operation,
-            head: &self.head,
+            query: &self.head.query,
+            headers: &self.head.headers,
+            is_payload_header_signed: proof.is_some_and(|proof| proof.covers_payload_header),
         }
     }
 

@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
                 address,
                 is_https: true,
                 operation: Operation::ListObjects,
-                head: &head,
+                query: &head.query, headers: &head.headers, is_payload_header_signed: false,
             };
             let mut effects = ["s3:GetObject", "s3:ListBucket"]
                 .into_iter()

@@ -140,4 +140,23 @@ impl Operation {
             _ => return None,
         })
     }
+
+    /// Further actions whose `Deny` refuses the operation, although it needs no `Allow` of them.
+    pub fn list_restricting_actions(self, has_version_id: bool) -> &'static [&'static str] {
+        match (self, has_version_id) {
+            (GetObjectAttributes, false) => &["s3:GetObjectAttributes"],
+            (GetObjectAttributes, true) => {
+                &["s3:GetObjectAttributes", "s3:GetObjectVersionAttributes"]
+            }
+            // Events name keys, as a listing does.
+            (ListenBucketNotification, _) => &["s3:ListBucket"],
+            _ => &[],
+        }
+    }
+
+    /// Every action that can decide the operation.
+    pub fn list_actions(self) -> impl Iterator<Item = &'static str> {
+        let own_actions = self.get_policy_action().into_iter().chain(self.get_version_action());
+        own_actions.chain(self.list_restricting_actions(true).iter().copied())
+    }
 }

@@ -6,19 +6,9 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::document::{create_error, refuse_variables};
+use super::keys::Key;
 use super::{Effect, Requester, UNKNOWN_ADDRESS, matches_pattern};
-use crate::Operation::{CompleteMultipartUpload, UploadPart, UploadPartCopy};
-use crate::S3Result;
-
-/// The headers that a key `s3:NAME` can test.
-const HEADER_KEYS: [&str; 6] = [
-    "x-amz-acl",
-    "x-amz-content-sha256",
-    "x-amz-metadata-directive",
-    "x-amz-server-side-encryption",
-    "x-amz-server-side-encryption-customer-algorithm",
-    "x-amz-storage-class",
-];
+use crate::{Operation, S3Result};
 
 pub(super) struct Condition {
     key: Key,
@@ -26,13 +16,9 @@ pub(super) struct Condition {
     is_negated: bool,
     /// Whether a request without the key meets the condition.
     is_met_if_absent: bool,
-}
-
-enum Key {
-    SourceAddress,
-    SecureTransport,
-    ListParameter(&'static str),
-    Header(&'static str),
+    /// Whether the operator asks if the request names the key, as `Null` and `IfExists` do. Any
+    /// other sees the key's default value.
+    tests_presence: bool,
 }
 
 /// A request passes if it matches any of the values.
@@ -42,37 +28,6 @@ enum Test {
     MatchesPattern(Vec<String>),
     InNetwork(Vec<IpNet>),
     IsPresent,
-}
-
-impl Key {
-    fn parse(name: &str) -> Option<Self> {
-        Some(match &*name.to_ascii_lowercase() {
-            "aws:sourceip" => Self::SourceAddress,
-            "aws:securetransport" => Self::SecureTransport,
-            "aws:referer" => Self::Header("referer"),
-            "aws:useragent" => Self::Header("user-agent"),
-            "s3:prefix" => Self::ListParameter("prefix"),
-            "s3:delimiter" => Self::ListParameter("delimiter"),
-            name => {
-                let name = name.strip_prefix("s3:")?;
-                Self::Header(HEADER_KEYS.into_iter().find(|header| *header == name)?)
-            }
-        })
-    }
-
-    fn find_text<'a>(&self, requester: Requester<'a>) -> Option<Cow<'a, str>> {
-        match *self {
-            Self::SourceAddress => Some(requester.address.to_canonical().to_string().into()),
-            Self::SecureTransport => Some(if requester.is_https { "true" } else { "false" }.into()),
-            // Any other operation ignores the parameter, so its sender could choose it freely.
-            Self::ListParameter(_) if !requester.operation.is_listing() => None,
-            Self::ListParameter(name) => requester.head.query.find_text(name).ok()?.map(Cow::from),
-            Self::Header(name) => {
-                let value = requester.head.headers.get(name).filter(|value| !value.is_empty())?;
-                Some(String::from_utf8_lossy(value.as_bytes()))
-            }
-        }
-    }
 }
 
 fn parse_network(text: &String) -> S3Result<IpNet> {
@@ -99,6 +54,7 @@ impl Condition {
                 test: Test::IsPresent,
                 is_negated,
                 is_met_if_absent: is_negated,
+                tests_presence: true,
             });
         }
         let base_operator = operator.strip_suffix("IfExists").unwrap_or(operator);
@@ -121,31 +77,40 @@ impl Condition {
             }
         };
         let is_negated = operator.contains("Not");
+        let tests_presence = base_operator != operator;
         Ok(Self {
             key,
             test,
             is_negated,
-            is_met_if_absent: is_negated || base_operator != operator,
+            is_met_if_absent: is_negated || tests_presence,
+            tests_presence,
         })
     }
 
-    /// Whether the condition tests a header that the request's multipart upload got when it was
-    /// created. The later requests of an upload do not repeat it.
-    fn was_decided_for_upload(&self, requester: Requester) -> bool {
-        matches!(requester.operation, UploadPart | UploadPartCopy | CompleteMultipartUpload)
-            && matches!(self.key, Key::Header(name)
-                if HEADER_KEYS.contains(&name) && name != "x-amz-content-sha256")
+    /// Whether some request for `action` can meet the condition.
+    pub fn can_hold_for(&self, action: &str) -> bool {
+        let defines_key = |operation: &Operation| {
+            // An upload is also checked for the actions of its options.
+            let has_action = operation.list_actions().any(|other| other == action)
+                || *operation == Operation::CopyObject && action.starts_with("s3:PutObject");
+            has_action && self.key.is_defined(*operation, action)
+        };
+        self.is_met_if_absent || Operation::ALL.iter().any(defines_key)
     }
 
     /// `effect` is that of the condition's statement.
-    pub fn is_met(&self, requester: Requester, effect: Effect) -> bool {
-        if self.was_decided_for_upload(requester) {
+    pub fn is_met(&self, requester: Requester, action: &str, effect: Effect) -> bool {
+        if self.key.was_decided_for_upload(requester.operation, action) {
             return effect == Effect::Allow;
         }
-        if matches!(self.key, Key::SourceAddress) && requester.address == UNKNOWN_ADDRESS {
+        if self.key == Key::SourceAddress && requester.address == UNKNOWN_ADDRESS {
             return effect == Effect::Deny;
         }
-        let Some(text) = self.key.find_text(requester) else {
+        if !self.key.is_defined(requester.operation, action) {
+            return self.is_met_if_absent;
+        }
+        let default = self.key.get_default().filter(|_| !self.tests_presence).map(Cow::from);
+        let Some(text) = self.key.find_text(requester).or(default) else {
             return self.is_met_if_absent;
         };
         let is_match = match &self.test {

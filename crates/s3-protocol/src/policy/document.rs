@@ -8,17 +8,18 @@ use serde::de::{Error, IntoDeserializer, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
 use super::conditions::Condition;
-use super::{Effect, Policy, Principal, Selector, Statement, matches_pattern};
+use super::{ActionPattern, Effect, Policy, Principal, Selector, Statement, matches_pattern};
 use crate::{OWNER_ID, Operation, S3Error, S3Result, s3_error};
 
 const MAX_POLICY_LENGTH: usize = 20 << 10;
-/// Common in policies. Their operations get `NotImplemented`, or need no further action here.
+/// Common in policies, but never evaluated: their operations get `NotImplemented`, or concern no
+/// existing bucket.
 #[rustfmt::skip]
-const INERT_ACTIONS: &[&str] = &[
+pub(super) const INERT_ACTIONS: &[&str] = &[
     "s3:BypassGovernanceRetention", "s3:CreateBucket", "s3:GetBucketObjectLockConfiguration",
-    "s3:GetObjectAttributes", "s3:GetObjectLegalHold", "s3:GetObjectRetention",
-    "s3:GetObjectVersionAttributes", "s3:ListAllMyBuckets", "s3:PutBucketObjectLockConfiguration",
-    "s3:PutObjectLegalHold", "s3:PutObjectRetention", "s3:RestoreObject",
+    "s3:GetObjectLegalHold", "s3:GetObjectRetention", "s3:ListAllMyBuckets",
+    "s3:PutBucketObjectLockConfiguration", "s3:PutObjectLegalHold", "s3:PutObjectRetention",
+    "s3:RestoreObject",
 ];
 
 #[derive(Deserialize)]
@@ -198,25 +199,26 @@ fn parse_principals(document: PrincipalDocument) -> S3Result<Vec<Principal>> {
     }
 }
 
-fn expand_actions(patterns: List<String>) -> S3Result<Vec<&'static str>> {
-    let mut actions = Vec::new();
-    for pattern in patterns.0 {
-        let lowercase_pattern = pattern.to_ascii_lowercase();
-        let previous_count = actions.len();
-        let served_actions = (Operation::ALL.iter())
-            .flat_map(|operation| [operation.get_policy_action(), operation.get_version_action()])
-            .flatten();
-        actions
-            .extend((served_actions.chain(INERT_ACTIONS.iter().copied())).filter(|action| {
-                matches_pattern(&lowercase_pattern, &action.to_ascii_lowercase())
-            }));
-        if actions.len() == previous_count {
-            return Err(create_error(format_args!("the action {pattern:?} is unknown")));
+/// Every action that a policy can name. Some are repeated.
+pub(super) fn list_actions() -> impl Iterator<Item = &'static str> {
+    let served_actions = Operation::ALL.iter().flat_map(|operation| operation.list_actions());
+    served_actions.chain(INERT_ACTIONS.iter().copied())
+}
+
+fn expand_actions(patterns: List<String>) -> S3Result<Vec<ActionPattern>> {
+    let expand_pattern = |text: String| {
+        let lowercase_text = text.to_ascii_lowercase();
+        let mut actions: Vec<_> = list_actions()
+            .filter(|action| matches_pattern(&lowercase_text, &action.to_ascii_lowercase()))
+            .collect();
+        actions.sort_unstable();
+        actions.dedup();
+        match actions.is_empty() {
+            true => Err(create_error(format_args!("the action {text:?} is unknown"))),
+            false => Ok(ActionPattern { text, actions }),
         }
-    }
-    actions.sort_unstable();
-    actions.dedup();
-    Ok(actions)
+    };
+    patterns.0.into_iter().map(expand_pattern).collect()
 }
 
 fn parse_resource(name: &str, bucket: &str) -> S3Result<String> {

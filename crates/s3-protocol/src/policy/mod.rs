@@ -5,12 +5,17 @@
 
 mod conditions;
 mod document;
+mod keys;
+mod options;
+mod validation;
 
 use std::net::{IpAddr, Ipv4Addr};
 
 use conditions::Condition;
+use http::HeaderMap;
+pub use options::RequestOption;
 
-use crate::{Head, Operation};
+use crate::{Operation, Query};
 
 /// Stands for a client whose address a proxy did not report. A condition on the address then holds
 /// in every `Deny`, and in no `Allow`.
@@ -29,11 +34,16 @@ pub enum Effect {
 struct Statement {
     effect: Effect,
     principals: Selector<Principal>,
-    /// The names of the actions, with wildcards expanded.
-    actions: Selector<&'static str>,
+    actions: Selector<ActionPattern>,
     /// Patterns of `BUCKET` or `BUCKET/KEY`.
     resources: Selector<String>,
     conditions: Vec<Condition>,
+}
+
+struct ActionPattern {
+    text: String,
+    /// The names of the actions that match `text`.
+    actions: Vec<&'static str>,
 }
 
 /// The value of an element such as `Action`, or of its complement `NotAction`.
@@ -64,7 +74,21 @@ pub struct Requester<'a> {
     pub address: IpAddr,
     pub is_https: bool,
     pub operation: Operation,
-    pub head: &'a Head<'a>,
+    pub query: &'a Query<'a>,
+    pub headers: &'a HeaderMap,
+    /// Whether the signature covers an `x-amz-content-sha256` in `headers`.
+    pub is_payload_header_signed: bool,
+}
+
+impl Principal {
+    fn matches(&self, identity: Option<Identity>) -> bool {
+        match (self, identity) {
+            (Self::Everyone, _) => true,
+            (Self::AccessKey(access_key), Some(identity)) => access_key == identity.access_key,
+            (Self::KeyName(name), Some(identity)) => name == identity.name,
+            (_, None) => false,
+        }
+    }
 }
 
 impl<T> Selector<T> {
@@ -74,17 +98,18 @@ impl<T> Selector<T> {
 }
 
 impl Statement {
+    fn has_action(&self, action: &str) -> bool {
+        self.actions.is_selected(|pattern| pattern.actions.contains(&action))
+    }
+
     /// Whether the statement applies to `action` on some resource.
     fn is_applicable(&self, requester: Requester, action: &str) -> bool {
-        let is_requester = |principal: &Principal| match (principal, requester.identity) {
-            (Principal::Everyone, _) => true,
-            (Principal::AccessKey(access_key), Some(identity)) => access_key == identity.access_key,
-            (Principal::KeyName(name), Some(identity)) => name == identity.name,
-            (_, None) => false,
-        };
-        self.actions.is_selected(|other| *other == action)
-            && self.principals.is_selected(is_requester)
-            && self.conditions.iter().all(|condition| condition.is_met(requester, self.effect))
+        self.has_action(action)
+            && self.principals.is_selected(|principal| principal.matches(requester.identity))
+            && self
+                .conditions
+                .iter()
+                .all(|condition| condition.is_met(requester, action, self.effect))
     }
 
     /// Whether it allows anyone, from more than a fixed range of addresses.

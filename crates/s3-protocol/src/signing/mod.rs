@@ -46,6 +46,8 @@ pub struct Proof {
     pub signature_prefix: [u8; 16],
     /// Whether an `Idempotency-Key` header or form field is signed.
     pub covers_idempotency_key: bool,
+    /// Whether an `x-amz-content-sha256` header would be signed.
+    pub covers_payload_header: bool,
     /// Set if the body's chunks have signatures.
     pub chunk_verifier: Option<Box<ChunkVerifier>>,
 }
@@ -58,6 +60,10 @@ impl Proof {
             signed_unix_seconds: None,
             signature_prefix: *signature.first_chunk().expect("a MAC has at least 20 bytes"),
             covers_idempotency_key: false,
+            covers_payload_header: matches!(
+                mechanism,
+                Mechanism::HeaderV2 | Mechanism::HeaderV4 | Mechanism::PresignedV2
+            ),
             chunk_verifier: None,
         }
     }

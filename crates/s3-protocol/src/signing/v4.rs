@@ -211,6 +211,7 @@ impl<'a> SignatureV4<'a> {
         Ok(Proof {
             signed_unix_seconds: is_in_header.then_some(self.signed_unix_seconds),
             covers_idempotency_key: signed_names.contains(&IDEMPOTENCY_KEY.as_str()),
+            covers_payload_header: is_in_header || signed_names.contains(&PAYLOAD_HEADER.as_str()),
             chunk_verifier,
             ..Proof::new(self.mechanism, &signature)
         })

@@ -23,7 +23,9 @@ fn is_read_allowed(policy: &Policy, key: &str, address: &str) -> bool {
         address,
         is_https: true,
         operation: Operation::GetObject,
-        head: &head,
+        query: &head.query,
+        headers: &head.headers,
+        is_payload_header_signed: false,
     };
     let effect = policy.evaluate(requester, "s3:GetObject", Some(&format!("photos/{key}")), false);
     effect == Some(Effect::Allow)

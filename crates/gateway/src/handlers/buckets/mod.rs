@@ -8,11 +8,14 @@ pub mod policy;
 pub mod settings;
 pub mod versioning;
 
+use std::sync::Arc;
+
 use groupstore_controller::catalog::{BucketChange, Deletion};
 use groupstore_http1::Response;
 use groupstore_object_store::DeletionResult;
 use groupstore_s3_protocol::attributes::{MAX_BUCKET_TAG_COUNT, parse_acl, parse_tag_set};
 use groupstore_s3_protocol::headers::{format_header_value, insert_header};
+use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::xml::Element;
 use groupstore_s3_protocol::{S3Result, s3_error};
 use groupstore_types::codec;
@@ -22,7 +25,9 @@ use http::{StatusCode, header};
 use crate::pipeline::response::{
     create_empty_response, create_xml_response, write_owner, write_time,
 };
-use crate::pipeline::{Request, RequestResult, Service, create_denial, require_bucket};
+use crate::pipeline::{
+    OptionTarget, Request, RequestResult, Service, create_denial, require_bucket,
+};
 
 const MAX_BUCKETS_PER_PAGE: usize = 10_000;
 const MAX_CONFIGURATION_BYTES: usize = 256 << 10;
@@ -71,13 +76,23 @@ pub async fn create_bucket(
     let acl = parse_acl(&request.head.headers)?;
     service.check_new_acl(None, acl)?;
     let mut changes = Vec::new();
-    changes.extend((acl != CannedAcl::Private).then_some(BucketChange::SetAcl(acl)));
-    changes.extend((!tags.is_empty()).then_some(BucketChange::SetTags(tags)));
+    changes.extend(
+        (acl != CannedAcl::Private)
+            .then_some((RequestOption::SetBucketAcl, BucketChange::SetAcl(acl))),
+    );
+    changes.extend(
+        (!tags.is_empty()).then_some((RequestOption::SetBucketTags, BucketChange::SetTags(tags))),
+    );
     let is_admin = request.caller.is_admin();
     if is_admin {
         let bucket = service.objects.create_bucket(&service.catalog, name).await?;
         service.check_new_acl(Some(&bucket), acl)?;
-        for change in changes.drain(..) {
+        let bucket = Arc::new(bucket);
+        let target = OptionTarget { bucket: &bucket, key: "", version_id: None };
+        for (option, _) in &changes {
+            service.authorize_option_on(request, *option, target)?;
+        }
+        for (_, change) in changes.drain(..) {
             service.catalog.change_bucket(name, bucket.id, change).await?;
         }
     }

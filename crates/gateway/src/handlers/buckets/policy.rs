@@ -9,7 +9,7 @@ use http::StatusCode;
 
 use super::configure_bucket;
 use crate::pipeline::response::{create_typed_response, create_xml_response};
-use crate::pipeline::{Request, RequestResult, Service};
+use crate::pipeline::{Request, RequestResult, Service, get_identity};
 
 const BLOCK_ROOT_NAME: &str = "PublicAccessBlockConfiguration";
 
@@ -42,6 +42,9 @@ pub async fn put_bucket_policy(
     let json = str::from_utf8(request.get_document())
         .map_err(|_| s3_error!(MalformedPolicy, "The policy is not UTF-8."))?;
     let policy = Policy::parse(json, &request.head.bucket)?;
+    let keys = service.catalog.list_keys().await?;
+    policy
+        .check_statements(&request.head.bucket, &Vec::from_iter(keys.iter().map(get_identity)))?;
     let block = request.fetch_bucket(service).await?.settings.public_access.get_block();
     if policy.is_public() && block.is_some_and(|block| block.blocks_public_policy) {
         Err(s3_error!(

@@ -1,8 +1,14 @@
 //! CopyObject and UploadPartCopy.
 
+use std::sync::Arc;
+
+use groupstore_controller::catalog::Bucket;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest, Written};
+use groupstore_index::rows::VersionRow;
+use groupstore_object_store::{
+    CopyOptions, CopySource, GatewayError, WriteRequest, Written, get_deadline,
+};
 use groupstore_s3_protocol::checksums::{
     parse_algorithm_header, write_checksum, write_object_checksum,
 };
@@ -10,6 +16,7 @@ use groupstore_s3_protocol::conditions::{
     ConditionSubject, parse_copy_range, parse_write_conditions,
 };
 use groupstore_s3_protocol::headers::get_text;
+use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::versions::{insert_new_version_id, insert_source_version_id};
 use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
@@ -19,11 +26,11 @@ use http::HeaderMap;
 use super::multipart::parse_part_target;
 use super::{extract_attributes, parse_conditions};
 use crate::pipeline::response::{LateResult, answer_with_keep_alive, write_etag, write_time};
-use crate::pipeline::{Authority, Request, RequestResult, Service, create_denial};
+use crate::pipeline::{Authority, OptionTarget, Request, RequestResult, Service, create_denial};
 
 struct ResolvedSource {
     source: CopySource,
-    bucket_name: String,
+    bucket: Arc<Bucket>,
     version_id: Option<VersionId>,
 }
 
@@ -49,16 +56,36 @@ async fn resolve_source(service: &Service, request: &Request<'_>) -> RequestResu
         range: parse_copy_range(headers)?,
         conditions: parse_conditions(headers, ConditionSubject::CopySource)?,
     };
-    Ok(ResolvedSource { source, bucket_name, version_id })
+    Ok(ResolvedSource { source, bucket, version_id })
+}
+
+/// Returns whether the caller may copy the source's tags. One who may not can still copy an object
+/// that has none.
+async fn authorize_source_tags(
+    service: &Service,
+    request: &Request<'_>,
+    source: OptionTarget<'_>,
+) -> RequestResult<bool> {
+    let authorization = service
+        .authorize_option_on(request, RequestOption::ReadObjectTags, source)
+        .and_then(|()| service.authorize_option(request, RequestOption::SetObjectTags));
+    let Err(denial) = authorization else { return Ok(true) };
+    let object = ObjectKey { bucket_id: source.bucket.id, key: source.key.into() };
+    match service.objects.get_version(&object, source.version_id, get_deadline()).await {
+        Ok(VersionRow::Object(row)) if !row.value.attributes.tags.is_empty() => Err(denial),
+        // The copy reports an absent source itself, unless it is the retry of a success.
+        Ok(_) | Err(GatewayError::Rejected(_)) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 async fn run_copy(
     service: &Service,
     request: &Request<'_>,
     mut write: WriteRequest,
-    options: CopyOptions,
+    mut options: CopyOptions,
 ) -> RequestResult<Response> {
-    let ResolvedSource { source, bucket_name: source_bucket_name, version_id } =
+    let ResolvedSource { source, bucket: source_bucket, version_id } =
         resolve_source(service, request).await?;
     write.source_version_id = version_id;
     let is_onto_itself =
@@ -69,6 +96,14 @@ async fn run_copy(
     if is_onto_itself && !has_changes {
         Err(s3_error!(InvalidRequest, "A copy of an object onto itself must change something."))?;
     }
+    let target = OptionTarget { bucket: &source_bucket, key: &source.object.key, version_id };
+    let copies_tags = options.tags.is_none() && options.part.is_none() && !is_onto_itself;
+    if copies_tags && !authorize_source_tags(service, request, target).await? {
+        // The source may get tags before it is read.
+        options.tags = Some(Vec::new());
+    }
+    let hides_absence =
+        service.authorize_option_on(request, RequestOption::RevealAbsence, target).is_err();
     // Otherwise the data stays as it is, and may be older than encryption.
     let is_encrypted = !is_onto_itself || write.rewrites_data;
     let objects = service.objects.clone();
@@ -79,8 +114,11 @@ async fn run_copy(
         match result {
             // The source's cached ID may be stale, and the pipeline refreshes only the target's.
             Err(GatewayError::Rejected(Rejection::BucketDeleted)) => {
-                catalog.fetch_bucket(&source_bucket_name).await?;
+                catalog.fetch_bucket(&source_bucket.name).await?;
             }
+            Err(GatewayError::Rejected(
+                Rejection::NoSuchKey | Rejection::NoSuchVersion | Rejection::DeleteMarker,
+            )) if hides_absence => Err(create_denial())?,
             Err(GatewayError::Rejected(Rejection::DeleteMarker)) => {
                 Err(s3_error!(InvalidRequest, "The source version is a delete marker."))?;
             }

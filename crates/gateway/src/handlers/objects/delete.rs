@@ -9,6 +9,7 @@ use groupstore_object_store::{BatchEntry, GatewayError, WriteRequest, Written};
 use groupstore_s3_protocol::conditions::{
     create_delete_conditions, create_etag_condition, parse_delete_conditions,
 };
+use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::versions::{insert_delete_marker, parse_version_id};
 use groupstore_s3_protocol::xml::{Children, Element, XmlWriter};
 use groupstore_s3_protocol::{ErrorCode, Operation, S3Result, check_key, s3_error};
@@ -18,7 +19,7 @@ use http::StatusCode;
 
 use super::{add_version_id, create_version_write};
 use crate::pipeline::response::{create_empty_response, create_xml_response};
-use crate::pipeline::{Request, RequestResult, Service};
+use crate::pipeline::{OptionTarget, Request, RequestResult, Service};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 
@@ -118,6 +119,10 @@ async fn delete_target(
     let operation = Operation::DeleteObject;
     let bucket = request.get_bucket();
     service.check_version_access(request, operation, bucket, &target.key, version_id).await?;
+    if let Some(option) = RequestOption::find_in_conditions(&target.conditions) {
+        let object = OptionTarget { bucket, key: &target.key, version_id };
+        service.authorize_option_on(request, option, object)?;
+    }
     let mut write = request.create_write_for_key(service, &target.key)?;
     write.batch_entry = BatchEntry { version_id, variant_index };
     write.version_id = version_id;

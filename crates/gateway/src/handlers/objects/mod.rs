@@ -19,6 +19,7 @@ use groupstore_s3_protocol::conditions::{
     ConditionHeaders, ConditionSubject, parse_read_conditions,
 };
 use groupstore_s3_protocol::headers::format_header_value;
+use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::timestamps::format_http_date;
 use groupstore_s3_protocol::versions::{
     DELETE_MARKER_HEADER, VERSION_ID_HEADER, insert_version_id,
@@ -50,9 +51,9 @@ pub async fn fetch_row(service: &Service, request: &Request<'_>) -> RequestResul
         Err(error) => return Err(error.into()),
     };
     // Only a caller who may list the bucket learns which keys are absent.
-    match request.authority == Authority::Grant || service.is_bucket_listable(request) {
-        true => Err(absence_error),
-        false => Err(create_denial().into()),
+    match service.authorize_option(request, RequestOption::RevealAbsence) {
+        Ok(()) => Err(absence_error),
+        Err(_) => Err(create_denial().into()),
     }
 }
 

@@ -14,6 +14,7 @@ use groupstore_s3_protocol::attributes::{has_response_overrides, restore_headers
 use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::{ByteRange, ConditionSubject};
 use groupstore_s3_protocol::headers::{format_header_value, get_text};
+use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
 use groupstore_s3_protocol::versions::insert_version_id;
 use groupstore_s3_protocol::{Head, Operation, S3Result, s3_error};
@@ -101,6 +102,7 @@ pub fn check_conditions(head: &Head, row: &ObjectRow) -> S3Result<bool> {
 
 /// Completes the headers of `response`, and returns the bytes to send.
 fn describe_content(
+    service: &Service,
     request: &Request,
     row: &ObjectRow,
     response: &mut Response,
@@ -119,7 +121,9 @@ fn describe_content(
     if selection.is_part && digest.etag.part_count > 0 {
         headers.insert("x-amz-mp-parts-count", digest.etag.part_count.into());
     }
-    if !attributes.tags.is_empty() {
+    if !attributes.tags.is_empty()
+        && service.authorize_option(request, RequestOption::ReadObjectTags).is_ok()
+    {
         headers.insert("x-amz-tagging-count", attributes.tags.len().into());
     }
     if let Some(Range { start, end }) = selection.range.clone().filter(|range| !range.is_empty()) {
@@ -171,7 +175,7 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
         *response.status_mut() = StatusCode::NOT_MODIFIED;
         return Ok(response);
     }
-    let range = describe_content(request, &row, &mut response)?;
+    let range = describe_content(service, request, &row, &mut response)?;
     let object = request.get_object();
     if service.objects.find_encryption(&object, &row.value).await? != Encryption::None {
         request.encryption.insert_headers(response.headers_mut());

@@ -5,11 +5,12 @@ use groupstore_object_store::Written;
 use groupstore_s3_protocol::attributes::{MAX_OBJECT_TAG_COUNT, parse_tagging_document};
 use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::parse_write_conditions;
+use groupstore_s3_protocol::encode_key;
 use groupstore_s3_protocol::form::FormFields;
 use groupstore_s3_protocol::headers::insert_header;
+use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::versions::insert_new_version_id;
 use groupstore_s3_protocol::xml::Document;
-use groupstore_s3_protocol::{Operation, encode_key};
 use groupstore_types::object::RequestSource;
 use groupstore_types::object::{BodyDigest, Tags};
 use http::{HeaderMap, StatusCode, Uri};
@@ -63,7 +64,7 @@ pub async fn post_object(service: &Service, request: &mut Request<'_>) -> Reques
     write.source = RequestSource::Form;
     let mut attributes = extract_attributes(&request.head.headers)?;
     if let Some(xml) = form_fields.find_field("tagging") {
-        service.authorize_implied(request, Operation::PutObjectTagging)?;
+        service.authorize_option(request, RequestOption::SetObjectTags)?;
         attributes.tags = parse_tagging_document(xml.as_bytes(), MAX_OBJECT_TAG_COUNT)?;
     }
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
