@@ -6,6 +6,7 @@ import subprocess
 import time
 from datetime import UTC, datetime
 
+import pytest
 from botocore.exceptions import ClientError
 
 from local_cluster import BINARY, LocalCluster, wait_until
@@ -54,6 +55,26 @@ def get_time_between_writes():
 def run_status(cluster, *arguments):
     command = [BINARY, "status", f"--cluster={cluster.directory}", *arguments]
     return subprocess.check_output(command, text=True)
+
+
+@pytest.mark.parametrize("successor", ["null-marker", "null-object", "marker", "object"])
+def test_undelete_skips_a_version_whose_successor_is_gone(cluster, writer, bucket, successor):
+    photo = {"Bucket": bucket, "Key": "photo"}
+    set_versioning(writer, bucket, "Enabled")
+    writer.put_object(**photo, Body=b"first")
+    current_time = get_time_between_writes()
+    if successor.startswith("null"):
+        set_versioning(writer, bucket, "Suspended")
+    write_successor = writer.delete_object if successor.endswith("marker") else writer.put_object
+    successor_id = write_successor(**photo).get("VersionId", "null")
+    noncurrent_time = get_time_between_writes()
+    writer.put_object(**photo, Body=b"second")
+    if successor_id != "null":
+        writer.delete_object(**photo, VersionId=successor_id)
+    assert run_admin(cluster, "undelete", bucket, f"--at={noncurrent_time}")["restored_count"] == 0
+    assert read_object(writer, bucket, "photo") == b"second"
+    assert run_admin(cluster, "undelete", bucket, f"--at={current_time}")["restored_count"] == 1
+    assert read_object(writer, bucket, "photo") == b"first"
 
 
 def test_undelete_restores_an_album_and_removes_nothing(cluster, writer, reader, bucket):

@@ -123,6 +123,11 @@ impl<'a> Transaction<'a> {
         Ok(last_step)
     }
 
+    /// The number of distinct rows that were put or deleted.
+    pub fn count_written_rows(&self) -> usize {
+        self.writes.len()
+    }
+
     pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
         self.writes.insert(key, Some(codec::encode(value)));
     }

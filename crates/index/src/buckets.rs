@@ -15,7 +15,8 @@ use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{
-    BUCKET_TAG, COUNT_STATE_KEY, OBJECT_TAG, Table, decode_bucket_id, encode_bucket_key,
+    BUCKET_PART_BYTES_PREFIX, BUCKET_TAG, COUNT_STATE_KEY, OBJECT_TAG, Table, decode_bucket_id,
+    encode_bucket_key, encode_bucket_part_bytes_key, read_array,
 };
 use crate::rows::{BucketRow, ObjectSummary, Usage, decode_leading_fields};
 
@@ -109,6 +110,7 @@ impl BucketTable {
         let mut rows = 0..MAX_COUNTED_ROWS_PER_COMMAND;
         transaction.scan(&start, &[OBJECT_TAG + 1], &mut |row_key, value| {
             if rows.next().is_none() {
+                assert!(*row_key > *start, "cursor={row_key:?} is not above start={start:?}");
                 state = CountState::Counting { cursor: row_key.to_vec() };
                 return Ok(ScanStep::Stop);
             }
@@ -162,6 +164,12 @@ pub fn list_usage(reader: &Reader) -> io::Result<Option<BTreeMap<BucketId, Usage
     reader.scan(&[BUCKET_TAG], &[BUCKET_TAG + 1], &mut |row_key, value| {
         buckets.insert(decode_bucket_id(row_key)?, codec::decode::<BucketRow>(value)?.usage);
         // `Next` would step over every overwritten value of this row.
+        Ok(ScanStep::Seek([row_key, &[0]].concat()))
+    })?;
+    let end = encode_bucket_part_bytes_key(BucketId(u32::MAX));
+    reader.scan(BUCKET_PART_BYTES_PREFIX, &end, &mut |row_key, value| {
+        let bucket_id = u32::from_be_bytes(read_array(row_key, BUCKET_PART_BYTES_PREFIX.len())?);
+        buckets.entry(BucketId(bucket_id)).or_default().part_byte_count = codec::decode(value)?;
         Ok(ScanStep::Seek([row_key, &[0]].concat()))
     })?;
     Ok(Some(buckets))

@@ -80,7 +80,8 @@ impl IndexClient {
         let first_start = query.start.clone();
         let mut min_shard_page_size = 0;
         loop {
-            let missing_count = query.max_items - result.items.len();
+            let missing_count = (query.max_items.checked_sub(result.items.len()))
+                .expect("merge_pages returns at most missing_count items");
             let max_items = compute_shard_page_size(missing_count, self.shard_count.into());
             let max_items = missing_count.min(max_items.max(min_shard_page_size));
             let shard_query = T::create_query(ListQuery { max_items, ..query.clone() });

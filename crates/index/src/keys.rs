@@ -16,6 +16,9 @@
 //! | `q`, epoch, request ID | `RequestRow` of formats 1 and 2 |
 //! | `r`, period, last 12 bytes of the request ID | `RequestRow` |
 //! | `s` | `ShardSettings` |
+//! | `t`, 0, bucket ID | the bytes of the bucket's counted parts, unless 0 |
+//! | `t`, 1, upload ID | the bytes of the upload's parts, once they are counted |
+//! | `t`, 2, upload ID | the `Condition`s of the upload's creation, if it had any |
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
 //! | `v`, bucket ID, escaped key, two NULs, inverted sequence | `VersionRow` |
 //! | `w`, bucket ID, key | the sequence of the null version's `VersionRow`, unless it is 0 |
@@ -43,6 +46,7 @@ pub const BUCKET_TAG: u8 = b'a';
 pub const CHUNK_TAG: u8 = b'c';
 pub const CLEANUP_TAG: u8 = b'g';
 pub const VERSION_TAG: u8 = b'v';
+pub const BUCKET_PART_BYTES_PREFIX: &[u8] = b"t\0";
 const UPLOAD_TAG: u8 = b'u';
 /// The length of a tag and a bucket ID.
 const BUCKET_PREFIX_LENGTH: usize = 5;
@@ -86,7 +90,8 @@ impl Table {
             Self::Uploads => UPLOAD_SUFFIX_LENGTH,
             Self::Versions => VERSION_SUFFIX_LENGTH,
         };
-        let name = &row_key[BUCKET_PREFIX_LENGTH..row_key.len() - suffix_length];
+        let name = row_key.get(BUCKET_PREFIX_LENGTH..row_key.len().saturating_sub(suffix_length));
+        let name = name.ok_or_else(|| create_length_error(row_key))?;
         if name.contains(&0xff) {
             let unescaped = name.iter().copied().filter(|byte| *byte != 0xff).collect();
             return String::from_utf8(unescaped).map(Cow::Owned).map_err(io::Error::other);
@@ -97,7 +102,11 @@ impl Table {
 
 pub fn read_array<const N: usize>(row_key: &[u8], offset: usize) -> io::Result<[u8; N]> {
     let array = row_key.get(offset..).and_then(<[u8]>::first_chunk).copied();
-    array.ok_or_else(|| io::Error::other(format!("row_key={row_key:?} is too short")))
+    array.ok_or_else(|| create_length_error(row_key))
+}
+
+fn create_length_error(row_key: &[u8]) -> io::Error {
+    io::Error::other(format!("row_key={row_key:?} is too short"))
 }
 
 pub fn decode_bucket_id(row_key: &[u8]) -> io::Result<BucketId> {
@@ -158,6 +167,18 @@ pub fn encode_null_version_key(object: &ObjectKey) -> Vec<u8> {
 
 fn encode_bucket_bound(tag: u8, bucket_id: BucketId, key: &[u8]) -> Vec<u8> {
     [&[tag][..], &bucket_id.0.to_be_bytes(), key].concat()
+}
+
+pub fn encode_bucket_part_bytes_key(bucket_id: BucketId) -> Vec<u8> {
+    [BUCKET_PART_BYTES_PREFIX, &bucket_id.0.to_be_bytes()].concat()
+}
+
+pub fn encode_upload_part_bytes_key(upload_id: UploadId) -> Vec<u8> {
+    [&b"t\x01"[..], &upload_id.0].concat()
+}
+
+pub fn encode_upload_conditions_key(upload_id: UploadId) -> Vec<u8> {
+    [&b"t\x02"[..], &upload_id.0].concat()
 }
 
 pub fn encode_part_key(upload_id: UploadId, part_number: u16) -> Vec<u8> {

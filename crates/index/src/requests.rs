@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{
     FORMAT_2_REQUEST_TAG, OBJECT_TAG, REQUEST_PREFIX_LENGTH, REQUEST_TABLE_KEY, REQUEST_TAG,
-    SETTINGS_KEY, encode_format_2_request_key, encode_request_key,
+    SETTINGS_KEY, encode_format_2_request_key, encode_request_key, read_array,
 };
 use crate::request_row::RequestRow;
 use crate::rows::{Attempt, ObjectRow, RequestIdentity, ShardSettings};
@@ -103,7 +103,7 @@ impl RequestTable {
             Some(state) => table.elapsed_ms = state.current_period * table.get_period_ms(),
             // The table holds at most two consecutive epochs.
             None => reader.scan(&[FORMAT_2_REQUEST_TAG], &[REQUEST_TAG], &mut |key, _| {
-                let epoch = u64::from_be_bytes(key[1..9].try_into().map_err(io::Error::other)?);
+                let epoch = u64::from_be_bytes(read_array(key, 1)?);
                 table.elapsed_ms = (epoch + 1) * retention_ms;
                 Ok(ScanStep::Stop)
             })?,
@@ -217,17 +217,20 @@ impl RequestTable {
     }
 
     pub fn has_current_record(&self, transaction: &Transaction, id: RequestId) -> io::Result<bool> {
-        let key = encode_request_key(self.get_current_period(), id);
-        Ok(transaction.get::<RequestRow>(&key)?.is_some())
+        Ok(transaction.get::<RequestRow>(&self.encode_new_key(id))?.is_some())
+    }
+
+    /// The key under which a request that is being applied is recorded.
+    fn encode_new_key(&self, id: RequestId) -> Vec<u8> {
+        match self.state {
+            Some(state) => encode_request_key(state.current_period, id),
+            None => encode_format_2_request_key(self.elapsed_ms / self.retention_ms, id),
+        }
     }
 
     /// Records a request that is being applied.
     pub fn store_record(&self, transaction: &mut Transaction, id: RequestId, record: &RequestRow) {
-        let key = match self.state {
-            Some(state) => encode_request_key(state.current_period, id),
-            None => encode_format_2_request_key(self.elapsed_ms / self.retention_ms, id),
-        };
-        transaction.put(key, record);
+        transaction.put(self.encode_new_key(id), record);
     }
 
     /// Keeps the record of a row that is being replaced, for the rest of its retention.

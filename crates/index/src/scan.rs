@@ -66,6 +66,7 @@ pub(crate) fn list_restorable(
         let object = ObjectKey { bucket_id, key: Table::Versions.decode_key(row_key)?.into() };
         let next_key = encode_versions_end(&object);
         if let VersionRow::Object(row) = row
+            && !row.history.was_noncurrent_at(at_unix_ms)
             && reader.find_current(&object)?.is_none_or(|current| {
                 current.modified_unix_ms > at_unix_ms && current.value != row.value
             })

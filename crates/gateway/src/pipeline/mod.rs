@@ -121,6 +121,7 @@ impl Service {
         let result = async {
             self.authorize_request(&mut request).await?;
             self.check_options(&mut request)?;
+            let _upload_guard = self.quotas.admit_upload(&request).await?;
             self.admit_request(&request).await?;
             request.read_document(&self.objects).await?;
             match dispatch_request(self, &mut request).await {
@@ -157,12 +158,7 @@ impl Service {
         }
         check_headers(request.operation, &request.head)?;
         request.encryption = EncryptionRequest::parse(&request.head.headers, request.is_https)?;
-        self.authorize_options(request)?;
-        let is_upload = request.operation.get_admission_class() == AdmissionClass::Upload;
-        if is_upload || request.operation == Operation::CreateMultipartUpload {
-            self.quotas.check_bucket(request.get_bucket())?;
-        }
-        Ok(())
+        self.authorize_options(request)
     }
 
     async fn admit_request(&self, request: &Request<'_>) -> RequestResult {

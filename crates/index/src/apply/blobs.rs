@@ -89,13 +89,23 @@ impl Applier<'_, '_> {
     }
 
     /// Returns whether the blob was open.
-    pub(super) fn close_blob(&mut self, blob_id: BlobId) -> io::Result<bool> {
+    fn close_blob(&mut self, blob_id: BlobId) -> io::Result<bool> {
         let Some(blob) = self.get_blob(blob_id)? else { return Ok(false) };
         let BlobState::Open { updated_elapsed_ms, .. } = blob.state else { return Ok(false) };
         self.cancel_task(CleanupKind::OpenBlob, updated_elapsed_ms, blob_id.0);
         let blob = BlobRow { state: BlobState::Closed, ..blob };
         self.transaction.put(encode_blob_key(blob_id), &blob);
         Ok(true)
+    }
+
+    /// Closes the blobs that [`Self::check_new_content`] found open.
+    pub(super) fn close_new_blobs(&mut self, extents: &[BlobExtent]) -> io::Result<()> {
+        for (index, &BlobExtent { blob_id, .. }) in extents.iter().enumerate() {
+            let is_repeated = || extents[..index].iter().any(|extent| extent.blob_id == blob_id);
+            let was_open = self.close_blob(blob_id)?;
+            assert!(was_open || is_repeated(), "blob_id={blob_id:?} was closed after its check");
+        }
+        Ok(())
     }
 
     /// Turns the checked `content` of a part into one closed blob.
@@ -115,9 +125,9 @@ impl Applier<'_, '_> {
                 BlobExtent { blob_id, size: chunk.length.into(), chunk_length: chunk.length }
             }
             Content::Blobs(extents) => {
-                let extent = extents.first().copied().unwrap_or(BlobExtent::EMPTY);
-                self.close_blob(extent.blob_id)?;
-                extent
+                let extent = extents.first().copied();
+                self.close_new_blobs(extent.as_slice())?;
+                extent.unwrap_or(BlobExtent::EMPTY)
             }
         })
     }
@@ -165,7 +175,10 @@ impl Applier<'_, '_> {
     pub(super) fn share_content(&mut self, content: &Content) -> io::Result<()> {
         match content {
             Content::Blobs(extents) => self.change_version_count(extents, 1).map(drop),
-            _ => Ok(()),
+            Content::Empty => Ok(()),
+            Content::Inline { blob_id, .. } => {
+                panic!("inline blob_id={blob_id:?} cannot be shared")
+            }
         }
     }
 

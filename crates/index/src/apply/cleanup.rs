@@ -71,7 +71,7 @@ impl Applier<'_, '_> {
             CleanupTask::AbortUpload(object) => {
                 let row_key = encode_upload_key(object, UploadId(id));
                 if let Some(upload) = self.transaction.get(&row_key)? {
-                    self.close_upload(object, &upload, Vec::new());
+                    self.close_upload(object, &upload, Vec::new())?;
                 }
             }
             CleanupTask::RemoveBlobs(blob_ids) => {
@@ -99,8 +99,9 @@ impl Applier<'_, '_> {
 
     /// The index of the last chunk below `end_index`, or an index that is above all of them.
     fn find_last_chunk_index(&self, blob_id: BlobId, end_index: u32) -> io::Result<u32> {
-        if self.transaction.get::<Chunk>(&encode_chunk_key(blob_id, end_index - 1))?.is_some() {
-            return Ok(end_index - 1);
+        let max_index = end_index.saturating_sub(1);
+        if self.transaction.get::<Chunk>(&encode_chunk_key(blob_id, max_index))?.is_some() {
+            return Ok(max_index);
         }
         let mut last_index = end_index.saturating_sub(MAX_UNITS_PER_CHUNK);
         let [start, end] = [last_index, end_index].map(|index| encode_chunk_key(blob_id, index));

@@ -51,7 +51,16 @@ impl Applier<'_, '_> {
         if let Some(content) = mutation.get_new_content() {
             self.check_new_content(&key, content)?;
         }
-        let outcome = match self.apply_mutation(&mut key, request, conditions, mutation) {
+        let written_row_count = self.transaction.count_written_rows();
+        let result = self.apply_mutation(&mut key, request, conditions, mutation);
+        if let Err(ApplyError::Rejected(rejection)) = &result {
+            assert_eq!(
+                self.transaction.count_written_rows(),
+                written_row_count,
+                "a mutation with rejection={rejection:?} wrote a row"
+            );
+        }
+        let outcome = match result {
             Ok(receipt) => Ok(receipt),
             Err(ApplyError::Rejected(rejection))
                 if !matches!(
@@ -65,6 +74,11 @@ impl Applier<'_, '_> {
             }
             unrecorded => return unrecorded,
         };
+        assert!(
+            key.current.as_ref().is_some_and(|row| row.request == request)
+                || self.requests.has_current_record(self.transaction, request.id)?,
+            "outcome={outcome:?} of request={request:?} was not recorded"
+        );
         if let Some(earlier_request) = earlier_request {
             self.record_repeated_id(earlier_request, request, &outcome)?;
         }

@@ -5,6 +5,7 @@ mod cleanup;
 mod deduplication;
 mod deletions;
 mod mutations;
+mod part_usage;
 mod uploads;
 mod versions;
 

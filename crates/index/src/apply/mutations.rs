@@ -35,7 +35,7 @@ impl Applier<'_, '_> {
         let receipt = match mutation {
             Mutation::Put(value) => return Ok(self.put_object(key, request, *value)?),
             Mutation::CompleteUpload(completion) => {
-                let value = self.complete_upload(object, *completion)?;
+                let value = self.complete_upload(key, *completion)?;
                 let row = self.create_row(object, request, value, None)?;
                 return Ok(self.store_object(key, row, ChangeKind::CompleteUpload)?);
             }
@@ -71,12 +71,12 @@ impl Applier<'_, '_> {
             }
             Mutation::CreateUpload { attributes, checksum_scheme } => {
                 let id = request.get_unique_id();
-                self.create_upload(object, id, attributes, checksum_scheme, None)
+                self.create_upload(object, id, attributes, checksum_scheme, None, conditions)
             }
             Mutation::CreateEncryptedUpload { attributes, checksum_scheme, customer_key_check } => {
                 let id = request.get_unique_id();
                 let check = Some(customer_key_check);
-                self.create_upload(object, id, attributes, checksum_scheme, check)
+                self.create_upload(object, id, attributes, checksum_scheme, check, conditions)
             }
             Mutation::PutPart(part) => {
                 let receipt = create_receipt(request, self.time.unix_time_ms, &part.digest);
@@ -85,7 +85,7 @@ impl Applier<'_, '_> {
             }
             Mutation::AbortUpload(upload_id) => {
                 let upload = self.get_upload(object, upload_id)?;
-                self.close_upload(object, &upload, Vec::new());
+                self.close_upload(object, &upload, Vec::new())?;
                 Receipt::Done
             }
             Mutation::Reject(rejection) => return Err(rejection.into()),
@@ -102,9 +102,7 @@ impl Applier<'_, '_> {
         value: ObjectValue,
     ) -> io::Result<Receipt> {
         if let Content::Blobs(extents) = &value.content {
-            for extent in extents {
-                self.close_blob(extent.blob_id)?;
-            }
+            self.close_new_blobs(extents)?;
         }
         let kind = match request.source {
             // Of the requests with new content, only a copy cannot compute its own response.
@@ -156,8 +154,18 @@ impl Applier<'_, '_> {
         versioning: Option<Versioning>,
     ) -> io::Result<ObjectRow> {
         let versioning = versioning.map_or_else(|| self.get_versioning(object), Ok)?;
+        assert!(
+            request.format_3.is_none(),
+            "a row cannot hold the format_3 of request={request:?}"
+        );
         let version = self.issue_version(object, versioning, request.get_version_nonce())?;
-        Ok(ObjectRow { modified_unix_ms: self.time.unix_time_ms, value, request, version })
+        Ok(ObjectRow {
+            modified_unix_ms: self.time.unix_time_ms,
+            value,
+            request,
+            version,
+            history: Default::default(),
+        })
     }
 
     fn store_object(

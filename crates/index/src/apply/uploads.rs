@@ -1,19 +1,24 @@
 //! Multipart uploads.
 //!
 //! Invariant: an upload accepts parts exactly while its row exists. Completion, abort and expiry
-//! each remove that row and leave the part rows to a cleanup task.
+//! each remove that row, take its parts out of the bucket's count, and leave the part rows to a
+//! cleanup task.
+
+use std::io;
 
 use groupstore_types::{ObjectKey, RequestId};
 
-use super::{Applier, ApplyResult};
-use crate::keys::{encode_part_key, encode_upload_key};
-use crate::protocol::{Completion, NewPart, Receipt, Rejection};
+use super::versions::OpenKey;
+use super::{Applier, ApplyResult, check_conditions};
+use crate::keys::{encode_part_key, encode_upload_conditions_key, encode_upload_key};
+use crate::protocol::{Completion, Condition, NewPart, Receipt, Rejection};
 use crate::rows::{
     Attributes, ChecksumScheme, CleanupKind, CleanupTask, Content, CustomerKeyCheck, ObjectSummary,
     ObjectValue, PartRow, UploadId, UploadRow, UploadSummary,
 };
 
 impl Applier<'_, '_> {
+    /// `conditions` must hold again at the completion.
     pub(super) fn create_upload(
         &mut self,
         object: &ObjectKey,
@@ -21,6 +26,7 @@ impl Applier<'_, '_> {
         attributes: Attributes,
         checksum_scheme: Option<ChecksumScheme>,
         customer_key_check: Option<CustomerKeyCheck>,
+        conditions: &[Condition],
     ) -> Receipt {
         let created_unix_ms = self.time.unix_time_ms;
         let mut upload_id = UploadId(request_id.0);
@@ -38,6 +44,9 @@ impl Applier<'_, '_> {
             overwrite_count: 0,
         };
         self.store_upload(object, upload);
+        if !conditions.is_empty() {
+            self.transaction.put(encode_upload_conditions_key(upload_id), &conditions);
+        }
         Receipt::UploadCreated(upload_id)
     }
 
@@ -56,7 +65,10 @@ impl Applier<'_, '_> {
         let NewPart { upload_id, part_number, digest, content } = part;
         let mut upload = self.get_upload(object, upload_id)?;
         let part_key = encode_part_key(upload_id, part_number);
-        if let Some(replaced) = self.transaction.get::<PartRow>(&part_key)? {
+        let replaced = self.transaction.get::<PartRow>(&part_key)?;
+        let replaced_size = replaced.as_ref().map_or(0, |part| part.summary.digest.size);
+        self.count_part_bytes(object, upload_id, digest.size, replaced_size)?;
+        if let Some(replaced) = replaced {
             self.release_extents(&[replaced.extent]);
             upload.overwrite_count += 1;
         }
@@ -71,9 +83,10 @@ impl Applier<'_, '_> {
 
     pub(super) fn complete_upload(
         &mut self,
-        object: &ObjectKey,
+        key: &OpenKey,
         completion: Completion,
     ) -> ApplyResult<ObjectValue> {
+        let object = key.object;
         let upload = self.get_upload(object, completion.upload_id)?;
         if !matches!(completion.value.content, Content::Blobs(_)) {
             return Err(Rejection::MalformedContent.into());
@@ -81,7 +94,10 @@ impl Applier<'_, '_> {
         if upload.overwrite_count != completion.overwrite_count {
             return Err(Rejection::PartOverwritten.into());
         }
-        self.close_upload(object, &upload, completion.part_numbers);
+        let conditions_key = encode_upload_conditions_key(completion.upload_id);
+        let conditions: Vec<_> = self.transaction.get(&conditions_key)?.unwrap_or_default();
+        check_conditions(&conditions, key.current.as_ref())?;
+        self.close_upload(object, &upload, completion.part_numbers)?;
         Ok(completion.value)
     }
 
@@ -90,12 +106,17 @@ impl Applier<'_, '_> {
         object: &ObjectKey,
         upload: &UploadRow,
         used_part_numbers: Vec<u16>,
-    ) {
+    ) -> io::Result<()> {
         let upload_id = upload.summary.upload_id;
         let max_part_number = upload.max_part_number;
         self.transaction.delete(encode_upload_key(object, upload_id));
         self.cancel_task(CleanupKind::OpenUpload, upload.updated_elapsed_ms, upload_id.0);
         let task = CleanupTask::RemoveParts { max_part_number, used_part_numbers };
         self.schedule_task(upload_id.0, &task);
+        let conditions_key = encode_upload_conditions_key(upload_id);
+        if self.transaction.get::<Vec<Condition>>(&conditions_key)?.is_some() {
+            self.transaction.delete(conditions_key);
+        }
+        self.remove_part_count(object, upload_id)
     }
 }

@@ -7,7 +7,7 @@ use groupstore_types::{ObjectKey, VersionId, Versioning};
 
 use super::Applier;
 use crate::keys::{encode_null_version_key, encode_object_key, encode_version_key};
-use crate::rows::{DeleteMarker, ObjectRow, Version, VersionRow};
+use crate::rows::{Content, DeleteMarker, ObjectRow, Version, VersionRow};
 use crate::versions::RowSource;
 
 /// A key that a command changes, with the content of its object row.
@@ -75,7 +75,9 @@ impl Applier<'_, '_> {
     /// Stores `row` over the stored row of its version, whose size must be the same.
     pub(super) fn update_version(&mut self, key: &mut OpenKey, row: ObjectRow) {
         let version = row.get_version();
-        if key.has_current(version.id) {
+        if let Some(current) = key.current.as_ref().filter(|_| key.has_current(version.id)) {
+            let [old_size, new_size] = [current, &row].map(|row| row.value.digest.size);
+            assert_eq!(old_size, new_size, "the size of version={version:?} changed");
             self.transaction.put(key.row_key.clone(), &row);
             key.current = Some(row);
         } else {
@@ -111,6 +113,9 @@ impl Applier<'_, '_> {
                 return self.release_content(object, &row);
             }
             row.version = Some(row.get_version());
+            if self.is_format_4 {
+                row.history.start_noncurrent_period(self.time.unix_time_ms);
+            }
             self.move_inline_chunk(object, &mut row.value.content)?;
             self.insert_version_row(object, &VersionRow::Object(row))?;
         }
@@ -152,6 +157,7 @@ impl Applier<'_, '_> {
     /// Moves the newest version row, which is not above `max_sequence`, to the vacant object row.
     /// A delete marker stays where it is.
     fn promote_version(&mut self, key: &mut OpenKey, max_sequence: u64) -> io::Result<()> {
+        assert!(key.current.is_none(), "a promotion would overwrite the current version");
         let bucket = self.buckets.load_bucket(self.transaction, key.object.bucket_id)?;
         if bucket.usage.noncurrent_count == 0 {
             return Ok(());
@@ -159,7 +165,10 @@ impl Applier<'_, '_> {
         let newest = self.transaction.list_version_rows(key.object, max_sequence, 1)?.pop();
         if let Some(row @ VersionRow::Object(_)) = newest {
             self.delete_version_row(key.object, &row)?;
-            self.replace_current(key, row.into_object())?;
+            let mut row = row.into_object();
+            row.iter_mut()
+                .for_each(|row| row.history.end_noncurrent_period(self.time.unix_time_ms));
+            self.replace_current(key, row)?;
         }
         Ok(())
     }
@@ -183,11 +192,13 @@ impl Applier<'_, '_> {
             let bucket = self.buckets.load_bucket(self.transaction, key.object.bucket_id)?;
             if let Some(added) = &key.current {
                 bucket.usage.object_count += 1;
-                bucket.usage.byte_count += added.value.digest.size;
+                bucket.usage.byte_count =
+                    bucket.usage.byte_count.saturating_add(added.value.digest.size);
             }
             if let Some(removed) = &replaced {
-                bucket.usage.object_count -= 1;
-                bucket.usage.byte_count -= removed.value.digest.size;
+                bucket.usage.object_count = bucket.usage.object_count.saturating_sub(1);
+                bucket.usage.byte_count =
+                    bucket.usage.byte_count.saturating_sub(removed.value.digest.size);
             }
         }
         Ok(replaced)
@@ -195,6 +206,10 @@ impl Applier<'_, '_> {
 
     fn insert_version_row(&mut self, object: &ObjectKey, row: &VersionRow) -> io::Result<()> {
         let version = row.get_version();
+        assert!(
+            !row.as_object().is_some_and(|row| matches!(row.value.content, Content::Inline { .. })),
+            "noncurrent version={version:?} has an inline chunk, which no scan would find"
+        );
         self.transaction.put(encode_version_key(object, version.sequence), row);
         if has_null_version_key(version) {
             self.transaction.put(encode_null_version_key(object), &version.sequence);
@@ -203,7 +218,8 @@ impl Applier<'_, '_> {
         match row {
             VersionRow::Object(row) => {
                 usage.noncurrent_count += 1;
-                usage.noncurrent_byte_count += row.value.digest.size;
+                usage.noncurrent_byte_count =
+                    usage.noncurrent_byte_count.saturating_add(row.value.digest.size);
             }
             VersionRow::DeleteMarker(_) => usage.marker_count += 1,
         }
@@ -219,10 +235,13 @@ impl Applier<'_, '_> {
         let usage = &mut self.buckets.load_bucket(self.transaction, object.bucket_id)?.usage;
         match row {
             VersionRow::Object(row) => {
-                usage.noncurrent_count -= 1;
-                usage.noncurrent_byte_count -= row.value.digest.size;
+                usage.noncurrent_count = usage.noncurrent_count.saturating_sub(1);
+                usage.noncurrent_byte_count =
+                    usage.noncurrent_byte_count.saturating_sub(row.value.digest.size);
             }
-            VersionRow::DeleteMarker(_) => usage.marker_count -= 1,
+            VersionRow::DeleteMarker(_) => {
+                usage.marker_count = usage.marker_count.saturating_sub(1)
+            }
         }
         Ok(())
     }

@@ -22,10 +22,24 @@ pub struct BucketRow {
     pub versioning: Versioning,
     /// The sequence of the shard's newest version in this bucket.
     pub last_sequence: u64,
+    #[serde(with = "StoredUsage")]
     pub usage: Usage,
 }
 
-/// Sizes are those that clients see. The parts of unfinished uploads are not counted.
+/// The count of parts has a row of its own.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Usage")]
+struct StoredUsage {
+    object_count: u64,
+    byte_count: u64,
+    noncurrent_count: u64,
+    noncurrent_byte_count: u64,
+    marker_count: u64,
+    #[serde(skip)]
+    part_byte_count: u64,
+}
+
+/// Sizes are those that clients see.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// The current objects.
@@ -35,6 +49,8 @@ pub struct Usage {
     pub noncurrent_count: u64,
     pub noncurrent_byte_count: u64,
     pub marker_count: u64,
+    /// The parts of unfinished uploads.
+    pub part_byte_count: u64,
 }
 
 impl AddAssign for Usage {
@@ -44,5 +60,6 @@ impl AddAssign for Usage {
         self.noncurrent_count += other.noncurrent_count;
         self.noncurrent_byte_count += other.noncurrent_byte_count;
         self.marker_count += other.marker_count;
+        self.part_byte_count += other.part_byte_count;
     }
 }

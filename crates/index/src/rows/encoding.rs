@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::{
     Attempt, Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, Format3Identity,
     MultipartOrigin, ObjectRow, ObjectValue, RequestIdentity, UploadId, UploadSummary, Version,
+    VersionHistory,
 };
 
 /// Decodes a summary from the start of its row.
@@ -114,14 +115,7 @@ enum IdentityDetails {
         attempt: Attempt,
         applied_minute: u32,
     },
-    Full {
-        needs_summary: bool,
-        scope: u64,
-        attempt: Attempt,
-        applied_minute: Option<u32>,
-        source: RequestSource,
-        version: Option<Version>,
-    },
+    Full(FullDetails),
     Format4Command {
         needs_summary: bool,
         scope: u64,
@@ -129,46 +123,74 @@ enum IdentityDetails {
         source: RequestSource,
         format_3: Format3Identity,
     },
+    /// The row of a version that has been noncurrent.
+    WithHistory(FullDetails, VersionHistory),
 }
 
-impl EncodedIdentity {
-    fn new(identity: RequestIdentity, version: Option<Version>) -> Self {
-        let RequestIdentity { id, fingerprint, needs_summary, scope, attempt, source, .. } =
-            identity;
-        if let Some(format_3) = identity.format_3 {
-            let details =
-                IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 };
-            return Self { id, fingerprint, details };
-        }
-        let details = match identity.applied_minute {
-            applied_minute if version.is_some() || source != RequestSource::Client => {
-                IdentityDetails::Full {
-                    needs_summary,
-                    scope,
-                    attempt,
-                    applied_minute,
-                    source,
-                    version,
-                }
+#[derive(Serialize, Deserialize)]
+struct FullDetails {
+    needs_summary: bool,
+    scope: u64,
+    attempt: Attempt,
+    applied_minute: Option<u32>,
+    source: RequestSource,
+    version: Option<Version>,
+}
+
+/// What an [`EncodedIdentity`] holds.
+struct DecodedIdentity {
+    request: RequestIdentity,
+    version: Option<Version>,
+    history: VersionHistory,
+}
+
+impl From<DecodedIdentity> for EncodedIdentity {
+    fn from(DecodedIdentity { request, version, history }: DecodedIdentity) -> Self {
+        let RequestIdentity {
+            id,
+            fingerprint,
+            needs_summary,
+            scope,
+            attempt,
+            applied_minute,
+            source,
+            format_3,
+        } = request;
+        let full = FullDetails { needs_summary, scope, attempt, applied_minute, source, version };
+        let details = match (format_3, applied_minute) {
+            (Some(format_3), _) => {
+                IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 }
             }
-            Some(applied_minute) => {
+            _ if !history.is_empty() => IdentityDetails::WithHistory(full, history),
+            _ if version.is_some() || source != RequestSource::Client => {
+                IdentityDetails::Full(full)
+            }
+            (_, Some(applied_minute)) => {
                 IdentityDetails::UnversionedClient { needs_summary, scope, attempt, applied_minute }
             }
-            None if needs_summary => IdentityDetails::Format2WithSummary,
-            None => IdentityDetails::Format2WithoutSummary,
+            _ if needs_summary => IdentityDetails::Format2WithSummary,
+            _ => IdentityDetails::Format2WithoutSummary,
         };
         Self { id, fingerprint, details }
     }
+}
 
-    fn into_parts(self) -> (RequestIdentity, Option<Version>) {
-        let base = RequestIdentity {
-            applied_minute: None,
-            ..RequestIdentity::new(self.id, self.fingerprint, false)
+impl From<EncodedIdentity> for DecodedIdentity {
+    fn from(EncodedIdentity { id, fingerprint, details }: EncodedIdentity) -> Self {
+        let base = RequestIdentity::new(id, fingerprint, false);
+        let decode_full = |full, history| {
+            let FullDetails { needs_summary, scope, attempt, applied_minute, source, version } =
+                full;
+            let request =
+                RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base };
+            Self { request, version, history }
         };
-        match self.details {
-            IdentityDetails::Format2WithoutSummary => (base, None),
+        match details {
+            IdentityDetails::Format2WithoutSummary => {
+                RequestIdentity { applied_minute: None, ..base }.into()
+            }
             IdentityDetails::Format2WithSummary => {
-                (RequestIdentity { needs_summary: true, ..base }, None)
+                RequestIdentity { needs_summary: true, applied_minute: None, ..base }.into()
             }
             IdentityDetails::UnversionedClient {
                 needs_summary,
@@ -177,43 +199,41 @@ impl EncodedIdentity {
                 applied_minute,
             } => {
                 let applied_minute = Some(applied_minute);
-                (RequestIdentity { needs_summary, scope, attempt, applied_minute, ..base }, None)
+                RequestIdentity { needs_summary, scope, attempt, applied_minute, ..base }.into()
             }
-            IdentityDetails::Full {
-                needs_summary,
-                scope,
-                attempt,
-                applied_minute,
-                source,
-                version,
-            } => (
-                RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base },
-                version,
-            ),
+            IdentityDetails::Full(full) => decode_full(full, VersionHistory::default()),
             IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 } => {
-                let base = RequestIdentity::new(self.id, self.fingerprint, needs_summary);
-                (RequestIdentity { scope, attempt, source, format_3: Some(format_3), ..base }, None)
+                let format_3 = Some(format_3);
+                RequestIdentity { needs_summary, scope, attempt, source, format_3, ..base }.into()
             }
+            IdentityDetails::WithHistory(full, history) => decode_full(full, history),
         }
+    }
+}
+
+impl From<RequestIdentity> for DecodedIdentity {
+    fn from(request: RequestIdentity) -> Self {
+        Self { request, version: None, history: VersionHistory::default() }
     }
 }
 
 impl Serialize for RequestIdentity {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        EncodedIdentity::new(*self, None).serialize(serializer)
+        EncodedIdentity::from(DecodedIdentity::from(*self)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for RequestIdentity {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(EncodedIdentity::deserialize(deserializer)?.into_parts().0)
+        Ok(DecodedIdentity::from(EncodedIdentity::deserialize(deserializer)?).request)
     }
 }
 
 impl Serialize for ObjectRow {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let identity = EncodedIdentity::new(self.request, self.version);
-        (self.modified_unix_ms, &self.value, identity).serialize(serializer)
+        let &Self { modified_unix_ms, ref value, request, version, ref history } = self;
+        let identity = DecodedIdentity { request, version, history: history.clone() };
+        (modified_unix_ms, value, EncodedIdentity::from(identity)).serialize(serializer)
     }
 }
 
@@ -221,7 +241,7 @@ impl<'de> Deserialize<'de> for ObjectRow {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (modified_unix_ms, value, identity): (_, _, EncodedIdentity) =
             Deserialize::deserialize(deserializer)?;
-        let (request, version) = identity.into_parts();
-        Ok(Self { modified_unix_ms, value, request, version })
+        let DecodedIdentity { request, version, history } = identity.into();
+        Ok(Self { modified_unix_ms, value, request, version, history })
     }
 }

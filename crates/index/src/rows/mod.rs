@@ -22,7 +22,9 @@ pub(crate) use self::encoding::decode_leading_fields;
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
 pub use self::identity::{Attempt, Format3Identity, RequestIdentity};
-pub use self::versions::{DeleteMarker, KeyVersion, Version, VersionRow, VersionSummary};
+pub use self::versions::{
+    DeleteMarker, KeyVersion, Version, VersionHistory, VersionRow, VersionSummary,
+};
 
 /// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.
 pub const MAX_UNITS_PER_CHUNK: u32 = 256;
@@ -48,6 +50,7 @@ pub struct ObjectRow {
     pub request: RequestIdentity,
     /// `None` if the row was written before its bucket was versioned, and was never noncurrent.
     pub version: Option<Version>,
+    pub history: VersionHistory,
 }
 
 impl ObjectRow {
@@ -139,7 +142,7 @@ impl BlobExtent {
 
     /// The number of units, which exceeds every chunk's index.
     pub fn chunk_count(&self) -> u32 {
-        self.size.div_ceil(self.chunk_length.into()) as u32
+        self.size.div_ceil(self.chunk_length.max(1).into()) as u32
     }
 }
 

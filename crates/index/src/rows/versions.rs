@@ -21,6 +21,46 @@ impl Version {
     pub const UNVERSIONED: Self = Self { sequence: 0, id: VersionId::Null };
 }
 
+/// The periods in which a version was noncurrent, from the oldest. Its successors cannot tell them,
+/// because they may be replaced or removed. Formats 1 to 3 recorded none.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionHistory(Vec<NoncurrentPeriod>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct NoncurrentPeriod {
+    start_unix_ms: u64,
+    /// `None` while the version is noncurrent.
+    end_unix_ms: Option<u64>,
+}
+
+impl VersionHistory {
+    /// Beyond this, the two oldest periods merge, and the time between them counts as noncurrent.
+    const MAX_PERIOD_COUNT: usize = 16;
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn start_noncurrent_period(&mut self, start_unix_ms: u64) {
+        self.0.push(NoncurrentPeriod { start_unix_ms, end_unix_ms: None });
+        if self.0.len() > Self::MAX_PERIOD_COUNT {
+            self.0[0].end_unix_ms = self.0.remove(1).end_unix_ms;
+        }
+    }
+
+    pub(crate) fn end_noncurrent_period(&mut self, end_unix_ms: u64) {
+        if let Some(period) = self.0.last_mut() {
+            period.end_unix_ms.get_or_insert(end_unix_ms);
+        }
+    }
+
+    pub(crate) fn was_noncurrent_at(&self, unix_ms: u64) -> bool {
+        self.0.iter().any(|period| {
+            period.start_unix_ms <= unix_ms && period.end_unix_ms.is_none_or(|end| unix_ms < end)
+        })
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeleteMarker {
     pub modified_unix_ms: u64,

@@ -5,9 +5,12 @@ mod cleanup;
 mod customer_keys;
 mod deduplication;
 mod feed;
+mod malformed_commands;
 mod periods;
 mod repeated_ids;
+mod undelete;
 mod upgraded_requests;
+mod uploads;
 mod usage;
 mod version_model;
 mod versioned_shard;
@@ -17,7 +20,9 @@ use groupstore_consensus::store::{MemoryStore, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
 use groupstore_index::ShardStateMachine;
 use groupstore_index::protocol::{Command, Condition, Mutation, Outcome, Query, Rejection};
-use groupstore_index::rows::{BodyDigest, ObjectRow, ObjectValue, RequestIdentity};
+use groupstore_index::rows::{
+    BodyDigest, Format3Identity, ObjectRow, ObjectValue, RequestIdentity,
+};
 use groupstore_types::{BucketId, ObjectKey, RequestId, codec};
 use serde::de::DeserializeOwned;
 
@@ -49,6 +54,18 @@ fn create_put(size: u64) -> Mutation {
 }
 
 impl Shard {
+    /// Applies a mutation of format 4 that changes no object.
+    fn switch_to_format_4(&mut self) {
+        let format_3 = Format3Identity { fingerprint: [0; 8], scope: 0, has_customer_key: false };
+        let outcome = self.run_command(Command::Mutate {
+            object: create_object_key(),
+            request: RequestIdentity { format_3: Some(format_3), ..create_identity(u8::MAX) },
+            conditions: Vec::new(),
+            mutation: Mutation::Reject(Rejection::NoSuchKey),
+        });
+        assert_eq!(outcome, Err(Rejection::NoSuchKey));
+    }
+
     fn create_reader(&self) -> Reader<'_> {
         Reader::new(&self.store, RaftGroupId(1), 0)
     }

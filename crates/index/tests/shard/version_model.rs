@@ -32,6 +32,8 @@ struct History {
     /// From the newest version.
     keys: BTreeMap<&'static str, Vec<ModelVersion>>,
     stored_sizes: BTreeSet<u64>,
+    /// The latest version of each key, by time.
+    latest_versions: BTreeMap<u64, BTreeMap<&'static str, ModelVersion>>,
 }
 
 impl History {
@@ -181,6 +183,24 @@ impl History {
         assert_eq!(self.shard.get_usage(), Some(usage));
     }
 
+    /// An undelete finds the versions that were current at its time and still exist, unless the
+    /// current object has their bytes.
+    fn check_restorable(&mut self, random: &mut StdRng) {
+        let now = self.shard.unix_time_ms;
+        let latest =
+            self.keys.iter().filter_map(|(key, versions)| Some((*key, *versions.first()?)));
+        self.latest_versions.insert(now, latest.collect());
+        let at_unix_ms = random.random_range(1..=now);
+        let expected = self.latest_versions[&at_unix_ms].iter().filter(|(key, version)| {
+            let versions = &self.keys[*key];
+            version.size.is_some() && versions.contains(version) && versions[0].size != version.size
+        });
+        let expected = expected.map(|(key, version)| (key.to_string(), version.id));
+        let actual = self.shard.scan_restorable(at_unix_ms).into_iter();
+        let actual = actual.map(|version| (version.key, version.version_id));
+        assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected), "at_unix_ms={at_unix_ms}");
+    }
+
     /// A chunk is referenced until its last version is removed, and is then released once.
     fn check_chunks(&mut self) {
         let sizes = self.keys.values().flatten().flat_map(|version| version.size);
@@ -196,11 +216,13 @@ fn versions_counts_and_chunks_match_the_model() {
         println!("seed={seed}");
         let mut random = StdRng::seed_from_u64(seed);
         let mut history = History::default();
+        history.shard.switch_to_format_4();
         for _ in 0..STEP_COUNT {
             history.run_step(&mut random);
             history.check_listing(random.random_range(1..8));
             history.check_lookups_and_usage();
             history.check_chunks();
+            history.check_restorable(&mut random);
         }
         for (key, versions) in std::mem::take(&mut history.keys) {
             for version in versions {

@@ -275,6 +275,14 @@ impl Operation {
 
     /// Whether the mutation enforces `If-Match` and `If-None-Match`. Any other refuses them.
     pub fn has_write_conditions(self) -> bool {
-        matches!(self, PutObject | PostObject | CopyObject | DeleteObject | CompleteMultipartUpload)
+        matches!(
+            self,
+            PutObject
+                | PostObject
+                | CopyObject
+                | DeleteObject
+                | CreateMultipartUpload
+                | CompleteMultipartUpload
+        )
     }
 }

@@ -49,7 +49,9 @@ pub async fn create_multipart_upload(
 ) -> RequestResult<Response> {
     let scheme = parse_scheme(&request.head.headers)?;
     let attributes = extract_attributes(&request.head.headers)?;
-    let write = request.create_write(service)?;
+    let mut write = request.create_write(service)?;
+    // minio-go sends the conditions of a large PUT here, and may not repeat them in the completion.
+    write.conditions = parse_write_conditions(&request.head.headers)?;
     let upload_id = service.objects.create_upload(write, attributes, scheme).await?;
     let mut response = create_xml_response("InitiateMultipartUploadResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);
