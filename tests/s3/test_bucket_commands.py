@@ -145,7 +145,7 @@ def test_erase_empties_the_change_feed_and_names_the_other_site(cluster, writer,
         client = create_client(source)
         client.create_bucket(Bucket=bucket)
         credential_file = tmp_path / "site.json"
-        key = run_admin(cluster, "create-key", "site", f"--read={bucket}", f"--write={bucket}")
+        key = run_admin(cluster, "create-key", "site", f"--replicate={bucket}")
         credential_file.write_text(json.dumps(key))
         endpoint = f"--s3-endpoint={cluster.manifest['endpoints'][0]}"
         run_admin(source, "create-target", "site", endpoint, f"--credential-file={credential_file}")
