@@ -1,14 +1,16 @@
 //! Manages encryption at rest. Every command prints JSON, and none prints a key.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_controller::catalog::{self, DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_controller::{ControllerClient, protocol};
 use groupstore_index::maintenance::{self, Relocation};
 use groupstore_maintenance::MaintenanceIndex;
+use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ChunkOwner, DataKeyId};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
@@ -16,6 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::ClusterOptions;
+use super::maintenance::Pass;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Repair and compaction may move a chunk while it is being encrypted.
@@ -28,6 +31,8 @@ pub enum Command {
     /// Encrypt new objects with a new data key; older keys remain, for the objects that use them
     RotateDataKey(ClusterOptions),
     /// Encrypt the objects that older releases stored, while the cluster serves requests
+    ///
+    /// Then erases their old bytes, as `reclaim` does.
     EncryptObjects(EncryptOptions),
 }
 
@@ -57,6 +62,30 @@ struct EncryptReport {
     customer_key_chunk_count: u64,
     rewritten_chunk_count: u64,
     failed_chunk_count: u64,
+    /// `None` unless the erasure of the old bytes has finished.
+    not_erased: Option<Remains>,
+}
+
+/// Where the old bytes may remain after their erasure.
+#[derive(Serialize)]
+struct Remains {
+    /// Those with lost or replaced disks that do not answer.
+    nodes: BTreeSet<String>,
+    other: [&'static str; 2],
+}
+
+/// Also erases what an interrupted run has left, and the objects that were deleted earlier.
+async fn erase_old_bytes(cluster: &ClusterOptions) -> anyhow::Result<Remains> {
+    let pass = Pass::connect(cluster, ScanMode::Headers).await?;
+    pass.start().await?;
+    let status = pass.wait_until_finished().await?;
+    Ok(Remains {
+        nodes: pass.find_remains(&status).await?.unreachable_node_names,
+        other: [
+            "disks that were removed from the cluster",
+            "blocks that the file systems have freed but not overwritten",
+        ],
+    })
 }
 
 fn compute_deadline() -> Instant {
@@ -156,10 +185,15 @@ impl EncryptOptions {
             }
         }
         bar.finish_and_clear();
+        let erasure = match self.dry_run {
+            true => Ok(None),
+            false => erase_old_bytes(&self.cluster).await.map(Some),
+        };
+        let erasure = erasure.map(|remains| report.not_erased = remains);
         println!("{:#}", json!(report));
         let failed_count = report.failed_chunk_count;
         ensure!(failed_count == 0, "{failed_count} chunks are unchanged; repeat the command");
-        Ok(())
+        erasure.context("the chunks' old bytes are not yet erased; repeat the command")
     }
 }
 
