@@ -9,6 +9,7 @@ from s3_clients import (
     list_keys,
     put_version,
     read_object,
+    send_raw_request,
     send_unsigned_request,
     set_versioning,
 )
@@ -42,6 +43,9 @@ def test_presigned_upload_has_an_unsigned_payload(cluster, writer, bucket, signa
     form = signer.generate_presigned_post(bucket, "form")
     fields = form["fields"] | {"file": ("photo", b"photo")}
     assert send_unsigned_request("POST", form["url"], fields=fields).status == 403
+    headers = {"X-Amz-Content-SHA256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER"}
+    headers["X-Amz-Decoded-Content-Length"] = "0"
+    assert send_raw_request(cluster, "PUT", f"/{bucket}/stream", b"0\r\n\r\n", headers)[0] == 403
     writer.put_object(Bucket=bucket, Key="signed", Body=b"photo")
     assert list_keys(writer, bucket) == ["signed"]
 

@@ -154,7 +154,7 @@ fn client_is_the_last_forwarded_address_that_is_not_trusted() {
         let mut headers = HeaderMap::new();
         headers.insert(FORWARDED_PROTOCOL_HEADER, "https".parse().unwrap());
         for value in forwarded_for {
-            headers.append(FORWARDED_FOR_HEADER, value.parse().unwrap());
+            headers.append(FORWARDED_FOR_HEADER, value.as_bytes().try_into().unwrap());
         }
         let peer_origin = Origin { address: peer.parse().unwrap(), is_https: false };
         let expected = Origin { address: expected.parse().unwrap(), is_https: peer == "10.0.0.1" };

@@ -113,20 +113,20 @@ impl Condition {
         let Some(text) = self.key.find_text(requester).or(default) else {
             return self.is_met_if_absent;
         };
-        let is_match = match &self.test {
-            Test::Equals(values) => values.iter().any(|value| *value == text),
+        let is_match = |text: &str| match &self.test {
+            Test::Equals(values) => values.iter().any(|value| value == text),
             Test::EqualsIgnoringCase(values) => {
                 values.iter().any(|value| value.to_lowercase() == text.to_lowercase())
             }
             Test::MatchesPattern(patterns) => {
-                patterns.iter().any(|pattern| matches_pattern(pattern, &text))
+                patterns.iter().any(|pattern| matches_pattern(pattern, text))
             }
             Test::InNetwork(networks) => {
                 networks.iter().any(|network| network.contains(&requester.address.to_canonical()))
             }
             Test::IsPresent => true,
         };
-        is_match != self.is_negated
+        (is_match(&text) || self.key.find_synonym(&text).is_some_and(is_match)) != self.is_negated
     }
 
     /// As on AWS, a block that is wider than /8 in IPv4 or /32 in IPv6 restricts nothing.

@@ -96,6 +96,13 @@ impl Key {
         }
     }
 
+    /// Another value that a request with `text` also has.
+    pub fn find_synonym(self, text: &str) -> Option<&'static str> {
+        let is_unsigned_stream =
+            self == Self::PayloadDigest && text.starts_with("STREAMING-UNSIGNED-");
+        is_unsigned_stream.then_some(UNSIGNED_PAYLOAD)
+    }
+
     /// The key must be defined for the request. An empty value reads as absent.
     pub fn find_text<'a>(self, requester: Requester<'a>) -> Option<Cow<'a, str>> {
         let find_header = |name: &str| {
