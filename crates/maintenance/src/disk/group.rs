@@ -58,6 +58,8 @@ pub struct Group {
     pub looked_up_gap_count: Option<u64>,
     pub sealed_at: Option<Instant>,
     pub released_at: Option<Instant>,
+    /// When the first release since the group's last copy or scan arrived.
+    pub first_released_at: Option<Instant>,
     /// When a release that had arrived unproven was last confirmed.
     pub confirmed_at: Option<Instant>,
     /// While a collection is requested, the number of the oldest request that it has yet to satisfy.

@@ -54,6 +54,13 @@ impl SchedulingState<'_> {
                 && is_within(group.confirmed_at, self.proof_delay))
     }
 
+    /// Each shard forwards its releases at another time, so those of one bulk deletion arrive in
+    /// parts. A packing that started with the first part would copy the records of the others.
+    fn awaits_other_shards(&self, group: &Group, purpose: Purpose) -> bool {
+        let delay = self.proof_delay.saturating_sub(self.options.fence_delay);
+        purpose == Purpose::Pack && is_within(group.first_released_at, delay)
+    }
+
     /// A `time_ms` that far in the future counts as old too, so that a clock that was once wrong
     /// postpones nothing.
     fn is_older(&self, time_ms: u64, age: Duration) -> bool {
@@ -115,8 +122,9 @@ impl GroupTable {
             };
             let is_mostly_large = group.large_records.byte_count * 2 > group.get_dead_bytes();
             let candidate = Candidate::new(group_id, group, is_mostly_large);
-            (has_enough_dead_bytes && !state.awaits_proofs(group, candidate.purpose))
-                .then_some(candidate)
+            let is_waiting = state.awaits_proofs(group, candidate.purpose)
+                || state.awaits_other_shards(group, candidate.purpose);
+            (has_enough_dead_bytes && !is_waiting).then_some(candidate)
         });
         let is_list_long = self.groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;
         let min_punch_fraction = PUNCH_SHARE_OF_LIMIT * limit;

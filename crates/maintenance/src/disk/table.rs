@@ -158,6 +158,7 @@ impl GroupTable {
             }
             group.saved.unlisted_bytes = unlisted_bytes;
             group.released_at = Some(Instant::now());
+            group.first_released_at = group.first_released_at.or(group.released_at);
         });
     }
 
@@ -220,7 +221,10 @@ impl GroupTable {
             };
             let small_records = match purpose {
                 Purpose::Seal | Purpose::Punch => DeadList::default(),
-                _ => take(&mut group.small_records),
+                _ => {
+                    group.first_released_at = None;
+                    take(&mut group.small_records)
+                }
             };
             let mut unlisted_bytes = 0;
             if purpose.has_lookups() {

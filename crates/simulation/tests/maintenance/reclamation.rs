@@ -178,23 +178,42 @@ fn power_loss_before_or_after_a_punch_keeps_live_bytes_and_erases_dead_ones() {
     cut_power_during_collections(2, 50_000, 2, |_| {}, is_unpunched);
 }
 
+/// The space that the record lists of the first disk take.
+fn count_list_bytes(cluster: &Cluster) -> u64 {
+    let disk = &cluster.hosts.disks[0];
+    cluster.hosts.run(async {
+        let mut byte_count = 0;
+        for name in disk.list_files().await.unwrap().iter().filter(|name| name.contains(".list")) {
+            if let Ok(file) = disk.open_file(name).await {
+                byte_count += file.get_allocated_bytes().await.unwrap();
+            }
+        }
+        byte_count
+    })
+}
+
 #[test]
 fn small_records_are_packed_repeatedly_without_changing_their_locations() {
-    // With the default limit, the last group with dead records might be left as it is.
-    let options = MaintenanceOptions { max_dead_fraction: 0.001, ..create_options() };
-    let cluster = Cluster::start(8, 3, 1, options);
-    let mut live = cluster.put_objects(2400, COPIED_LENGTH);
+    let cluster = Cluster::start_replicated(8, 3);
+    let mut live = cluster.put_objects(400, COPIED_LENGTH);
     for _ in 0..3 {
         let deleted;
         (live, deleted) = cluster.keep_every_nth(&live, 2);
         cluster.wait_until(|| !cluster.has_remains(&deleted));
-        let live_bytes: u64 =
-            live.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
+        let live_bytes = (live.len() * COPIED_LENGTH) as u64;
+        let disk = &cluster.hosts.disks[0];
+        let used_bytes = disk.count_allocated_bytes() - count_list_bytes(&cluster);
+        assert!(used_bytes < live_bytes * 5 / 4, "used_bytes={used_bytes} live_bytes={live_bytes}");
+
+        // A record list is rewritten after its group. Heads and lists take up to a fifth, and each
+        // file a map page and a partial block.
         cluster.wait_until(|| !cluster.has_keys(&deleted));
-        let used_bytes = cluster.hosts.disks[0].count_allocated_bytes();
-        // The constant covers the state files, and the partial block at the end of each file.
-        let max_bytes = live_bytes * 5 / 4 + 4096;
-        assert!(used_bytes < max_bytes, "used_bytes={used_bytes} live_bytes={live_bytes}");
+        let fragment_bytes: u64 =
+            live.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
+        let file_count = cluster.hosts.run(disk.list_files()).unwrap().len() as u64;
+        let max_bytes = fragment_bytes * 6 / 5 + file_count * 1024;
+        let used_bytes = disk.count_allocated_bytes();
+        assert!(used_bytes < max_bytes, "used_bytes={used_bytes} max_bytes={max_bytes}");
     }
     for body in &live {
         assert_eq!(cluster.hosts.run(cluster.find_chunk(&body.owner)), body.chunk);
