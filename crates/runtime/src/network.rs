@@ -1,9 +1,9 @@
 //! Byte streams between processes. Addresses are `host:port`.
 
 use std::any::Any;
-use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -18,7 +18,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + Any> Stream for T {}
 
 /// Bytes in the page cache, which a socket can send without a copy.
 pub struct FileRange {
-    pub file: Arc<File>,
+    pub file: Arc<dyn AsFd + Send + Sync>,
     pub offset: u64,
     pub length: usize,
 }
