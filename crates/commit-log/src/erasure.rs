@@ -20,6 +20,7 @@ fn merge_neighbours(extents: &[Range<u64>]) -> Vec<Range<u64>> {
 /// Each run of extents that consist of whole blocks costs one punch and no read. Any other extent
 /// makes the filesystem rewrite the blocks that it shares, and the call syncs twice.
 pub async fn free_records(file: Arc<dyn DiskFile>, extents: &[Range<u64>]) -> io::Result<()> {
+    assert!(extents.is_sorted_by_key(|extent| extent.start), "the extents do not ascend");
     let (aligned, unaligned): (Vec<_>, Vec<_>) =
         extents.iter().cloned().partition(is_block_aligned);
     if !aligned.is_empty() {

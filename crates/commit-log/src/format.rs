@@ -124,6 +124,10 @@ impl Record {
         position: Position,
         segments: &mut Vec<Bytes>,
     ) -> WrittenRecord {
+        assert!(
+            !self.is_aligned() || position.offset.is_multiple_of(BLOCK_LENGTH),
+            "an aligned record cannot start at {position:?}"
+        );
         let head_length = find_head_length(&self.start).expect("the record starts with a head");
         let head_crc = compute_head_crc(&self.start[..head_length], position.offset);
         self.start[HEAD_CRC_RANGE].copy_from_slice(&head_crc.to_le_bytes());

@@ -114,6 +114,8 @@ impl AppendQueue {
             output.push(append);
         }
         fifo.byte_count -= taken_bytes;
+        let byte_count = fifo.byte_count;
+        assert_eq!(fifo.appends.is_empty(), byte_count == 0, "byte_count={byte_count} is wrong");
         taken_bytes
     }
 

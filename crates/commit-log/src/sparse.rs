@@ -129,7 +129,9 @@ impl SparseScanner {
                 break;
             }
         }
-        Ok(Some(SparseEntry::Damage(start_offset..self.window.offset)))
+        let damage = start_offset..self.window.offset;
+        assert!(!damage.is_empty(), "the scan does not advance beyond start_offset={start_offset}");
+        Ok(Some(SparseEntry::Damage(damage)))
     }
 
     /// Returns `false` at the end of the file.

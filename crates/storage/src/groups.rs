@@ -33,6 +33,27 @@ fn format_copy_name(group_id: GroupId) -> String {
     format_group_name(group_id) + ".tmp"
 }
 
+/// Lasts as long as one change of a group. A second one could undo it: a packed copy, for example,
+/// would bring back the records that were erased while it was written.
+struct GroupChange<'a> {
+    volume: &'a Volume,
+    group_id: GroupId,
+}
+
+impl<'a> GroupChange<'a> {
+    fn start(volume: &'a Volume, group_id: GroupId) -> Self {
+        let is_only_change = volume.changing_groups.lock().insert(group_id);
+        assert!(is_only_change, "group_id={group_id:?} is already being changed");
+        Self { volume, group_id }
+    }
+}
+
+impl Drop for GroupChange<'_> {
+    fn drop(&mut self) {
+        self.volume.changing_groups.lock().remove(&self.group_id);
+    }
+}
+
 impl Volume {
     /// Every group with a lower ID is sealed. Never decreases.
     pub fn get_min_open_group_id(&self) -> GroupId {
@@ -101,6 +122,7 @@ impl Volume {
         group_id: GroupId,
         offsets: &[u64],
     ) -> io::Result<Vec<Range<u64>>> {
+        assert!(offsets.is_sorted(), "the offsets in group_id={group_id:?} do not ascend");
         self.prepare_sealed_group(group_id).await?;
         let table = self.lists.read_table(group_id).await?.unwrap_or_default();
         let (listed, unlisted) =
@@ -134,12 +156,14 @@ impl Volume {
         {
             return self.erase_records(group_id, extents).await;
         }
+        let _change = GroupChange::start(self, group_id);
         free_records(file, extents).await
     }
 
     /// Like [`Self::free_records`], and then no trace remains of these records, or of any that
     /// [`Self::list_records`] omits, even after a power loss.
     pub async fn erase_records(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
+        let _change = GroupChange::start(self, group_id);
         let file = self.open_sealed_group(group_id, FileUse::Change).await?;
         free_records(file.clone(), extents).await?;
         let holes = file.list_holes().await?;
@@ -150,6 +174,7 @@ impl Volume {
 
     /// Like [`Self::erase_records`], by replacing the group's file with a packed one.
     pub async fn pack_group(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
+        let _change = GroupChange::start(self, group_id);
         let source = self.open_sealed_group(group_id, FileUse::Change).await?;
         let holes = source.list_holes().await?;
         let copy_name = format_copy_name(group_id);
@@ -178,6 +203,7 @@ impl Volume {
 
     /// Durably removes the group's files.
     pub async fn delete_group(&self, group_id: GroupId) -> io::Result<()> {
+        let _change = GroupChange::start(self, group_id);
         self.prepare_sealed_group(group_id).await?;
         self.lists.remove_list(group_id).await?;
         let result = self.disk.remove_file(&format_group_name(group_id)).await;

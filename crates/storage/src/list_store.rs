@@ -85,6 +85,11 @@ impl ListStore {
     /// Must be called for every synced record, in the order of their locations.
     pub fn add_record(&self, group_id: GroupId, extent: Range<u64>, head: &[u8]) {
         let UnwrittenLists { lists, byte_count } = &mut *self.unwritten.lock();
+        let previous_end = lists.back().map(|list| (list.group_id, list.builder.end_offset));
+        assert!(
+            previous_end <= Some((group_id, extent.start)),
+            "extent={extent:?} of group_id={group_id:?} precedes previous_end={previous_end:?}"
+        );
         if lists.back().is_none_or(|list| list.group_id != group_id) {
             let builder = ListBuilder::default();
             lists.push_back(UnwrittenList { group_id, builder, is_truncated: false });

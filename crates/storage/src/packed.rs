@@ -130,6 +130,9 @@ impl PackedFile {
 impl DiskFile for PackedFile {
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let length = self.length.saturating_sub(offset).min(length as u64);
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
         let runs = self.find_runs(offset..offset + length).await?;
         let file_ranges = runs.iter().filter_map(Run::get_file_range);
         let file_range =

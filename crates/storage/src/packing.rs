@@ -45,6 +45,8 @@ struct PackedWriter<'a> {
     buffer: BytesMut,
     /// The finished pages.
     map: Vec<u8>,
+    /// The end of the group's bytes that were added.
+    added_end_offset: u64,
     page_index: u64,
     page_file_offset: u64,
     bitmap: [u8; BITMAP_LENGTH],
@@ -85,6 +87,9 @@ impl PackedWriter<'_> {
 
     /// The offsets of successive calls must ascend.
     fn add_bytes(&mut self, offset: u64, bytes: &[u8]) {
+        let added_end_offset = self.added_end_offset;
+        assert!(offset >= added_end_offset, "offset={offset} is below {added_end_offset}");
+        self.added_end_offset = offset + bytes.len() as u64;
         let first_length = (offset.next_multiple_of(GRANULE_LENGTH) - offset) as usize;
         let (first, rest) = bytes.split_at(first_length.min(bytes.len()));
         let (granules, last) = rest.as_chunks::<{ GRANULE_LENGTH as usize }>();
@@ -121,6 +126,7 @@ pub async fn write_packed_file(
         written_length: 0,
         buffer: allocate_aligned(BUFFER_CAPACITY),
         map: Vec::new(),
+        added_end_offset: 0,
         page_index: 0,
         page_file_offset: HEADER_LENGTH as u64,
         bitmap: [0; BITMAP_LENGTH],
@@ -152,7 +158,10 @@ pub async fn write_packed_file(
         // I/O on cached pages never suspends, and appends share this thread.
         tokio::task::yield_now().await;
     }
-    writer.finish_pages_below(length.div_ceil(PAGE_SPAN));
+    let page_count = length.div_ceil(PAGE_SPAN);
+    writer.finish_pages_below(page_count);
+    // A reader locates the map by its length.
+    assert_eq!(writer.page_index, page_count, "the map does not match length={length}");
     let PackedWriter { mut buffer, map, written_length, .. } = writer;
     let tail_length = buffer.len() + map.len();
     buffer.put_bytes(0, tail_length.next_multiple_of(target.get_write_alignment()) - tail_length);

@@ -8,6 +8,9 @@ use groupstore_rpc::{Lane, Method};
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, DiskId, Layout, Location, codec};
 use serde::{Deserialize, Serialize};
 
+/// The limit of S3, in bytes. It bounds the length of a record's head.
+pub const MAX_KEY_LENGTH: usize = 1024;
+
 /// The header of a group file record.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FragmentHeader {
@@ -42,6 +45,13 @@ impl FragmentHeader {
             let (owner, fragment_index) = codec::decode(bytes).ok()?;
             Some(Self { owner, fragment_index, chunk: None })
         })
+    }
+
+    pub(crate) fn check_length(&self) -> Result<(), StorageError> {
+        match self.owner.object.key.len() {
+            0..=MAX_KEY_LENGTH => Ok(()),
+            key_length => Err(StorageError::KeyTooLong(key_length)),
+        }
     }
 
     /// Whether a read asks for this fragment while its disk is healthy.
@@ -170,4 +180,6 @@ pub enum StorageError {
     /// the same errors as a bad sector.
     #[error("the device cannot read the record at {0:?}")]
     Unreadable(Location),
+    #[error("key_length={0} exceeds {MAX_KEY_LENGTH}; record not written")]
+    KeyTooLong(usize),
 }

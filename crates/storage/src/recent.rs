@@ -47,7 +47,10 @@ impl RecentFragments {
 
     pub fn insert_fragment(&mut self, fragment: ReadFragment, payload: Bytes, payload_crc: u32) {
         let now = Instant::now();
-        self.positions.push_back((fragment.location.group_id, fragment.location.offset));
+        let position = (fragment.location.group_id, fragment.location.offset);
+        let previous = self.positions.back();
+        assert!(previous < Some(&position), "position={position:?} is not after {previous:?}");
+        self.positions.push_back(position);
         let entry = Entry { fragment, payload, payload_crc, expires_at: now + ENTRY_LIFETIME };
         self.byte_count += entry.count_bytes();
         self.entries.push_back(entry);

@@ -121,13 +121,21 @@ pub struct ListedRecord {
     pub head: Bytes,
 }
 
+/// Whether `bytes` consists of exactly `head_count` heads.
+fn has_heads(bytes: &[u8], head_count: usize) -> bool {
+    let rest = (0..head_count).try_fold(bytes, |rest, _| rest.get(find_head_length(rest)?..));
+    rest.is_some_and(<[u8]>::is_empty)
+}
+
 impl RecordList {
     /// Returns `None` if `file` is not an intact list of this group.
     pub async fn read(file: &dyn DiskFile, group_id: GroupId) -> io::Result<Option<Self>> {
         let Some(table) = ExtentTable::read(file, group_id).await? else { return Ok(None) };
         let ExtentTable { end_offset, entries, heads_length } = table;
         let heads = read_section(file, HEADER_LENGTH + entries.len() + CRC_LENGTH, heads_length);
-        Ok(heads.await?.map(|heads| Self { end_offset, entries, heads }))
+        let heads =
+            heads.await?.filter(|heads| has_heads(heads, entries.len() / TABLE_ENTRY_LENGTH));
+        Ok(heads.map(|heads| Self { end_offset, entries, heads }))
     }
 }
 
@@ -137,8 +145,8 @@ impl Iterator for RecordList {
     fn next(&mut self) -> Option<ListedRecord> {
         let extent = decode_extent(self.entries.get(..TABLE_ENTRY_LENGTH)?);
         self.entries.advance(TABLE_ENTRY_LENGTH);
-        let head_length = find_head_length(&self.heads)
-            .expect("the list has passed its CRC, so it has a head for each extent");
+        let head_length =
+            find_head_length(&self.heads).expect("`read` has found a head for each extent");
         Some(ListedRecord { extent, head: self.heads.split_to(head_length) })
     }
 }

@@ -85,7 +85,8 @@ impl Service {
     ) {
         let service = self.clone();
         let allocate = move |message: &M, payload_length| {
-            Some(Record::allocate_buffer(&get_append(message).header, payload_length))
+            let header = &get_append(message).header;
+            header.check_length().is_ok().then(|| Record::allocate_buffer(header, payload_length))
         };
         router.add_handler_with_buffer(allocate, move |request: Request<M>, buffer, responder| {
             let Request { message, payload, deadline, .. } = request;

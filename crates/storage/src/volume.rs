@@ -1,5 +1,6 @@
 //! The group files of one disk.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +31,7 @@ pub const GROUP_FILE_EXTENSION: &str = "group";
 const PROBE_FILE_NAME: &str = "probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
-/// Covers the record prefix and a header with a key of 1,024 bytes.
+/// Covers the record prefix and a header with a key of [`MAX_KEY_LENGTH`](crate::protocol::MAX_KEY_LENGTH).
 const MAX_HEAD_LENGTH: usize = 1152;
 
 pub struct Volume {
@@ -46,6 +47,8 @@ pub struct Volume {
     descriptor_permits: Semaphore,
     pub(crate) writer: LogWriter,
     pub(crate) open_files: Mutex<OpenFiles>,
+    /// The groups that maintenance is erasing, packing or deleting.
+    pub(crate) changing_groups: Mutex<BTreeSet<GroupId>>,
 }
 
 /// The result of a read.
@@ -115,6 +118,7 @@ impl Volume {
             descriptor_permits: Semaphore::new(max_open_files.get()),
             writer,
             open_files: Mutex::new(open_files),
+            changing_groups: Mutex::default(),
         })
     }
 
@@ -156,6 +160,9 @@ impl Volume {
         deadline: Instant,
         completion: impl FnOnce(Result<AppendReceipt, StorageError>) + Send + 'static,
     ) {
+        if let Err(error) = header.check_length() {
+            return completion(Err(error));
+        }
         let mut buffer = Record::allocate_buffer(header, payload.len());
         buffer.extend_from_slice(&payload);
         self.append_buffer(header, buffer, payload_crc, purpose, deadline, completion);

@@ -12,7 +12,7 @@ use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
 use groupstore_storage::protocol::{AppendFragment, FragmentHeader, ReadFragment, StorageError};
 use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
-use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, ObjectKey, compute_crc};
+use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, Location, ObjectKey, compute_crc};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
@@ -48,16 +48,26 @@ impl TestNode {
         Self { directory, client: Client::new(environment, secret), address }
     }
 
-    async fn append_fragment(&self, number: u8) -> ReadFragment {
-        let (blob_id, payload) = (BlobId([number; 16]), generate_payload(number));
-        let object = ObjectKey { bucket_id: BucketId(1), key: "photo".into() };
+    async fn send_append(
+        &self,
+        key: String,
+        blob_id: BlobId,
+        payload: Vec<u8>,
+    ) -> Result<Location, StorageError> {
+        let object = ObjectKey { bucket_id: BucketId(1), key };
         let owner = ChunkOwner { object, blob_id, chunk_index: 0 };
         let header = FragmentHeader { owner, fragment_index: 0, chunk: None };
         let message =
             AppendFragment { disk_id: DiskId(1), header, payload_crc: compute_crc(&payload) };
         let call =
             self.client.call_with_payload(&self.address, &message, payload.into(), get_deadline());
-        let location = call.await.unwrap().0.unwrap().location;
+        call.await.unwrap().0.map(|receipt| receipt.location)
+    }
+
+    async fn append_fragment(&self, number: u8) -> ReadFragment {
+        let blob_id = BlobId([number; 16]);
+        let append = self.send_append("photo".into(), blob_id, generate_payload(number));
+        let location = append.await.unwrap();
         ReadFragment {
             location,
             blob_id,
@@ -118,4 +128,18 @@ async fn damage_in_the_page_cache_is_detected_without_closing_the_connection() {
     let request = ReadFragment { blob_id: BlobId([9; 16]), ..requests[0].clone() };
     let error = node.read_fragment(&request).await.err();
     assert_eq!(error, Some(StorageError::Missing(request.location)));
+}
+
+#[tokio::test]
+async fn append_with_an_overlong_key_is_refused() {
+    let node = TestNode::start().await;
+    for payload_length in [10, 100_000] {
+        let append = |key_length| {
+            node.send_append("k".repeat(key_length), BlobId([1; 16]), vec![1; payload_length])
+        };
+        for key_length in [1025, 70_000] {
+            assert_eq!(append(key_length).await, Err(StorageError::KeyTooLong(key_length)));
+        }
+        append(1024).await.unwrap();
+    }
 }
