@@ -45,28 +45,21 @@ def test_more_groups_than_descriptors(tmp_path):
         cluster.check_output("admin", "fsck", "--read-data", "--strict")
 
 
-def test_reclamation_stays_within_the_memory_budget(disk_directory):
+def test_reclamation_stays_within_the_memory_budget(tmp_path):
     budget_mib = 256
     arguments = ["--storage-nodes=3", f"--storage-args=--memory-budget={budget_mib}MiB"]
-    with OperatedCluster(
-        disk_directory, *arguments, "--gateway-args=--download-grace=0s"
-    ) as cluster:
+    with OperatedCluster(tmp_path, *arguments, "--gateway-args=--download-grace=0s") as cluster:
         load = ["--size=48KiB", "--keys=sequential", "--rate=1500", "--duration-seconds=6"]
-        client = create_client(cluster, retries={"mode": "standard", "max_attempts": 12})
-        keys = []
-        while len(keys) * 48 >> 10 <= budget_mib:
-            cluster.run_bench(*load, "--connections=50", "--threads=1", "--warmup-seconds=0")
-            pages = client.get_paginator("list_objects_v2").paginate(Bucket="bench")
-            keys = list(pages.search("Contents[].Key"))
-        # So few records stay live that they are copied, each from another part of the file.
-        bodies = {key: read_object(client, "bench", key) for key in keys[::100]}
+        cluster.run_bench(*load, "--connections=50", "--threads=1", "--warmup-seconds=0")
+        client = create_client(cluster)
+        pages = client.get_paginator("list_objects_v2").paginate(Bucket="bench")
+        keys = list(pages.search("Contents[].Key"))
+        assert len(keys) * 48 >> 10 > budget_mib
+        # Under 1/64 of the records stay live, so each is copied from another part of the file.
+        bodies = {key: read_object(client, "bench", key) for key in keys[::70]}
         dead_objects = [{"Key": key} for key in keys if key not in bodies]
-        while dead_objects:
-            batch, dead_objects = dead_objects[:1000], dead_objects[1000:]
-            response = client.delete_objects(Bucket="bench", Delete={"Objects": batch})
-            errors = response.get("Errors", [])
-            assert all(error["Code"] == "SlowDown" for error in errors), errors
-            dead_objects += [{"Key": error["Key"]} for error in errors]
+        for start in range(0, len(dead_objects), 1000):
+            client.delete_objects(Bucket="bench", Delete={"Objects": dead_objects[start:][:1000]})
         cluster.check_output("admin", "reclaim")
         copied_metric = 'groupstore_events_total{event="compaction_copied_bytes"}'
         assert cluster.sum_metrics("storage")[copied_metric] > 0
@@ -81,15 +74,10 @@ def test_repair_leaves_the_compaction_reserve(tmp_path):
     with OperatedCluster(tmp_path, *arguments, f"--storage-wrapper={WRAPPER}") as cluster:
         client = create_client(cluster)
         client.create_bucket(Bucket="photos")
-        keys = map(str, itertools.count())
-
-        def is_full():
-            with pytest.raises(ClientError, match="SlowDown"):
-                for key in keys:
-                    client.put_object(Bucket="photos", Key=key, Body=bytes(400_000))
-            return "of the capacity is free" in str(cluster.get_status()["problems"])
-
-        wait_until(is_full)
+        with pytest.raises(ClientError, match="SlowDown"):
+            for key in map(str, itertools.count()):
+                client.put_object(Bucket="photos", Key=key, Body=bytes(400_000))
+        wait_until(lambda: "of the capacity is free" in str(cluster.get_status()["problems"]))
         # Each remaining disk now needs a copy of everything, which is more than it holds.
         stopped, *running = cluster.list_nodes("storage")
         cluster.kill_nodes([stopped])

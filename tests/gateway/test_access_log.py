@@ -90,12 +90,11 @@ def test_request_latency_excludes_a_slow_client(logged_cluster):
 
     client, previous_seconds = create_client(logged_cluster), sum_seconds()
     with open_connection(client) as connection:
-        start = time.monotonic()
         start_upload(connection, client, "key", 1)
         time.sleep(3)
         connection.sendall(b"x")
         assert receive_response(connection).status == 200
-    assert 0 < sum_seconds() - previous_seconds < time.monotonic() - start - 1.5
+    assert 0 < sum_seconds() - previous_seconds < 2
 
 
 @pytest.mark.parametrize(

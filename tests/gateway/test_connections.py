@@ -9,7 +9,6 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from http.client import IncompleteRead
 
 import pytest
 from raw_http import format_head, open_connection, receive_response, start_upload
@@ -71,30 +70,27 @@ def test_slow_readers_are_not_cut_when_memory_is_short(client):
 
 
 def test_only_a_transfer_without_progress_times_out(tmp_path):
-    def count_stalls():
-        return cluster.sum_metrics("gateway")['groupstore_events_total{event="client_stalled"}']
+    def upload_slowly(delay_seconds):
+        with open_connection(client) as connection:
+            connection.sendall(format_head(client, "PUT", f"after-{delay_seconds}", 8))
+            for _ in range(8 // delay_seconds):
+                connection.sendall(b"x")
+                time.sleep(delay_seconds)
+            return receive_response(connection).status
 
     with (
-        start_cluster(tmp_path, "--stall-timeout 6s") as (cluster, client),
-        open_connection(client) as slow_upload,
-        open_connection(client) as stalled_upload,
-        open_connection(client, receive_buffer_size=16 << 10) as stalled_download,
-        ThreadPoolExecutor(1) as pool,
+        start_cluster(tmp_path, "--stall-timeout 3s") as (cluster, client),
+        ThreadPoolExecutor(4) as pool,
     ):
         # The socket of the slow reader does not become writable within the timeout.
-        slow_download = pool.submit(download_slowly, client, 1000, 12)
-        stalled_upload.sendall(format_head(client, "PUT", "stalled", 2) + b"x")
-        stalled_download.sendall(format_head(client, "GET", "video"))
-        slow_upload.sendall(format_head(client, "PUT", "slow", 12))
-        for _ in range(12):
-            time.sleep(1)
-            slow_upload.sendall(b"x")
-        assert receive_response(slow_upload).status == 200
+        slow_download = pool.submit(download_slowly, client, 2000, 8)
+        stalled_download = pool.submit(download_slowly, client, 0, 8)
+        assert list(pool.map(upload_slowly, [1, 8])) == [200, 400]
         assert slow_download.result() is True
-        wait_until(lambda: count_stalls() >= 2, timeout_seconds=4)
-        assert receive_response(stalled_upload).status == 400
-        with pytest.raises(IncompleteRead):
-            receive_response(stalled_download).read()
+        assert "IncompleteRead" in repr(stalled_download.exception())
+        assert (
+            cluster.sum_metrics("gateway")['groupstore_events_total{event="client_stalled"}'] == 2
+        )
 
 
 @pytest.mark.parametrize(("method", "body"), [("GET", b""), ("PUT", b"body"), ("DELETE", b"")])

@@ -8,7 +8,7 @@ import signal
 import pytest
 from raw_http import format_head, open_connection, receive_response, start_upload
 
-from local_cluster import LocalCluster, is_running, read_process_stat, wait_until
+from local_cluster import LocalCluster, is_running, wait_until
 from measure import read_peak_mebibytes
 from s3_clients import create_client, list_keys, read_object, send_raw_request
 
@@ -119,13 +119,8 @@ def test_disconnected_client_is_not_committed(tmp_path):
         client.create_bucket(Bucket="photos")
         client.put_object(Bucket="photos", Key="kept", Body=b"x")
         with open_connection(client) as connection:
-            start_upload(connection, client, "abandoned", 1)
-            # The gateway finds the body and the close together, however late this process runs.
-            pid = cluster.list_nodes("gateway")[0]["pid"]
-            os.kill(pid, signal.SIGSTOP)
-            wait_until(lambda: read_process_stat(pid)[0] == "T")
+            send_head(connection, client, "PUT", "abandoned", 1)
             connection.sendall(b"x")
-        os.kill(pid, signal.SIGCONT)
         labels = f'access_key="{cluster.manifest["access_key"]}",result="disconnected"'
         name = f"groupstore_access_key_requests_total{{{labels}}}"
         wait_until(lambda: cluster.sum_metrics("gateway")[name] == 1)

@@ -37,8 +37,7 @@ class PopulatedCluster(LocalCluster):
 
     def __enter__(self):
         super().__enter__()
-        # A stalled disk causes SlowDown for as long as it lasts.
-        self.client = create_client(self, retries={"mode": "standard", "max_attempts": 12})
+        self.client = create_client(self)
         self.bodies = {}
         self.client.create_bucket(Bucket=BUCKET)
         self.put_objects("first")

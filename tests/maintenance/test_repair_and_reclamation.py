@@ -40,8 +40,7 @@ def lose_nodes_and_wait_for_repair(cluster, nodes):
     cluster.kill_nodes(nodes)
     report = cluster.run_fsck()
     assert report["unreadable_chunk_count"] == 0
-    # Only a repair that was faster than the check can explain a clean report.
-    assert report["degraded_chunk_count"] > 0 or count_rebuilt_fragments(cluster) > initial_count
+    assert report["degraded_chunk_count"] > 0
     cluster.verify_objects()
     wait_until(cluster.is_fully_redundant)
     assert count_rebuilt_fragments(cluster) > initial_count
@@ -138,17 +137,17 @@ def test_brief_restart_records_its_shutdown_and_rebuilds_nothing(tmp_path):
         assert count_rebuilt_fragments(cluster) == 0
 
 
-def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(disk_directory):
+def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(tmp_path):
     def sum_allocated_bytes():
-        return sum(path.stat().st_blocks * 512 for path in disk_directory.rglob("*.group"))
+        return sum(path.stat().st_blocks * 512 for path in tmp_path.rglob("*.group"))
 
-    with PopulatedCluster(disk_directory, 3) as cluster:
+    with PopulatedCluster(tmp_path, 3) as cluster:
         for index in range(1, 40, 4):
             del cluster.bodies[f"first/{index}"]
             cluster.client.delete_object(Bucket=BUCKET, Key=f"first/{index}")
         cluster.check_admin("reclaim")
         sparse_bytes = sum_allocated_bytes()
-        for path in disk_directory.rglob("*.group"):
+        for path in tmp_path.rglob("*.group"):
             with path.open("r+b") as file:
                 file.write(path.read_bytes())
         zero_bytes = sum_allocated_bytes() - sparse_bytes
@@ -160,8 +159,8 @@ def test_reclaim_frees_the_zeros_of_groups_that_were_copied_without_holes(disk_d
 
 
 @pytest.mark.parametrize("erasure_period", ["7d", "10s"])
-def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(disk_directory, erasure_period):
-    with PopulatedCluster(disk_directory, 5, f"--erasure-period={erasure_period}") as cluster:
+def test_deleted_bytes_are_erased_from_mostly_live_and_open_groups(tmp_path, erasure_period):
+    with PopulatedCluster(tmp_path, 5, f"--erasure-period={erasure_period}") as cluster:
         cluster.bodies["last-object"] = random.Random(0).randbytes(400)
         cluster.client.put_object(
             Bucket=BUCKET, Key="last-object", Body=cluster.bodies["last-object"]
