@@ -2,6 +2,7 @@
 
 import http.client
 import threading
+from contextlib import contextmanager
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import urlsplit
@@ -17,6 +18,12 @@ class Request:
     body: bytes
 
 
+@dataclass
+class Refusal:
+    status: int
+    code: str
+
+
 class ProxyHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
@@ -27,7 +34,11 @@ class ProxyHandler(BaseHTTPRequestHandler):
         if proxy.is_partitioned or len(request.body) < length or proxy.hold_request(request):
             self.close_connection = True
             return
+        if refusal := proxy.inspect_request(request):
+            self.send_refusal(refusal)
+            return
         response, body = proxy.forward_request(request)
+        body = proxy.rewrite_body(body)
         self.send_response_only(response.status)
         for name, value in response.getheaders():
             is_hidden = proxy.hides_groupstore and name.lower().startswith("x-groupstore")
@@ -39,6 +50,13 @@ class ProxyHandler(BaseHTTPRequestHandler):
         )
         self.end_headers()
         self.wfile.write(body)
+
+    def send_refusal(self, refusal):
+        body = f"<Error><Code>{refusal.code}</Code></Error>".encode()
+        self.send_response_only(refusal.status)
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else body)
 
     do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = handle_request
 
@@ -59,6 +77,9 @@ class SiteProxy(ThreadingHTTPServer):
         self.is_hold_silent = False
         self.is_closed = threading.Event()
         self.forwarded_requests = []
+        # It may change or delay a request, or return a `Refusal` to answer it with.
+        self.inspect_request = lambda request: None
+        self.rewrite_body = lambda body: body
 
     def __enter__(self):
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -75,6 +96,22 @@ class SiteProxy(ThreadingHTTPServer):
     def hold_next(self, method, is_silent=False):
         """Withholds the next such request. Its connection is closed, or stays silent."""
         self.held_request, self.is_hold_silent, self.held_method = None, is_silent, method
+
+    @contextmanager
+    def delay_requests(self, method):
+        """Delays such requests until the block ends. Yields the list of those that have arrived."""
+        is_released, requests = threading.Event(), []
+
+        def delay_request(request):
+            if request.method == method:
+                requests.append(request)
+                is_released.wait()
+
+        self.inspect_request = delay_request
+        try:
+            yield requests
+        finally:
+            is_released.set()
 
     def hold_request(self, request):
         if request.method != self.held_method:

@@ -7,17 +7,15 @@ import random
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 from boto3.s3.transfer import TransferConfig
 from feed_cluster import FeedCluster
+from replicated_bucket import Replication, replicate_through_proxy
 from site_proxy import SiteProxy
 
 from local_cluster import create_certificate, wait_until
 from s3_clients import list_keys, read_object
-
-COMPARED_FIELDS = ["ETag", "Metadata", "ContentType", "CacheControl", "ContentEncoding"]
 
 
 @pytest.fixture(scope="module")
@@ -30,71 +28,6 @@ def primary(tmp_path_factory):
 def secondary(tmp_path_factory):
     with FeedCluster(tmp_path_factory.mktemp("secondary"), "--shards=3") as running:
         yield running
-
-
-class Replication:
-    """One bucket at two sites, with a target whose key can use only that bucket."""
-
-    def __init__(self, source, destination, url=None, bucket=None, target_options=()):
-        self.source, self.destination = source, destination
-        self.bucket = destination.create_bucket(source.create_bucket(bucket))
-        self.source_client = source.create_client()
-        self.destination_client = destination.create_client()
-        self.target = f"site-{uuid.uuid4()}"
-        grants = ["--read", self.bucket, "--write", self.bucket]
-        self.key = destination.read_json("admin", "create-key", self.target, *grants)
-        credential_file = source.directory / f"{self.target}.json"
-        credential_file.write_text(json.dumps(self.key))
-        options = ["--s3-endpoint", url or destination.manifest["endpoints"][0], *target_options]
-        options += ["--credential-file", str(credential_file)]
-        source.read_json("admin", "create-target", self.target, *options)
-
-    def start(self, *options):
-        self.source.read_json("admin", "replicate", self.bucket, "--target", self.target, *options)
-        return self
-
-    def put_object(self, key, body=b"", **arguments):
-        self.source_client.put_object(Bucket=self.bucket, Key=key, Body=body, **arguments)
-
-    def delete_object(self, key):
-        self.source_client.delete_object(Bucket=self.bucket, Key=key)
-
-    def wait_until_caught_up(self):
-        return self.source.wait_until_caught_up(self.bucket)
-
-    def list_differences(self, *options):
-        result = self.source.run("admin", "compare", self.bucket, "--target", self.target, *options)
-        differences = {
-            x["key"]: x["difference"] for x in map(json.loads, result.stdout.splitlines())
-        }
-        assert (result.returncode != 0) == bool(differences), result.stderr
-        return differences
-
-    def read_objects(self, client):
-        objects = {}
-        for key in list_keys(client, self.bucket):
-            response = client.get_object(Bucket=self.bucket, Key=key)
-            objects[key] = {name: response.get(name) for name in COMPARED_FIELDS} | {
-                "Body": response["Body"].read(),
-                "Tags": client.get_object_tagging(Bucket=self.bucket, Key=key)["TagSet"],
-            }
-        return objects
-
-    def check_convergence(self):
-        """Returns the bodies of the objects, which must be alike at both sites."""
-        self.wait_until_caught_up()
-        objects = self.read_objects(self.source_client)
-        assert self.read_objects(self.destination_client) == objects
-        return {key: fields["Body"] for key, fields in objects.items()}
-
-
-@contextmanager
-def replicate_through_proxy(source, destination, hides_groupstore=False):
-    with SiteProxy(destination.manifest["endpoints"][0], hides_groupstore) as proxy:
-        replication = Replication(source, destination, proxy.url).start()
-        yield replication, proxy
-        arguments = [replication.bucket, "--target", replication.target]
-        source.read_json("admin", "stop-replication", *arguments)
 
 
 def test_existing_objects_and_later_changes_arrive_with_their_metadata(primary, secondary):
@@ -425,11 +358,7 @@ def test_a_failover_and_the_way_back(tmp_path, secondary):
         for node in first.list_nodes():
             first.restart_node(node)
         backward.wait_until_caught_up()
-        grants = ["--read", forward.bucket, "--write", forward.bucket]
-        new_key = secondary.read_json("admin", "create-key", "first-site", *grants)
-        (tmp_path / "key.json").write_text(json.dumps(new_key))
-        options = ["--s3-endpoint", proxy.url, f"--credential-file={tmp_path / 'key.json'}"]
-        first.read_json("admin", "create-target", forward.target, *options, "--replace")
+        forward.create_target("--replace")
         assert forward.check_convergence() == {
             "kept": b"replicated",
             "stranded": b"not replicated",

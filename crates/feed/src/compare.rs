@@ -28,6 +28,7 @@ pub enum DifferenceKind {
     Content,
     /// The headers or the tags differ.
     Metadata,
+    ContentAndMetadata,
     /// The object is encrypted with a customer's key, so it is not replicated.
     CustomerKey,
 }
@@ -58,7 +59,9 @@ pub async fn retry_request<T, F: Future<Output = TargetResult<T>>>(
 ) -> TargetResult<T> {
     for failure_count in 1..MAX_ATTEMPT_COUNT {
         match request().await {
-            Err(TargetError::Unavailable(_)) => sleep(compute_backoff(failure_count)).await,
+            Err(TargetError::Unavailable(_) | TargetError::Overloaded(_)) => {
+                sleep(compute_backoff(failure_count)).await
+            }
             result => return result,
         }
     }
@@ -154,17 +157,16 @@ impl Comparison<'_> {
             (None, None) => None,
             (Some(_), None) => Some(DifferenceKind::MissingAtTarget),
             (None, Some(_)) => Some(DifferenceKind::OnlyAtTarget),
-            (Some(value), Some(remote))
-                if remote.size != value.digest.size
-                    || remote.etag != value.digest.etag.to_string() =>
-            {
-                Some(DifferenceKind::Content)
-            }
             (Some(value), Some(remote)) => {
-                let is_equal = !self.checks_metadata
-                    || remote.matches_value(&value)
+                let is_metadata_equal = !self.checks_metadata
+                    || remote.matches_headers(&value)
                         && self.site.get_tags(key).await? == value.attributes.tags;
-                (!is_equal).then_some(DifferenceKind::Metadata)
+                match (remote.matches_body(&value), is_metadata_equal) {
+                    (true, true) => None,
+                    (true, false) => Some(DifferenceKind::Metadata),
+                    (false, true) => Some(DifferenceKind::Content),
+                    (false, false) => Some(DifferenceKind::ContentAndMetadata),
+                }
             }
         })
     }

@@ -1,15 +1,19 @@
 //! What the consumers need from a webhook and from a second site.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use groupstore_index::rows::{Content, ObjectValue};
 use groupstore_object_store::{ByteStream, DownloadRequest, GatewayError, ObjectStore};
+use groupstore_s3_protocol::timestamps::parse_date;
 use groupstore_types::ObjectKey;
 use groupstore_types::object::{ReplicaOrigin, Tags};
 
 use crate::{Event, Target};
+
+const DEFAULT_CONTENT_TYPE: &[u8] = b"binary/octet-stream";
 
 /// The texts appear in `status` and in logs, so they hold no secret.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +24,12 @@ pub enum TargetError {
     /// The target will never accept this object.
     #[error("{0}")]
     Rejected(String),
+    /// The request has ended, and takes no later effect. A new one may succeed.
+    #[error("{0}")]
+    Failed(String),
+    /// The target asks for fewer requests. This one may still take effect.
+    #[error("{0}")]
+    Overloaded(String),
     /// The request may still take effect.
     #[error("{0}")]
     Unavailable(String),
@@ -78,6 +88,9 @@ pub struct RemoteWrite {
     pub write_id: u64,
     /// The write's condition. `None` requires that the key is absent.
     pub expected_etag: Option<String>,
+    /// A further condition of a deletion at a groupstore, so that it spares a later write of the
+    /// same bytes. It is compared in seconds.
+    pub expected_modified_unix_ms: Option<u64>,
     pub origin: ReplicaOrigin,
 }
 
@@ -87,8 +100,11 @@ pub struct RemoteObject {
     /// Without quotes.
     pub etag: String,
     pub modified_unix_ms: u64,
-    /// As [`list_replicated_headers`] returns them.
+    /// As [`normalize_headers`] returns them.
     pub headers: Vec<(String, Vec<u8>)>,
+    /// Whether the store formats `Expires` anew, drops it if it is no date, and replaces an empty
+    /// `Content-Type` with the default, as MinIO does.
+    pub rewrites_headers: bool,
     /// The site at which the object was written, and when. Only a groupstore reports it.
     pub origin: Option<ReplicaOrigin>,
 }
@@ -130,22 +146,54 @@ impl SourceObject {
     }
 }
 
-/// The headers that a HEAD of the object shows, sorted by name.
-pub fn list_replicated_headers(value: &ObjectValue) -> Vec<(String, Vec<u8>)> {
-    let mut headers = value.attributes.headers.clone();
-    if !headers.iter().any(|(name, _)| name == "content-type") {
-        headers.push(("content-type".into(), b"binary/octet-stream".into()));
+/// Returns one line for each name, sorted by name. HTTP gives no meaning to the white space around
+/// a value, or to whether values are on several lines or joined by commas, so servers change both.
+pub fn normalize_headers<'a>(
+    headers: impl Iterator<Item = (&'a str, &'a [u8])>,
+) -> Vec<(String, Vec<u8>)> {
+    let mut values = BTreeMap::<_, Vec<_>>::new();
+    for (name, value) in headers {
+        values.entry(name).or_default().push(value.trim_ascii());
     }
-    headers.sort_by(|left, right| left.0.cmp(&right.0));
-    headers
+    values.into_iter().map(|(name, values)| (name.into(), values.join(&b','))).collect()
+}
+
+/// The headers that a HEAD of the object shows, as [`normalize_headers`] returns them.
+pub fn list_replicated_headers(value: &ObjectValue) -> Vec<(String, Vec<u8>)> {
+    let stored = &value.attributes.headers;
+    let has_type = stored.iter().any(|(name, _)| name == "content-type");
+    let default_type = (!has_type).then_some(("content-type", DEFAULT_CONTENT_TYPE));
+    normalize_headers(stored.iter().map(|(name, value)| (&**name, &**value)).chain(default_type))
+}
+
+/// Keeps what a store with [`RemoteObject::rewrites_headers`] preserves.
+fn rewrite_headers(headers: Vec<(String, Vec<u8>)>) -> Vec<(String, Vec<u8>)> {
+    let rewrite_header = |(name, value): (String, Vec<u8>)| {
+        let value = match &*name {
+            "expires" => parse_date(str::from_utf8(&value).ok()?)?.to_string().into(),
+            "content-type" if value.is_empty() => DEFAULT_CONTENT_TYPE.into(),
+            _ => value,
+        };
+        Some((name, value))
+    };
+    headers.into_iter().filter_map(rewrite_header).collect()
 }
 
 impl RemoteObject {
     /// Compares everything but the tags.
     pub fn matches_value(&self, value: &ObjectValue) -> bool {
-        self.size == value.digest.size
-            && self.etag == value.digest.etag.to_string()
-            && self.headers == list_replicated_headers(value)
+        self.matches_body(value) && self.matches_headers(value)
+    }
+
+    pub fn matches_body(&self, value: &ObjectValue) -> bool {
+        self.size == value.digest.size && self.etag == value.digest.etag.to_string()
+    }
+
+    pub fn matches_headers(&self, value: &ObjectValue) -> bool {
+        let headers = list_replicated_headers(value);
+        headers == self.headers
+            || self.rewrites_headers
+                && rewrite_headers(headers) == rewrite_headers(self.headers.clone())
     }
 }
 

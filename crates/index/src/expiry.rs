@@ -24,13 +24,15 @@ pub struct ExpiryRule {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum ExpiryTarget {
-    /// Objects that were last modified before the cutoff.
-    Current,
+    /// [`Self::Current`] as the logs of format 3 hold it. Its feed entries do not describe the object.
+    CurrentOfFormat3,
     /// Versions that became noncurrent before the cutoff, except each key's `retained_count` newest
     /// noncurrent versions.
     Noncurrent { retained_count: u32 },
     /// Delete markers from before the cutoff that are the only version of their key.
     LoneMarker,
+    /// Objects that were last modified before the cutoff.
+    Current,
 }
 
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
@@ -111,7 +113,7 @@ pub(crate) fn list_expired(
     ExpiredQuery { bucket_id, prefix, rule, mut cursor }: ExpiredQuery,
 ) -> io::Result<ScanPage<ExpiredKey, ExpiryCursor>> {
     let table = match rule.target {
-        ExpiryTarget::Current => Table::Objects,
+        ExpiryTarget::Current | ExpiryTarget::CurrentOfFormat3 => Table::Objects,
         _ => Table::Versions,
     };
     let range = table.encode_range(bucket_id, &prefix);
@@ -119,7 +121,7 @@ pub(crate) fn list_expired(
     let page = scan_prefix(reader, range, start, |row_key, value, found| {
         let object = ObjectKey { bucket_id, key: table.decode_key(row_key)?.into() };
         match rule.target {
-            ExpiryTarget::Current => {
+            ExpiryTarget::Current | ExpiryTarget::CurrentOfFormat3 => {
                 if rule.expires_current(&codec::decode(value)?) {
                     found.push(ExpiredKey { key: object.key, ..Default::default() });
                 }

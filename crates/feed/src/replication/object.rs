@@ -14,33 +14,44 @@ use groupstore_types::object::ReplicaOrigin;
 use parking_lot::Mutex;
 
 use super::cause::Cause;
+use super::plan::{KeyState, Plan, is_echo};
 use crate::limiter::TargetLimiter;
 use crate::{
-    RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription, TargetError,
-    TargetResult,
+    RemoteWrite, ReplicationRule, Site, SourceObject, Subscription, TargetError, TargetResult,
 };
 
 pub enum AttemptResult {
     Done,
+    /// The cause asks for no write, so the key may still differ at the target.
+    Ignored,
+    /// The write was applied, but the key has changed here since it was read.
+    Outdated,
     /// The key stays different at the target, for this reason.
     Skipped(String),
     /// No write with the ID can take effect any more.
     Fenced,
     /// The site has no fences, so a write with the ID may still take effect.
     Unfenced,
-    Failed {
-        description: String,
-        is_write_sent: bool,
-    },
+    Failed(AttemptFailure),
 }
 
-/// What a key needs.
-enum Plan {
-    Nothing,
-    Skip(&'static str),
-    PutObject(RemoteWrite, Box<SourceObject>),
-    PutTags(RemoteWrite, Box<SourceObject>),
-    Delete(RemoteWrite),
+pub struct AttemptFailure {
+    pub description: String,
+    pub scope: FailureScope,
+    /// Whether a write with the task's ID may still take effect.
+    pub is_write_uncertain: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FailureScope {
+    /// No key can be replicated now.
+    AllKeys,
+    /// The target's bucket answers, but the target asks for fewer requests.
+    Overload,
+    /// The target's bucket answers, so the fault may be the key's.
+    Unknown,
+    /// The target cannot store this object.
+    Object,
 }
 
 /// What the shards of one replication share.
@@ -50,9 +61,20 @@ pub struct Replication {
     pub(super) rule: ReplicationRule,
     pub(super) site: Arc<dyn Site>,
     maps: MapWatch,
-    /// The answer of [`Site::fetch_site_id`], until a request fails.
+    /// The latest answer of [`Site::fetch_site_id`], unless the latest such request failed.
     target_site_id: Mutex<Option<Option<u64>>>,
-    limiter: Arc<TargetLimiter>,
+    pub(super) limiter: Arc<TargetLimiter>,
+}
+
+/// One try to synchronize a key.
+pub struct Attempt {
+    pub key: String,
+    pub write_id: u64,
+    pub cause: Cause,
+    /// Whether the attempt only fences an earlier write with `write_id`.
+    pub is_fence: bool,
+    /// Whether the key's previous attempt failed.
+    pub is_retry: bool,
 }
 
 impl Replication {
@@ -68,61 +90,72 @@ impl Replication {
         Self { objects, subscription, rule, site, maps, target_site_id, limiter }
     }
 
+    /// False if that is not known.
+    pub(super) fn is_target_groupstore(&self) -> bool {
+        self.target_site_id.lock().flatten().is_some()
+    }
+
     async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
         if let Some(site_id) = *self.target_site_id.lock() {
             return Ok(site_id);
         }
-        let site_id = self.site.fetch_site_id().await?;
-        *self.target_site_id.lock() = Some(site_id);
-        Ok(site_id)
+        self.refresh_target_site_id().await
     }
 
-    fn create_failure(&self, error: TargetError, is_write_sent: bool) -> AttemptResult {
-        *self.target_site_id.lock() = None;
-        AttemptResult::Failed { description: error.to_string(), is_write_sent }
+    async fn refresh_target_site_id(&self) -> TargetResult<Option<u64>> {
+        let result = self.site.fetch_site_id().await;
+        *self.target_site_id.lock() = result.as_ref().ok().copied();
+        result
     }
 
-    pub(super) async fn fence_write(&self, key: &str, write_id: u64) -> AttemptResult {
-        let _permit = self.limiter.acquire_permit(true).await;
-        let fence = async {
-            match self.get_target_site_id().await? {
-                Some(_) => {
-                    self.site.fence_write(key, write_id).await.map(|()| AttemptResult::Fenced)
-                }
-                None => Ok(AttemptResult::Unfenced),
-            }
-        };
-        fence.await.unwrap_or_else(|error| self.create_failure(error, true))
-    }
-
-    pub(super) async fn synchronize_key(
-        &self,
-        key: &str,
-        write_id: u64,
-        cause: Cause,
-    ) -> AttemptResult {
-        let _permit = self.limiter.acquire_permit(false).await;
-        let plan = self.plan_write(key, write_id, cause).await;
-        let is_write_sent = plan.is_ok();
-        let result = match plan {
-            Ok(Plan::Nothing) => Ok(()),
-            Ok(Plan::Skip(reason)) => return AttemptResult::Skipped(reason.into()),
-            Ok(Plan::PutObject(write, source)) => self.site.put_object(&write, &source).await,
-            Ok(Plan::PutTags(write, source)) => {
-                self.site.put_tags(&write, &source.value.attributes.tags).await
-            }
-            Ok(Plan::Delete(write)) => self.site.delete_object(&write).await,
-            Err(error) => Err(error),
-        };
+    pub(super) async fn run_attempt(&self, attempt: &Attempt) -> AttemptResult {
+        let permit = self.limiter.acquire_permit(attempt.is_retry).await;
+        let result = self.try_attempt(attempt).await.unwrap_or_else(AttemptResult::Failed);
         match result {
-            Ok(()) => AttemptResult::Done,
-            // A target that also refuses a request without a key is at fault, and not the object.
-            Err(TargetError::Rejected(reason)) => match self.site.fetch_site_id().await {
-                Ok(_) => AttemptResult::Skipped(reason),
-                Err(error) => self.create_failure(error, is_write_sent),
-            },
-            Err(error) => self.create_failure(error, is_write_sent),
+            AttemptResult::Done => permit.finish(true),
+            AttemptResult::Failed(_) => permit.finish(false),
+            _ => {}
         }
+        result
+    }
+
+    async fn try_attempt(&self, attempt: &Attempt) -> Result<AttemptResult, AttemptFailure> {
+        let Attempt { key, write_id, is_fence, .. } = attempt;
+        let create_failure = |description| AttemptFailure {
+            description,
+            scope: FailureScope::AllKeys,
+            is_write_uncertain: *is_fence,
+        };
+        // A restored index may be older than the target.
+        if !is_fence && self.maps.borrow().reclamation_hold.is_some() {
+            return Err(create_failure(
+                "paused until `groupstore admin release-reclamation`".into(),
+            ));
+        }
+        let target_site_id =
+            self.get_target_site_id().await.map_err(|error| create_failure(error.to_string()))?;
+        let mut is_write_sent = false;
+        let result = match (is_fence, target_site_id) {
+            (true, None) => Ok(AttemptResult::Unfenced),
+            (true, Some(_)) => {
+                self.site.fence_write(key, *write_id).await.map(|()| AttemptResult::Fenced)
+            }
+            (false, _) => self.synchronize_key(attempt, target_site_id, &mut is_write_sent).await,
+        };
+        let error = match result {
+            Ok(result) => return Ok(result),
+            Err(error) => error,
+        };
+        // A target that also refuses a request without a key is at fault, and not the object.
+        let scope = match (self.refresh_target_site_id().await, &error) {
+            (Err(_), _) => FailureScope::AllKeys,
+            (Ok(_), TargetError::Overloaded(_)) => FailureScope::Overload,
+            (Ok(_), TargetError::Rejected(_)) => FailureScope::Object,
+            (Ok(_), _) => FailureScope::Unknown,
+        };
+        let is_answered = matches!(error, TargetError::Rejected(_) | TargetError::Failed(_));
+        let is_write_uncertain = *is_fence || is_write_sent && !is_answered;
+        Err(AttemptFailure { description: error.to_string(), scope, is_write_uncertain })
     }
 
     pub(super) async fn find_row(&self, object: &ObjectKey) -> TargetResult<Option<ObjectRow>> {
@@ -130,83 +163,81 @@ impl Replication {
         result.map_err(|error| TargetError::Unavailable(format!("index: {error}")))
     }
 
-    async fn plan_write(&self, key: &str, write_id: u64, cause: Cause) -> TargetResult<Plan> {
-        // A restored index may be older than the target.
-        if self.maps.borrow().reclamation_hold.is_some() {
-            let reason = "paused until `groupstore admin release-reclamation`";
-            return Err(TargetError::Unavailable(reason.into()));
+    async fn synchronize_key(
+        &self,
+        attempt: &Attempt,
+        target_site_id: Option<u64>,
+        is_write_sent: &mut bool,
+    ) -> TargetResult<AttemptResult> {
+        let Attempt { ref key, write_id, cause, .. } = *attempt;
+        let is_echo = is_echo(cause, target_site_id);
+        if is_echo && cause.received_deletion_unix_ms == 0 {
+            return Ok(AttemptResult::Ignored);
         }
-        let target_site_id = self.get_target_site_id().await?;
-        if target_site_id.is_some() && cause.origin_site_id == target_site_id {
-            return Ok(Plan::Nothing);
-        }
-        let remote = self.site.head_object(key).await?;
+        let remote = self.site.head_object(key).await;
         let object = ObjectKey { bucket_id: self.subscription.bucket_id, key: key.into() };
-        let row = self.find_row(&object).await?;
-        let written_unix_ms = row.as_ref().map(|row| {
-            row.request
-                .source
-                .get_origin()
-                .map_or(row.modified_unix_ms, |origin| origin.modified_unix_ms)
-        });
-        let content_unix_ms = cause.content_unix_ms.max(written_unix_ms.unwrap_or(0));
+        let (remote, row) = match remote {
+            Err(TargetError::Rejected(_)) if is_echo => return Ok(AttemptResult::Ignored),
+            Err(error @ TargetError::Rejected(_)) => match self.find_row(&object).await? {
+                Some(row) if row.value.customer_key_check.is_none() => return Err(error),
+                // A groupstore accepts every name, so its object is encrypted with SSE-C.
+                None if target_site_id.is_some() && self.rule.replicates_deletions => {
+                    let reason = "the target's object is encrypted with a customer's key (SSE-C)";
+                    return Ok(AttemptResult::Skipped(reason.into()));
+                }
+                row => (None, row),
+            },
+            remote => (remote?, self.find_row(&object).await?),
+        };
+        let state = KeyState {
+            subscription: &self.subscription,
+            rule: &self.rule,
+            target_site_id,
+            cause,
+            row: row.as_ref(),
+            remote: remote.as_ref(),
+        };
+        let plan = state.plan_write();
         let create_write = |modified_unix_ms| RemoteWrite {
             key: key.into(),
             write_id,
             expected_etag: remote.as_ref().map(|remote| remote.etag.clone()),
+            expected_modified_unix_ms: target_site_id
+                .and(remote.as_ref().map(|remote| remote.modified_unix_ms)),
             origin: ReplicaOrigin { site_id: self.subscription.site_id, modified_unix_ms },
         };
-        let write = create_write(content_unix_ms);
-        let plan = match (row, &remote) {
-            (None, Some(remote)) if self.rule.replicates_deletions => match cause.has_change {
-                true => Plan::Delete(write),
-                false => self.plan_extra_key(remote, write),
-            },
-            (None, _) => Plan::Nothing,
-            (Some(row), _) if row.value.customer_key_check.is_some() => {
-                Plan::Skip("it is encrypted with a customer's key (SSE-C)")
+        let take_value = || row.expect("only a key with a row is copied").value;
+        match plan {
+            Plan::Nothing => {}
+            Plan::Ignore => return Ok(AttemptResult::Ignored),
+            Plan::Superseded => get_event_counter("replication_superseded").inc(),
+            Plan::Skip(reason) => return Ok(AttemptResult::Skipped(reason.into())),
+            Plan::PutObject { unix_ms } => {
+                let objects = self.objects.clone();
+                let source = SourceObject { objects, object, value: take_value() };
+                *is_write_sent = true;
+                self.site.put_object(&create_write(unix_ms), &source).await?;
             }
-            (Some(ObjectRow { value, .. }), remote) => {
-                let has_same_body =
-                    remote.as_ref().is_some_and(|remote| remote.matches_value(&value));
-                let source =
-                    Box::new(SourceObject { objects: self.objects.clone(), object, value });
-                if !has_same_body {
-                    Plan::PutObject(write, source)
-                } else if self.site.get_tags(key).await? != source.value.attributes.tags {
-                    Plan::PutTags(create_write(content_unix_ms.max(cause.tags_unix_ms)), source)
-                } else {
-                    Plan::Nothing
+            Plan::CompareTags { unix_ms } => {
+                let tags = take_value().attributes.tags;
+                if self.site.get_tags(key).await? != tags {
+                    *is_write_sent = true;
+                    self.site.put_tags(&create_write(unix_ms), &tags).await?;
+                    // Tags have no condition, so two sites that write at once can exchange them.
+                    let row = self.find_row(&object).await?;
+                    if row.is_some_and(|row| row.value.attributes.tags != tags) {
+                        return Ok(AttemptResult::Outdated);
+                    }
                 }
             }
-        };
-        Ok(match &plan {
-            Plan::PutObject(write, _) | Plan::PutTags(write, _) | Plan::Delete(write)
-                if remote.as_ref().is_some_and(|remote| is_newer(remote, write.origin)) =>
-            {
-                get_event_counter("replication_superseded").inc();
-                Plan::Nothing
+            Plan::Delete { unix_ms, skip_reason } => {
+                *is_write_sent = true;
+                self.site.delete_object(&create_write(unix_ms)).await?;
+                if let Some(reason) = skip_reason {
+                    return Ok(AttemptResult::Skipped(reason.into()));
+                }
             }
-            _ => plan,
-        })
-    }
-
-    /// A key that only the target has is a lost deletion, or another writer's only copy.
-    fn plan_extra_key(&self, remote: &RemoteObject, write: RemoteWrite) -> Plan {
-        match remote.origin {
-            Some(origin) if origin.site_id == self.subscription.site_id => Plan::Delete(write),
-            None if remote.modified_unix_ms / 1000 >= self.subscription.created_unix_ms / 1000 => {
-                Plan::Skip("only the target has it; `replicate --resync --prune` deletes such keys")
-            }
-            _ => Plan::Nothing,
         }
+        Ok(AttemptResult::Done)
     }
-}
-
-/// Between writes at different sites the later one wins. One site's writes are ordered by its feed.
-fn is_newer(remote: &RemoteObject, local: ReplicaOrigin) -> bool {
-    remote.origin.is_some_and(|origin| {
-        origin.site_id != local.site_id
-            && (origin.modified_unix_ms, origin.site_id) > (local.modified_unix_ms, local.site_id)
-    })
 }

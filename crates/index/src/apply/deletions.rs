@@ -2,6 +2,7 @@
 
 use std::io;
 
+use groupstore_types::object::ReplicaOrigin;
 use groupstore_types::{BucketId, ObjectKey, VersionId};
 
 use super::Applier;
@@ -10,28 +11,42 @@ use crate::change::{Change, ChangeKind};
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
 use crate::keys::encode_version_key;
 use crate::protocol::{KeyVersion, Receipt, VersionReceipt};
-use crate::rows::{RequestIdentity, VersionRow};
+use crate::rows::{ObjectRow, RequestIdentity, VersionRow};
 use crate::versions::RowSource;
 
 #[derive(Clone, Copy)]
-pub enum Deleter {
+pub enum Deleter<'a> {
     Client(RequestIdentity),
-    Lifecycle,
+    /// Has the current object if the rule expires that, so that replication can tell the object's
+    /// copy from a later write at another site.
+    Lifecycle(Option<&'a ObjectRow>),
     Erasure,
 }
 
-impl Deleter {
-    fn create_change(self, object: &ObjectKey, creates_marker: bool) -> Change<'_> {
+/// The index does not know the ID of its own site, so that is 0.
+fn get_written_origin(row: &ObjectRow) -> ReplicaOrigin {
+    let local = ReplicaOrigin { site_id: 0, modified_unix_ms: row.modified_unix_ms };
+    row.request.source.get_origin().unwrap_or(local)
+}
+
+impl<'a> Deleter<'a> {
+    fn create_change(self, object: &'a ObjectKey, creates_marker: bool) -> Change<'a> {
         let (kind, origin) = match self {
             Self::Client(request) if creates_marker => {
                 (ChangeKind::CreateMarker, request.source.get_origin())
             }
             Self::Client(request) => (ChangeKind::Delete, request.source.get_origin()),
-            Self::Lifecycle if creates_marker => (ChangeKind::ExpireWithMarker, None),
-            Self::Lifecycle => (ChangeKind::Expire, None),
+            Self::Lifecycle(row) if creates_marker => {
+                (ChangeKind::ExpireWithMarker, row.map(get_written_origin))
+            }
+            Self::Lifecycle(row) => (ChangeKind::Expire, row.map(get_written_origin)),
             Self::Erasure => (ChangeKind::Erase, None),
         };
-        Change { object, kind, version_id: None, digest: None, origin, affects_current: true }
+        let digest = match self {
+            Self::Lifecycle(Some(row)) => Some(&row.value.digest),
+            _ => None,
+        };
+        Change { object, kind, version_id: None, digest, origin, affects_current: true }
     }
 }
 
@@ -103,9 +118,10 @@ impl Applier<'_, '_> {
             let object = &ObjectKey { bucket_id, key };
             let key = &mut self.open_key(object)?;
             match rule.target {
-                ExpiryTarget::Current => {
-                    if key.current.as_ref().is_some_and(|row| rule.expires_current(row)) {
-                        self.delete_object(key, Deleter::Lifecycle)?;
+                ExpiryTarget::Current | ExpiryTarget::CurrentOfFormat3 => {
+                    if let Some(row) = key.current.clone().filter(|row| rule.expires_current(row)) {
+                        let row = matches!(rule.target, ExpiryTarget::Current).then_some(&row);
+                        self.delete_object(key, Deleter::Lifecycle(row))?;
                     }
                 }
                 ExpiryTarget::Noncurrent { retained_count } => {
@@ -114,7 +130,7 @@ impl Applier<'_, '_> {
                 }
                 ExpiryTarget::LoneMarker => {
                     if let Some(version_id) = rule.find_lone_marker(self.transaction, object)? {
-                        self.delete_version(key, version_id, Deleter::Lifecycle)?;
+                        self.delete_version(key, version_id, Deleter::Lifecycle(None))?;
                     }
                 }
             }
@@ -149,7 +165,7 @@ impl Applier<'_, '_> {
         for &sequence in sequences.iter().filter(|sequence| **sequence < successor_sequence) {
             let row = self.transaction.get(&encode_version_key(object, sequence))?;
             if let Some(row) = row.filter(|row| rule.matches_version(row)) {
-                self.delete_version(key, row.get_version().id, Deleter::Lifecycle)?;
+                self.delete_version(key, row.get_version().id, Deleter::Lifecycle(None))?;
             }
         }
         Ok(())

@@ -104,7 +104,7 @@ impl<'a, 'store> Applier<'a, 'store> {
             }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
-                let target = ExpiryTarget::Current;
+                let target = ExpiryTarget::CurrentOfFormat3;
                 let filter = Default::default();
                 let rule = ExpiryRule { target, filter, cutoff_unix_ms };
                 let keys = keys.into_iter().map(|key| ExpiredKey { key, ..Default::default() });

@@ -189,6 +189,7 @@ impl Site for Targets {
             etag: digest.etag.to_string(),
             modified_unix_ms: write.origin.modified_unix_ms,
             headers: list_replicated_headers(&source.value),
+            rewrites_headers: false,
             origin: Some(write.origin),
         };
         let write = write.clone();

@@ -1,7 +1,11 @@
 //! A bucket of any S3 endpoint.
 
+mod headers;
 mod sdk;
 mod upload;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use async_trait::async_trait;
 use aws_sdk_s3::Client;
@@ -12,12 +16,13 @@ use aws_sdk_s3::types::{EncodingType, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
     ORIGIN_HEADER, RemoteItem, RemoteObject, RemotePage, RemoteWrite, Site, SourceObject, Target,
-    TargetError, TargetResult, format_origin, parse_origin,
+    TargetError, TargetResult, format_origin, normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ReplicaOrigin, Tags};
 
-use self::sdk::{HeaderCapture, create_client, run_request};
+use self::headers::HeaderCapture;
+use self::sdk::{create_client, escape_key, run_request};
 use crate::transport::describe_error;
 
 /// No object has this ETag.
@@ -27,11 +32,17 @@ const UNKNOWN_ORIGIN: ReplicaOrigin = ReplicaOrigin { site_id: 0, modified_unix_
 pub struct S3Site {
     client: Client,
     bucket_name: String,
+    /// From the latest HEAD of an object, which precedes every write.
+    is_minio: AtomicBool,
 }
 
 impl S3Site {
     pub fn new(target: &Target, bucket_name: &str) -> Self {
-        Self { client: create_client(target), bucket_name: bucket_name.into() }
+        Self {
+            client: create_client(target),
+            bucket_name: bucket_name.into(),
+            is_minio: AtomicBool::new(false),
+        }
     }
 }
 
@@ -62,8 +73,13 @@ fn format_if_none_match(write: &RemoteWrite) -> Option<String> {
     write.expected_etag.is_none().then(|| "*".into())
 }
 
-fn unquote_etag(etag: Option<&str>) -> String {
-    etag.unwrap_or_default().trim_matches('"').into()
+fn require_field<T>(value: Option<T>, name: &str) -> TargetResult<T> {
+    value.ok_or_else(|| TargetError::Unavailable(format!("the target's answer has no {name}")))
+}
+
+/// Returns the ETag without quotes. A proxy that compresses responses marks it as weak.
+fn parse_etag(etag: Option<&str>) -> TargetResult<String> {
+    Ok(require_field(etag, "ETag")?.trim_start_matches("W/").trim_matches('"').into())
 }
 
 #[async_trait]
@@ -80,7 +96,8 @@ impl Site for S3Site {
 
     async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>> {
         let capture = HeaderCapture::default();
-        let request = self.client.head_object().bucket(&self.bucket_name).key(key).customize();
+        let request =
+            self.client.head_object().bucket(&self.bucket_name).key(escape_key(key)).customize();
         let request = request.mutate_request(request_origin).interceptor(capture.clone());
         // The answer to a HEAD has a status, but no error code.
         let send = async {
@@ -95,28 +112,29 @@ impl Site for S3Site {
         };
         let output = run_request(0, send).await??;
         let response_headers = capture.take_headers();
+        let is_minio = response_headers.get("server").is_some_and(|x| x.starts_with("MinIO"));
+        self.is_minio.store(is_minio, Relaxed);
         // MinIO drops a key's empty segments, so a write would change another object.
-        if response_headers.get("server").is_some_and(|server| server.starts_with("MinIO"))
-            && (key.starts_with('/') || key.contains("//"))
-        {
+        if is_minio && (key.starts_with('/') || key.contains("//")) {
             return Err(TargetError::Rejected("the target cannot store its key unchanged".into()));
         }
         let Some(output) = output else { return Ok(None) };
-        let stored_headers = response_headers.iter().filter(|(name, _)| is_stored_header(name));
-        let mut headers: Vec<(String, Vec<u8>)> =
-            stored_headers.map(|(name, value)| (name.into(), value.into())).collect();
-        headers.sort_by(|left, right| left.0.cmp(&right.0));
+        let stored_headers =
+            response_headers.iter_bytes().filter(|(name, _)| is_stored_header(name));
+        let modified_time = require_field(output.last_modified, "Last-Modified")?;
         Ok(Some(RemoteObject {
-            size: output.content_length.unwrap_or(0) as u64,
-            etag: unquote_etag(output.e_tag()),
-            modified_unix_ms: output.last_modified().map_or(0, DateTime::secs).max(0) as u64 * 1000,
-            headers,
+            size: require_field(output.content_length, "Content-Length")? as u64,
+            etag: parse_etag(output.e_tag())?,
+            modified_unix_ms: modified_time.secs().max(0) as u64 * 1000,
+            headers: normalize_headers(stored_headers),
+            rewrites_headers: is_minio,
             origin: find_origin(&response_headers),
         }))
     }
 
     async fn get_tags(&self, key: &str) -> TargetResult<Tags> {
-        let request = self.client.get_object_tagging().bucket(&self.bucket_name).key(key);
+        let request =
+            self.client.get_object_tagging().bucket(&self.bucket_name).key(escape_key(key));
         let output = run_request(0, request.send()).await?;
         let mut tags = Tags::from_iter(output.tag_set.into_iter().map(|tag| (tag.key, tag.value)));
         tags.sort();
@@ -130,15 +148,16 @@ impl Site for S3Site {
         let mut pages = request.into_paginator().send();
         // A page may be empty although more follow.
         while let Some(output) = run_request(0, pages.try_next()).await? {
-            let items = Vec::from_iter(output.contents().iter().map(|object| {
-                let mut key = object.key().unwrap_or_default().to_owned();
+            let items = output.contents().iter().map(|object| {
+                let mut key = require_field(object.key(), "Key")?.to_owned();
                 if output.encoding_type == Some(EncodingType::Url) {
                     let encoded = key.replace('+', " ");
                     key = percent_encoding::percent_decode_str(&encoded).decode_utf8_lossy().into();
                 }
-                let size = object.size.unwrap_or(0) as u64;
-                RemoteItem { key, size, etag: unquote_etag(object.e_tag()) }
-            }));
+                let size = require_field(object.size, "Size")? as u64;
+                Ok(RemoteItem { key, size, etag: parse_etag(object.e_tag())? })
+            });
+            let items = items.collect::<TargetResult<Vec<_>>>()?;
             if !items.is_empty() {
                 return Ok(RemotePage { items, is_truncated: output.is_truncated == Some(true) });
             }
@@ -158,22 +177,33 @@ impl Site for S3Site {
         let tagging = (tags.collect::<Result<_, _>>())
             .and_then(|tags| Tagging::builder().set_tag_set(Some(tags)).build())
             .map_err(|error| describe_error(&error))?;
-        let request = self.client.put_object_tagging().bucket(&self.bucket_name).key(&write.key);
+        let request =
+            self.client.put_object_tagging().bucket(&self.bucket_name).key(escape_key(&write.key));
         let request = request.tagging(tagging).customize().mutate_request(identify_write(write));
         run_request(0, request.send()).await.map(drop)
     }
 
     async fn delete_object(&self, write: &RemoteWrite) -> TargetResult {
-        let request = self.client.delete_object().bucket(&self.bucket_name).key(&write.key);
-        let request = request.set_if_match(format_if_match(write)).customize();
+        let request =
+            self.client.delete_object().bucket(&self.bucket_name).key(escape_key(&write.key));
+        let modified_time =
+            write.expected_modified_unix_ms.map(|x| DateTime::from_millis(x as i64));
+        let request = (request.set_if_match(format_if_match(write)))
+            .set_if_match_last_modified_time(modified_time)
+            .customize();
         run_request(0, request.mutate_request(identify_write(write)).send()).await.map(drop)
     }
 
     /// A groupstore records the failed condition as the outcome of the ID.
     async fn fence_write(&self, key: &str, write_id: u64) -> TargetResult {
         let expected_etag = Some(IMPOSSIBLE_ETAG.into());
-        let write =
-            RemoteWrite { key: key.into(), write_id, expected_etag, origin: UNKNOWN_ORIGIN };
+        let write = RemoteWrite {
+            key: key.into(),
+            write_id,
+            expected_etag,
+            expected_modified_unix_ms: None,
+            origin: UNKNOWN_ORIGIN,
+        };
         match self.delete_object(&write).await {
             Err(TargetError::Conflict) => Ok(()),
             result => result,

@@ -1,10 +1,9 @@
 //! Configures the AWS SDK, and translates its errors.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use aws_sdk_s3::config::http::{HttpRequest, HttpResponse};
-use aws_sdk_s3::config::interceptors::BeforeDeserializationInterceptorContextRef;
+use aws_sdk_s3::config::interceptors::BeforeTransmitInterceptorContextMut;
 use aws_sdk_s3::config::retry::RetryConfig;
 use aws_sdk_s3::config::{
     BehaviorVersion, ConfigBag, Credentials, Intercept, Region, RequestChecksumCalculation,
@@ -16,10 +15,8 @@ use aws_sdk_s3::{Client, Config};
 use aws_smithy_runtime_api::client::http::{
     HttpConnector, HttpConnectorFuture, SharedHttpConnector, http_client_fn,
 };
-use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{Target, TargetError, TargetProtocol, TargetResult};
 use http_body_util::Limited;
-use parking_lot::Mutex;
 
 use crate::transport::{
     HttpClient, create_http_client, describe_error, limit_duration, sanitize_text,
@@ -30,7 +27,13 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
 /// Holds a listing of 1,000 encoded keys of the greatest length.
 const MAX_RESPONSE_BYTES: usize = 8 << 20;
+/// A URL has it unencoded, and no bucket's name ends with it.
+const KEY_SUFFIX: char = '~';
 
+/// A proxy may have forwarded the request all the same.
+const REQUEST_TIMEOUT_STATUS: u16 = 408;
+const NOT_IMPLEMENTED_STATUS: u16 = 501;
+const OVERLOAD_STATUSES: [u16; 3] = [429, 503, 507];
 /// The write's condition does not hold, or its `Idempotency-Key` was used.
 const CONFLICT_CODES: [&str; 4] = [
     "ConditionalRequestConflict",
@@ -38,7 +41,7 @@ const CONFLICT_CODES: [&str; 4] = [
     "NoSuchKey",
     "PreconditionFailed",
 ];
-/// The object itself is beyond what the target accepts. Every other error is retried.
+/// The object itself is beyond what the target accepts.
 const REJECTION_CODES: [&str; 9] = [
     "EntityTooLarge",
     "EntityTooSmall",
@@ -61,10 +64,7 @@ impl HttpConnector for Transport {
             let request = request.try_into_http1x().map_err(|x| ConnectorError::user(x.into()))?;
             let response =
                 client.request(request).await.map_err(|x| ConnectorError::io(x.into()))?;
-            let (mut head, body) = response.into_parts();
-            // The SDK would refuse the whole response because of such a header.
-            let headers = head.headers.iter().filter(|(_, x)| str::from_utf8(x.as_bytes()).is_ok());
-            head.headers = headers.map(|(name, value)| (name.clone(), value.clone())).collect();
+            let (head, body) = response.into_parts();
             let body = SdkBody::from_body_1_x(Limited::new(body, MAX_RESPONSE_BYTES));
             let response = http::Response::from_parts(head, body).try_into();
             response.map_err(|error| ConnectorError::other(Box::new(error), None))
@@ -81,6 +81,7 @@ pub fn create_client(target: &Target) -> Client {
         .endpoint_url(&target.url)
         .force_path_style(true)
         .disable_s3_express_session_auth(true)
+        .interceptor(KeySuffixRemoval)
         .retry_config(RetryConfig::disabled())
         .request_checksum_calculation(RequestChecksumCalculation::WhenRequired);
     if let TargetProtocol::S3 { region, credential } = &target.protocol {
@@ -91,28 +92,32 @@ pub fn create_client(target: &Target) -> Client {
     Client::from_conf(config.build())
 }
 
-/// Keeps a response's headers, which the SDK's output has only in part.
-#[derive(Debug, Default, Clone)]
-pub struct HeaderCapture(Arc<Mutex<Headers>>);
-
-impl HeaderCapture {
-    pub fn take_headers(&self) -> Headers {
-        std::mem::take(&mut self.0.lock())
-    }
+/// Returns what the SDK must be given for `key`. It refuses a key that has only white space, so
+/// every key gets a suffix, which [`KeySuffixRemoval`] removes from the request.
+pub fn escape_key(key: &str) -> String {
+    format!("{key}{KEY_SUFFIX}")
 }
 
-impl Intercept for HeaderCapture {
+#[derive(Debug)]
+struct KeySuffixRemoval;
+
+impl Intercept for KeySuffixRemoval {
     fn name(&self) -> &'static str {
-        "HeaderCapture"
+        "KeySuffixRemoval"
     }
 
-    fn read_before_deserialization(
+    fn modify_before_signing(
         &self,
-        context: &BeforeDeserializationInterceptorContextRef<'_>,
+        context: &mut BeforeTransmitInterceptorContextMut<'_>,
         _: &RuntimeComponents,
         _: &mut ConfigBag,
     ) -> Result<(), BoxError> {
-        *self.0.lock() = context.response().headers().clone();
+        let request = context.request_mut();
+        let uri = request.uri();
+        let (location, query) = uri.split_at(uri.find('?').unwrap_or(uri.len()));
+        if let Some(location) = location.strip_suffix(KEY_SUFFIX) {
+            request.set_uri(format!("{location}{query}"))?;
+        }
         Ok(())
     }
 }
@@ -145,6 +150,14 @@ where
         TargetError::Rejected(description)
     } else if CONFLICT_CODES.contains(&code) {
         TargetError::Conflict
+    } else if code == "AccessDenied" {
+        TargetError::Failed(format!("{description}; at a groupstore, the key needs --replicate"))
+    } else if OVERLOAD_STATUSES.contains(&status) {
+        TargetError::Overloaded(description)
+    } else if response.status().is_client_error() && status != REQUEST_TIMEOUT_STATUS
+        || status == NOT_IMPLEMENTED_STATUS
+    {
+        TargetError::Failed(description)
     } else {
         TargetError::Unavailable(description)
     }

@@ -1,62 +1,81 @@
 //! Streams a local object to the target, whole or in its original parts.
+//!
+//! Invariant: every body has a `Content-MD5`, and a write succeeds only with the original's ETag.
 
+use std::fmt::Display;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
-use aws_sdk_s3::config::http::HttpRequest;
 use aws_sdk_s3::primitives::ByteStream;
-use aws_sdk_s3::types::{CompletedMultipartUpload, CompletedPart};
+use aws_sdk_s3::types::{CompletedMultipartUpload, CompletedPart, ServerSideEncryption};
 use base64_simd::STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_feed::{
-    RemoteWrite, SourceObject, TargetError, TargetResult, list_replicated_headers,
-};
-use groupstore_types::object::ChecksumAlgorithm;
+use groupstore_feed::{RemoteWrite, SourceObject, TargetError, TargetResult};
+use groupstore_types::object::{ChecksumAlgorithm, ETag};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use md5::{Digest, Md5};
 use sync_wrapper::SyncStream;
 
-use super::sdk::run_request;
-use super::{S3Site, format_if_match, format_if_none_match, identify_write};
+use super::headers::ObjectHeaders;
+use super::sdk::{escape_key, run_request};
+use super::{
+    S3Site, format_if_match, format_if_none_match, identify_write, parse_etag, require_field,
+};
+use crate::transport::sanitize_text;
 
 const MAX_CONCURRENT_PARTS: usize = 4;
 /// A target is taken to assemble parts this many times faster than it receives them.
 const ASSEMBLY_SPEEDUP: u64 = 1000;
 
+type Md5Digest = [u8; 16];
+
+fn convert_read_error(error: impl Display) -> TargetError {
+    TargetError::Failed(format!("cannot read an object: {error}"))
+}
+
 async fn open_body(source: &SourceObject, range: Range<u64>) -> TargetResult<ByteStream> {
-    let blocks = source
-        .open_range(range)
-        .await
-        .map_err(|error| TargetError::Unavailable(format!("cannot read an object: {error}")))?;
+    let blocks = source.open_range(range).await.map_err(convert_read_error)?;
     Ok(ByteStream::from_body_1_x(StreamBody::new(SyncStream::new(blocks.map_ok(Frame::data)))))
 }
 
-/// Returns a function that gives a request the object's stored headers and tags.
-fn describe_object(
-    source: &SourceObject,
-) -> TargetResult<impl Fn(&mut HttpRequest) + Send + Sync + 'static> {
-    let mut headers = Vec::new();
-    for (name, value) in list_replicated_headers(&source.value) {
-        let create_error =
-            |_| TargetError::Rejected("a header is not UTF-8, so it cannot be signed".into());
-        let value = String::from_utf8(value).map_err(create_error)?;
-        headers.push((name, value));
+/// The index keeps no MD5 of a completed upload's parts, and `Content-MD5` precedes the body. So a
+/// part is read twice.
+async fn compute_md5(source: &SourceObject, range: Range<u64>) -> TargetResult<Md5Digest> {
+    let mut blocks = source.open_range(range).await.map_err(convert_read_error)?;
+    let mut hasher = Md5::new();
+    while let Some(block) = blocks.try_next().await.map_err(convert_read_error)? {
+        hasher.update(&block);
     }
-    let tags = source.value.attributes.tags.iter().map(|(key, value)| {
-        let [key, value] = [key, value].map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
-        format!("{key}={value}")
-    });
-    let tagging = Vec::from_iter(tags).join("&");
-    headers.extend((!tagging.is_empty()).then(|| ("x-amz-tagging".into(), tagging)));
-    Ok(move |request: &mut HttpRequest| {
-        request.headers_mut().remove("content-type");
-        for (name, value) in &headers {
-            request.headers_mut().append(name.clone(), value.clone());
-        }
-    })
+    Ok(hasher.finalize().into())
+}
+
+/// Detects corruption at a target that ignores `Content-MD5`.
+fn check_etag(
+    expected: ETag,
+    actual: Option<&str>,
+    encryption: Option<&ServerSideEncryption>,
+) -> TargetResult {
+    // The ETag of an object that KMS encrypts is no MD5.
+    let has_md5 = !encryption.is_some_and(|name| name.as_str().starts_with("aws:kms"));
+    let actual = parse_etag(actual)?;
+    if has_md5 && actual != expected.to_string() {
+        let description = format!("the target stored etag={actual} instead of etag={expected}");
+        return Err(TargetError::Failed(sanitize_text(&description)));
+    }
+    Ok(())
+}
+
+struct UploadedPart {
+    md5: Md5Digest,
+    description: CompletedPart,
 }
 
 impl S3Site {
+    fn create_headers(&self, source: &SourceObject) -> TargetResult<ObjectHeaders> {
+        ObjectHeaders::new(source, self.is_minio.load(Relaxed))
+    }
+
     /// The target verifies the body against the MD5 and the checksum of the original upload.
     pub(super) async fn put_whole_object(
         &self,
@@ -64,12 +83,13 @@ impl S3Site {
         source: &SourceObject,
     ) -> TargetResult {
         let digest = &source.value.digest;
-        let mut request = (self.client.put_object().bucket(&self.bucket_name).key(&write.key))
-            .set_if_match(format_if_match(write))
-            .set_if_none_match(format_if_none_match(write))
-            .content_length(digest.size as i64)
-            .content_md5(STANDARD.encode_to_string(digest.etag.md5))
-            .body(open_body(source, 0..digest.size).await?);
+        let mut request =
+            (self.client.put_object().bucket(&self.bucket_name).key(escape_key(&write.key)))
+                .set_if_match(format_if_match(write))
+                .set_if_none_match(format_if_none_match(write))
+                .content_length(digest.size as i64)
+                .content_md5(STANDARD.encode_to_string(digest.etag.md5))
+                .body(open_body(source, 0..digest.size).await?);
         if let Some(checksum) = &digest.checksum {
             let value = STANDARD.encode_to_string(&checksum.value);
             request = match checksum.scheme.algorithm {
@@ -80,10 +100,10 @@ impl S3Site {
                 ChecksumAlgorithm::Sha256 => request.checksum_sha256(value),
             };
         }
-        let request = request.customize().mutate_request(describe_object(source)?);
-        run_request(digest.size, request.mutate_request(identify_write(write)).send())
-            .await
-            .map(drop)
+        let request = request.customize().interceptor(self.create_headers(source)?);
+        let request = request.mutate_request(identify_write(write));
+        let output = run_request(digest.size, request.send()).await?;
+        check_etag(digest.etag, output.e_tag(), output.server_side_encryption())
     }
 
     pub(super) async fn put_multipart_object(
@@ -93,12 +113,15 @@ impl S3Site {
         part_sizes: &[u64],
     ) -> TargetResult {
         let request = self.client.create_multipart_upload().bucket(&self.bucket_name);
-        let request = request.key(&write.key).customize().mutate_request(describe_object(source)?);
-        let upload_id = run_request(0, request.send()).await?.upload_id.unwrap_or_default();
+        let request = request
+            .key(escape_key(&write.key))
+            .customize()
+            .interceptor(self.create_headers(source)?);
+        let upload_id = require_field(run_request(0, request.send()).await?.upload_id, "UploadId")?;
         let result = self.complete_upload(write, source, part_sizes, &upload_id).await;
         if result.is_err() {
             let request = self.client.abort_multipart_upload().bucket(&self.bucket_name);
-            let request = request.key(&write.key).upload_id(upload_id);
+            let request = request.key(escape_key(&write.key)).upload_id(upload_id);
             if let Err(error) = run_request(0, request.send()).await {
                 tracing::warn!(key = write.key, %error, "an upload remains open at the target");
             }
@@ -117,24 +140,45 @@ impl S3Site {
             *end += size;
             Some(*end - size..*end)
         }));
-        let uploads = stream::iter((1..).zip(ranges)).map(|(part_number, range)| async move {
-            let size = range.end - range.start;
-            let request = (self.client.upload_part().bucket(&self.bucket_name).key(&write.key))
-                .upload_id(upload_id)
-                .part_number(part_number)
-                .content_length(size as i64)
-                .body(open_body(source, range).await?);
-            let etag = run_request(size, request.send()).await?.e_tag;
-            Ok(CompletedPart::builder().part_number(part_number).set_e_tag(etag).build())
-        });
-        let parts: TargetResult<_> = uploads.buffered(MAX_CONCURRENT_PARTS).try_collect().await;
+        let uploads = stream::iter((1..).zip(ranges))
+            .map(|(part_number, range)| self.upload_part(source, upload_id, part_number, range));
+        let parts: Vec<_> = uploads.buffered(MAX_CONCURRENT_PARTS).try_collect().await?;
+        let etag = source.value.digest.etag;
+        if Md5::digest(Vec::from_iter(parts.iter().flat_map(|part| part.md5)))[..] != etag.md5 {
+            return Err(convert_read_error(format!("its bytes do not have etag={etag}")));
+        }
+        let parts = Vec::from_iter(parts.into_iter().map(|part| part.description));
         let request = (self.client.complete_multipart_upload().bucket(&self.bucket_name))
-            .key(&write.key)
+            .key(escape_key(&write.key))
             .upload_id(upload_id)
             .set_if_match(format_if_match(write))
             .set_if_none_match(format_if_none_match(write))
-            .multipart_upload(CompletedMultipartUpload::builder().set_parts(Some(parts?)).build());
+            .multipart_upload(CompletedMultipartUpload::builder().set_parts(Some(parts)).build());
         let request = request.customize().mutate_request(identify_write(write));
-        run_request(source.value.digest.size / ASSEMBLY_SPEEDUP, request.send()).await.map(drop)
+        let output =
+            run_request(source.value.digest.size / ASSEMBLY_SPEEDUP, request.send()).await?;
+        check_etag(etag, output.e_tag(), output.server_side_encryption())
+    }
+
+    async fn upload_part(
+        &self,
+        source: &SourceObject,
+        upload_id: &str,
+        part_number: i32,
+        range: Range<u64>,
+    ) -> TargetResult<UploadedPart> {
+        let size = range.end - range.start;
+        let md5 = compute_md5(source, range.clone()).await?;
+        let request = (self.client.upload_part().bucket(&self.bucket_name))
+            .key(escape_key(&source.object.key))
+            .upload_id(upload_id)
+            .part_number(part_number)
+            .content_length(size as i64)
+            .content_md5(STANDARD.encode_to_string(md5))
+            .body(open_body(source, range).await?);
+        let output = run_request(size, request.send()).await?;
+        check_etag(ETag { md5, part_count: 0 }, output.e_tag(), output.server_side_encryption())?;
+        let description = CompletedPart::builder().part_number(part_number).set_e_tag(output.e_tag);
+        Ok(UploadedPart { md5, description: description.build() })
     }
 }

@@ -32,7 +32,8 @@ pub struct ReplicateOptions {
     /// Make a running replication compare every object with the target again
     #[arg(long)]
     resync: bool,
-    /// Also delete every object that only the target has, whoever wrote it. `compare` lists them
+    /// Make the target equal to this site: also replace the target's later writes, and delete every
+    /// object that only the target has. `compare` lists them
     #[arg(long, requires = "resync", conflicts_with = "keep_deleted")]
     prune: bool,
 }

@@ -1,0 +1,195 @@
+//! Starts the attempts of a shard's tasks, and decides what follows each result.
+//!
+//! Invariant: while the target's bucket answers, at most [`MAX_FAILING_TASK_COUNT`] failing tasks
+//! stay in the window. Every other one becomes a dead letter, which is retried without a time limit.
+
+use std::time::Duration;
+
+use groupstore_runtime::metrics::{get_event_counter, get_stage_histogram};
+use groupstore_runtime::warn_rate_limited;
+use groupstore_types::codec;
+use tokio::time::Instant;
+
+use super::cause::Cause;
+use super::object::{Attempt, AttemptFailure, AttemptResult, FailureScope};
+use super::state::{Failure, Phase, Successor, Suspicion, Task};
+use super::{MAX_SCAN_TASK_COUNT, MAX_TASK_COUNT, Replicator};
+use crate::consumer::compute_backoff;
+
+/// How often a failing target gets another attempt.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Leaves room for a scan, and for the retries of dead letters.
+const MAX_FAILING_TASK_COUNT: usize = MAX_SCAN_TASK_COUNT / 2;
+const MAX_DEAD_LETTER_TASK_COUNT: usize = MAX_SCAN_TASK_COUNT / 4;
+/// A task becomes a dead letter after this many failures, if other keys have succeeded meanwhile.
+const MAX_ISOLATED_FAILURE_COUNT: u32 = 4;
+/// The same without such evidence, which takes about 20 s.
+const MAX_FAILURE_COUNT: u32 = 10;
+
+impl Replicator {
+    pub(super) async fn retry_dead_letters(&mut self) {
+        let tasks = &self.state.tasks;
+        let running_count = tasks.values().filter(|task| task.has_dead_letter).count();
+        let max_count = (MAX_DEAD_LETTER_TASK_COUNT.saturating_sub(running_count))
+            .min(MAX_TASK_COUNT.saturating_sub(tasks.len()));
+        for letter in self.consumer.read_due_dead_letters(max_count).await {
+            let key = letter.id.key;
+            let cause = codec::decode(&letter.payload);
+            self.add_task(key.clone(), cause.unwrap_or(Cause::SCAN), None).has_dead_letter = true;
+        }
+    }
+
+    pub(super) fn start_attempts(&mut self) {
+        let now = Instant::now();
+        let get_retry_time = |task: &Task| task.failure.as_ref().map(|failure| failure.retry_at);
+        let mut due_tasks = Vec::from_iter(self.state.tasks.iter_mut().filter(|(_, task)| {
+            task.phase != Phase::Running && get_retry_time(task).is_none_or(|time| time <= now)
+        }));
+        if let Some(next_probe_at) = &mut self.next_probe_at {
+            due_tasks.sort_by_key(|(_, task)| (get_retry_time(task), task.has_dead_letter));
+            due_tasks.truncate(usize::from(*next_probe_at <= now));
+            if !due_tasks.is_empty() {
+                *next_probe_at = now + PROBE_INTERVAL;
+            }
+        }
+        for (key, task) in due_tasks {
+            let attempt = Attempt {
+                key: key.clone(),
+                write_id: task.write_id,
+                cause: task.cause,
+                is_fence: task.phase == Phase::Uncertain,
+                is_retry: task.failure.is_some() || task.has_dead_letter,
+            };
+            task.phase = Phase::Running;
+            let replication = self.replication.clone();
+            self.attempts.spawn(async move {
+                let result = replication.run_attempt(&attempt).await;
+                (attempt.key, result)
+            });
+        }
+    }
+
+    pub(super) fn finish_attempt(&mut self, key: String, result: AttemptResult) {
+        let mut task = self.state.tasks.remove(&key).expect("a running task stays in the window");
+        let successor = task.successor.take();
+        match result {
+            AttemptResult::Done => self.complete_task(key, task, successor),
+            AttemptResult::Ignored if task.has_dead_letter => {
+                self.complete_task(key, task, successor)
+            }
+            // Nothing was compared, so a dead letter of the key stays.
+            AttemptResult::Ignored => self.close_task(key, task, successor),
+            AttemptResult::Skipped(reason) => {
+                get_event_counter("replication_skipped").inc();
+                warn_rate_limited!(key, reason, "an object is not replicated");
+                self.consumer.report.skipped_count += 1;
+                self.consumer.report.last_skip_unix_ms = Some(self.get_unix_time_ms());
+                self.consumer.report.last_skip_reason = Some(reason);
+                self.complete_task(key, task, successor)
+            }
+            AttemptResult::Outdated | AttemptResult::Fenced => self.continue_task(key, task),
+            AttemptResult::Unfenced => {
+                self.add_recheck(&key);
+                self.continue_task(key, task)
+            }
+            AttemptResult::Failed(failure) => {
+                self.handle_failure(key, task, failure, successor.is_some())
+            }
+        }
+    }
+
+    fn add_recheck(&mut self, key: &str) {
+        let now_unix_ms = self.get_unix_time_ms();
+        self.state.rechecks.add_key(key, now_unix_ms);
+    }
+
+    fn complete_task(&mut self, key: String, task: Task, successor: Option<Successor>) {
+        self.consumer.dead_letters.remove_key(&key);
+        self.close_task(key, task, successor);
+    }
+
+    fn close_task(&mut self, key: String, task: Task, successor: Option<Successor>) {
+        self.next_probe_at = None;
+        if let Some(unix_ms) = task.pending_since_unix_ms {
+            let lag = self.consumer.measure_age(unix_ms);
+            get_stage_histogram("replication").observe(lag.as_secs_f64());
+        }
+        if let Some(Successor { pending_since_unix_ms }) = successor {
+            self.add_task(key, task.cause, pending_since_unix_ms);
+        }
+    }
+
+    /// Gives the task a new write ID, or makes it a dead letter after its final failure.
+    fn continue_task(&mut self, key: String, mut task: Task) {
+        if let Some(failure) = task.failure.take_if(|failure| failure.is_final) {
+            if task.has_dead_letter && task.pending_since_unix_ms.is_none() {
+                // The dead letter is still stored, unless an operator has just skipped it.
+                return;
+            }
+            let unix_ms = task.pending_since_unix_ms.unwrap_or_else(|| self.get_unix_time_ms());
+            let payload = codec::encode(&task.cause);
+            return self.consumer.dead_letters.add_key(&key, failure.description, unix_ms, payload);
+        }
+        task.write_id = self.generate_write_id();
+        task.phase = Phase::Unsaved;
+        self.state.tasks.insert(key, task);
+    }
+
+    fn handle_failure(
+        &mut self,
+        key: String,
+        mut task: Task,
+        AttemptFailure { description, scope, is_write_uncertain }: AttemptFailure,
+        has_successor: bool,
+    ) {
+        get_event_counter("replication_failed").inc();
+        let target = &self.consumer.subscription.target_name;
+        warn_rate_limited!(target, key, error = description, "cannot replicate; retrying");
+        let previous = task.failure.take();
+        let count = previous.as_ref().map_or(1, |failure| failure.count + 1);
+        let was_final = previous.as_ref().is_some_and(|failure| failure.is_final);
+        let success_count = self.replication.limiter.get_success_count();
+        // An outage says nothing about the keys that failed during it.
+        let suspicion = (scope != FailureScope::AllKeys).then(|| {
+            let first = Suspicion { failure_count: 0, initial_success_count: success_count };
+            let suspicion = previous.and_then(|failure| failure.suspicion).unwrap_or(first);
+            Suspicion { failure_count: suspicion.failure_count + 1, ..suspicion }
+        });
+        let is_isolated = suspicion.is_some_and(|suspicion| {
+            suspicion.failure_count >= MAX_ISOLATED_FAILURE_COUNT
+                && suspicion.initial_success_count < success_count
+        });
+        let suspicions = self.state.tasks.values().filter_map(|x| x.failure.as_ref()?.suspicion);
+        let is_crowded = suspicions.count() >= MAX_FAILING_TASK_COUNT;
+        let is_final = match scope {
+            FailureScope::AllKeys => false,
+            // The object that failed may have been replaced.
+            _ if has_successor => false,
+            FailureScope::Object => true,
+            _ if was_final || task.has_dead_letter || is_crowded || is_isolated => true,
+            FailureScope::Overload => false,
+            FailureScope::Unknown => {
+                suspicion.is_some_and(|x| x.failure_count >= MAX_FAILURE_COUNT)
+            }
+        };
+        match scope {
+            FailureScope::AllKeys | FailureScope::Overload => {
+                self.next_probe_at.get_or_insert_with(Instant::now);
+            }
+            FailureScope::Unknown | FailureScope::Object => self.next_probe_at = None,
+        }
+        let backoff = if is_final { Duration::ZERO } else { compute_backoff(count) };
+        let retry_at = Instant::now() + backoff;
+        task.failure = Some(Failure { description, count, retry_at, suspicion, is_final });
+        if is_write_uncertain && !(was_final && is_final) {
+            task.phase = Phase::Uncertain;
+            self.state.tasks.insert(key, task);
+            return;
+        }
+        if is_write_uncertain {
+            // The target refuses the fence of this key too.
+            self.add_recheck(&key);
+        }
+        self.continue_task(key, task);
+    }
+}

@@ -1,0 +1,179 @@
+//! What a shard's replication keeps in its checkpoint. Performs no I/O.
+
+use std::collections::BTreeMap;
+
+use groupstore_types::codec;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::cause::Cause;
+use super::recheck::Rechecks;
+use super::sweep::Sweep;
+
+/// Format 3 starts with its number of tasks, a varint that is never this large.
+const ENCODING_PREFIX: &[u8] = b"\xff\xff\x04";
+
+#[derive(Serialize, Deserialize)]
+pub struct State {
+    pub tasks: BTreeMap<String, Task>,
+    pub scan: Option<Scan>,
+    pub sweep: Option<Sweep>,
+    pub rechecks: Rechecks,
+}
+
+/// A pass over the shard's existing objects.
+#[derive(Serialize, Deserialize)]
+pub struct Scan {
+    /// The start of the next page.
+    pub start: Vec<u8>,
+    /// What the task of each object gets.
+    pub cause: Cause,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Task {
+    pub write_id: u64,
+    pub cause: Cause,
+    /// The time of the key's oldest change that may not be at the target. `None` for a scan.
+    pub pending_since_unix_ms: Option<u64>,
+    /// Whether the task retries the key's dead letter.
+    pub has_dead_letter: bool,
+    #[serde(skip)]
+    pub phase: Phase,
+    /// Set if the key got another change after the attempt had started.
+    #[serde(skip)]
+    pub successor: Option<Successor>,
+    #[serde(skip)]
+    pub failure: Option<Failure>,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    /// A write with the task's ID may be on its way. Every loaded task starts here.
+    #[default]
+    Uncertain,
+    /// The ID is new.
+    Unsaved,
+    Ready,
+    Running,
+}
+
+pub struct Successor {
+    pub pending_since_unix_ms: Option<u64>,
+}
+
+/// The consecutive failures of a task.
+pub struct Failure {
+    pub description: String,
+    pub count: u32,
+    pub retry_at: Instant,
+    pub suspicion: Option<Suspicion>,
+    /// Whether the task becomes a dead letter once its write is fenced.
+    pub is_final: bool,
+}
+
+/// The consecutive failures that may have been the key's fault.
+#[derive(Clone, Copy)]
+pub struct Suspicion {
+    pub failure_count: u32,
+    /// The target's count of successes at the first of them.
+    pub initial_success_count: u64,
+}
+
+impl Task {
+    pub fn new(write_id: u64, cause: Cause, pending_since_unix_ms: Option<u64>) -> Self {
+        Self {
+            write_id,
+            cause,
+            pending_since_unix_ms,
+            has_dead_letter: false,
+            phase: Phase::Unsaved,
+            successor: None,
+            failure: None,
+        }
+    }
+}
+
+impl State {
+    /// Without a readable state, as at the first start, a scan finds what is missing.
+    pub fn decode(bytes: &[u8]) -> Self {
+        let state = match bytes.strip_prefix(ENCODING_PREFIX) {
+            Some(bytes) => codec::decode(bytes),
+            None => codec::decode(bytes).map(Format3State::upgrade),
+        };
+        state.unwrap_or(Self {
+            tasks: BTreeMap::new(),
+            scan: Some(Scan { start: Vec::new(), cause: Cause::SCAN }),
+            sweep: None,
+            rechecks: Rechecks::default(),
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode_after(ENCODING_PREFIX.to_vec(), self)
+    }
+
+    /// Starts the scan from the first object. It also does the work of one that is running.
+    pub fn restart_scan(&mut self, cause: Cause) {
+        let cause = self.scan.as_ref().map_or(cause, |scan| scan.cause.merge(cause));
+        self.scan = Some(Scan { start: Vec::new(), cause });
+    }
+}
+
+#[derive(Deserialize)]
+struct Format3State {
+    tasks: BTreeMap<String, Format3Task>,
+    scan_start: Option<Vec<u8>>,
+    sweep: Option<Sweep>,
+    rechecks: Rechecks,
+}
+
+#[derive(Deserialize)]
+struct Format3Task {
+    write_id: u64,
+    has_change: bool,
+    content_unix_ms: u64,
+    tags_unix_ms: u64,
+    origin_site_id: Option<u64>,
+    pending_since_unix_ms: Option<u64>,
+}
+
+impl Format3State {
+    fn upgrade(self) -> State {
+        let tasks = self.tasks.into_iter().map(|(key, task)| {
+            let Format3Task { has_change, content_unix_ms, tags_unix_ms, origin_site_id, .. } =
+                task;
+            let cause =
+                Cause { has_change, content_unix_ms, tags_unix_ms, origin_site_id, ..Cause::SCAN };
+            let task = Task::new(task.write_id, cause, task.pending_since_unix_ms);
+            (key, Task { phase: Phase::Uncertain, ..task })
+        });
+        State {
+            tasks: tasks.collect(),
+            scan: self.scan_start.map(|start| Scan { start, cause: Cause::SCAN }),
+            sweep: self.sweep,
+            rechecks: self.rechecks,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pending_deletion_of_format_3_keeps_its_write_id_and_times() {
+        let task = [7, 1, 20, 30, 1, 9, 1, 10];
+        let bytes = [&[1, 1, b'k'][..], &task, &[1, 1, b's'], &[0], &[0, 0, 0, 0]].concat();
+        let upgraded = State::decode(&bytes);
+        for state in [State::decode(&upgraded.encode()), upgraded] {
+            let task = &state.tasks["k"];
+            let expected_cause =
+                Cause { tags_unix_ms: 30, origin_site_id: Some(9), ..Cause::from_request(20) };
+            assert_eq!(task.cause, expected_cause);
+            assert_eq!((task.write_id, task.pending_since_unix_ms), (7, Some(10)));
+            assert!(task.phase == Phase::Uncertain);
+            assert_eq!(state.scan.unwrap().start, b"s");
+        }
+    }
+}
