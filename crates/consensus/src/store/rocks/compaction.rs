@@ -76,6 +76,7 @@ impl Database {
                     return Err(io::Error::other(format!("{} was not compacted", file.name)));
                 }
             }
+            database.remove_obsolete_files()?;
             for file in &old_files {
                 if database.rocks.path().join(file.name.trim_start_matches('/')).try_exists()? {
                     return Err(create_wait_error("a scan reads a replaced file"));
@@ -125,6 +126,13 @@ impl Database {
         options.set_exclusive_manual_compaction(false);
         options.set_bottommost_level_compaction(mode);
         self.rocks.compact_range_opt(start, end, &options);
+    }
+
+    /// A lookup that drops the last reference to a replaced file leaves its removal to the next flush
+    /// or compaction, which a store without writes never has. Enabling deletions removes it now.
+    fn remove_obsolete_files(&self) -> io::Result<()> {
+        self.rocks.disable_file_deletions().map_err(convert_error)?;
+        self.rocks.enable_file_deletions().map_err(convert_error)
     }
 
     /// Each flush of a nonempty memtable starts a new MANIFEST.

@@ -191,7 +191,7 @@ fn short_scans_return_the_current_rows_or_fail_while_blocks_are_evicted() {
     let (_directory, store) = create_store();
     let mut random = StdRng::seed_from_u64(0);
     let mut model = BTreeMap::new();
-    let mut draw_key = || random.random_range(0..50_000_u32).to_be_bytes().to_vec();
+    let mut draw_key = || random.random_range(0..10_000_u32).to_be_bytes().to_vec();
     let mut answered_count = 0;
     let mut blocked_count = 0;
     for version in 0..12 {
@@ -231,4 +231,29 @@ fn short_scans_return_the_current_rows_or_fail_while_blocks_are_evicted() {
         }
     }
     assert!(answered_count > 100 && blocked_count > 100, "{answered_count} and {blocked_count}");
+}
+
+#[test]
+fn erasure_removes_the_files_that_a_concurrent_lookup_released_last() {
+    let (_directory, store) = create_store();
+    for round in 0..50 {
+        put_rows(&store, 1000, b"value");
+        let mut steps = store.plan_task(StoreTask::Erase).unwrap();
+        let last_step = steps.pop().unwrap();
+        let is_stopped = std::sync::atomic::AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            // A scrub looks up every record, and nothing writes meanwhile.
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    for key in (0..1000_u32).cycle().take_while(|_| !is_stopped.load(Relaxed)) {
+                        store.get(&key.to_be_bytes()).unwrap();
+                    }
+                });
+            }
+            let result = steps.iter().try_for_each(|step| (step.run)());
+            is_stopped.store(true, Relaxed);
+            result.unwrap();
+        });
+        (last_step.run)().unwrap_or_else(|error| panic!("round={round}: {error}"));
+    }
 }
