@@ -10,18 +10,9 @@ from botocore.exceptions import ClientError
 from populated_cluster import BUCKET, PopulatedCluster
 
 from cluster_health import wait_until_healthy
+from file_search import create_marker, list_files_with
 from local_cluster import wait_until
 from s3_clients import create_client, read_object
-
-
-def list_files_with(cluster, marker):
-    paths = []
-    for node in cluster.list_nodes("index") + cluster.list_nodes("storage"):
-        for directory, _, names in os.walk(node["data_directory"]):
-            for path in (os.path.join(directory, name) for name in names):
-                with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
-                    paths += [path] * (marker.encode() in file.read())
-    return paths
 
 
 def test_chunk_that_a_read_finds_unreadable_is_a_problem_until_it_is_deleted(tmp_path):
@@ -48,39 +39,44 @@ def test_chunk_that_a_read_finds_unreadable_is_a_problem_until_it_is_deleted(tmp
         wait_until(lambda: cluster.sum_metrics("storage")[metric] == 0)
 
 
-@pytest.mark.parametrize("is_periodic", [False, True])
-def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, is_periodic):
-    with PopulatedCluster(tmp_path, 3, download_grace="1h") as cluster:
-        generator, markers, keys = random.Random(0), [], []
-        for size in [100, 200 << 10, 9 << 20]:
-            key, value, tag = (generator.randbytes(12).hex() for _ in range(3))
-            cluster.client.put_object(
-                Bucket=BUCKET,
-                Key=key,
-                Body=generator.randbytes(size),
-                Metadata={"owner": value},
-                Tagging=f"owner={tag}",
-            )
-            markers += [key, value, tag]
-            keys.append(key)
-        assert all(list_files_with(cluster, marker) for marker in markers)
+@pytest.mark.parametrize("erasure_period", ["7d", "10s"])
+def test_names_metadata_and_tags_of_deleted_objects_are_erased(tmp_path, erasure_period):
+    def put_object(seed, size):
+        """Returns the key, and the values of the metadata and the tag."""
+        key, value, tag = markers = [create_marker(f"{seed} {size} {index}") for index in range(3)]
+        body = random.Random(size).randbytes(size)
+        cluster.client.put_object(
+            Bucket=BUCKET, Key=key, Body=body, Metadata={"owner": value}, Tagging=f"owner={tag}"
+        )
+        return markers
+
+    def list_suffixes(marker):
+        return {path.suffix for path in list_files_with(cluster, marker)}
+
+    is_periodic, sizes = erasure_period == "10s", [100, 200 << 10, 9 << 20]
+    arguments = f"--erasure-period={erasure_period}"
+    with PopulatedCluster(tmp_path, 3, arguments, download_grace="1h") as cluster:
+        kept_markers = put_object("kept", 100)
+        objects = [put_object("compressed", size) for size in sizes]
+        if not is_periodic:
+            cluster.check_admin("reclaim")
+        # A pass has compressed these rows and discarded their log, and the search still finds them.
+        values = [value for _, *object_values in objects for value in object_values]
+        wait_until(lambda: all(list_suffixes(value) == {".sst"} for value in values))
+        objects += [put_object("logged", size) for size in sizes]
+        markers = [marker for markers in objects for marker in markers]
+        wait_until(lambda: all(list_files_with(cluster, marker) for marker in markers))
         cluster.client.create_multipart_upload(Bucket=BUCKET, Key="unfinished")
-        for key in keys:
+        for key, *_ in objects:
             cluster.client.delete_object(Bucket=BUCKET, Key=key)
 
-        def list_remains():
-            return [path for marker in markers for path in list_files_with(cluster, marker)]
-
         if is_periodic:
-            # No pass has run yet. One would compress the live rows, and hide them from a search.
-            assert all(list_files_with(cluster, marker) for marker in markers)
-            cluster.restart_storage_nodes("--erasure-period=10s")
-            wait_until_healthy(cluster)
-            wait_until(lambda: not list_remains(), timeout_seconds=30)
+            wait_until(lambda: not list_files_with(cluster, *markers), timeout_seconds=30)
         else:
             output = cluster.check_admin("reclaim")
-            assert list_remains() == []
             assert "Not erased: the parts of at least 1 uploads" in output
+        assert list_files_with(cluster, *markers) == []
+        wait_until(lambda: all(".sst" in list_suffixes(marker) for marker in kept_markers))
         assert cluster.is_fully_redundant()
         cluster.verify_objects()
 
