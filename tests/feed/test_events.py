@@ -3,13 +3,10 @@
 import io
 import itertools
 import json
-import queue
 import random
-import subprocess
 import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 import urllib3
@@ -18,13 +15,13 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from feed_cluster import FeedCluster
 from PIL import Image
+from watch_command import LINE_TIMEOUT_SECONDS, start_watch
 from webhook_receiver import WebhookReceiver, get_key, set_rules
 
 from local_cluster import wait_until
-from s3_clients import expect_error, list_keys, read_object
+from s3_clients import expect_error, list_keys, read_object, set_versioning
 
 CREATED, REMOVED = "s3:ObjectCreated:*", "s3:ObjectRemoved:*"
-LINE_TIMEOUT_SECONDS = 120
 
 
 @pytest.fixture(scope="module")
@@ -263,24 +260,6 @@ def test_a_webhook_that_is_down_beyond_the_retention_is_told_of_its_gap(tmp_path
     assert expected in receiver.documents
 
 
-@contextmanager
-def start_watch(cluster, *arguments):
-    """Yields a function that returns the next line of `admin watch`."""
-    command = cluster.create_command("admin", "watch", *arguments)
-    with subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
-    ) as watch:
-        lines = queue.Queue()
-        reader = threading.Thread(target=lambda: [lines.put(line) for line in watch.stdout])
-        reader.start()
-        try:
-            assert any(line.startswith("Watching") for line in watch.stderr)
-            yield lambda: json.loads(lines.get(timeout=LINE_TIMEOUT_SECONDS))
-        finally:
-            watch.kill()
-            reader.join()
-
-
 def test_watch_resumes_after_the_line_of_its_cursor(cluster, client, bucket):
     client.put_object(Bucket=bucket, Key="before the watch")
     keys = [f"photo\n{number}" for number in range(20)]
@@ -304,26 +283,32 @@ def test_watch_resumes_after_the_line_of_its_cursor(cluster, client, bucket):
     assert "expected the cursor" in cluster.read_error("admin", "watch", bucket, "--cursor", "c1")
 
 
+def open_stream(cluster, bucket, prefix, key):
+    """Starts MinIO's listen operation."""
+    query = (
+        f"events=s3%3AObjectAccessed%3A%2A&events=s3%3AObjectCreated%3A%2A&ping=10&prefix={prefix}"
+    )
+    request = AWSRequest("GET", f"{cluster.manifest['endpoints'][0]}/{bucket}/?{query}&suffix=")
+    credentials = Credentials(key["access_key"], key["secret_key"])
+    S3SigV4Auth(credentials, "s3", cluster.manifest["region"]).add_auth(request)
+    return urllib3.request(
+        "GET",
+        request.url,
+        headers=dict(request.headers),
+        preload_content=False,
+        retries=urllib3.Retry(20, status_forcelist=[503]),
+        timeout=LINE_TIMEOUT_SECONDS,
+    )
+
+
 def test_listen_operation_streams_filtered_events_until_its_key_is_revoked(cluster, client, bucket):
     key = cluster.read_json("admin", "create-key", "listener", "--read", f"{bucket}/a/")
-
-    def open_stream(prefix):
-        query = "events=s3%3AObjectAccessed%3A%2A&events=s3%3AObjectCreated%3A%2A"
-        query += f"&ping=10&prefix={prefix}"
-        request = AWSRequest("GET", f"{cluster.manifest['endpoints'][0]}/{bucket}/?{query}&suffix=")
-        credentials = Credentials(key["access_key"], key["secret_key"])
-        S3SigV4Auth(credentials, "s3", cluster.manifest["region"]).add_auth(request)
-        return urllib3.request(
-            "GET",
-            request.url,
-            headers=dict(request.headers),
-            preload_content=False,
-            retries=urllib3.Retry(20, status_forcelist=[503]),
-            timeout=LINE_TIMEOUT_SECONDS,
-        )
-
-    assert open_stream("").status == 403
-    records = (record for line in open_stream("a%2F") for record in json.loads(line)["Records"])
+    assert open_stream(cluster, bucket, "", key).status == 403
+    records = (
+        record
+        for line in open_stream(cluster, bucket, "a%2F", key)
+        for record in json.loads(line)["Records"]
+    )
     for name in ["b/hidden", "a/visible é+"]:
         client.put_object(Bucket=bucket, Key=name)
     record = next(records)
@@ -331,3 +316,80 @@ def test_listen_operation_streams_filtered_events_until_its_key_is_revoked(clust
     assert record["s3"]["object"]["key"] == "a/visible é+"
     cluster.read_json("admin", "revoke-key", key["access_key"])
     assert list(records) == []
+
+
+@pytest.mark.parametrize("denied_action", ["s3:*", "s3:ListBucket", None])
+def test_a_listener_ends_with_its_permission(cluster, client, bucket, denied_action):
+    """Without `denied_action`, the policy that permits the listener is deleted."""
+
+    def put_policy(effect, action):
+        principal = {"AWS": key["access_key"]}
+        statement = {"Effect": effect, "Principal": principal, "Action": action}
+        policy = {"Statement": [statement | {"Resource": f"arn:aws:s3:::{bucket}"}]}
+        client.put_bucket_policy(Bucket=bucket, Policy=json.dumps(policy))
+
+    def is_refused():
+        with open_stream(cluster, bucket, "", key) as response:
+            return response.status == 403
+
+    grant = f"--read={bucket if denied_action else 'another-bucket'}"
+    key = cluster.read_json("admin", "create-key", f"listener-{bucket}", grant)
+    put_policy("Allow", "s3:ListenBucketNotification")
+    wait_until(lambda: not is_refused())
+    stream = open_stream(cluster, bucket, "", key)
+    records = (record for line in stream for record in json.loads(line)["Records"])
+    client.put_object(Bucket=bucket, Key="visible")
+    assert get_key(next(records)) == "visible"
+    if denied_action:
+        put_policy("Deny", denied_action)
+    else:
+        client.delete_bucket_policy(Bucket=bucket)
+    wait_until(is_refused, timeout_seconds=20)
+    client.put_object(Bucket=bucket, Key="hidden")
+    assert next(records, None) is None
+
+
+def test_filters_are_url_encoded_as_on_aws(cluster, client, bucket, receiver):
+    filters = [
+        {"prefix": "Camera+Uploads/"},
+        {"prefix": "user%3D42/", "suffix": "%C3%A9%2B.jpg"},
+        {"prefix": "plain é=100%/"},
+    ]
+    rules = [
+        receiver.create_rule(CREATED, **key_filters) | {"Id": str(index)}
+        for index, key_filters in enumerate(filters)
+    ]
+    set_rules(client, bucket, *rules)
+    with expect_error("InvalidArgument"):
+        set_rules(client, bucket, receiver.create_rule(CREATED, prefix="caf%E9/"))
+    assert (
+        client.get_bucket_notification_configuration(Bucket=bucket)["QueueConfigurations"] == rules
+    )
+    selected = ["Camera Uploads/a", "user=42/é+.jpg", "plain é=100%/a"]
+    for key in [*selected, "Camera+Uploads/a", "user%3D42/é+.jpg", "user=42/é .jpg"]:
+        client.put_object(Bucket=bucket, Key=key)
+    cluster.wait_until_caught_up(bucket)
+    assert sorted(map(get_key, receiver.list_records())) == sorted(selected)
+
+
+def test_events_name_the_null_version_once_the_bucket_has_been_versioned(
+    cluster, client, bucket, receiver
+):
+    set_rules(client, bucket, receiver.create_rule(CREATED, REMOVED))
+    target = {"Bucket": bucket, "Key": "photo"}
+    client.put_object(**target)
+    set_versioning(client, bucket, "Enabled")
+    version_id = client.put_object(**target)["VersionId"]
+    client.delete_object(**target, VersionId="null")
+    set_versioning(client, bucket, "Suspended")
+    client.put_object(**target)
+    client.delete_object(**target)
+    cluster.wait_until_caught_up(bucket)
+    records = receiver.list_records()
+    assert [(x["eventName"], x["s3"]["object"].get("versionId")) for x in records] == [
+        ("ObjectCreated:Put", None),
+        ("ObjectCreated:Put", version_id),
+        ("ObjectRemoved:Delete", "null"),
+        ("ObjectCreated:Put", "null"),
+        ("ObjectRemoved:DeleteMarkerCreated", "null"),
+    ]

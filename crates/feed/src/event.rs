@@ -3,6 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use groupstore_index::feed::{ChangeKind, Entry, EntryContent, ObjectChange, Sequence};
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -149,6 +150,22 @@ pub fn is_event_name(pattern: &str) -> bool {
 }
 
 impl EventFilter {
+    /// A notification rule writes its prefix and suffix form-encoded, as an event writes its key.
+    /// Returns `None` if one of them does not decode to UTF-8.
+    pub fn decode_key_filters(&self) -> Option<Self> {
+        let decode = |text: &str| {
+            percent_decode_str(&text.replace('+', " ")).decode_utf8().ok().map(String::from)
+        };
+        Some(Self { prefix: decode(&self.prefix)?, suffix: decode(&self.suffix)?, ..self.clone() })
+    }
+
+    /// Makes [`Self::decode_key_filters`] return the present prefix and suffix.
+    pub(crate) fn escape_key_filters(&mut self) {
+        for text in [&mut self.prefix, &mut self.suffix] {
+            *text = text.replace('%', "%25").replace('+', "%2B");
+        }
+    }
+
     pub fn matches_event(&self, event: &Event) -> bool {
         let key = &event.change.key;
         key.starts_with(&self.prefix)

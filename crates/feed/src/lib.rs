@@ -8,6 +8,7 @@
 mod compare;
 mod consumer;
 mod dead_letters;
+mod erasure;
 mod event;
 mod limiter;
 mod notifier;

@@ -1,8 +1,10 @@
 //! Targets and subscriptions. The controller stores them as one document.
 
+use std::io;
+
 use groupstore_controller::catalog::{Bucket, Credential};
 use groupstore_index::feed::ConsumerId;
-use groupstore_types::BucketId;
+use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::EventFilter;
@@ -19,7 +21,28 @@ pub struct FeedSettings {
     pub subscriptions: Vec<Subscription>,
 }
 
+/// Follows the settings in a document of format 4 or later.
+const DOCUMENT_VERSION: u8 = 1;
+
 impl FeedSettings {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        codec::encode(&(self, DOCUMENT_VERSION))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> io::Result<Self> {
+        if let Ok((settings, DOCUMENT_VERSION)) = codec::decode::<(Self, u8)>(bytes) {
+            return Ok(settings);
+        }
+        // The key filters of format 3 are literal, and must keep selecting the same keys.
+        let mut settings: Self = codec::decode(bytes)?;
+        for subscription in &mut settings.subscriptions {
+            if let SubscriptionKind::Notification(rules) = &mut subscription.kind {
+                rules.iter_mut().for_each(|rule| rule.filter.escape_key_filters());
+            }
+        }
+        Ok(settings)
+    }
+
     pub fn find_target(&self, name: &str) -> Option<&Target> {
         self.targets.iter().find(|target| target.name == name)
     }
@@ -88,6 +111,7 @@ pub enum SubscriptionKind {
 pub struct NotificationRule {
     pub id: String,
     pub target_name: String,
+    /// As the client wrote it. See [`EventFilter::decode_key_filters`].
     pub filter: EventFilter,
 }
 
@@ -100,4 +124,33 @@ pub struct ReplicationRule {
 /// Identifies a bucket among all clusters, so that a change is not replicated back to its origin.
 pub fn compute_site_id(bucket: &Bucket) -> u64 {
     twox_hash::XxHash3_64::oneshot_with_seed(bucket.created_unix_ms, &bucket.id.0.to_be_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_settings(prefix: &str) -> FeedSettings {
+        let filter = EventFilter { prefix: prefix.into(), ..Default::default() };
+        let rule = NotificationRule { id: "rule".into(), target_name: "hook".into(), filter };
+        let subscription = Subscription {
+            id: ConsumerId(1),
+            bucket_id: BucketId(1),
+            bucket_name: "photos".into(),
+            site_id: 1,
+            target_name: "hook".into(),
+            created_unix_ms: 1,
+            kind: SubscriptionKind::Notification(vec![rule]),
+        };
+        FeedSettings { subscriptions: vec![subscription], ..Default::default() }
+    }
+
+    #[test]
+    fn a_filter_of_format_3_is_escaped_once_and_selects_the_same_keys() {
+        let upgraded = FeedSettings::decode(&codec::encode(&create_settings("c++ %41/"))).unwrap();
+        assert!(upgraded == create_settings("c%2B%2B %2541/"));
+        assert!(FeedSettings::decode(&upgraded.encode()).unwrap() == upgraded);
+        let filter = EventFilter { prefix: "c%2B%2B %2541/".into(), ..Default::default() };
+        assert_eq!(filter.decode_key_filters().unwrap().prefix, "c++ %41/");
+    }
 }

@@ -11,23 +11,19 @@ use groupstore_controller::catalog::{self, Bucket, FeedDocument};
 use groupstore_controller::{ControllerClient, ControllerError, protocol};
 use groupstore_index::IndexClient;
 use groupstore_index::feed::{
-    Action, ConsumerId, ConsumerRequest, DeadLetterQueue, ListDeadLetters, ReadFeed, Sequence,
+    Action, ConsumerId, ConsumerRequest, DeadLetterQueue, ListDeadLetters,
 };
-use groupstore_index::protocol::Receipt;
-use groupstore_types::{BucketId, codec};
-use tokio::time::{Instant, sleep};
+use groupstore_types::{BucketId, ShardId};
+use tokio::time::Instant;
 
 use crate::consumer::run_action;
 use crate::{
     DeadLetterReader, FeedSettings, NotificationRule, ReplicationRule, Subscription,
-    SubscriptionKind, Target, fetch_statuses,
+    SubscriptionKind, Target,
 };
 
 const MAX_DOCUMENT_BYTES: usize = 512 << 10;
 const MAX_SUBSCRIPTION_COUNT: usize = 1000;
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
-/// For the difference between the caller's clock and the index's.
-const CLOCK_MARGIN_SECONDS: f64 = 2.0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SubscriptionError {
@@ -59,7 +55,7 @@ fn decode_document(document: FeedDocument) -> Result<FeedSettings> {
     if document.bytes.is_empty() {
         return Ok(FeedSettings::default());
     }
-    match codec::decode(&document.bytes) {
+    match FeedSettings::decode(&document.bytes) {
         Ok(settings) => Ok(FeedSettings { revision: document.revision, ..settings }),
         Err(error) => refuse!("cannot decode the targets and subscriptions: {error}"),
     }
@@ -75,7 +71,7 @@ fn check_target(settings: &FeedSettings, name: &str, needs_webhook: bool) -> Res
 }
 
 impl Subscriptions {
-    fn compute_deadline(&self) -> Instant {
+    pub(crate) fn compute_deadline(&self) -> Instant {
         Instant::now() + self.timeout
     }
 
@@ -102,7 +98,7 @@ impl Subscriptions {
         min_revision: u64,
         deadline: Instant,
     ) -> Result<FeedSettings> {
-        let document = FeedDocument { revision: settings.revision, bytes: codec::encode(settings) };
+        let document = FeedDocument { revision: settings.revision, bytes: settings.encode() };
         if document.bytes.len() > MAX_DOCUMENT_BYTES
             || settings.subscriptions.len() > MAX_SUBSCRIPTION_COUNT
         {
@@ -167,6 +163,9 @@ impl Subscriptions {
 
     /// Replaces all notification rules of `bucket`. A target that keeps a rule keeps its cursors.
     pub async fn set_notifications(&self, bucket: &Bucket, rules: &[NotificationRule]) -> Result {
+        if let Some(rule) = rules.iter().find(|rule| rule.filter.decode_key_filters().is_none()) {
+            refuse!("the filter of rule={:?} must be URL-encoded UTF-8; write % as %25", rule.id);
+        }
         let edit = |settings: &mut FeedSettings| {
             settings.subscriptions.retain(|subscription| {
                 subscription.bucket_id != bucket.id
@@ -228,24 +227,18 @@ impl Subscriptions {
         self.run_in_shards(bucket_id, Action::AppendRequests { consumer_id, requests }).await
     }
 
-    /// Returns one reader for each shard, of the dead letters whose keys start with `prefix`.
+    /// Returns a reader of one shard's dead letters whose keys start with `prefix`.
     pub fn read_dead_letters(
         &self,
         subscription: &Subscription,
+        shard_id: ShardId,
         prefix: &str,
-    ) -> Vec<DeadLetterReader<'_>> {
+    ) -> DeadLetterReader<'_> {
         let queue =
             DeadLetterQueue { bucket_id: subscription.bucket_id, consumer_id: subscription.id };
         let query =
             ListDeadLetters { prefix: prefix.into(), ..ListDeadLetters::new(queue, usize::MAX) };
-        let Self { index, timeout, .. } = self;
-        let create_reader = |shard_id| DeadLetterReader {
-            index,
-            shard_id,
-            query: query.clone(),
-            timeout: *timeout,
-        };
-        index.list_shards().map(create_reader).collect()
+        DeadLetterReader { index: &self.index, shard_id, query, timeout: self.timeout }
     }
 
     pub async fn retry_dead_letters(&self, subscription: &Subscription) -> Result {
@@ -261,55 +254,6 @@ impl Subscriptions {
             Ok(())
         };
         self.install_consumers(&self.edit_settings(edit).await?, subscription.bucket_id).await
-    }
-
-    /// Removes the bucket's present entries, which hold the names of keys. It first gives the
-    /// consumers `max_wait` to deliver them, and returns the targets that were not done by then.
-    /// Those get a gap, and so does a watcher that is behind.
-    pub async fn erase_changes(
-        &self,
-        bucket_id: BucketId,
-        max_wait: Duration,
-    ) -> Result<Vec<String>> {
-        let mut settings = self.fetch_settings().await?;
-        settings.subscriptions.retain(|subscription| subscription.bucket_id == bucket_id);
-        let reads = self.index.list_shards().map(|shard_id| {
-            let query = ReadFeed { bucket_id, position: None, max_entry_count: 0 };
-            self.index.query(shard_id, query, self.compute_deadline())
-        });
-        let heads = try_join_all(reads).await?;
-        let start = Instant::now();
-        let late_targets = loop {
-            let elapsed = start.elapsed();
-            let statuses = fetch_statuses(&self.index, &settings, self.compute_deadline()).await;
-            let late_statuses = statuses.into_iter().filter(|status| {
-                status.lag_seconds > 0.0
-                    && status.lag_seconds + CLOCK_MARGIN_SECONDS >= elapsed.as_secs_f64()
-                    || status.unknown_shard_count > 0
-            });
-            let late_targets = Vec::from_iter(late_statuses.map(|status| status.target));
-            if late_targets.is_empty() || elapsed >= max_wait {
-                break late_targets;
-            }
-            sleep(PROGRESS_INTERVAL).await;
-        };
-        let discards = self.index.list_shards().zip(heads).map(|(shard_id, head)| async move {
-            let action = Action::Discard { through: head.next_position };
-            let run = || {
-                run_action(
-                    &self.index,
-                    shard_id,
-                    bucket_id,
-                    action.clone(),
-                    self.compute_deadline(),
-                )
-            };
-            while head.next_position != Sequence(0) && run().await? == Ok(Receipt::CleanupPending) {
-            }
-            Ok::<_, ExecuteError>(())
-        });
-        try_join_all(discards).await?;
-        Ok(late_targets)
     }
 
     fn put_subscription(

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, SelectAll};
 use groupstore_consensus::ExecuteError;
 use groupstore_index::IndexClient;
-use groupstore_index::feed::{Action, FeedPage, ReadFeed, Sequence};
+use groupstore_index::feed::{Action, EntryContent, FeedPage, ReadFeed, Sequence};
 use groupstore_types::{BucketId, ShardId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -65,6 +65,8 @@ pub enum WatchItem {
     Event(Event),
     /// Changes in this shard may have been missed.
     Gap(ShardId),
+    /// An erasure removed unread changes of the erased keys from this shard.
+    Erasure(ShardId),
 }
 
 /// An item, with the position of its shard after it.
@@ -170,11 +172,13 @@ impl ShardReader {
         self.position = Some(page.next_position);
         let shard_id = self.shard_id;
         let gap = Step { shard_id, position: page.start_position, item: WatchItem::Gap(shard_id) };
-        let events = page.entries.into_iter().filter_map(Event::from_entry);
-        let steps = events.map(|event| Step {
-            shard_id,
-            position: event.sequencer,
-            item: WatchItem::Event(event),
+        let steps = page.entries.into_iter().filter_map(|entry| {
+            let position = entry.sequence;
+            let item = match entry.content {
+                EntryContent::Erased => WatchItem::Erasure(shard_id),
+                _ => WatchItem::Event(Event::from_entry(entry)?),
+            };
+            Some(Step { shard_id, position, item })
         });
         page.has_gap.then_some(gap).into_iter().chain(steps).collect()
     }

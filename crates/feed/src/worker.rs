@@ -223,12 +223,11 @@ impl Context {
         let FeedWorker { objects, connector, .. } = &self.worker;
         let subscription = Arc::new(subscription.clone());
         let client = match subscription.kind.clone() {
-            SubscriptionKind::Notification(rules) => TargetClient::Webhook(Webhook {
-                bucket_name: subscription.bucket_name.clone(),
-                rules,
-                sink: connector.connect_webhook(target),
-                limiter: limiter.clone(),
-            }),
+            SubscriptionKind::Notification(rules) => {
+                let sink = connector.connect_webhook(target);
+                let bucket_name = &subscription.bucket_name;
+                TargetClient::Webhook(Webhook::new(bucket_name, rules, sink, limiter.clone()))
+            }
             SubscriptionKind::Replication(rule) => {
                 let site = connector.connect_site(target, &rule.target_bucket);
                 let objects = objects.clone();

@@ -11,6 +11,7 @@ mod buckets;
 pub mod change;
 mod client;
 mod duplicates;
+pub mod erasure;
 pub mod expiry;
 pub mod feed;
 mod keys;

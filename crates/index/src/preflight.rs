@@ -30,6 +30,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::ExpireObjects { .. }
         | Command::Expire { .. }
         | Command::EraseVersions { .. }
+        | Command::Erase { .. }
         | Command::ConfigureBucket { .. }
         | Command::CountObjects
         | Command::FinishTasks(_)

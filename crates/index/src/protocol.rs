@@ -6,6 +6,7 @@ use groupstore_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::erasure::{ErasureId, ErasureStep};
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
 pub use crate::outcome::{Outcome, Receipt, Rejection, VersionReceipt};
 pub use crate::rows::KeyVersion;
@@ -61,14 +62,16 @@ pub enum Command {
         /// The leader's clock must have reached this time, so one wrong clock deletes nothing.
         not_before_unix_ms: u64,
     },
-    /// Removes those of `versions` that exist.
+    /// [`ErasureStep::RemoveVersions`] as the logs of format 3 hold it.
     EraseVersions { bucket_id: BucketId, versions: Vec<KeyVersion> },
     /// Adds a bounded number of the object rows of formats 1 and 2 to their buckets' counts.
     CountObjects,
-    /// Does a bounded amount of these tasks, at any age. Answers `Done` once all are finished.
+    /// [`ErasureStep::FinishTasks`] as the logs of format 3 hold it.
     FinishTasks(Vec<CleanupKey>),
     /// Changes the consumers of a bucket's feed, or trims it.
     Feed(crate::feed::Command),
+    /// Removes versions or uploads, and counts them in the record of `erasure_id`.
+    Erase { erasure_id: ErasureId, step: ErasureStep },
 }
 
 /// A change that is applied at most once per request ID.
@@ -191,6 +194,8 @@ pub enum Query {
     ListPrefixTasks(PrefixScan),
     /// Returns what the inner query documents.
     Feed(crate::feed::Query),
+    /// Returns `Option<ErasureRecord>`.
+    GetErasure(ErasureId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::buckets::list_usage;
 use crate::duplicates::{RequestHistory, find_history};
+use crate::erasure::ErasureRecord;
 use crate::expiry::list_expired;
 use crate::keys::{
     decode_bucket_id, decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_chunk_key,
@@ -33,6 +34,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::Maintenance(query) => crate::maintenance::run_query(reader, query)?,
         Query::Feed(query) => crate::feed::run_query(reader, query)?,
+        Query::GetErasure(id) => codec::encode(&reader.get::<ErasureRecord>(&id.encode_key())?),
         Query::GetObject(object) => match reader.get_bytes(&encode_object_key(&object))? {
             // `Ok(row)` encodes as `Ok(())` followed by the row.
             Some(row) => [codec::encode(&Ok::<(), Rejection>(())), row].concat(),

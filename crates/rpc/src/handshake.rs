@@ -57,6 +57,11 @@ impl ClusterSecret {
         self.start_hmac(b"session tickets").finalize().into_bytes().into()
     }
 
+    /// Identifies the erasure of `scope` without revealing it to someone who only has the index.
+    pub fn derive_erasure_id(&self, scope: &[u8]) -> [u8; 32] {
+        self.start_hmac(b"erasure").chain_update(scope).finalize().into_bytes().into()
+    }
+
     /// Grants read access to the status page, and nothing else.
     pub fn derive_status_password(&self) -> String {
         hex::encode(&self.start_hmac(b"status page").finalize().into_bytes()[..16])

@@ -38,10 +38,11 @@ const PERMIT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the shards of one subscription share.
 pub struct Webhook {
-    pub bucket_name: String,
-    pub rules: Vec<NotificationRule>,
-    pub sink: Arc<dyn EventSink>,
-    pub limiter: Arc<TargetLimiter>,
+    bucket_name: String,
+    /// With decoded filters.
+    rules: Vec<NotificationRule>,
+    sink: Arc<dyn EventSink>,
+    limiter: Arc<TargetLimiter>,
 }
 
 /// What a request tells the receiver. It is also the payload of a dead letter.
@@ -53,6 +54,18 @@ enum Message {
 }
 
 impl Webhook {
+    pub fn new(
+        bucket_name: &str,
+        mut rules: Vec<NotificationRule>,
+        sink: Arc<dyn EventSink>,
+        limiter: Arc<TargetLimiter>,
+    ) -> Self {
+        for rule in &mut rules {
+            rule.filter = rule.filter.decode_key_filters().expect("only valid filters are stored");
+        }
+        Self { bucket_name: bucket_name.into(), rules, sink, limiter }
+    }
+
     /// One event for each rule that matches `entry`.
     fn select_events(&self, entry: &Entry) -> Vec<Event> {
         let Some(event) = Event::from_entry(entry.clone()) else { return Vec::new() };

@@ -20,8 +20,6 @@ use super::ClusterOptions;
 use super::maintenance::Pass;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an erasure lets a bucket's targets consume the changes that it is about to remove.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -77,6 +75,9 @@ pub struct EraseOptions {
     /// Permit an empty prefix, which erases every object of the bucket
     #[arg(long)]
     whole_bucket: bool,
+    /// How long the bucket's targets get to receive the deletions, before their names are erased
+    #[arg(long, value_name = "DURATION", default_value = "1m")]
+    delivery_timeout: humantime::Duration,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -109,8 +110,8 @@ struct Remains {
     node_names: BTreeSet<String>,
     /// The bucket's replication targets.
     site_names: Vec<String>,
-    /// The targets that lost changes which they had not yet consumed.
-    late_target_names: Vec<String>,
+    /// The targets that have not received the changes of the erased keys.
+    late_target_names: BTreeSet<String>,
 }
 
 struct BucketClient {
@@ -139,7 +140,8 @@ impl BucketClient {
     }
 
     /// Erases what was removed from the index: first from the change feed, then from the disks.
-    async fn erase_removed_data(&self, cluster: &ClusterOptions) -> anyhow::Result<Remains> {
+    async fn erase_removed_data(&self, options: &EraseOptions) -> anyhow::Result<Remains> {
+        let EraseOptions { scope, delivery_timeout, cluster, .. } = options;
         let bucket_id = self.bucket.id;
         let settings = self.subscriptions.fetch_settings().await?;
         let site_names = settings
@@ -148,7 +150,7 @@ impl BucketClient {
             .map(|subscription| subscription.target_name.clone())
             .collect();
         let late_target_names =
-            self.subscriptions.erase_changes(bucket_id, DELIVERY_TIMEOUT).await?;
+            self.subscriptions.erase_changes(bucket_id, &scope.prefix, **delivery_timeout).await?;
         let pass = Pass::connect(cluster, ScanMode::Headers).await?;
         pass.start().await?;
         let status = pass.wait_until_finished().await?;
@@ -205,26 +207,43 @@ impl UndeleteOptions {
 
 impl EraseOptions {
     async fn erase_objects(self) -> anyhow::Result<()> {
-        let Scope { bucket_name, prefix } = self.scope;
+        let Scope { bucket_name, prefix } = self.scope.clone();
         ensure!(
             prefix.is_empty() == self.whole_bucket,
             "give either a prefix, or --whole-bucket to erase all of bucket={bucket_name:?}"
         );
         let client = BucketClient::connect(&self.cluster, &bucket_name).await?;
         let started = format_time(SystemTime::now());
+        let fetch_record = || client.objects.fetch_erasure_record(client.bucket.id, &prefix);
+        let removed_earlier = fetch_record().await?;
         let bar = client.create_progress_bar()?;
         let removal = client.objects.erase_prefix(client.bucket.id, &prefix, |progress| {
             bar.set_position(progress.finished_shard_count as u64);
             bar.set_message(format!("{} versions", progress.version_count));
         });
+        let removal = async {
+            removal.await?;
+            fetch_record().await
+        };
         let removed = removal.await.context("the removal is incomplete; repeat the command")?;
         bar.finish_and_clear();
-        eprintln!("Removed {} versions. Erasing them from the nodes.", removed.version_count);
-        let remains = (client.erase_removed_data(&self.cluster).await)
+        let outcome = if removed.count_items() == 0 {
+            eprintln!(
+                "No version or upload has prefix={prefix:?}. Erasing what was deleted earlier."
+            );
+            "no_match"
+        } else {
+            eprintln!("Removed {} versions. Erasing them from the nodes.", removed.version_count);
+            if removed == removed_earlier { "removed_earlier" } else { "removed" }
+        };
+        let remains = (client.erase_removed_data(&self).await)
             .context("the versions are removed but not yet erased; repeat the command")?;
+        let format_unix_ms = |unix_ms| format_time(UNIX_EPOCH + Duration::from_millis(unix_ms));
         let receipt = json!({
             "bucket": bucket_name,
             "prefix": prefix,
+            "outcome": outcome,
+            "first_removal": removed.first_removal_unix_ms.map(format_unix_ms),
             "started": started,
             "finished": format_time(SystemTime::now()),
             "version_count": removed.version_count,

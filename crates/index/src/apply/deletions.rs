@@ -8,6 +8,7 @@ use groupstore_types::{BucketId, ObjectKey, VersionId};
 use super::Applier;
 use super::versions::OpenKey;
 use crate::change::{Change, ChangeKind};
+use crate::erasure::ErasureRecord;
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
 use crate::keys::encode_version_key;
 use crate::protocol::{KeyVersion, Receipt, VersionReceipt};
@@ -95,16 +96,28 @@ impl Applier<'_, '_> {
         Ok(Some(removed))
     }
 
+    /// Returns what it removed.
     pub(super) fn erase_versions(
         &mut self,
         bucket_id: BucketId,
         versions: Vec<KeyVersion>,
-    ) -> io::Result<()> {
+    ) -> io::Result<ErasureRecord> {
+        let mut removed = ErasureRecord::default();
         for KeyVersion { key, version_id } in versions {
             let object = ObjectKey { bucket_id, key };
-            self.delete_version(&mut self.open_key(&object)?, version_id, Deleter::Erasure)?;
+            let key = &mut self.open_key(&object)?;
+            let Some(row) = self.delete_version(key, version_id, Deleter::Erasure)? else {
+                continue;
+            };
+            match row.as_object() {
+                Some(row) => {
+                    removed.version_count += 1;
+                    removed.byte_count += row.value.digest.size;
+                }
+                None => removed.marker_count += 1,
+            }
         }
-        Ok(())
+        Ok(removed)
     }
 
     /// Checks `rule` again, because each key may have changed since the scan that found it.

@@ -4,6 +4,7 @@ mod blobs;
 mod cleanup;
 mod deduplication;
 mod deletions;
+mod erasure;
 mod mutations;
 mod part_usage;
 mod uploads;
@@ -119,7 +120,10 @@ impl<'a, 'store> Applier<'a, 'store> {
                 self.expire_keys(bucket_id, &rule, keys)?;
             }
             Command::EraseVersions { bucket_id, versions } => {
-                self.erase_versions(bucket_id, versions)?
+                self.erase_versions(bucket_id, versions)?;
+            }
+            Command::Erase { erasure_id, step } => {
+                return Ok(self.apply_erasure_step(erasure_id, step)?);
             }
             Command::CountObjects => {
                 if !self.buckets.continue_count(self.transaction)? {

@@ -6,17 +6,17 @@ use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::{BucketId, codec};
 
+use super::erasure::is_key_erased;
 use super::{
-    Action, BodySummary, Checkpoint, Command, ConsumerId, Cursor, DeadLetterChange,
-    DeadLetterQueue, Entry, EntryContent, FeedState, ObjectChange, Sequence, WatchLease,
-    encode_checkpoint_key, encode_entry_key, encode_entry_successor, encode_state_key,
+    Action, BodySummary, Checkpoint, Command, ConsumerId, ConsumerRequest, Cursor,
+    DeadLetterChange, DeadLetterId, DeadLetterQueue, Entry, EntryContent, FeedState, ObjectChange,
+    SEQUENCE_COUNTER_BITS, Sequence, WatchLease, encode_checkpoint_key, encode_entry_key,
+    encode_entry_successor, encode_state_key,
 };
 use crate::apply::ApplyResult;
 use crate::change::Change;
 use crate::protocol::{Receipt, Rejection};
 
-/// The bits of a [`Sequence`] that count the entries of one millisecond.
-const SEQUENCE_COUNTER_BITS: u32 = 16;
 const MAX_ENTRIES_PER_TRIM: usize = 1024;
 
 /// Lives for one log entry.
@@ -77,6 +77,10 @@ impl FeedWriter {
             Action::ChangeDeadLetters { consumer_id, changes } => {
                 feed.find_cursor(consumer_id)?;
                 feed.get_queue(consumer_id).apply_changes(feed.transaction, changes)?;
+            }
+            Action::EraseEntries { sequences } => feed.erase_entries(&sequences)?,
+            Action::EraseDeadLetters { consumer_id, ids } => {
+                feed.erase_dead_letters(consumer_id, ids)?
             }
             Action::AppendRequests { consumer_id, requests } => {
                 feed.find_cursor(consumer_id)?;
@@ -187,6 +191,48 @@ impl<'a, 'store> Feed<'a, 'store> {
         // A repeated command must not bring back a dead letter that was removed meanwhile.
         if stored.token != checkpoint.token && !changes.is_empty() {
             self.get_queue(cursor.consumer_id).apply_changes(self.transaction, changes)?;
+        }
+        Ok(())
+    }
+
+    fn erase_entries(&mut self, sequences: &[Sequence]) -> io::Result<()> {
+        let Some((&last_sequence, earlier_sequences)) = sequences.split_last() else {
+            return Ok(());
+        };
+        // Entries are trimmed from the start, so the earlier ones are gone if the last one is.
+        let last_key = encode_entry_key(self.bucket_id, last_sequence);
+        let Some(last_entry) = self.transaction.get::<Entry>(&last_key)? else { return Ok(()) };
+        self.transaction.put(last_key, &Entry { content: EntryContent::Erased, ..last_entry });
+        for &sequence in earlier_sequences {
+            self.transaction.delete(encode_entry_key(self.bucket_id, sequence));
+        }
+        // An owner that has already read one of the entries must not store it as a dead letter.
+        for cursor in self.state.cursors.iter().filter(|cursor| cursor.position < last_sequence) {
+            let key = encode_checkpoint_key(self.bucket_id, cursor.consumer_id);
+            let mut checkpoint: Checkpoint = self.transaction.get(&key)?.unwrap_or_default();
+            checkpoint.token = checkpoint.token.wrapping_add(1);
+            self.transaction.put(key, &checkpoint);
+        }
+        Ok(())
+    }
+
+    fn erase_dead_letters(
+        &mut self,
+        consumer_id: ConsumerId,
+        ids: Vec<DeadLetterId>,
+    ) -> ApplyResult {
+        self.find_cursor(consumer_id)?;
+        let mut changes = Vec::new();
+        // The dead letter of a notice has no key.
+        for id in ids.into_iter().filter(|id| !id.key.is_empty()) {
+            if is_key_erased(self.transaction, self.bucket_id, &id.key)? {
+                changes.push(DeadLetterChange::Remove(id));
+            }
+        }
+        if !changes.is_empty() {
+            self.get_queue(consumer_id).apply_changes(self.transaction, changes)?;
+            let request = ConsumerRequest::ReportErasure;
+            self.append_entry(EntryContent::Request { consumer_id, request });
         }
         Ok(())
     }

@@ -11,10 +11,12 @@
 //! | `e`, 1, bucket ID, consumer ID | [`Checkpoint`] |
 //! | `e`, 2, bucket ID, consumer ID | the number of dead letters, unless it is 0 |
 //! | `e`, 3, bucket ID, consumer ID, key, `0xff`, sequence | [`DeadLetter`] |
+//! | `e`, 4, erasure ID | [`ErasureRecord`](crate::erasure::ErasureRecord) |
 //! | `j`, bucket ID, sequence | [`Entry`] |
 
 mod apply;
 mod dead_letters;
+mod erasure;
 mod query;
 
 pub use apply::FeedWriter;
@@ -22,6 +24,7 @@ pub use dead_letters::{
     DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, FindDeadLetters, FoundDeadLetters,
     ListDeadLetters,
 };
+pub use erasure::{ErasedEntries, FindErasedEntries};
 use groupstore_types::object::{ETag, ReplicaOrigin};
 use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
@@ -33,6 +36,16 @@ pub use crate::change::ChangeKind;
 /// across a restore from a backup, and across the re-creation of a bucket.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Sequence(pub u64);
+
+/// The bits of a [`Sequence`] that count the entries of one millisecond.
+const SEQUENCE_COUNTER_BITS: u32 = 16;
+
+impl Sequence {
+    /// No entry up to this sequence has a later time.
+    pub fn get_unix_time_ms(self) -> u64 {
+        self.0 >> SEQUENCE_COUNTER_BITS
+    }
+}
 
 /// Random, and never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -186,7 +199,8 @@ pub enum Action {
     Trim {
         retention_ms: u64,
     },
-    /// Like `Trim`, for all entries up to `through`, whoever still needs them.
+    /// Like `Trim`, for all entries up to `through`, whoever still needs them. Only the logs of
+    /// format 3 have it.
     Discard {
         through: Sequence,
     },
@@ -201,6 +215,16 @@ pub enum Action {
     ChangeDeadLetters {
         consumer_id: ConsumerId,
         changes: Vec<DeadLetterChange>,
+    },
+    /// Replaces the entries with these ascending sequences by one [`EntryContent::Erased`]. The
+    /// owners of the consumers that have not passed them all lose their checkpoints.
+    EraseEntries {
+        sequences: Vec<Sequence>,
+    },
+    /// Removes those of `ids` whose keys have no row, and tells the consumer so.
+    EraseDeadLetters {
+        consumer_id: ConsumerId,
+        ids: Vec<DeadLetterId>,
     },
 }
 

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BucketFeed, CHECKPOINT_PREFIX, Checkpoint, ConsumerId, ConsumerProgress, DeadLetter,
-    DeadLetterQueue, FeedPage, FeedState, FindDeadLetters, FoundDeadLetters, ListDeadLetters,
-    STATE_PREFIX, SavedConsumer, Sequence, encode_checkpoint_key, encode_entry_successor,
-    encode_state_key,
+    DeadLetterQueue, ErasedEntries, FeedPage, FeedState, FindDeadLetters, FindErasedEntries,
+    FoundDeadLetters, ListDeadLetters, STATE_PREFIX, SavedConsumer, Sequence,
+    encode_checkpoint_key, encode_entry_successor, encode_state_key,
 };
 use crate::protocol;
 use crate::queries::ShardQuery;
@@ -64,7 +64,8 @@ define_queries! {
     ReadFeed -> FeedPage,
     GetCheckpoint -> Option<SavedConsumer>,
     ListDeadLetters -> Vec<DeadLetter>,
-    FindDeadLetters -> FoundDeadLetters
+    FindDeadLetters -> FoundDeadLetters,
+    FindErasedEntries -> ErasedEntries
 }
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
@@ -86,6 +87,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             }))
         }
         Query::ListDeadLetters(query) => codec::encode(&query.run(reader)?),
+        Query::FindErasedEntries(query) => codec::encode(&query.run(reader)?),
         Query::FindDeadLetters(query) => codec::encode(&query.run(reader)?),
     })
 }

@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_index::erasure::{ErasureId, ErasureRecord, ErasureStep, GetErasure};
 use groupstore_index::protocol::{
     Command, KeyVersion, ListPage, ListQuery, Mutation, Query, Receipt, Rejection,
 };
 use groupstore_index::queries::{ListPrefixTasks, ListRestorable};
-use groupstore_index::rows::{CleanupKind, Usage, VersionSummary};
+use groupstore_index::rows::{Usage, VersionSummary};
 use groupstore_index::scan::PrefixScan;
 use groupstore_types::{BucketId, ObjectKey, RequestId, ShardId};
 use parking_lot::Mutex;
@@ -49,11 +50,8 @@ pub struct UndeleteProgress {
 #[derive(Debug, Default, Clone, Serialize)]
 pub struct EraseProgress {
     pub finished_shard_count: usize,
+    /// The versions and delete markers that this run has found.
     pub version_count: u64,
-    pub marker_count: u64,
-    pub upload_count: u64,
-    /// The size of the versions.
-    pub byte_count: u64,
 }
 
 /// Progress that the scans of several shards share.
@@ -94,6 +92,32 @@ impl ObjectStore {
         Ok(reporter.get_progress())
     }
 
+    fn compute_erasure_id(&self, bucket_id: BucketId, prefix: &str) -> ErasureId {
+        let scope = [&bucket_id.0.to_be_bytes(), prefix.as_bytes()].concat();
+        let digest = self.index().groups().rpc_client().secret().derive_erasure_id(&scope);
+        ErasureId(*digest.first_chunk().expect("the digest is longer than an ID"))
+    }
+
+    /// What all the runs of [`Self::erase_prefix`] for exactly this prefix have removed.
+    pub async fn fetch_erasure_record(
+        &self,
+        bucket_id: BucketId,
+        prefix: &str,
+    ) -> Result<ErasureRecord, GatewayError> {
+        let erasure_id = self.compute_erasure_id(bucket_id, prefix);
+        let total = &Mutex::new(ErasureRecord::default());
+        self.scan_shards(|shard_id| async move {
+            let record = retry_refusals(|| async {
+                Ok(self.index().query(shard_id, GetErasure(erasure_id), get_deadline()).await?)
+            })
+            .await?;
+            *total.lock() += record.unwrap_or_default();
+            Ok(())
+        })
+        .await?;
+        Ok(*total.lock())
+    }
+
     /// Removes every version, delete marker and upload under `prefix` from the index, without a
     /// download grace. The nodes' next erasure passes then remove the bytes from the disks.
     pub async fn erase_prefix(
@@ -101,22 +125,18 @@ impl ObjectStore {
         bucket_id: BucketId,
         prefix: &str,
         on_progress: impl FnMut(&EraseProgress),
-    ) -> Result<EraseProgress, GatewayError> {
+    ) -> Result<(), GatewayError> {
         let reporter = &ProgressReporter::new(on_progress);
         let scan = &PrefixScan { bucket_id, prefix: prefix.into(), cursor: Vec::new() };
         self.scan_shards(|shard_id| async move {
             // Removing the latest version first would make a deleted one readable again.
             self.erase_versions(shard_id, scan, |summary| !summary.is_latest, reporter).await?;
             self.erase_versions(shard_id, scan, |_| true, reporter).await?;
-            let upload_count = self.run_prefix_tasks(shard_id, scan).await?;
-            reporter.update_progress(|progress| {
-                progress.upload_count += upload_count;
-                progress.finished_shard_count += 1;
-            });
+            self.run_prefix_tasks(shard_id, scan).await?;
+            reporter.update_progress(|progress| progress.finished_shard_count += 1);
             Ok(())
         })
-        .await?;
-        Ok(reporter.get_progress())
+        .await
     }
 
     async fn scan_shards<F: Future<Output = Result<(), GatewayError>>>(
@@ -191,6 +211,7 @@ impl ObjectStore {
         is_selected: impl Fn(&VersionSummary) -> bool,
         reporter: &ProgressReporter<EraseProgress, impl FnMut(&EraseProgress)>,
     ) -> Result<(), GatewayError> {
+        let erasure_id = self.compute_erasure_id(bucket_id, prefix);
         let mut list_query = ListQuery::new(bucket_id, prefix, MAX_VERSIONS_PER_COMMAND);
         loop {
             let query = &Query::ListVersions(list_query.clone());
@@ -202,37 +223,30 @@ impl ObjectStore {
             .await?;
             let Some(last) = page.items.last() else { return Ok(()) };
             list_query.start = last.get_successor();
-            let (keys, summaries): (Vec<_>, Vec<_>) = (page.items.into_iter())
-                .filter_map(|item| Some((item.name, item.summary.filter(&is_selected)?)))
-                .unzip();
-            if keys.is_empty() {
+            let versions = Vec::from_iter(page.items.into_iter().filter_map(|item| {
+                let version_id = item.summary.filter(&is_selected)?.version.id;
+                Some(KeyVersion { key: item.name, version_id })
+            }));
+            if versions.is_empty() {
                 continue;
             }
-            let versions = (keys.into_iter().zip(&summaries))
-                .map(|(key, summary)| KeyVersion { key, version_id: summary.version.id })
-                .collect();
-            let command = Command::EraseVersions { bucket_id, versions };
+            let version_count = versions.len() as u64;
+            let step = ErasureStep::RemoveVersions { bucket_id, versions };
+            let command = Command::Erase { erasure_id, step };
             retry_refusals(|| self.commit_command(shard_id, &command, get_deadline())).await?;
-            reporter.update_progress(|progress| {
-                for digest in summaries.iter().map(|summary| summary.digest.as_ref()) {
-                    progress.version_count += u64::from(digest.is_some());
-                    progress.marker_count += u64::from(digest.is_none());
-                    progress.byte_count += digest.map_or(0, |digest| digest.size);
-                }
-            });
+            reporter.update_progress(|progress| progress.version_count += version_count);
         }
     }
 
     /// Aborts the uploads under the prefix, and removes their parts and all unreferenced blobs.
-    /// Returns the number of multipart uploads.
     async fn run_prefix_tasks(
         &self,
         shard_id: ShardId,
         scan: &PrefixScan,
-    ) -> Result<u64, GatewayError> {
+    ) -> Result<(), GatewayError> {
         // An aborted upload leaves a task for its parts, which leaves tasks for their blobs.
         const PASS_COUNT: usize = 3;
-        let mut upload_count = 0;
+        let erasure_id = self.compute_erasure_id(scan.bucket_id, &scan.prefix);
         for _ in 0..PASS_COUNT {
             let mut next_cursor = Some(Vec::new());
             while let Some(cursor) = next_cursor {
@@ -242,17 +256,16 @@ impl ObjectStore {
                 })
                 .await?;
                 next_cursor = page.next_cursor;
-                let uploads = page.items.iter().filter(|key| key.kind == CleanupKind::OpenUpload);
-                upload_count += uploads.count() as u64;
                 if page.items.is_empty() {
                     continue;
                 }
-                let command = Command::FinishTasks(page.items);
+                let command =
+                    Command::Erase { erasure_id, step: ErasureStep::FinishTasks(page.items) };
                 let run_step = || self.commit_command(shard_id, &command, get_deadline());
                 while retry_refusals(run_step).await? == Receipt::CleanupPending {}
             }
         }
-        Ok(upload_count)
+        Ok(())
     }
 }
 

@@ -1,6 +1,5 @@
 //! A bucket's notification rules, and MinIO's stream of events, which `mc watch` reads.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +9,7 @@ use groupstore_feed::{
     Subscriptions, TARGET_ARN_PREFIX, WatchItem, Watcher, is_event_name,
 };
 use groupstore_http1::{Response, ResponseBody};
-use groupstore_object_store::{Catalog, GatewayError, get_deadline};
+use groupstore_object_store::{GatewayError, get_deadline};
 use groupstore_s3_protocol::xml::{Children, Element, XmlWriter};
 use groupstore_s3_protocol::{S3Error, S3Result, s3_error};
 use serde_json::json;
@@ -18,7 +17,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use crate::pipeline::response::{create_typed_response, create_xml_response};
-use crate::pipeline::{Request, RequestError, RequestResult, Service};
+use crate::pipeline::{RenewableAuthorization, Request, RequestError, RequestResult, Service};
 
 const MAX_RULE_COUNT: usize = 100;
 const MAX_TEXT_LENGTH: usize = 1024;
@@ -162,9 +161,7 @@ struct Listener {
     filter: EventFilter,
     bucket_name: String,
     region: String,
-    catalog: Arc<Catalog>,
-    access_key: Option<String>,
-    environment: groupstore_runtime::Environment,
+    authorization: RenewableAuthorization,
     next_ping_at: Instant,
     _slot: SemaphorePermit<'static>,
 }
@@ -182,23 +179,15 @@ impl Listener {
                     record["s3"]["object"]["key"] = event.change.key.into();
                     records.push(record);
                 }
-                Ok(WatchItem::Gap(_)) => return None,
+                Ok(WatchItem::Gap(_) | WatchItem::Erasure(_)) => return None,
                 Ok(WatchItem::Event(_)) | Err(_) => {}
             }
         }
         if records.is_empty() {
             self.next_ping_at = Instant::now() + PING_INTERVAL;
-            if LISTENER_SLOTS.is_closed() || !self.is_key_active().await {
-                return None;
-            }
         }
-        Some(format!("{}\n", json!({ "Records": records })).into())
-    }
-
-    async fn is_key_active(&mut self) -> bool {
-        let Some(access_key) = &self.access_key else { return true };
-        let key = self.catalog.find_key(access_key).await.unwrap_or_default();
-        key.is_some_and(|key| !key.is_expired(&self.environment))
+        let is_permitted = !LISTENER_SLOTS.is_closed() && self.authorization.is_still_valid().await;
+        is_permitted.then(|| format!("{}\n", json!({ "Records": records })).into())
     }
 }
 
@@ -230,9 +219,7 @@ pub async fn listen_notification(
         filter,
         bucket_name: bucket.name.clone(),
         region: service.settings.region.clone(),
-        catalog: service.catalog.clone(),
-        access_key: request.caller.key.as_ref().map(|key| key.credential.access_key.clone()),
-        environment: service.objects.environment().clone(),
+        authorization: service.retain_authorization(request),
         next_ping_at: Instant::now(),
         _slot: slot,
     };

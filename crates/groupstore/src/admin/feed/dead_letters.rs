@@ -48,7 +48,8 @@ impl FeedClient {
 
     pub(super) async fn list_dead_letters(&self, options: &QueueOptions) -> anyhow::Result<()> {
         for subscription in self.find_subscriptions(options).await? {
-            for mut reader in self.subscriptions.read_dead_letters(&subscription, "") {
+            for shard_id in self.subscriptions.index.list_shards() {
+                let mut reader = self.subscriptions.read_dead_letters(&subscription, shard_id, "");
                 while let Some(page) = reader.read_page().await.context("the list is incomplete")? {
                     match page.iter().try_for_each(print_letter) {
                         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => {
@@ -78,7 +79,9 @@ impl FeedClient {
         let mut skipped_count = 0;
         for subscription in self.find_subscriptions(options).await? {
             let prefix = key.as_deref().unwrap_or_default();
-            for mut reader in self.subscriptions.read_dead_letters(&subscription, prefix) {
+            for shard_id in self.subscriptions.index.list_shards() {
+                let mut reader =
+                    self.subscriptions.read_dead_letters(&subscription, shard_id, prefix);
                 while let Some(mut page) = reader.read_page().await? {
                     // An event that only waits behind a refused one is still delivered.
                     page.retain(|letter| {

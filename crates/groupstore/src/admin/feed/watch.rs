@@ -14,11 +14,12 @@ const MIN_WATCH_RETENTION: Duration = Duration::from_secs(1);
 const MAX_WATCH_RETENTION: Duration = Duration::from_hours(24);
 
 fn describe_item(item: WatchItem, bucket_name: &str) -> Value {
+    let describe_notice =
+        |name, shard_id| json!({ "event": name, "bucket": bucket_name, "shard": shard_id });
     let event = match item {
         WatchItem::Event(event) => event,
-        WatchItem::Gap(shard_id) => {
-            return json!({ "event": "groupstore:Gap", "bucket": bucket_name, "shard": shard_id });
-        }
+        WatchItem::Gap(shard_id) => return describe_notice("groupstore:Gap", shard_id),
+        WatchItem::Erasure(shard_id) => return describe_notice("groupstore:Erasure", shard_id),
     };
     json!({
         "event": format!("s3:{}", event.get_name()),
