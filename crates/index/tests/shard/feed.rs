@@ -1,9 +1,13 @@
 //! The change feed: its entries, cursors, trimming and gaps.
 
+use groupstore_index::erasure::{ErasureId, ErasureRecord, ErasureStep};
 use groupstore_index::feed::{
-    self, Action, Checkpoint, ConsumerId, Cursor, EntryContent, FeedPage, ReadFeed, Sequence,
+    self, Action, Checkpoint, ConsumerId, Cursor, DeadLetter, DeadLetterChange, DeadLetterId,
+    DeadLetterQueue, EntryContent, FeedPage, FindErasedEntries, ListDeadLetters, ReadFeed,
+    Sequence,
 };
-use groupstore_index::protocol::Receipt;
+use groupstore_index::protocol::{KeyVersion, Receipt};
+use groupstore_types::VersionId;
 
 use super::*;
 
@@ -151,4 +155,105 @@ fn discarding_removes_needed_entries_in_bounded_steps() {
     while shard.run_action(Action::Discard { through }) == Ok(Receipt::CleanupPending) {}
     assert_eq!(shard.count_rows(b"j"), 1);
     assert!(shard.max_write_count < 1100, "max_write_count={}", shard.max_write_count);
+}
+
+const QUEUE: DeadLetterQueue = DeadLetterQueue { bucket_id: BUCKET_ID, consumer_id: ConsumerId(7) };
+
+fn create_letter(key: &str, sequence: u64) -> DeadLetter {
+    let id = DeadLetterId { key: key.into(), sequence: Sequence(sequence) };
+    DeadLetter { id, reason: None, unix_time_ms: 0, payload: Vec::new() }
+}
+
+impl Shard {
+    fn save_letters(
+        &mut self,
+        letters: &[DeadLetter],
+        [expected_token, token]: [u64; 2],
+    ) -> Outcome {
+        self.run_action(Action::SaveWithDeadLetters {
+            cursor: Cursor { consumer_id: QUEUE.consumer_id, position: self.get_head() },
+            expected_token,
+            checkpoint: Checkpoint { token, ..Default::default() },
+            changes: letters.iter().cloned().map(DeadLetterChange::Put).collect(),
+        })
+    }
+
+    /// Also checks the stored count.
+    fn list_letters(&self) -> Vec<DeadLetter> {
+        let query = ListDeadLetters::new(QUEUE, usize::MAX);
+        let letters: Vec<_> = self.run_query(Query::Feed(feed::Query::ListDeadLetters(query)));
+        let progress: Vec<feed::ConsumerProgress> =
+            self.run_query(Query::Feed(feed::Query::ListProgress(feed::ListProgress)));
+        assert_eq!(progress[0].dead_letter_count, letters.len() as u64);
+        letters
+    }
+
+    fn find_erased_entries(&self, prefix: &str) -> Vec<Sequence> {
+        let (after, through) = (Sequence(0), self.get_head());
+        let query =
+            FindErasedEntries { bucket_id: BUCKET_ID, prefix: prefix.into(), after, through };
+        let found: feed::ErasedEntries =
+            self.run_query(Query::Feed(feed::Query::FindErasedEntries(query)));
+        found.sequences
+    }
+}
+
+#[test]
+fn dead_letters_of_a_key_are_adjacent_and_a_repeated_save_brings_none_back() {
+    let mut shard = Shard::default();
+    shard.set_consumers(1, &[7]);
+    let letters =
+        [create_letter("a\0", 2), create_letter("a", 1), create_letter("a", u64::MAX - 1)];
+    shard.save_letters(&letters, [0, 1]).unwrap();
+    assert_eq!(shard.list_letters(), letters);
+
+    let id = letters[0].id.clone();
+    let set_reason = DeadLetterChange::SetReason { id: id.clone(), reason: "500".into() };
+    let changes =
+        vec![DeadLetterChange::Remove(id.clone()), DeadLetterChange::Remove(id), set_reason];
+    shard
+        .run_action(Action::ChangeDeadLetters { consumer_id: QUEUE.consumer_id, changes })
+        .unwrap();
+    shard.save_letters(&letters, [0, 1]).unwrap();
+    assert_eq!(shard.save_letters(&letters, [0, 2]), Err(Rejection::Conflict));
+    assert_eq!(shard.list_letters(), letters[1..]);
+    shard.set_consumers(2, &[]);
+    assert_eq!(shard.count_rows(b"e"), 1);
+}
+
+#[test]
+fn erasure_spares_a_key_that_exists_and_fences_an_owner_that_read_an_erased_entry() {
+    let mut shard = Shard::default();
+    shard.set_consumers(1, &[7]);
+    let start = shard.get_head();
+    let letters = [create_letter("photo", 1)];
+    shard.save_letters(&letters, [0, 1]).unwrap();
+    let ids = vec![letters[0].id.clone()];
+    let erase_letters = Action::EraseDeadLetters { consumer_id: QUEUE.consumer_id, ids };
+    shard.put_sizes([1]);
+    shard.run_action(erase_letters.clone()).unwrap();
+    assert_eq!((shard.find_erased_entries("ph"), shard.list_letters().len()), (vec![], 1));
+
+    // The second command finds nothing, as after a lost response.
+    let erasure_id = ErasureId([1; 16]);
+    let versions = vec![KeyVersion { key: "photo".into(), version_id: VersionId::Null }];
+    let step = ErasureStep::RemoveVersions { bucket_id: BUCKET_ID, versions };
+    for _ in 0..2 {
+        shard.run_command(Command::Erase { erasure_id, step: step.clone() }).unwrap();
+    }
+    let record: Option<ErasureRecord> = shard.run_query(Query::GetErasure(erasure_id));
+    assert_eq!(record.map(|record| (record.version_count, record.byte_count)), Some((1, 1)));
+
+    assert_eq!(shard.find_erased_entries("other"), []);
+    let sequences = shard.find_erased_entries("ph");
+    assert_eq!(sequences.len(), 2);
+    shard.run_action(Action::EraseEntries { sequences }).unwrap();
+    assert_eq!(shard.save_letters(&letters, [1, 9]), Err(Rejection::Conflict));
+    shard.run_action(erase_letters).unwrap();
+    assert_eq!(shard.list_letters(), []);
+    let page = shard.read_feed(Some(start));
+    let request = feed::ConsumerRequest::ReportErasure;
+    let expected =
+        [EntryContent::Erased, EntryContent::Request { consumer_id: QUEUE.consumer_id, request }];
+    assert!(!page.has_gap && page.entries.iter().map(|entry| &entry.content).eq(&expected));
 }
