@@ -87,8 +87,12 @@ impl Applier<'_, '_> {
         let previous_id = get_current_id(key);
         let Some(removed) = self.remove_version(key, version_id)? else { return Ok(None) };
         let row = removed.as_object();
+        let version_id = match row {
+            Some(row) => self.find_reported_id(key.object, row)?,
+            None => Some(version_id),
+        };
         self.record_change(Change {
-            version_id: row.map_or(Some(version_id), |row| row.get_version_id()),
+            version_id,
             digest: row.map(|row| &row.value.digest),
             affects_current: get_current_id(key) != previous_id,
             ..deleter.create_change(key.object, false)
@@ -127,6 +131,10 @@ impl Applier<'_, '_> {
         rule: &ExpiryRule,
         keys: Vec<ExpiredKey>,
     ) -> io::Result<()> {
+        // No older log has this target, and an expiry may be a shard's first write after an upgrade.
+        if matches!(rule.target, ExpiryTarget::Current) {
+            self.switch_to_format_4();
+        }
         for ExpiredKey { key, successor_sequence, sequences } in keys {
             let object = &ObjectKey { bucket_id, key };
             let key = &mut self.open_key(object)?;

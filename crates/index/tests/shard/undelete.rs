@@ -1,5 +1,6 @@
 //! Which version an undelete selects. `version_model` checks it over random histories.
 
+use groupstore_index::expiry::{ExpiryRule, ExpiryTarget};
 use groupstore_index::protocol::{KeyVersion, Mutation, Query};
 use groupstore_index::scan::{PrefixScan, ScanPage};
 use groupstore_types::VersionId;
@@ -40,4 +41,19 @@ fn version_is_never_selected_for_a_time_under_a_removed_marker() {
     for at_unix_ms in current_times.chain([9]) {
         assert_eq!(shard.scan_restorable(at_unix_ms).len(), 1, "at_unix_ms={at_unix_ms}");
     }
+}
+
+#[test]
+fn expiry_records_a_history_before_any_mutation_of_format_4() {
+    let mut shard = Shard::create_versioned();
+    shard.mutate_key("photo", create_chunk_put(1)).unwrap();
+    shard.unix_time_ms = 10;
+    let target = ExpiryTarget::Current;
+    let rule = ExpiryRule { target, filter: Default::default(), cutoff_unix_ms: 5 };
+    shard.run_commands(shard.plan_expiry(&rule));
+    let marker_id = shard.get_version("photo", None).unwrap().get_version().id;
+    shard.unix_time_ms = 20;
+    shard.mutate_key("photo", create_chunk_put(2)).unwrap();
+    shard.mutate_key("photo", Mutation::DeleteVersion(marker_id)).unwrap();
+    assert_eq!([9, 15].map(|at_unix_ms| shard.scan_restorable(at_unix_ms).len()), [1, 0]);
 }
