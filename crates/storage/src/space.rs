@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_commit_log::Disk;
+use groupstore_runtime::disk_meter::get_disk_meter;
 use groupstore_runtime::warn_rate_limited;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -59,6 +60,7 @@ impl SpaceBudget {
         let reserve_bytes = max_reserve_bytes.min(space.total_bytes / 100 * MAX_RESERVE_PERCENT);
         self.reserve_bytes.store(reserve_bytes, Relaxed);
         self.full_at_bytes.store(completed_bytes + space.available_bytes, Relaxed);
+        get_disk_meter(disk.get_name()).set_writable_bytes(self.get_writable_bytes());
         Ok(())
     }
 
