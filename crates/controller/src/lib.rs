@@ -6,6 +6,7 @@
 mod bootstrap;
 pub mod catalog;
 mod client;
+mod disk_locations;
 mod heartbeat;
 mod heartbeat_loop;
 mod index_space;
@@ -22,6 +23,7 @@ mod tests;
 
 pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster};
 pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};
+pub use disk_locations::{DiskLocation, DiskLocations};
 use groupstore_consensus::{RaftGroupId, StateMachine};
 use groupstore_index::ShardStateMachine;
 pub use heartbeat::DiskReport;

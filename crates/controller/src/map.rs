@@ -209,9 +209,10 @@ impl ClusterMap {
         self.groups.iter().filter(|voters| voters.contains(&node_id)).count()
     }
 
+    /// Omits failed disks and those of nodes that are down, which take no uploads.
     pub fn sum_active_space(&self) -> DiskSpace {
         let disks = self.disks.values().filter(|disk| disk.state == DiskState::Active);
-        disks.map(|disk| disk.space).sum()
+        disks.filter(|disk| self.is_disk_available(disk)).map(|disk| disk.space).sum()
     }
 
     pub fn is_disk_available(&self, disk: &DiskEntry) -> bool {

@@ -2,12 +2,12 @@
 
 use groupstore_consensus::protocol::Peer;
 use groupstore_index::maintenance::IndexId;
-use groupstore_types::DiskId;
+use groupstore_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential};
 pub use crate::rejection::Rejection;
-use crate::{ClusterMap, DiskEntry, MapChange, Registration};
+use crate::{ClusterMap, DiskEntry, DiskLocations, MapChange, Registration};
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -43,6 +43,11 @@ pub enum Command {
         map: ClusterMap,
         root_credential: Credential,
     },
+    /// Returns `()`, or [`Rejection::StaleMap`] until the node has registered.
+    RecordDiskLocations {
+        node_id: NodeId,
+        locations: DiskLocations,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +62,10 @@ pub enum Query {
     /// Returns [`DirectoryRegistration`].
     FindDirectory {
         directory_id: u64,
+    },
+    /// Returns `BTreeMap<NodeId, DiskLocations>`, without the nodes that have recorded none.
+    GetDiskLocations {
+        node_ids: Vec<NodeId>,
     },
 }
 

@@ -7,6 +7,7 @@
 //! | `n` | [`Counters`] |
 //! | `o`, node ID | empty; marks a removed node |
 //! | `p` | empty; exists from a restore until one of the map's directories registers |
+//! | `q`, node ID | [`crate::DiskLocations`] |
 //! | `x` | [`IndexId`] |
 
 use std::io;
@@ -16,6 +17,7 @@ use groupstore_index::maintenance::IndexId;
 use groupstore_types::{NodeId, codec};
 
 use crate::catalog::{self, Credential};
+use crate::disk_locations::{encode_locations_key, read_locations, record_locations};
 use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::placement::{describe_peer, set_index_nodes};
 use crate::protocol::{Command, DirectoryRegistration, Query, Rejection};
@@ -57,6 +59,7 @@ impl StateMachine for ControllerStateMachine {
             }
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
             Query::Catalog(query) => catalog::run_query(reader, query)?,
+            Query::GetDiskLocations { node_ids } => read_locations(reader, node_ids)?,
             Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
             Query::FindDirectory { directory_id } => {
                 let map = require_map(reader.get(MAP_KEY)?)?;
@@ -124,6 +127,10 @@ fn apply_command(
                 Ok(())
             })?)
         }
+        Command::RecordDiskLocations { node_id, locations } => {
+            let map = load_map(transaction)?;
+            record_locations(transaction, &map, node_id, locations)?
+        }
         Command::ReportEvacuated { disk_id, incarnation } => {
             let result = edit_map(transaction, &mut counters, |map, _| {
                 mark_evacuated(map, disk_id, incarnation);
@@ -186,6 +193,7 @@ fn edit_map(
         for (node_id, node) in &previous.nodes {
             if node.role != Role::Gateway && !map.nodes.contains_key(node_id) {
                 transaction.put(encode_removed_node_key(*node_id), &());
+                transaction.delete(encode_locations_key(*node_id));
             }
         }
         store_map(transaction, counters, &mut map);
