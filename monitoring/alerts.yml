@@ -19,7 +19,7 @@ groups:
           summary: Data is at risk, or a node needs attention. `groupstore status` names the cause.
 
       - alert: GroupstoreShardWithoutQuorum
-        expr: min(groupstore_state{name="cluster_groups_without_quorum"}) > 0
+        expr: min(groupstore_state{name="cluster_groups_without_quorum"} >= 0) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -39,21 +39,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.name }}. `groupstore status` has the details."
 
-      - alert: GroupstoreServerErrors
-        expr: sum(rate(groupstore_events_total{event="server_error"}[1m])) > 1
+      - alert: GroupstoreFailingRequests
+        expr: max(groupstore_state{name="cluster_failing_operations"}) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value | humanize }} requests per second fail."
-
-      - alert: GroupstoreRefusingRequests
-        expr: >-
-          sum(rate(groupstore_events_total{event="slow_down"}[1m]))
-          > 0.01 * sum(rate(groupstore_events_total{event="put_succeeded"}[1m]))
-        for: 2m
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $value | humanize }} requests per second get SlowDown."
+          summary: "Over 1% of the requests of {{ $value }} operations fail. `groupstore status` has the reasons."
 
       - alert: GroupstoreRepairSuspended
         expr: max(groupstore_state{name="cluster_is_repair_suspended"}) == 1
@@ -75,6 +66,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} disks fail I/O or are missing from their nodes."
+
+      - alert: GroupstoreDiskFull
+        expr: max(groupstore_state{name="cluster_full_disks"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} disks are full. `groupstore status` names them."
 
       - alert: GroupstoreRepairOverdue
         expr: max(groupstore_state{name="cluster_lost_disks"}) > 0
@@ -129,8 +127,8 @@ groups:
           summary: "The p99 of {{ $labels.stage }} is {{ $value | humanizeDuration }}."
 
       - alert: GroupstoreSlowDisk
-        expr: histogram_quantile(0.5, rate(groupstore_disk_sync_seconds_bucket[5m])) > 0.064
+        expr: max(groupstore_state{name="cluster_slow_disks"}) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The median sync of {{ $labels.disk }} on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          summary: "{{ $value }} disks are slow. `groupstore status` names them."

@@ -1,62 +1,29 @@
 """`groupstore status` and the status page report what clients get and what is at risk."""
 
-import contextlib
 import json
-import os
-import shutil
-import signal
 import subprocess
 import threading
 import time
 
 import pytest
-from botocore.exceptions import ClientError
 from operated_cluster import OperatedCluster, fetch_text
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
+from status_helpers import (
+    DESKTOP_VIEWPORT,
+    PHONE_VIEWPORT,
+    assert_page_fits,
+    list_problems,
+    locate_tile_value,
+    open_page,
+    pause_node,
+    repeat_request,
+    set_sync_latency,
+    wait_for_problem,
+)
 
 from cluster_health import wait_until_healthy
 from local_cluster import wait_until
 from s3_clients import create_client
-
-PHONE_VIEWPORT = {"width": 375, "height": 700}
-DESKTOP_VIEWPORT = {"width": 1400, "height": 900}
-PAGE_TIMEOUT_MS = 60_000
-
-
-def list_problems(cluster):
-    return cluster.get_status()["problems"]
-
-
-def wait_for_problem(cluster, text):
-    wait_until(lambda: any(text in problem for problem in list_problems(cluster)))
-
-
-def set_sync_latency(cluster, node, latency_ms):
-    result = cluster.run_admin("set-sync-latency", f"--node={node['rpc_address']}", latency_ms)
-    assert result.returncode == 0, result.stderr
-
-
-@contextlib.contextmanager
-def pause_node(node):
-    os.kill(node["pid"], signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(node["pid"], signal.SIGCONT)
-
-
-@contextlib.contextmanager
-def open_page(node, viewport):
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(
-            executable_path=shutil.which(os.environ.get("CHROMIUM", "chromium")),
-            args=["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
-        )
-        page = browser.new_page(viewport=viewport)
-        page.goto(f"http://{node['metrics_address']}/")
-        expect.set_options(timeout=PAGE_TIMEOUT_MS)
-        yield page
-        browser.close()
 
 
 def test_refused_uploads_and_dead_gateways_are_unavailable(tmp_path):
@@ -65,27 +32,17 @@ def test_refused_uploads_and_dead_gateways_are_unavailable(tmp_path):
         client.create_bucket(Bucket="photos")
         for node in cluster.list_nodes("storage"):
             set_sync_latency(cluster, node, "3000")
-        is_stopped = threading.Event()
-
-        def upload_objects():
-            while not is_stopped.wait(0.05):
-                with contextlib.suppress(ClientError):
-                    client.put_object(Bucket="photos", Key="photo", Body=b"photo")
-
-        uploader = threading.Thread(target=upload_objects)
-        uploader.start()
-        try:
-            wait_for_problem(cluster, "100.0% of requests fail")
+        with repeat_request(lambda: client.put_object(Bucket="photos", Key="photo", Body=b"photo")):
+            wait_for_problem(cluster, "100.0% of PutObject requests fail")
             assert cluster.get_status()["health"] == "unavailable"
-            wait_for_problem(cluster, "storage-0 is slow")
+            status = wait_for_problem(
+                cluster, "4 of 4 storage disks are slow: Disk sync takes 3.0 s"
+            )
+            assert status["problems"][0].startswith("100.0% of PutObject requests fail")
+            assert str(status["problems"]).count("slow") == 1
             with open_page(cluster.get_node("index-0"), DESKTOP_VIEWPORT) as page:
                 expect(page.locator("#health")).to_have_text("unavailable")
-                expect(page.locator(".tile", has_text="PUT p99").locator("strong")).to_have_text(
-                    "–"
-                )
-        finally:
-            is_stopped.set()
-            uploader.join()
+                expect(locate_tile_value(page, "PUT p99")).to_have_text("–")
         for node in cluster.list_nodes("storage"):
             set_sync_latency(cluster, node, "0")
         wait_until_healthy(cluster)
@@ -136,7 +93,9 @@ def test_nodes_that_do_not_answer_are_not_up_without_a_controller(tmp_path):
         states = {node["name"]: node["state"] for node in status["nodes"]}
         assert {states[node["name"]] for node in killed} == {"unreachable"}
         assert (status["health"], status["tolerated_storage_failures"]) == ("unavailable", 0)
-        assert cluster.check_output("status").count("index-0 does not answer") == 1
+        output = cluster.check_output("status")
+        assert output.count("index-0 does not answer") == 1
+        assert "the buckets' usage is unknown" in output
 
 
 def test_wrong_clock_is_named(tmp_path):
@@ -197,9 +156,7 @@ def test_page_fits_a_phone_keeps_a_selection_and_notices_a_paused_node(tmp_path)
         node = cluster.get_node("storage-0")
         with open_page(node, PHONE_VIEWPORT) as page:
             expect(page.locator("#operations")).to_contain_text("PutObject")
-            overflow = "e => e.scrollWidth > e.clientWidth"
-            assert not any(section.evaluate(overflow) for section in page.locator("section").all())
-            assert not page.locator("html").evaluate(overflow)
+            assert_page_fits(page)
             label_height = "document.querySelector('svg text').getBoundingClientRect().height"
             assert page.evaluate(label_height) >= 11
 
@@ -208,6 +165,7 @@ def test_page_fits_a_phone_keeps_a_selection_and_notices_a_paused_node(tmp_path)
             assert node["data_directory"] in selection
             expect(page.locator("#summary")).not_to_have_text(page.inner_text("#summary"))
             assert page.evaluate("getSelection().toString()") == selection
+            page.wait_for_selector("#disks[data-age*='old, because text is selected']")
 
             with pause_node(node):
                 expect(page.locator("#health")).to_have_text("unreachable")

@@ -1,15 +1,16 @@
-//! Counts finished requests: in total, by refusal reason, by access key and by bucket.
+//! Counts finished requests: in total, by operation and reason of failure, by access key and by bucket.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use groupstore_object_store::RefusalReason;
 use groupstore_runtime::metrics::{
     Histogram, IntCounter, get_event_counter, get_request_histogram,
 };
+use groupstore_s3_protocol::ErrorCode;
 use http::{Method, StatusCode};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use prometheus::{IntCounterVec, Opts};
 use rustc_hash::FxHashMap;
 
@@ -24,6 +25,17 @@ const IDLE_LABEL_TIMEOUT: Duration = Duration::from_secs(600);
 /// Refusals by a limit that the operator has set are no sign of overload.
 const KEY_LIMIT_REASONS: [RefusalReason; 2] =
     [RefusalReason::KeyRequestLimit, RefusalReason::KeyByteLimit];
+/// The reason of a `QuotaExceeded`, which is the only refusal that is not a `SlowDown`.
+const QUOTA_REASON: &str = "quota";
+const INTERNAL_ERROR_REASON: &str = "internal_error";
+/// The client errors that depend on stored data. Any other one is decided without that work, so its
+/// latency says nothing about its operation's.
+const TIMED_CLIENT_ERRORS: [StatusCode; 4] = [
+    StatusCode::NOT_FOUND,
+    StatusCode::CONFLICT,
+    StatusCode::PRECONDITION_FAILED,
+    StatusCode::RANGE_NOT_SATISFIABLE,
+];
 const RESULT_LABELS: [&str; 5] =
     ["succeeded", "client_error", "refused", "server_error", "disconnected"];
 const DIRECTION_LABELS: [&str; 2] = ["received", "sent"];
@@ -138,6 +150,70 @@ impl UsageTable {
     }
 }
 
+fn is_key_limit(reason: &str) -> bool {
+    KEY_LIMIT_REASONS.map(RefusalReason::get_label).contains(&reason)
+}
+
+fn get_operation_label(record: Option<&RequestRecord>) -> &'static str {
+    record.map(|record| record.operation).filter(|name| !name.is_empty()).unwrap_or("Unknown")
+}
+
+/// Counts refusals and internal errors. `groupstore status` derives the health from those whose
+/// `cause` is `cluster`. Only a refusal by an operator's limit has an access key or a bucket.
+struct FailureTable {
+    requests: IntCounterVec,
+    /// The access keys and buckets that have a label of their own.
+    labelled_names: Mutex<HashSet<String>>,
+}
+
+impl FailureTable {
+    fn new(name: &str) -> Self {
+        let labels = ["operation", "reason", "cause", "access_key", "bucket"];
+        let requests = register_family(name.into(), "Refusals and internal errors", &labels);
+        Self { requests, labelled_names: Mutex::default() }
+    }
+
+    fn choose_label<'a>(&self, name: Option<&'a str>) -> &'a str {
+        let Some(name) = name else { return "" };
+        let mut names = self.labelled_names.lock();
+        if !names.contains(name) {
+            if names.len() >= MAX_LABEL_COUNT {
+                return OVERFLOW_LABEL;
+            }
+            names.insert(name.into());
+        }
+        name
+    }
+
+    /// `record` is `None` if no request was read.
+    fn record_failure(&self, reason: &str, record: Option<&RequestRecord>) {
+        let is_key_limit = is_key_limit(reason);
+        let is_quota = reason == QUOTA_REASON;
+        let is_caused_by_client = is_key_limit
+            || is_quota
+            || [RefusalReason::Conflict.get_label(), "listeners"].contains(&reason);
+        let access_key =
+            record.filter(|_| is_key_limit).and_then(|record| record.access_key.as_deref());
+        let bucket = record.filter(|_| is_quota).and_then(|record| record.bucket.as_deref());
+        let labels = [
+            get_operation_label(record),
+            reason,
+            if is_caused_by_client { "client" } else { "cluster" },
+            self.choose_label(access_key),
+            self.choose_label(bucket),
+        ];
+        self.requests.with_label_values(&labels).inc();
+    }
+
+    fn reset_if_full(&self) {
+        let mut names = self.labelled_names.lock();
+        if names.len() >= MAX_LABEL_COUNT {
+            names.clear();
+            self.requests.reset();
+        }
+    }
+}
+
 struct TransferCounters {
     succeeded: IntCounter,
     bytes: IntCounter,
@@ -161,6 +237,7 @@ pub struct RequestMetrics {
     slow_downs: IntCounter,
     server_errors: IntCounter,
     refusals: IntCounterVec,
+    failures: FailureTable,
     access_keys: UsageTable,
     buckets: UsageTable,
 }
@@ -173,36 +250,54 @@ impl RequestMetrics {
             slow_downs: get_event_counter("slow_down"),
             server_errors: get_event_counter("server_error"),
             refusals: register_family("groupstore_refusals_total".into(), "Refusals", &["reason"]),
+            failures: FailureTable::new("groupstore_failed_requests_total"),
             access_keys: UsageTable::new("access_key"),
             buckets: UsageTable::new("bucket"),
         }
     }
 
     /// `latency` excludes the waits for the client: for its body, and to read the response.
-    pub fn record_latency(&self, operation: &'static str, latency: Duration) {
+    pub fn record_latency(&self, record: &RequestRecord, status: StatusCode, latency: Duration) {
         thread_local! {
             static HISTOGRAMS: RefCell<FxHashMap<&'static str, Histogram>> = RefCell::default();
         }
-        let label = if operation.is_empty() { "Unknown" } else { operation };
+        if status.is_client_error() && !TIMED_CLIENT_ERRORS.contains(&status) {
+            return;
+        }
+        let label = get_operation_label(Some(record));
         HISTOGRAMS.with_borrow_mut(|histograms| {
             let histogram = histograms.entry(label).or_insert_with(|| get_request_histogram(label));
             histogram.observe(latency.as_secs_f64());
         });
     }
 
+    /// Counts the refusal of a connection from which no request was read.
     pub fn record_refusal(&self, reason: &str) {
-        if !KEY_LIMIT_REASONS.map(RefusalReason::get_label).contains(&reason) {
+        self.count_refusal(reason, None);
+    }
+
+    fn count_refusal(&self, reason: &str, record: Option<&RequestRecord>) {
+        if !is_key_limit(reason) && reason != QUOTA_REASON {
             self.slow_downs.inc();
         }
         self.refusals.with_label_values(&[reason]).inc();
+        self.failures.record_failure(reason, record);
     }
 
     pub fn record_request(&self, record: &RequestRecord, outcome: &Outcome) {
         match (outcome.status, &outcome.method) {
             (Some(StatusCode::SERVICE_UNAVAILABLE), _) => {
-                self.record_refusal(record.refusal_reason.unwrap_or("unavailable"));
+                self.count_refusal(record.refusal_reason.unwrap_or("unavailable"), Some(record));
             }
-            (Some(StatusCode::INTERNAL_SERVER_ERROR), _) => self.server_errors.inc(),
+            (Some(StatusCode::FORBIDDEN), _)
+                if record.error_code == Some(ErrorCode::QuotaExceeded.get_name()) =>
+            {
+                self.count_refusal(QUOTA_REASON, Some(record));
+            }
+            (Some(StatusCode::INTERNAL_SERVER_ERROR), _) => {
+                self.server_errors.inc();
+                self.failures.record_failure(INTERNAL_ERROR_REASON, Some(record));
+            }
             // A form's success can be a redirection.
             (Some(status), Some(method))
                 if !status.is_client_error() && !status.is_server_error() =>
@@ -228,6 +323,7 @@ impl RequestMetrics {
             tokio::time::sleep(IDLE_LABEL_TIMEOUT).await;
             self.access_keys.remove_idle_labels();
             self.buckets.remove_idle_labels();
+            self.failures.reset_if_full();
         }
     }
 }
@@ -256,4 +352,16 @@ fn labels_are_bounded_and_idle_ones_make_room() {
     table.remove_idle_labels();
     table.record_outcome("new", &outcome);
     assert_eq!((count_labels(), count_requests("0"), count_requests("new")), (2, 2, 1));
+}
+
+#[cfg(test)]
+#[test]
+fn labels_of_limit_refusals_are_bounded_until_a_reset() {
+    let table = FailureTable::new("test_failed_requests_total");
+    let names = Vec::from_iter((0..=MAX_LABEL_COUNT).map(|number| number.to_string()));
+    let labels = Vec::from_iter(names.iter().map(|name| table.choose_label(Some(name))));
+    assert_eq!(labels[..MAX_LABEL_COUNT], names[..MAX_LABEL_COUNT]);
+    assert_eq!((labels[MAX_LABEL_COUNT], table.choose_label(Some("0"))), (OVERFLOW_LABEL, "0"));
+    table.reset_if_full();
+    assert_eq!(table.choose_label(Some("new")), "new");
 }

@@ -9,8 +9,9 @@ use futures::future::join_all;
 use groupstore_commit_log::{
     DEFAULT_IO_TIMEOUT, Disk, FORMAT_VERSION, LocalDisk, read_state_file, write_state_file,
 };
-use groupstore_controller::Role;
+use groupstore_controller::{DiskLocations, Role};
 use groupstore_runtime::Environment;
+use groupstore_runtime::problems::raise_problem;
 use groupstore_types::NodeId;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ use super::Node;
 use super::mounts::{NotMounted, is_unmounted};
 use super::quarantine::{is_foreign_entry, is_quarantine_entry};
 use super::seeds::{SEEDS_FILE_NAME, track_index_addresses};
+use crate::status::{find_disk_location, record_disk_locations};
 
 const FILE_NAME: &str = "identity";
 
@@ -132,11 +134,12 @@ impl Node {
         }
         for error in disk_errors {
             ensure!(opened.iter().any(|(_, identity)| identity.is_some()), error);
-            tracing::error!("{error:#}; starting without this disk");
+            raise_problem("unopened_disk", &error, format!("{error:#}; it runs without this disk"));
         }
 
         let node_id = node_id.unwrap_or_else(|| generate_node_id(environment));
         let mut directories = Vec::new();
+        let mut locations = DiskLocations::new();
         for (disk, found) in opened {
             let identity = found.unwrap_or(Identity {
                 cluster_id,
@@ -148,8 +151,10 @@ impl Node {
                 write_state_file(&*disk, FILE_NAME, &identity).await?;
             }
             tokio::spawn(track_index_addresses(self.controller.clone(), disk.clone()));
+            locations.insert(identity.directory_id, find_disk_location(&*disk));
             directories.push((disk, identity));
         }
+        tokio::spawn(record_disk_locations(self.controller.clone(), node_id, locations));
         Ok(directories)
     }
 }

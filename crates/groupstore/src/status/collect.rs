@@ -8,12 +8,15 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{GetStatus, NodeStatus};
 use groupstore_controller::{ClusterMap, ControllerClient, Role};
 use groupstore_maintenance::fetch_status;
+use groupstore_types::NodeId;
 use tokio::time::{Instant, sleep};
 
+use super::disk_locations::fetch_disk_locations;
+use super::disk_report::DiskAnswers;
 use super::feeds::fetch_feeds;
 use super::groups::{GroupReport, describe_groups};
-use super::node_health::fetch_node_health;
-use super::report::{ClusterReport, Health};
+use super::node_health::{NodeHealth, fetch_node_health};
+use super::report::{ClusterActivity, ClusterReport, Health};
 use super::sample::Sample;
 use super::usage::fetch_buckets;
 
@@ -36,35 +39,49 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
             fetch_node_health(controller.rpc_client(), map, deadline),
             fetch_feeds(controller, map, deadline),
             fetch_buckets(controller, map, deadline),
+            fetch_disk_locations(controller, map, deadline),
         )
     }));
     let (index, details) = tokio::join!(fetch_groups(controller, map), details);
     let IndexState { statuses, groups } = index?;
 
     let mut report = ClusterReport::default();
-    report.add_groups(groups);
-    let (Some(map), Some((maintenance, index_spaces, nodes, feeds, buckets))) = (map, details)
+    let (Some(map), Some((maintenance, index_spaces, nodes, feeds, buckets, locations))) =
+        (map, details)
     else {
+        report.add_groups(groups);
         let description = "no index node has read the cluster map since its start";
         report.add_problem(Health::Unavailable, description.into());
         return Ok(report);
     };
+    // What clients get is listed before its causes.
+    let activity = sum_activity(&nodes);
+    report.add_requests(&activity.total);
+    report.activity = activity;
+    report.add_groups(groups);
     report.add_nodes(map, &statuses, &nodes);
-    report.add_index_spaces(map, &index_spaces);
-    report.add_storage(map, &nodes);
+    let disk_answers =
+        DiskAnswers { nodes: &nodes, recorded_locations: &locations, index_spaces: &index_spaces };
+    report.add_disks(map, &disk_answers);
     report.add_maintenance(map, maintenance);
     report.add_node_health(map, &nodes);
+    report.add_slow_disks();
     report.add_feeds(feeds);
-    report.buckets = buckets;
-    let mut total = Sample::default();
-    for (node_id, rates) in nodes.into_iter().filter_map(|(id, node)| Some((id, node.rates?))) {
-        total.add_scaled(&rates, 1.0);
-        report.activity.nodes.insert(node_id, rates.into());
-    }
-    let total = total.into();
-    report.add_failed_requests(&total);
-    report.activity.total = total;
+    report.add_buckets(buckets);
+    report.add_stop_risks(map, &index_spaces);
     Ok(report)
+}
+
+fn sum_activity(nodes: &BTreeMap<NodeId, NodeHealth>) -> ClusterActivity {
+    let mut total = Sample::default();
+    let mut activities = BTreeMap::new();
+    for (node_id, node) in nodes {
+        if let Some(rates) = &node.rates {
+            total.add_scaled(rates, 1.0);
+            activities.insert(*node_id, rates.clone().into());
+        }
+    }
+    ClusterActivity { total: total.into(), nodes: activities }
 }
 
 struct IndexState {

@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 
 use groupstore_consensus::RaftGroupId;
-use groupstore_consensus::protocol::{NodeStatus, ReplicaStatus, WaitReason};
+use groupstore_consensus::protocol::{FollowerStatus, NodeStatus, ReplicaStatus, WaitReason};
 use groupstore_controller::find_leaders;
 use groupstore_types::NodeId;
 use serde::Serialize;
+
+/// A follower that lacks more committed entries than this cannot replace a failed voter at once. A
+/// busy shard commits about 170 entries per second.
+const MAX_WORKING_LAG_ENTRIES: u64 = 500;
 
 #[derive(Serialize)]
 pub struct GroupReport {
@@ -15,11 +19,19 @@ pub struct GroupReport {
     /// `None` while the group cannot commit.
     pub leader: Option<String>,
     pub voters: Vec<String>,
+    #[serde(skip)]
+    pub voter_ids: Vec<NodeId>,
     pub learners: Vec<String>,
     /// The most committed entries that a follower has not acknowledged.
     pub lag_entries: u64,
     pub tolerated_failures: usize,
     pub waiting_for: Vec<String>,
+}
+
+fn is_current(follower: &FollowerStatus) -> bool {
+    follower.is_responsive
+        && !follower.is_receiving_snapshot
+        && follower.lag_entries <= MAX_WORKING_LAG_ENTRIES
 }
 
 /// `recorded_voters` are the map's, for groups of which no replica has answered.
@@ -57,7 +69,7 @@ pub fn describe_groups(
                 && replica.waiting_for.is_none()
                 && followers
                     .iter()
-                    .all(|follower| follower.node_id != *node_id || follower.is_responsive)
+                    .all(|follower| follower.node_id != *node_id || is_current(follower))
         };
         let spare_count =
             replicas.iter().filter(is_working).count().checked_sub(voters.len() / 2 + 1);
@@ -80,6 +92,7 @@ pub fn describe_groups(
                 .and(leader)
                 .and_then(|leader| leader.leader_id.as_ref().map(get_name)),
             voters: list_names(voters),
+            voter_ids: voters.clone(),
             learners: list_names(learners),
             lag_entries: followers.iter().map(|follower| follower.lag_entries).max().unwrap_or(0),
             tolerated_failures: spare_count.unwrap_or(0),

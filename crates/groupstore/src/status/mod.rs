@@ -1,14 +1,21 @@
 //! `groupstore status`, the status page and the health endpoints.
 
 mod collect;
+mod disk_latency;
+mod disk_locations;
+mod disk_report;
 mod disks;
 mod feeds;
-mod findings;
+mod gauges;
 mod groups;
 mod node_health;
+mod node_report;
 mod report;
+mod requests;
 mod sample;
 mod server;
+mod slow_disks;
+mod stop_risks;
 mod tables;
 mod usage;
 
@@ -16,6 +23,7 @@ use std::io::Write;
 
 pub use collect::collect_report;
 use comfy_table::{Table, presets};
+pub use disk_locations::{find_disk_location, record_disk_locations};
 pub use disks::watch_disk;
 pub use node_health::add_health_handler;
 pub use server::start_http_thread;

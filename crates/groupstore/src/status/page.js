@@ -3,7 +3,12 @@
 const POLL_INTERVAL_MS = 1000;
 // A report takes up to 3 s while nodes do not answer.
 const REQUEST_TIMEOUT_MS = 4000;
+// What is older than this counts as stale, even if no request has failed yet.
+const MAX_CURRENT_AGE_MS = POLL_INTERVAL_MS + REQUEST_TIMEOUT_MS;
 const HISTORY_SECONDS = 60;
+const MAX_LISTED_ROW_COUNT = 20;
+// From the most to the least urgent, as in disk_report.rs.
+const DISK_CONDITIONS = ["failed", "lost", "full", "slow", "unreachable", "unverified", "draining", "evacuated", "active"];
 // A node is highlighted in a stage if its mean exceeds the median node's by both of these.
 const SLOW_FACTOR = 3;
 const SLOW_MARGIN_SECONDS = 0.01;
@@ -41,7 +46,13 @@ const LATENCY_SERIES = [
 
 const history = [];
 const NO_SAMPLE = "–";
+// When each element was last drawn, by ID. All times are from Date.now(), which also advances in sleep.
+const drawTimes = new Map();
 let isPaused = false;
+// The health, the number of nodes and the time of the report that is shown.
+let shownReport = null;
+// Why the latest request failed, or null.
+let fetchError = null;
 
 const formatCount = (value) => value?.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) ?? NO_SAMPLE;
 const formatCompact = (value) => value.toLocaleString("en", { notation: "compact" });
@@ -49,6 +60,13 @@ const formatCompact = (value) => value.toLocaleString("en", { notation: "compact
 function formatSeconds(value) {
   if (value === undefined || value === null) return NO_SAMPLE;
   return value >= 1 ? `${formatCount(value)} s` : `${formatCount(value * 1000)} ms`;
+}
+
+const formatLatency = (latency) => `${latency?.is_lower_bound ? "at least " : ""}${formatSeconds(latency?.seconds)}`;
+
+function formatAge(time) {
+  const seconds = Math.round((Date.now() - time) / 1000);
+  return seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
 }
 
 const formatLabel = (key) => key.replaceAll("_", " ").replace(/md5|^.|r(?=aft)/g, (text) => text.toUpperCase());
@@ -75,12 +93,30 @@ function createShape(tag, attributes, ...children) {
 
 const createBadge = (state, text = state) => createElement("span", `badge ${state}`, text);
 
-/** Leaves an element alone while the user has selected text in it. */
+/** Leaves an element alone while the user has selected text in it, and then marks it with its age. */
 function setContents(id, ...children) {
   const element = document.getElementById(id);
   const selection = getSelection();
-  const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
-  if (!isSelected || id === "health") element.replaceChildren(...children);
+  if (drawTimes.has(id) && !selection.isCollapsed && selection.containsNode(element, true)) {
+    element.dataset.age = `${formatAge(drawTimes.get(id))} old, because text is selected`;
+  } else {
+    delete element.dataset.age;
+    drawTimes.set(id, Date.now());
+    element.replaceChildren(...children);
+  }
+}
+
+/** Always brings an element up to date. Keeps each unchanged child, and so a selection in it. */
+function mergeContents(id, ...children) {
+  const element = document.getElementById(id);
+  for (const oldChild of [...element.children]) {
+    const index = children.findIndex((child) => !child.isConnected && child.isEqualNode(oldChild));
+    if (index < 0) oldChild.remove();
+    else children[index] = oldChild;
+  }
+  for (const [index, child] of children.entries()) {
+    if (element.children[index] !== child) element.insertBefore(child, element.children[index] ?? null);
+  }
 }
 
 function createBar(fraction, caption = "") {
@@ -97,11 +133,17 @@ function createCell(tag, title, contents) {
 }
 
 /** A title that starts with "#" marks a numeric column. */
-function drawTable(id, titles, rows) {
+function drawTable(id, titles, rows, emptyText = "No activity") {
   const createRow = (tag, cells) =>
     createElement("tr", "", ...cells.map((cell, index) => createCell(tag, titles[index], cell)));
-  const body = rows.length ? rows : [[createElement("span", "muted", "No activity")]];
+  const body = rows.length ? rows : [[createElement("span", "muted", emptyText)]];
   setContents(id, createRow("th", titles.map((title) => title.replace("#", ""))), ...body.map((row) => createRow("td", row)));
+}
+
+/** Returns the first rows, and one that counts the others. */
+function limitRows(rows) {
+  const omittedCount = rows.length - MAX_LISTED_ROW_COUNT;
+  return omittedCount > 0 ? [...rows.slice(0, MAX_LISTED_ROW_COUNT), [`and ${formatCount(omittedCount)} more`]] : rows;
 }
 
 function drawChart(id, series, getValue, formatValue, minimumRange) {
@@ -150,13 +192,24 @@ function rankNodes(nodes, total) {
   });
 }
 
+function formatDegradedCount({ maintenance, is_degraded_count_complete }) {
+  const count = maintenance.degraded_chunk_count;
+  if (is_degraded_count_complete) return formatCount(count);
+  return count ? `≥ ${formatCount(count)}` : "unknown";
+}
+
 function drawTiles(cluster, { rates, operations }) {
+  // Only gateways have this rate, so without it no refusal could have been seen.
+  const refusals = cluster.failures.filter(({ reason }) => reason !== "internal_error");
+  const refusalRate = rates.slow_down === undefined ? undefined : refusals.reduce((sum, { rate }) => sum + rate, 0);
+  const degradedCount = formatDegradedCount(cluster);
   const tiles = [
     ["PUT per second", formatCount(rates.put_succeeded), `${formatBytes(rates.put_bytes)}/s`],
     ["GET per second", formatCount(rates.get_succeeded), `${formatBytes(rates.get_bytes)}/s`],
     ["PUT p99", formatSeconds(operations.PutObject?.p99), `p50 ${formatSeconds(operations.PutObject?.p50)}`],
     ["GET p99", formatSeconds(operations.GetObject?.p99), `p50 ${formatSeconds(operations.GetObject?.p50)}`],
-    ["SlowDown per second", formatCount(rates.slow_down), `${formatCount(rates.server_error)} errors per second`, rates.slow_down > 0],
+    ["Refused per second", formatCount(refusalRate), `${formatCount(rates.server_error)} errors per second`, cluster.failures.length > 0],
+    ["Degraded chunks", degradedCount, "below full redundancy", degradedCount !== "0"],
     ["Failures survivable", `${cluster.tolerated_storage_failures} + ${cluster.tolerated_index_failures}`, "storage + index"],
     ["Free space", formatBytes(cluster.free_bytes), `of ${formatBytes(cluster.capacity_bytes)}`],
   ];
@@ -165,9 +218,39 @@ function drawTiles(cluster, { rates, operations }) {
   setContents("tiles", ...tiles.map(createTile));
 }
 
-function drawOperations({ operations }) {
-  const rows = Object.entries(operations).map(([name, { rate, p50, p99 }]) => [name, formatCount(rate), formatSeconds(p50), formatSeconds(p99)]);
-  drawTable("operations", ["Operation", "#Per second", "#p50", "#p99"], rows);
+function drawOperations({ operations, failures }) {
+  const rows = Object.entries(operations).map(([name, { answer_rate, failure_rate, p50, p99 }]) => {
+    const failed = failure_rate ? createBadge("red", formatCount(failure_rate)) : "0";
+    return [name, formatCount(answer_rate), failed, formatSeconds(p50), formatSeconds(p99)];
+  });
+  drawTable("operations", ["Operation", "#Answered/s", "#Failed/s", "#p50", "#p99"], rows);
+  document.getElementById("failure-section").hidden = failures.length === 0;
+  const failureRows = failures.map(({ operation, reason, is_caused_by_cluster, access_key, bucket, rate }) => {
+    return [operation, createBadge(is_caused_by_cluster ? "red" : "amber", reason), access_key ?? "", bucket ?? "", formatCount(rate)];
+  });
+  drawTable("failures", ["Operation", "Reason", "Access key", "Bucket", "#Per second"], limitRows(failureRows));
+}
+
+function describeQuota({ quota, byte_count, noncurrent_byte_count, object_count, noncurrent_count }) {
+  const limits = [
+    { used: byte_count + noncurrent_byte_count, limit: quota.max_byte_count, formatLimit: formatBytes },
+    { used: object_count + noncurrent_count, limit: quota.max_version_count, formatLimit: (count) => `${formatCount(count)} versions` },
+  ].filter(({ limit }) => limit !== null);
+  const text = limits.map(({ limit, formatLimit }) => formatLimit(limit)).join(", ");
+  return limits.some(({ used, limit }) => used >= limit) ? createBadge("full", `reached: ${text}`) : text;
+}
+
+function drawBuckets(buckets) {
+  const rows = (buckets ?? []).map((bucket) => [
+    bucket.name,
+    formatCount(bucket.object_count),
+    formatBytes(bucket.byte_count),
+    formatCount(bucket.noncurrent_count),
+    formatBytes(bucket.noncurrent_byte_count),
+    describeQuota(bucket),
+  ]);
+  const titles = ["Bucket", "#Objects", "#Size", "#Noncurrent", "#Noncurrent size", "Quota"];
+  drawTable("buckets", titles, limitRows(rows), buckets ? "No buckets" : "The usage is unknown");
 }
 
 function drawStages(rankings, { stages }) {
@@ -201,9 +284,16 @@ function drawGroups(groups) {
 function describeHoldings(node) {
   if (node.role === "gateway") return `${formatCount(node.rates?.put_succeeded)} PUT/s, ${formatCount(node.rates?.slow_down)} SlowDown/s`;
   if (node.role === "index") return `${node.replica_count} replicas, ${node.leader_count} leading`;
-  const sumDisks = (field) => node.disks.reduce((sum, disk) => sum + disk[field], 0);
+  const measuredDisks = node.disks.filter((disk) => disk.capacity_bytes);
+  if (measuredDisks.length === 0) return NO_SAMPLE;
+  const sumDisks = (field) => measuredDisks.reduce((sum, disk) => sum + disk[field], 0);
   const [free, capacity] = [sumDisks("free_bytes"), sumDisks("capacity_bytes")];
-  return createBar(capacity && 1 - free / capacity, `${formatBytes(free)} free, writing ${formatBytes(node.rates?.group_written_bytes)}/s`);
+  return createBar(1 - free / capacity, `${formatBytes(free)} free, writing ${formatBytes(node.rates?.group_written_bytes)}/s`);
+}
+
+function describeStopRisk({ state, stop_risk }) {
+  if (["down", "unreachable", "superseded"].includes(state)) return "";
+  return stop_risk ? `no: ${stop_risk}` : "yes";
 }
 
 function drawNodes(nodes) {
@@ -219,21 +309,26 @@ function drawNodes(nodes) {
       node.rates ? `${Math.round(100 * node.rates.process_cpu_seconds_total)}%` : "",
       node.gauges ? formatBytes(node.gauges.process_resident_memory_bytes) : "",
       describeHoldings(node),
+      describeStopRisk(node),
     ];
   });
-  drawTable("nodes", ["Name", "State", "Role", "Address", "Failure domain", "#CPU", "#Memory", "Load"], rows);
+  drawTable("nodes", ["Name", "State", "Role", "Address", "Failure domain", "#CPU", "#Memory", "Load", "May stop"], rows);
 }
 
 function drawDisks(nodes) {
-  const rows = nodes.flatMap((node) => {
-    const indexDisks = node.index_disk ? [{ disk_id: "index", state: "active", ...node.index_disk, ...node.index_space }] : [];
-    return [...indexDisks, ...node.disks].map((disk) => {
-      const state = disk.has_failed ? "failed" : disk.directory === undefined ? "unknown" : disk.state;
-      const location = [disk.directory, disk.device].map((text) => text ?? NO_SAMPLE);
-      return [`${disk.disk_id}`, node.name, createBadge(state), ...location, formatSeconds(disk.sync_seconds), formatBytes(disk.free_bytes)];
-    });
-  });
-  drawTable("disks", ["Disk", "Node", "State", "Directory", "Device", "#Sync", "#Free"], rows);
+  const disks = nodes.flatMap((node) => [node.index_disk ?? [], node.disks].flat().map((disk) => ({ ...disk, node })));
+  disks.sort((first, second) => DISK_CONDITIONS.indexOf(first.condition) - DISK_CONDITIONS.indexOf(second.condition));
+  const rows = disks.map((disk) => [
+    `${disk.disk_id ?? "index"}`,
+    disk.node.name,
+    createBadge(disk.condition),
+    disk.directory ?? NO_SAMPLE,
+    disk.device ?? NO_SAMPLE,
+    formatLatency(disk.write_latency),
+    formatLatency(disk.sync_latency),
+    formatBytes(disk.free_bytes),
+  ]);
+  drawTable("disks", ["Disk", "Node", "State", "Directory", "Device", "#Write", "#Sync", "#Free"], rows);
 }
 
 function drawFeeds(feeds) {
@@ -242,10 +337,27 @@ function drawFeeds(feeds) {
   drawTable("feeds", ["Bucket", "Target", "Kind", "State", "#Lag", "Error"], rows);
 }
 
-function drawHealth(health, problems) {
-  document.body.classList.toggle("stale", health === "unreachable");
-  setContents("health", createBadge(health));
-  setContents("problems", ...problems.map((problem) => createElement("li", "", problem)));
+/** Shows the health only while the report is current, and otherwise says why it is not, and its age. */
+function drawHeader() {
+  const isOverdue = shownReport !== null && Date.now() - shownReport.time > MAX_CURRENT_AGE_MS;
+  let staleness = null;
+  if (isPaused) staleness = { badge: "paused", cause: "Updates are paused." };
+  else if (fetchError) staleness = { badge: "unreachable", cause: `Cannot read the status: ${fetchError}.` };
+  else if (isOverdue) staleness = { badge: "stale", cause: "Waiting for a newer report." };
+  const age = shownReport ? ` The report below is ${formatAge(shownReport.time)} old; the cluster was ${shownReport.health}.` : "";
+  document.body.classList.toggle("stale", staleness !== null);
+  mergeContents("health", createBadge(staleness?.badge ?? shownReport?.health ?? "connecting"));
+  mergeContents("notice", ...(staleness ? [createElement("span", "", staleness.cause), createElement("span", "", age)] : []));
+  if (shownReport) {
+    const summary = `${shownReport.nodeCount} nodes, updated at ${new Date(shownReport.time).toLocaleTimeString()}`;
+    mergeContents("summary", createElement("span", "", summary));
+  }
+}
+
+function drawProblems({ problems, unavailable_problem_count, groups }, repair) {
+  const waitReasons = new Set(groups.flatMap((group) => (group.leader === null ? group.waiting_for : [])));
+  const lines = [...problems, ...(repair ? [`repair and drain: ${repair}`] : []), ...waitReasons];
+  mergeContents("problems", ...lines.map((line, index) => createElement("li", index < unavailable_problem_count ? "unavailable" : "", line)));
 }
 
 function drawStatus({ cluster, activity, repair }) {
@@ -255,17 +367,17 @@ function drawStatus({ cluster, activity, repair }) {
   if (nodes.some((node) => node.rates)) history.push({ seconds, total });
   while (history[0]?.seconds < seconds - HISTORY_SECONDS) history.shift();
 
-  const waitReasons = new Set(cluster.groups.flatMap((group) => (group.leader === null ? group.waiting_for : [])));
-  drawHealth(cluster.health, [...cluster.problems, ...(repair ? [`repair and drain: ${repair}`] : []), ...waitReasons]);
-  setContents("summary", `${nodes.length} nodes, updated at ${new Date().toLocaleTimeString()}`);
+  shownReport = { health: cluster.health, nodeCount: nodes.length, time: Date.now() };
+  drawProblems(cluster, repair);
   drawTiles(cluster, total);
   drawChart("throughput-chart", THROUGHPUT_SERIES, ({ rates }, key) => rates[key], formatCount, 4);
   drawChart("latency-chart", LATENCY_SERIES, ({ operations }, key) => operations[key]?.p99, formatSeconds, 0.004);
-  drawOperations(total);
+  drawOperations(cluster);
   drawStages(rankNodes(nodes, total), total);
   drawBatchesAndEvents(total);
   drawGroups(cluster.groups);
   drawFeeds(cluster.feeds);
+  drawBuckets(cluster.buckets);
   drawNodes(nodes);
   drawDisks(nodes);
 }
@@ -279,15 +391,20 @@ async function refreshStatus() {
     const status = await response.json();
     if (status.error) throw new Error(status.error);
     if (!isPaused) drawStatus(status);
+    fetchError = null;
   } catch (error) {
-    drawHealth("unreachable", [`cannot read the status: ${error.message}`]);
+    fetchError = error.message;
   } finally {
+    drawHeader();
     setTimeout(refreshStatus, POLL_INTERVAL_MS);
   }
 }
 
 document.getElementById("pause").addEventListener("click", () => {
   isPaused = !isPaused;
-  setContents("pause", isPaused ? "Resume" : "Pause");
+  document.getElementById("pause").textContent = isPaused ? "Resume" : "Pause";
+  drawHeader();
 });
+setInterval(drawHeader, POLL_INTERVAL_MS);
+drawHeader();
 refreshStatus();

@@ -12,9 +12,39 @@ use serde::{Deserialize, Serialize};
 pub struct Sample {
     counters: BTreeMap<String, f64>,
     gauges: BTreeMap<String, f64>,
+    failures: BTreeMap<Failure, f64>,
     operations: Histograms,
     stages: Histograms,
     batches: Histograms,
+}
+
+/// The labels of `groupstore_failed_requests_total`.
+#[derive(Default, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Failure {
+    pub operation: String,
+    pub reason: String,
+    /// `false` if the client has exceeded a limit, or raced with another client.
+    pub is_caused_by_cluster: bool,
+    /// The access key that has exceeded its limit.
+    pub access_key: Option<String>,
+    /// The bucket that has reached its quota.
+    pub bucket: Option<String>,
+}
+
+impl Failure {
+    fn read_metric(metric: &Metric) -> Self {
+        let find_label = |name| {
+            let label = metric.get_label().iter().find(|label| label.name() == name)?;
+            Some(label.value().to_owned()).filter(|value| !value.is_empty())
+        };
+        Self {
+            operation: find_label("operation").unwrap_or_default(),
+            reason: find_label("reason").unwrap_or_default(),
+            is_caused_by_cluster: find_label("cause").as_deref() != Some("client"),
+            access_key: find_label("access_key"),
+            bucket: find_label("bucket"),
+        }
+    }
 }
 
 type Histograms = BTreeMap<String, Histogram>;
@@ -45,6 +75,8 @@ pub struct Distribution {
 pub struct Activity {
     pub rates: BTreeMap<String, f64>,
     gauges: BTreeMap<String, f64>,
+    #[serde(skip)]
+    pub failures: BTreeMap<Failure, f64>,
     pub operations: BTreeMap<String, Distribution>,
     stages: BTreeMap<String, Distribution>,
     batches: BTreeMap<String, Distribution>,
@@ -100,6 +132,11 @@ impl Sample {
                         sample.counters.insert(key, metric.get_counter().get_value());
                         continue;
                     }
+                    "groupstore_failed_requests_total" => {
+                        let count = metric.get_counter().get_value();
+                        sample.failures.insert(Failure::read_metric(metric), count);
+                        continue;
+                    }
                     "groupstore_state" | "process_resident_memory_bytes" => {
                         sample.gauges.insert(key, metric.get_gauge().get_value());
                         continue;
@@ -123,6 +160,7 @@ impl Sample {
     pub fn compute_rates(&self, earlier: &Self, interval: Duration) -> Self {
         let mut difference = self.clone();
         difference.add_scaled(earlier, -1.0);
+        difference.failures.retain(|_, count| *count > 0.0);
         for histograms in difference.list_histograms_mut() {
             histograms.retain(|_, histogram| histogram.count > 0.0);
         }
@@ -139,6 +177,9 @@ impl Sample {
     pub fn add_scaled(&mut self, other: &Self, factor: f64) {
         for (key, value) in &other.counters {
             *self.counters.entry(key.clone()).or_default() += value * factor;
+        }
+        for (failure, value) in &other.failures {
+            *self.failures.entry(failure.clone()).or_default() += value * factor;
         }
         let terms = [&other.operations, &other.stages, &other.batches];
         for (sums, terms) in self.list_histograms_mut().into_iter().zip(terms) {
@@ -163,16 +204,11 @@ impl From<Sample> for Activity {
         Self {
             rates: rates.counters,
             gauges: rates.gauges,
+            failures: rates.failures,
             operations: summarize(rates.operations),
             stages: summarize(rates.stages),
             batches: summarize(rates.batches),
         }
-    }
-}
-
-impl Activity {
-    pub fn get_rate(&self, event: &str) -> f64 {
-        self.rates.get(event).copied().unwrap_or(0.0)
     }
 }
 

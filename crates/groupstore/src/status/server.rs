@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use groupstore_controller::{ControllerClient, Role};
-use groupstore_runtime::metrics::{get_state_gauge, render_metrics};
+use groupstore_runtime::metrics::render_metrics;
 use groupstore_tls::is_loopback_address;
 use groupstore_types::NodeId;
 use hyper::server::conn::http1;
@@ -32,9 +32,8 @@ use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 use super::collect::collect_report;
-use super::feeds::publish_feeds;
-use super::report::{ClusterReport, Health};
-use super::usage::publish_usage;
+use super::gauges::publish_health;
+use super::report::ClusterReport;
 use crate::node::lifecycle::is_ready;
 
 /// Any number of viewers cause at most one round of requests to the other nodes in this period.
@@ -199,17 +198,6 @@ async fn check_authorization(
     Err((StatusCode::UNAUTHORIZED, challenge, advice).into_response())
 }
 
-/// Without a `report` the cluster counts as unavailable.
-fn publish_health(report: Option<&ClusterReport>) {
-    let health = report.map_or(Health::Unavailable, |report| report.health);
-    get_state_gauge("cluster_health").set(health as i64);
-    let groups = report.iter().flat_map(|report| &report.groups);
-    let leaderless_count = groups.filter(|group| group.leader.is_none()).count();
-    get_state_gauge("cluster_groups_without_quorum").set(leaderless_count as i64);
-    publish_feeds(report.map_or(&[], |report| &report.feeds));
-    publish_usage(report.and_then(|report| report.buckets.as_deref()).unwrap_or_default());
-}
-
 impl StatusSource {
     async fn refresh_status(&mut self) -> &CachedStatus {
         if let Some(status) = self.cached.take_if(|status| status.time.elapsed() < CACHE_PERIOD) {
@@ -225,7 +213,11 @@ impl StatusSource {
         };
         let document = match result {
             Ok(report) => {
-                json!({ "cluster": report, "activity": report.activity, "repair": report.describe_repair() })
+                json!({
+                    "cluster": report,
+                    "activity": report.activity,
+                    "repair": report.describe_repair(),
+                })
             }
             Err(error) => json!({ "error": error.to_string() }),
         };

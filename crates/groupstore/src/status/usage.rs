@@ -11,6 +11,8 @@ use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
+use super::report::{ClusterReport, Health};
+
 #[derive(Serialize)]
 pub struct BucketReport {
     pub name: String,
@@ -19,19 +21,19 @@ pub struct BucketReport {
     pub quota: Quota,
 }
 
-/// Orders the buckets by size, largest first. Returns `None` if the controller or any shard does
-/// not answer, or while the objects of an older format are being counted.
+/// Orders the buckets by size, largest first. Returns `None` while the objects of an older format
+/// are being counted, and fails if the controller or any shard does not answer.
 pub async fn fetch_buckets(
     controller: &ControllerClient,
     map: &ClusterMap,
     deadline: Instant,
-) -> Option<Vec<BucketReport>> {
+) -> anyhow::Result<Option<Vec<BucketReport>>> {
     let catalog = Catalog::new(controller.clone());
     let index = controller.create_index_client(map);
     let queries = async { tokio::join!(catalog.list_buckets(), index.fetch_usage(deadline)) };
-    let (buckets, usage) = timeout_at(deadline, queries).await.ok()?;
-    let mut usage = usage.ok()??;
-    let mut reports: Vec<_> = (buckets.ok()?.into_iter())
+    let (buckets, usage) = timeout_at(deadline, queries).await?;
+    let Some(mut usage) = usage? else { return Ok(None) };
+    let mut reports: Vec<_> = (buckets?.into_iter())
         .filter(|bucket| bucket.deletion != Some(Deletion::Committed))
         .map(|bucket| BucketReport {
             usage: usage.remove(&bucket.id).unwrap_or_default(),
@@ -42,7 +44,17 @@ pub async fn fetch_buckets(
     reports.sort_by_key(|report| {
         Reverse(report.usage.byte_count + report.usage.noncurrent_byte_count)
     });
-    Some(reports)
+    Ok(Some(reports))
+}
+
+impl ClusterReport {
+    pub(super) fn add_buckets(&mut self, buckets: anyhow::Result<Option<Vec<BucketReport>>>) {
+        match buckets {
+            Ok(buckets) => self.buckets = buckets,
+            Err(error) => self
+                .add_problem(Health::Degraded, format!("the buckets' usage is unknown: {error}")),
+        }
+    }
 }
 
 /// Replaces every series, so that a deleted bucket or an unknown usage has no sample.
