@@ -10,6 +10,7 @@ mod gauges;
 mod groups;
 mod node_health;
 mod node_report;
+mod pseudonyms;
 mod report;
 mod requests;
 mod sample;

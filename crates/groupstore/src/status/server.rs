@@ -1,8 +1,8 @@
 //! A node's read-only HTTP endpoints.
 //!
 //! They have their own thread, runtime and connections, so no queue of data requests delays them.
-//! The status page describes the whole cluster, so off loopback it needs HTTPS and a password. The other
-//! endpoints show only this node's counters.
+//! The status page describes the whole cluster, so off loopback it needs HTTPS and a password. Without
+//! those, the metrics have pseudonyms instead of names.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -33,6 +33,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::collect::collect_report;
 use super::gauges::publish_health;
+use super::pseudonyms::render_pseudonymous_metrics;
 use super::report::ClusterReport;
 use crate::node::lifecycle::is_ready;
 
@@ -87,10 +88,17 @@ pub fn start_http_thread(
             ([(header::CONTENT_TYPE, "application/json")], body)
         })
     };
-    let credentials =
-        format!("status:{}", controller.rpc_client().secret().derive_status_password());
-    let authorization = (!is_loopback_address(address))
-        .then(|| format!("Basic {}", base64_simd::STANDARD.encode_to_string(credentials)));
+    let password = controller.rpc_client().secret().derive_status_password();
+    let credentials = base64_simd::STANDARD.encode_to_string(format!("status:{password}"));
+    let authorization = (!is_loopback_address(address)).then(|| format!("Basic {credentials}"));
+    let metrics_authorization = authorization.clone();
+    let serve_metrics = get(async move |request: Request| {
+        let text = match check_authorization(State(metrics_authorization), request).await {
+            Ok(_) => render_metrics(),
+            Err(_) => render_pseudonymous_metrics(&password),
+        };
+        ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
+    });
     let source =
         StatusSource { role, controller, cached: None, metrics_addresses: BTreeMap::new() };
     let source = Arc::new(Mutex::new(source));
@@ -101,10 +109,7 @@ pub fn start_http_thread(
         .route("/status.json", serve_json(|status| &status.document))
         .route("/targets.json", serve_json(|status| &status.targets))
         .route_layer(map_request_with_state(authorization, check_authorization))
-        .route(
-            "/metrics",
-            get(async || ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], render_metrics())),
-        )
+        .route("/metrics", serve_metrics)
         .route("/livez", get("ok\n"))
         .route(
             "/readyz",
