@@ -37,7 +37,7 @@ pub fn get_stage_histogram(stage: &str) -> Histogram {
     FAMILY.with_label_values(&[stage])
 }
 
-/// `groupstore_request_seconds{operation}`: the latency of S3 requests with a status below 500.
+/// `groupstore_request_seconds{operation}`: the latency of answered S3 requests.
 pub fn get_request_histogram(operation: &str) -> Histogram {
     static FAMILY: LazyLock<HistogramVec> = LazyLock::new(|| {
         let count_per_doubling = LATENCY_BUCKETS_PER_DOUBLING;

@@ -231,9 +231,9 @@ function drawOperations({ operations, failures }) {
   drawTable("failures", ["Operation", "Reason", "Access key", "Bucket", "#Per second"], limitRows(failureRows));
 }
 
-function describeQuota({ quota, byte_count, noncurrent_byte_count, object_count, noncurrent_count }) {
+function describeQuota({ quota, byte_count, noncurrent_byte_count, part_byte_count, object_count, noncurrent_count }) {
   const limits = [
-    { used: byte_count + noncurrent_byte_count, limit: quota.max_byte_count, formatLimit: formatBytes },
+    { used: byte_count + noncurrent_byte_count + part_byte_count, limit: quota.max_byte_count, formatLimit: formatBytes },
     { used: object_count + noncurrent_count, limit: quota.max_version_count, formatLimit: (count) => `${formatCount(count)} versions` },
   ].filter(({ limit }) => limit !== null);
   const text = limits.map(({ limit, formatLimit }) => formatLimit(limit)).join(", ");

@@ -71,6 +71,7 @@ pub fn publish_usage(buckets: &[BucketReport]) {
             ("byte_count", Some(usage.byte_count)),
             ("noncurrent_count", Some(usage.noncurrent_count)),
             ("noncurrent_byte_count", Some(usage.noncurrent_byte_count)),
+            ("part_byte_count", Some(usage.part_byte_count)),
             ("marker_count", Some(usage.marker_count)),
             ("max_version_count", quota.max_version_count),
             ("max_byte_count", quota.max_byte_count),
