@@ -193,6 +193,13 @@ def test_constant_sync_latency_is_reported_as_that_duration(tmp_path):
         wait_until(has_enough_durations)
         # A real sync follows the injected delay.
         assert all(re.fullmatch(r"5\.\d s", duration) for duration in durations), durations
+        status = cluster.get_status()
+        for role in "storage", "index":
+            assert [risk is None for risk in list_stop_risks(status, role)][:3] == [
+                False,
+                True,
+                False,
+            ]
         for name in "storage-1", "index-1":
             set_sync_latency(cluster, cluster.get_node(name), "0")
 

@@ -171,10 +171,13 @@ impl ClusterReport {
         found.map_or(disk_id.to_string(), |(node, disk)| node.describe_disk(disk))
     }
 
-    /// The failure domains that would take uploads without `excluded_node_id`.
-    pub(super) fn count_writable_domains(&self, excluded_node_id: Option<NodeId>) -> usize {
-        let disks = (self.list_disks())
-            .filter(|(node, disk)| disk.accepts_uploads && Some(node.node_id) != excluded_node_id);
+    /// Counts the failure domains with a disk that takes uploads and for which `is_counted` is true.
+    pub(super) fn count_writable_domains(
+        &self,
+        is_counted: impl Fn(&NodeReport, &DiskSummary) -> bool,
+    ) -> usize {
+        let disks =
+            self.list_disks().filter(|(node, disk)| disk.accepts_uploads && is_counted(node, disk));
         BTreeSet::from_iter(disks.map(|(node, _)| node.descriptor.get_failure_domain())).len()
     }
 
@@ -228,7 +231,7 @@ impl ClusterReport {
 
     fn add_storage_space(&mut self, map: &ClusterMap) {
         let required_count = usize::from(map.settings.parity_count) + 1;
-        let writable_count = self.count_writable_domains(None);
+        let writable_count = self.count_writable_domains(|_, _| true);
         if writable_count < required_count {
             let description = format!(
                 "uploads are refused: they need {required_count} failure domains with a disk that \

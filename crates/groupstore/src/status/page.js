@@ -209,7 +209,7 @@ function drawTiles(cluster, { rates, operations }) {
     ["PUT p99", formatSeconds(operations.PutObject?.p99), `p50 ${formatSeconds(operations.PutObject?.p50)}`],
     ["GET p99", formatSeconds(operations.GetObject?.p99), `p50 ${formatSeconds(operations.GetObject?.p50)}`],
     ["Refused per second", formatCount(refusalRate), `${formatCount(rates.server_error)} errors per second`, cluster.failures.length > 0],
-    ["Degraded chunks", degradedCount, "below full redundancy", degradedCount !== "0"],
+    ["Degraded chunks", degradedCount, "lack redundancy", degradedCount !== "0"],
     ["Failures survivable", `${cluster.tolerated_storage_failures} + ${cluster.tolerated_index_failures}`, "storage + index"],
     ["Free space", formatBytes(cluster.free_bytes), `of ${formatBytes(cluster.capacity_bytes)}`],
   ];
@@ -293,7 +293,7 @@ function describeHoldings(node) {
 
 function describeStopRisk({ state, stop_risk }) {
   if (["down", "unreachable", "superseded"].includes(state)) return "";
-  return stop_risk ? `no: ${stop_risk}` : "yes";
+  return stop_risk ? `no, because ${stop_risk}` : "yes";
 }
 
 function drawNodes(nodes) {
