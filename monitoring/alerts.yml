@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "The {{ $labels.kind }} of {{ $labels.bucket }} to {{ $labels.target }} is {{ $value | humanizeDuration }} behind."
 
+      - alert: GroupstoreFeedDeadLetters
+        expr: max by (bucket, target, kind) (groupstore_feed_dead_letters) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.target }} keeps refusing changes of {{ $labels.bucket }}; see `groupstore admin list-dead-letters`."
+
       - alert: GroupstoreFeedGap
         expr: max by (bucket, target, kind) (delta(groupstore_feed_gaps[1h])) > 0
         labels: { severity: critical }

@@ -331,9 +331,13 @@ function drawDisks(nodes) {
   drawTable("disks", ["Disk", "Node", "State", "Directory", "Device", "#Write", "#Sync", "#Free"], rows);
 }
 
+function describeDeadLetters({ dead_letter_count, dead_letter_key }) {
+  return dead_letter_count ? `${formatCount(dead_letter_count)} dead letters, such as ${JSON.stringify(dead_letter_key)}` : "";
+}
+
 function drawFeeds(feeds) {
   document.getElementById("feed-section").hidden = feeds.length === 0;
-  const rows = feeds.map((feed) => [feed.bucket, feed.target, feed.kind, feed.state, formatSeconds(feed.lag_seconds), feed.error ?? ""]);
+  const rows = feeds.map((feed) => [feed.bucket, feed.target, feed.kind, feed.state, formatSeconds(feed.lag_seconds), feed.error ?? describeDeadLetters(feed)]);
   drawTable("feeds", ["Bucket", "Target", "Kind", "State", "#Lag", "Error"], rows);
 }
 
