@@ -36,6 +36,4 @@ def test_slow_syncs_need_no_setting(tmp_path):
     with LocalCluster(tmp_path, "--gateways=1", "--sync-latency-ms=80..120") as cluster:
         arguments = "--rate=3500", "--connections=4000", "--size=4KiB", "--threads=2"
         summary = cluster.run_bench(*arguments, "--warmup-seconds=4", "--duration-seconds=4")["put"]
-    # A limit of 1,024 serves about 83%. A stall of the machine may get a few refused.
-    assert summary["success_count"] + summary["refused_count"] == 14_000
-    assert summary["success_count"] > 0.95 * 14_000
+    assert (summary["success_count"], summary["refused_count"]) == (14_000, 0)

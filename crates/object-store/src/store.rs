@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use groupstore_blob::{BlobClient, ClusterKeys, DamageReport};
+use groupstore_consensus::ExecuteError;
+use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::{IndexClient, get_raft_group_id};
@@ -10,6 +12,7 @@ use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::Instant;
 
+use crate::admission::scope::record_shard_failure;
 use crate::admission::{Admission, ClusterLatencies};
 use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher};
 use crate::{AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass};
@@ -92,8 +95,10 @@ impl ObjectStore {
         // The shard does not depend on the bucket.
         let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
         let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
-        let is_overloaded = |id| self.index.groups().is_overloaded(get_raft_group_id(id));
-        if request.class == RequestClass::Upload && shard_id.is_some_and(is_overloaded) {
+        // The shard would refuse the upload's command, but only after its body was stored.
+        let is_full =
+            |id| self.index.groups().get_space_level(get_raft_group_id(id)) > SpaceLevel::Normal;
+        if request.class == RequestClass::Upload && shard_id.is_some_and(is_full) {
             return Err(RefusalReason::ShardBusy.into());
         }
         Ok(self.admission.admit_request(request, shard_id).await?)
@@ -109,6 +114,10 @@ impl ObjectStore {
         let start = Instant::now();
         let outcome = self.index.run_command(shard_id, command, deadline).await;
         observe_stage!("gateway_index_commit", start);
+        if let Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. }) = outcome
+        {
+            record_shard_failure();
+        }
         Ok(outcome??)
     }
 }

@@ -9,10 +9,10 @@ use std::time::Duration;
 /// The time that the cluster has for one request. The rest of the promised 2 s is for the queues of
 /// sockets and threads, which the gateway cannot measure.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The part of it that a new request may wait for admission. A burst or a failover is
-/// shorter, so a longer wait means overload.
+/// The part of it that a new request may wait for memory. It may also wait this long for a slot,
+/// however slow the cluster is.
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
-/// Replaces it for an admitted upload, which may wait for memory and for a slot for each chunk.
+/// The longest wait for a slot, and that of an admitted upload for memory.
 pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A download cannot be refused after its head is sent, so it retries each read for this long.
 pub const DOWNLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,9 +44,6 @@ pub const SYNC_LATENCY_FACTOR: f64 = 2.25;
 pub const ROUND_TRIP_COUNT: u32 = 3;
 /// The latency without queues is averaged over about this many windows.
 pub const BASE_WINDOW_COUNT: u32 = 8;
-/// A part of the wait for a slot adds to the target, so that the gateway with the longest queue
-/// gains share from the others.
-pub const SLOT_WAIT_DIVISOR: u32 = 12;
 
 /// What queues may add to the latency of one class of requests. They may always add half of it.
 #[derive(Clone, Copy)]
@@ -63,16 +60,21 @@ pub const OTHER_QUEUE_DELAYS: QueueDelays =
     QueueDelays { normal: MAX_TARGET_LATENCY, overloaded: Duration::from_millis(400) };
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
-/// What is left of [`REQUEST_TIMEOUT`] after the longest wait for admission.
-pub const MIN_TIMED_OUT_LATENCY: Duration = REQUEST_TIMEOUT.saturating_sub(ADMISSION_TIMEOUT);
-/// A backlog that lasts this long is an overload. That of a stall or a failover ends sooner.
-pub const OVERLOAD_ONSET_DELAY: Duration = Duration::from_secs(1);
-/// Short queues cost throughput, so they can prolong an overload that longer ones would end. After
-/// this long, the normal target is tried again.
-pub const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(30);
-/// The target of an overload is given up after the latency has exceeded this multiple of it for so long.
-pub const UNREACHABLE_TARGET_FACTOR: f64 = 1.25;
-pub const UNREACHABLE_TARGET_DELAY: Duration = Duration::from_secs(2);
+
+// The capacity
+
+/// Demand and throughput are averaged over about this long.
+pub const RATE_TIME_CONSTANT: Duration = Duration::from_millis(500);
+/// The cluster's queues are full at this fraction of the normal target latency.
+pub const FULL_QUEUE_FRACTION: f64 = 0.75;
+/// A demand above this multiple of the highest recent throughput is an overload.
+pub const OVERLOAD_DEMAND_FACTOR: f64 = 1.05;
+/// Short queues make batches small. They may cost throughput down to this fraction of the capacity.
+pub const MIN_OVERLOAD_THROUGHPUT_FRACTION: f64 = 0.6;
+/// One burst can keep the average demand above the capacity for almost this long.
+pub const MAX_BURST_DURATION: Duration = Duration::from_secs(3);
+/// The highest throughput is remembered for about this long.
+pub const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(60);
 
 // Shedding
 
@@ -84,6 +86,8 @@ pub const MAX_RECOVERED_REFUSAL_FRACTION: f64 = 0.01;
 pub const RETRY_SHARE: f64 = 0.08;
 /// An access key with less than this fraction of the busiest key's admissions is never shed.
 pub const MAX_QUIET_KEY_USAGE: f32 = 0.25;
+/// The slots that the requests for a failing shard may hold.
+pub const FAILING_SHARD_SLOT_COUNT: usize = 16;
 /// An idle access key may use this much of its configured rate at once.
 pub const KEY_BURST_DURATION: Duration = Duration::from_secs(1);
 

@@ -6,7 +6,6 @@
 //! Invariant: a command fails only once no attempt can be appended to the log any more, so it is
 //! never ordered after a command that started after that failure.
 
-mod backpressure;
 mod route;
 
 use std::sync::Arc;
@@ -16,11 +15,11 @@ use bytes::Bytes;
 use groupstore_rpc::{Client, RpcError};
 use groupstore_runtime::{RunningMedian, metrics, polling};
 use groupstore_types::codec;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::backpressure::Backpressure;
 use self::route::{Leader, Route};
 use crate::protocol::{
     Execute, MembershipChange, MembershipError, Operation, Peer, RaftGroupError,
@@ -63,9 +62,20 @@ enum AttemptError {
     NoLeader,
 }
 
+impl SpaceLevel {
+    /// Refuses a command that needs the disks of `group_id` to be at most at `max_level`.
+    pub fn check_at_most(self, max_level: Self, group_id: RaftGroupId) -> Result<(), ExecuteError> {
+        if self <= max_level {
+            return Ok(());
+        }
+        let reason = format!("its index disks are full: space_level={self:?}");
+        Err(ExecuteError::Unavailable { group_id, reason })
+    }
+}
+
 struct RaftGroup {
     route: Arc<Route>,
-    backpressure: Backpressure,
+    space_level: Mutex<SpaceLevel>,
 }
 
 #[derive(Clone)]
@@ -79,7 +89,7 @@ impl RaftGroupClient {
     pub fn new(client: Client) -> Self {
         let create_group = |id| RaftGroup {
             route: Route::new(client.clone(), RaftGroupId(id)),
-            backpressure: Backpressure::default(),
+            space_level: Mutex::default(),
         };
         let groups = (0..MAX_RAFT_GROUP_COUNT as u16).map(create_group).collect();
         Self { client, groups, sync_latency: Arc::default() }
@@ -103,19 +113,13 @@ impl RaftGroupClient {
         self.get_group(group_id).route.set_addresses(addresses);
     }
 
-    /// Whether a new command would probably be refused or time out. Performs no I/O, and is false
-    /// during an ordinary failover.
-    pub fn is_overloaded(&self, group_id: RaftGroupId) -> bool {
-        self.get_group(group_id).backpressure.is_overloaded()
-    }
-
-    /// Affects only [`Self::is_overloaded`], so commands that free space are still sent.
+    /// Only callers check the level, because they know which commands free space.
     pub fn set_space_level(&self, group_id: RaftGroupId, level: SpaceLevel) {
-        self.get_group(group_id).backpressure.set_space_level(level);
+        *self.get_group(group_id).space_level.lock() = level;
     }
 
     pub fn get_space_level(&self, group_id: RaftGroupId) -> SpaceLevel {
-        self.get_group(group_id).backpressure.get_space_level()
+        *self.get_group(group_id).space_level.lock()
     }
 
     pub fn get_replica_count(&self, group_id: RaftGroupId) -> usize {
@@ -164,8 +168,7 @@ impl RaftGroupClient {
     ) -> Result<Bytes, ExecuteError> {
         let group_id = message.group_id;
         let is_write = message.operation.is_write();
-        let RaftGroup { route, backpressure } = self.get_group(group_id);
-        let mut tracked = is_write.then(|| backpressure.track_command());
+        let route = &self.get_group(group_id).route;
         // The time until which an unanswered attempt can still be appended to the log.
         let mut in_doubt_until = None;
         let mut attempt_count = 0;
@@ -178,22 +181,16 @@ impl RaftGroupClient {
                 if is_write { deadline.min(start + COMMAND_ATTEMPT_TIMEOUT) } else { deadline };
             let error = match self.send_attempt(&leader, &message, &input, attempt_deadline).await {
                 Ok(output) => {
-                    if let Some(command) = &mut tracked {
-                        polling::record_commit(*command.latency.insert(start.elapsed()));
+                    if is_write {
+                        polling::record_commit(start.elapsed());
                     }
                     return Ok(output);
                 }
                 Err(error) => error,
             };
             match &error {
-                AttemptError::Group(RaftGroupError::QueueFull)
-                | AttemptError::Rpc(RpcError::QueueFull { .. }) => {
-                    if is_write {
-                        backpressure.record_refusal();
-                    }
-                    break error;
-                }
-                AttemptError::Group(RaftGroupError::QueryFailed(_)) => break error,
+                AttemptError::Group(RaftGroupError::QueueFull | RaftGroupError::QueryFailed(_))
+                | AttemptError::Rpc(RpcError::QueueFull { .. }) => break error,
                 AttemptError::Group(RaftGroupError::LeadershipLost) => {
                     in_doubt_until = in_doubt_until.max(Some(start))
                 }

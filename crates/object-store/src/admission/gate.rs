@@ -17,9 +17,12 @@ use tokio::time::{Instant, timeout_at};
 
 use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
 use super::policy::{Claim, History, Lane, Load};
+use super::scope::convert_partial_deadline;
 use super::{AdmissionRequest, LatencySource, RequestClass};
 use crate::RefusalReason;
-use crate::thresholds::{LATENCY_PER_EXTRA_SLOT, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS};
+use crate::thresholds::{
+    CONTINUATION_TIMEOUT, LATENCY_PER_EXTRA_SLOT, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
+};
 
 pub struct Gate {
     class: RequestClass,
@@ -38,7 +41,7 @@ struct State {
     upload_credit: f64,
     /// Running uploads, and requests that may bypass the backlog. They are served first.
     priority_waiters: VecDeque<Waiter>,
-    /// New requests. Empty while shedding.
+    /// New requests, oldest first. Empty while the demand exceeds the cluster's capacity.
     new_waiters: VecDeque<Waiter>,
 }
 
@@ -50,7 +53,7 @@ struct Waiter {
 /// A slot, or a position in a queue.
 pub enum Entry {
     Admitted(Slot),
-    Queued(oneshot::Receiver<Slot>),
+    Queued { receiver: oneshot::Receiver<Slot>, max_wait: Duration },
 }
 
 /// Counts toward the limit until it is dropped.
@@ -67,8 +70,30 @@ pub struct Slot {
     /// The waits for the client while the slot was held.
     pub excluded_duration: Duration,
     pub waits: Waits,
-    /// Whether the slot's lifetime measures the cluster. An early error or a failed shard does not.
-    pub is_sample: bool,
+    pub outcome: SlotOutcome,
+}
+
+/// What a slot's request says about the cluster.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SlotOutcome {
+    /// Such as after an early error.
+    Unknown,
+    /// The slot's lifetime is a sample of the cluster's latency.
+    Success,
+    /// The storage nodes did not answer in time. This is a sample too.
+    Timeout,
+    /// The request's shard did not answer in time, or its queue was full.
+    ShardFailure,
+}
+
+impl State {
+    /// Once some requests must be refused, those are the oldest, so that the others stay fast.
+    fn take_next_waiter(&mut self) -> Option<Waiter> {
+        self.priority_waiters.pop_front().or_else(|| match self.history.is_shedding() {
+            true => self.new_waiters.pop_back(),
+            false => self.new_waiters.pop_front(),
+        })
+    }
 }
 
 impl Gate {
@@ -106,10 +131,12 @@ impl Gate {
     ) -> Result<Entry, RefusalReason> {
         let now = Instant::now();
         let mut state = self.state.lock();
+        if state.load.main == 0 {
+            state.limit.reset_after_pause(now);
+        }
         let limit = state.limit.get_limit();
         let history = &mut state.history;
         history.advance_time(now);
-        history.arrival_count += 1;
         let is_shedding = history.is_shedding();
         let claim = Claim {
             shard_id,
@@ -117,14 +144,24 @@ impl Gate {
             is_retry: request.is_retry || history.was_refused(request.object_key),
             key_usage: history.shares.get_usage(request.access_key),
         };
+        if state.load.is_failing_shard_full(&claim) {
+            return Err(RefusalReason::ShardBusy);
+        }
+        state.history.arrival_count += 1;
+        state.limit.capacity.record_arrival(claim.is_retry, now);
+        // Waiting would only delay the refusals, and the next arrival takes a free slot.
+        let is_overloaded = is_shedding && state.limit.capacity.is_exceeded();
+        if is_overloaded {
+            state.new_waiters.clear();
+        }
         let may_bypass =
             state.load.has_priority(&claim) || state.load.has_bypass_slot(&claim, limit);
         let is_full = state.load.main >= limit;
         let has_credit = is_shedding && state.upload_credit >= 1.0;
-        let may_start =
-            (!is_full || has_credit) && (!claim.is_retry || state.load.has_retry_slot(limit));
-        if is_shedding && !may_start && !may_bypass {
-            state.history.record_refusal(request.object_key);
+        let has_no_slot = is_overloaded && is_full && !has_credit;
+        let has_no_retry_slot = is_shedding && claim.is_retry && !state.load.has_retry_slot(limit);
+        if (has_no_slot || has_no_retry_slot) && !may_bypass {
+            state.history.record_refusal(request.object_key, now);
             return Err(state.load.get_refusal_reason(&claim, limit));
         }
         state.history.shares.record_admission(request.access_key);
@@ -179,9 +216,17 @@ impl Gate {
         match (state.load.has_priority(&claim), is_new) {
             (true, _) => state.priority_waiters.push_front(waiter),
             (false, false) => state.priority_waiters.push_back(waiter),
-            (false, true) => state.new_waiters.push_back(waiter),
+            (false, true) => {
+                while state.new_waiters.pop_front_if(|oldest| oldest.sender.is_closed()).is_some() {
+                }
+                state.new_waiters.push_back(waiter);
+                let excess_count =
+                    state.new_waiters.len().saturating_sub(state.limit.get_max_waiter_count());
+                state.new_waiters.drain(..excess_count);
+            }
         }
-        Entry::Queued(receiver)
+        let max_wait = if is_new { state.limit.get_max_wait() } else { CONTINUATION_TIMEOUT };
+        Entry::Queued { receiver, max_wait }
     }
 
     fn create_slot(
@@ -207,35 +252,30 @@ impl Gate {
             },
             excluded_duration: Duration::ZERO,
             waits: Waits::default(),
-            is_sample: false,
+            outcome: SlotOutcome::Unknown,
         }
     }
 
-    /// A wait that reaches `deadline` starts shedding.
+    /// `request_deadline` ends the request's whole timeout, of which the wait may use a part.
     pub async fn wait_for_slot(
         &self,
         entry: Entry,
-        deadline: Instant,
+        request_deadline: Instant,
+        object_key: Option<&str>,
     ) -> Result<Slot, RefusalReason> {
-        let (receiver, start) = match entry {
+        let (receiver, max_wait) = match entry {
             Entry::Admitted(slot) => return Ok(slot),
-            Entry::Queued(receiver) => (receiver, Instant::now()),
+            Entry::Queued { receiver, max_wait } => (receiver, max_wait),
         };
+        let start = Instant::now();
+        let deadline = convert_partial_deadline(request_deadline, max_wait);
         let result = timeout_at(deadline, receiver).await;
         observe_stage!("gateway_admission_wait", start);
         if let Ok(Ok(mut slot)) = result {
             slot.waits.slot = start.elapsed();
             return Ok(slot);
         }
-        let mut state = self.state.lock();
-        let mut refused_waiters = VecDeque::new();
-        if !state.history.is_shedding() && result.is_err() {
-            state.history.start_shedding(Instant::now());
-            refused_waiters = std::mem::take(&mut state.new_waiters);
-        }
-        state.history.record_refusal(None);
-        drop(state);
-        drop(refused_waiters);
+        self.state.lock().history.record_refusal(object_key, Instant::now());
         Err(RefusalReason::ClusterBusy)
     }
 
@@ -247,7 +287,6 @@ impl Gate {
         let load = WindowLoad {
             base_latency: (self.get_cluster_latencies)().compute_base_latency(self.class),
             is_shedding: state.history.is_shedding(),
-            has_refusal: std::mem::take(&mut state.history.has_new_refusal),
         };
         state.limit.finish_window(load, now);
         self.limit_gauge.set(state.limit.get_limit() as i64);
@@ -257,11 +296,7 @@ impl Gate {
     fn admit_waiters(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
         let mut grants = SmallVec::<[_; 2]>::new();
         while state.load.main < state.limit.get_limit() {
-            let waiter = state.priority_waiters.pop_front();
-            let Some(Waiter { claim, sender }) = waiter.or_else(|| state.new_waiters.pop_front())
-            else {
-                break;
-            };
+            let Some(Waiter { claim, sender }) = state.take_next_waiter() else { break };
             if !sender.is_closed() {
                 grants.push((sender, self.create_slot(&mut state, claim, Lane::Main, true, now)));
             }
@@ -279,8 +314,13 @@ impl Drop for Slot {
         let now = Instant::now();
         let mut state = self.gate.state.lock();
         state.load.remove_claim(&self.claim, self.lane);
-        if self.is_sample {
+        if matches!(self.outcome, SlotOutcome::Success | SlotOutcome::ShardFailure) {
+            state.load.set_shard_failing(&self.claim, self.outcome == SlotOutcome::ShardFailure);
+        }
+        if matches!(self.outcome, SlotOutcome::Success | SlotOutcome::Timeout) {
             let sample = Sample {
+                has_timed_out: self.outcome == SlotOutcome::Timeout,
+                slot_count: self.claim.slot_count,
                 load: self.load,
                 latency: (now - self.start).saturating_sub(self.excluded_duration),
                 size_allowance: LATENCY_PER_EXTRA_SLOT

@@ -5,16 +5,19 @@
 //! queues, and all gateways have the same target. After each window, the limit moves to
 //! `load * target / latency + sqrt(load)`. The first term is Little's law. The second makes the
 //! shares of gateways converge.
+//!
+//! The queue delay is long while that may serve the whole demand, and short when nothing would.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::capacity::{Capacity, CapacitySample};
 use crate::thresholds::{
-    BASE_WINDOW_COUNT, IDLE_LIMIT, MAX_OVERLOAD_DURATION, MAX_TARGET_LATENCY, MIN_LIMIT,
-    MIN_TIMED_OUT_LATENCY, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION,
-    OVERLOAD_ONSET_DELAY, QueueDelays, SLOT_WAIT_DIVISOR, SPARE_SLOT_COUNT,
-    UNREACHABLE_TARGET_DELAY, UNREACHABLE_TARGET_FACTOR,
+    ADMISSION_TIMEOUT, BASE_WINDOW_COUNT, CONTINUATION_TIMEOUT, FULL_QUEUE_FRACTION, IDLE_LIMIT,
+    MAX_TARGET_LATENCY, MIN_LIMIT, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT,
+    OVERLOAD_GROWTH_DURATION, QueueDelays, REQUEST_TIMEOUT, SPARE_SLOT_COUNT,
 };
 
 /// One completed request or chunk.
@@ -23,6 +26,8 @@ pub struct Sample {
     pub latency: Duration,
     /// The part of `latency` that the length of a large chunk may explain.
     pub size_allowance: Duration,
+    pub slot_count: usize,
+    pub has_timed_out: bool,
     /// The slots in use when it started.
     pub load: usize,
     pub waits: Waits,
@@ -41,47 +46,45 @@ pub struct WindowLoad {
     /// The latency of this class of requests without queues.
     pub base_latency: Duration,
     pub is_shedding: bool,
-    pub has_refusal: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Mode {
-    /// A queue in the cluster makes batches larger, and is better than a refusal.
-    Normal { overloaded_since: Option<Instant> },
-    /// The backlog stays at the gateway, so that the admitted requests are fast.
-    Overloaded { start: Instant, late_since: Option<Instant> },
 }
 
 /// The medians and means of a window's samples.
 struct WindowSummary {
     latency: Duration,
     load: f64,
+    slot_count: f64,
+    success_count: usize,
     waits: Waits,
+    duration: Duration,
 }
 
 pub struct AdaptiveLimit {
     limit: f64,
+    /// `None` unless the cluster's queues were full in the last window.
+    max_waiter_count: Option<usize>,
     queue_delays: QueueDelays,
-    mode: Mode,
+    pub capacity: Capacity,
     base_latency: Duration,
+    /// The successes per second and the target of the last window.
+    success_rate: f64,
+    target_latency: Duration,
     window_start: Instant,
+    last_sample_time: Instant,
     samples: Vec<Sample>,
-}
-
-/// Returns for how long `condition` has held, and updates `start`, the time at which it began to.
-fn track_condition(start: &mut Option<Instant>, condition: bool, now: Instant) -> Duration {
-    *start = condition.then(|| start.unwrap_or(now));
-    start.map_or(Duration::ZERO, |start| now - start)
 }
 
 impl AdaptiveLimit {
     pub fn new(queue_delays: QueueDelays) -> Self {
         Self {
             limit: IDLE_LIMIT,
+            max_waiter_count: None,
             queue_delays,
-            mode: Mode::Normal { overloaded_since: None },
+            capacity: Capacity::new(),
             base_latency: Duration::ZERO,
+            success_rate: 0.0,
+            target_latency: queue_delays.normal,
             window_start: Instant::now(),
+            last_sample_time: Instant::now(),
             samples: Vec::new(),
         }
     }
@@ -91,16 +94,20 @@ impl AdaptiveLimit {
     }
 
     pub fn get_target_latency(&self) -> Duration {
-        let queue_delay = match self.mode {
-            Mode::Normal { .. } => self.queue_delays.normal,
-            Mode::Overloaded { .. } => self.queue_delays.overloaded,
-        };
-        MAX_TARGET_LATENCY.min(self.base_latency + queue_delay.max(self.base_latency / 2))
+        self.target_latency
+    }
+
+    /// How long a new request may wait for a slot, and still have time for the cluster's work.
+    pub fn get_max_wait(&self) -> Duration {
+        REQUEST_TIMEOUT
+            .saturating_sub(self.compute_target(self.queue_delays.normal).mul_f64(1.5))
+            .clamp(ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT)
     }
 
     /// Returns whether the window is complete, so that [`Self::finish_window`] must be called.
     pub fn record_sample(&mut self, sample: Sample, now: Instant) -> bool {
         self.samples.push(sample);
+        self.last_sample_time = now;
         self.samples.len() >= MIN_WINDOW_SAMPLE_COUNT
             && now >= self.window_start + MIN_WINDOW_DURATION
     }
@@ -111,14 +118,47 @@ impl AdaptiveLimit {
             Duration::ZERO => load.base_latency,
             latency => (latency * (BASE_WINDOW_COUNT - 1) + load.base_latency) / BASE_WINDOW_COUNT,
         };
-        let summary = self.summarize_samples();
-        self.update_mode(&summary, load, now);
-        self.update_limit(&summary, load, now - self.window_start);
+        let summary = self.summarize_samples(now);
+        let is_overloaded = load.is_shedding && self.capacity.is_exceeded();
+        let is_at_min_rate = self.update_limit(&summary, load.is_shedding, is_overloaded);
+        let full_latency = self.compute_target(self.queue_delays.normal);
+        let has_full_queues = summary.latency >= full_latency.mul_f64(FULL_QUEUE_FRACTION);
+        let WindowSummary { success_count, duration, .. } = summary;
+        let sample = CapacitySample {
+            success_count,
+            duration,
+            has_full_queues,
+            is_at_min_rate,
+            is_shedding: load.is_shedding,
+            latency: summary.latency,
+        };
+        self.capacity.record_window(sample);
         self.samples.clear();
         self.window_start = now;
+
+        // The window that ends a stall is the only one with a low rate.
+        let rate = success_count as f64 / duration.as_secs_f64();
+        let max_rate =
+            rate.max(replace(&mut self.success_rate, rate)).max(self.capacity.get_throughput());
+        self.max_waiter_count = has_full_queues.then(|| match self.capacity.has_lasting_excess() {
+            true => 0,
+            false => (max_rate * REQUEST_TIMEOUT.as_secs_f64()) as usize,
+        });
     }
 
-    fn summarize_samples(&mut self) -> WindowSummary {
+    /// More waiters than this would not get a slot in time.
+    pub fn get_max_waiter_count(&self) -> usize {
+        self.max_waiter_count.unwrap_or(usize::MAX)
+    }
+
+    /// Forgets what was measured before a pause. Call it only while no slot is in use.
+    pub fn reset_after_pause(&mut self, now: Instant) {
+        if now >= self.last_sample_time + REQUEST_TIMEOUT {
+            *self = Self::new(self.queue_delays);
+        }
+    }
+
+    fn summarize_samples(&mut self, now: Instant) -> WindowSummary {
         let base_latency = self.base_latency;
         let get_latency = |sample: &Sample| {
             let latency = sample.latency.saturating_sub(sample.size_allowance);
@@ -127,66 +167,60 @@ impl AdaptiveLimit {
         let count = self.samples.len();
         let latency =
             get_latency(self.samples.select_nth_unstable_by_key(count / 2, get_latency).1);
-        let compute_mean = |get_wait: fn(&Sample) -> Duration| {
+        let compute_mean_wait = |get_wait: fn(&Sample) -> Duration| {
             self.samples.iter().map(get_wait).sum::<Duration>() / count as u32
+        };
+        let compute_mean_count = |get_count: fn(&Sample) -> usize| {
+            self.samples.iter().map(get_count).sum::<usize>() as f64 / count as f64
         };
         WindowSummary {
             latency,
-            load: self.samples.iter().map(|sample| sample.load as f64).sum::<f64>() / count as f64,
+            load: compute_mean_count(|sample| sample.load),
+            slot_count: compute_mean_count(|sample| sample.slot_count),
+            success_count: self.samples.iter().filter(|sample| !sample.has_timed_out).count(),
             waits: Waits {
-                client: compute_mean(|sample| sample.waits.client),
-                slot: compute_mean(|sample| sample.waits.slot),
+                client: compute_mean_wait(|sample| sample.waits.client),
+                slot: compute_mean_wait(|sample| sample.waits.slot),
             },
+            duration: now - self.window_start,
         }
     }
 
-    fn compute_window_target(&self, summary: &WindowSummary) -> Duration {
-        self.get_target_latency() + summary.waits.slot / SLOT_WAIT_DIVISOR
+    fn compute_target(&self, queue_delay: Duration) -> Duration {
+        MAX_TARGET_LATENCY.min(self.base_latency + queue_delay.max(self.base_latency / 2))
     }
 
-    fn update_mode(&mut self, summary: &WindowSummary, load: WindowLoad, now: Instant) {
-        let has_long_queue = summary.waits.slot > summary.latency;
-        let is_late = summary.latency
-            > self.compute_window_target(summary).mul_f64(UNREACHABLE_TARGET_FACTOR);
-        match &mut self.mode {
-            Mode::Normal { overloaded_since } => {
-                let is_overloaded = load.has_refusal || has_long_queue;
-                if track_condition(overloaded_since, is_overloaded, now) >= OVERLOAD_ONSET_DELAY {
-                    self.mode = Mode::Overloaded { start: now, late_since: None };
-                }
-            }
-            Mode::Overloaded { start, late_since } => {
-                // If a low limit does not shorten the queue, then other gateways fill it, and
-                // refusing more would only give them this gateway's share.
-                let is_futile =
-                    track_condition(late_since, is_late, now) >= UNREACHABLE_TARGET_DELAY;
-                let has_expired = now >= *start + MAX_OVERLOAD_DURATION;
-                if is_futile || has_expired || !(load.is_shedding || has_long_queue) {
-                    self.mode = Mode::Normal { overloaded_since: None };
-                }
-            }
-        }
-    }
-
-    fn update_limit(&mut self, summary: &WindowSummary, load: WindowLoad, duration: Duration) {
-        let target_latency = self.compute_window_target(summary);
-        // Timeouts hide how long the queue is, and work that times out is wasted.
-        let latency = match summary.latency >= MIN_TIMED_OUT_LATENCY {
-            true => 2 * summary.latency,
-            false => summary.latency.max(Duration::from_millis(1)),
+    /// Returns whether the limit exceeds what its target allows, to keep the minimum rate.
+    fn update_limit(
+        &mut self,
+        summary: &WindowSummary,
+        is_shedding: bool,
+        is_overloaded: bool,
+    ) -> bool {
+        let normal_target = self.compute_target(self.queue_delays.normal);
+        let (target_latency, spare_count, min_rate) = if is_overloaded {
+            let delay = self.queue_delays.overloaded;
+            let target = self.compute_target(delay).max(self.capacity.residual_latency + delay);
+            (target.min(normal_target), 0.0, self.capacity.get_min_rate())
+        } else {
+            // The requests that a stall held have a long latency, but then complete at the full rate.
+            let success_rate = summary.success_count as f64 / summary.duration.as_secs_f64();
+            (normal_target, SPARE_SLOT_COUNT, success_rate.min(self.capacity.peak_throughput))
         };
-        let ratio = target_latency.div_duration_f64(latency);
-        let spare_count =
-            if matches!(self.mode, Mode::Normal { .. }) { SPARE_SLOT_COUNT } else { 0.0 };
-        let desired_limit = (summary.load + spare_count) * ratio + summary.load.sqrt();
-        let limit = if desired_limit > self.limit && load.is_shedding {
+        self.target_latency = target_latency;
+        let min_load =
+            min_rate * summary.slot_count * summary.latency.min(normal_target).as_secs_f64();
+        let ratio = target_latency.div_duration_f64(summary.latency.max(Duration::from_millis(1)));
+        let target_load = (summary.load + spare_count) * ratio + summary.load.sqrt();
+        let desired_limit = target_load.max(min_load);
+        let limit = if desired_limit > self.limit && is_shedding {
             // Read-backs and deletions add their load only some time after an upload. And unless
             // bodies are waiting, a higher limit adds load only after new ones have arrived.
             let has_waiting_bodies = summary.waits.slot > summary.latency;
             let client_lag = if has_waiting_bodies { Duration::ZERO } else { summary.waits.client };
-            let lag = duration + OVERLOAD_GROWTH_DURATION + 4 * client_lag;
-            self.limit + (desired_limit - self.limit) * duration.div_duration_f64(lag)
-        } else if ratio > 1.0 && !load.is_shedding && summary.waits.slot.is_zero() {
+            let lag = summary.duration + OVERLOAD_GROWTH_DURATION + 4 * client_lag;
+            self.limit + (desired_limit - self.limit) * summary.duration.div_duration_f64(lag)
+        } else if ratio > 1.0 && !is_shedding && summary.waits.slot.is_zero() {
             desired_limit.max(IDLE_LIMIT)
         } else {
             // One slightly slow window may be noise.
@@ -194,34 +228,6 @@ impl AdaptiveLimit {
             weight * self.limit + (1.0 - weight) * desired_limit
         };
         self.limit = limit.max(MIN_LIMIT);
+        is_overloaded && min_load.max(MIN_LIMIT) > target_load
     }
-}
-
-/// Batches make this cluster serve 1,000 requests per second at 50 ms, and 2,000 at 100 ms.
-#[cfg(test)]
-#[tokio::test(start_paused = true)]
-async fn overload_ends_if_a_longer_queue_serves_the_whole_load() {
-    const DEMANDED_LOAD: usize = 200;
-    let mut limit = AdaptiveLimit::new(crate::thresholds::UPLOAD_QUEUE_DELAYS);
-    let start = Instant::now();
-    limit.mode = Mode::Overloaded { start, late_since: None };
-    let mut now = start;
-    let mut min_limit = usize::MAX;
-    while now < start + MAX_OVERLOAD_DURATION + Duration::from_secs(3) {
-        let load = limit.get_limit().min(DEMANDED_LOAD);
-        let latency = Duration::from_millis(50).mul_f64((load as f64 / 50.0).sqrt());
-        now += latency / load as u32;
-        let sample =
-            Sample { latency, size_allowance: Duration::ZERO, load, waits: Waits::default() };
-        if limit.record_sample(sample, now) {
-            // The first windows of the overload still have the load that started it.
-            let is_shedding = load < DEMANDED_LOAD || now < start + Duration::from_secs(1);
-            let base_latency = Duration::from_millis(20);
-            let window = WindowLoad { base_latency, is_shedding, has_refusal: is_shedding };
-            limit.finish_window(window, now);
-            min_limit = min_limit.min(limit.get_limit());
-        }
-    }
-    assert!(min_limit < DEMANDED_LOAD / 2, "min_limit={min_limit}");
-    assert!(limit.get_limit() >= DEMANDED_LOAD, "limit={}", limit.get_limit());
 }

@@ -1,9 +1,12 @@
 //! Admission control: which requests start, which wait, and which are refused.
 //!
 //! Each class of requests has a `gate` with a number of slots. `limit` adapts that number to the
-//! cluster's latency, and `policy` chooses among the requests beyond it. A request holds a slot from
-//! its head to its response, except while it waits for its client (`scope`).
+//! cluster's latency. Requests beyond it wait, which absorbs a burst, a failover or a fixed number
+//! of clients. Once some must be refused, the newest go first and retries last. If the demand exceeds
+//! the measured `capacity`, nothing waits and the cluster's queues are kept short. A request holds a
+//! slot from its head to its response, except while it waits for its client (`scope`).
 
+mod capacity;
 mod gate;
 mod keys;
 mod limit;
@@ -17,14 +20,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gate::Gate;
-pub(crate) use gate::Slot;
+pub(crate) use gate::{Slot, SlotOutcome};
 use groupstore_types::ShardId;
 use keys::KeyLimiter;
 pub use keys::{KeyLimit, KeyLimitSyntaxError};
-use scope::{Ticket, get_partial_deadline, set_ticket};
+use scope::{Ticket, get_deadline, set_ticket};
 
 use crate::RefusalReason;
-use crate::thresholds::{ADMISSION_TIMEOUT, ROUND_TRIP_COUNT, SYNC_LATENCY_FACTOR};
+use crate::thresholds::{ROUND_TRIP_COUNT, SYNC_LATENCY_FACTOR};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestClass {
@@ -105,7 +108,7 @@ impl Admission {
             RequestClass::Mutation => &self.mutations,
         };
         let entry = gate.enter_request(&request, shard_id)?;
-        let slot = gate.wait_for_slot(entry, get_partial_deadline(ADMISSION_TIMEOUT)).await?;
+        let slot = gate.wait_for_slot(entry, get_deadline(), request.object_key).await?;
         set_ticket(Ticket {
             class: request.class,
             gate: gate.clone(),

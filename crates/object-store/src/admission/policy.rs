@@ -1,8 +1,4 @@
-//! Decides whether a request starts, waits or is refused. Performs no I/O.
-//!
-//! Beyond the limit, requests wait, which absorbs a burst, a failover or a fixed number of clients.
-//! Once one has waited too long, the gate sheds: it refuses new requests at once, retries first,
-//! until a period passes with almost no refusals.
+//! Counts the slots in use and the recent refusals, from which a gate decides. Performs no I/O.
 //!
 //! A second lane of the same size is for requests that did not cause the backlog: those of an access
 //! key that uses less than another, and those that avoid a shard which holds most slots.
@@ -15,7 +11,8 @@ use tokio::time::Instant;
 use super::keys::KeyShares;
 use crate::RefusalReason;
 use crate::thresholds::{
-    ACCOUNTING_PERIOD, MAX_QUIET_KEY_USAGE, MAX_RECOVERED_REFUSAL_FRACTION, RETRY_SHARE,
+    ACCOUNTING_PERIOD, FAILING_SHARD_SLOT_COUNT, MAX_QUIET_KEY_USAGE,
+    MAX_RECOVERED_REFUSAL_FRACTION, RETRY_SHARE,
 };
 
 /// Holds the refusals of about one retry delay.
@@ -37,20 +34,27 @@ pub enum Lane {
     Bypass,
 }
 
+#[derive(Default, Clone, Copy)]
+struct ShardLoad {
+    slot_count: usize,
+    /// Whether the last of its requests to end has failed because of the shard.
+    is_failing: bool,
+}
+
 /// The slots in use.
 pub struct Load {
     pub main: usize,
     bypass: usize,
     /// These are parts of `main`.
     retries: usize,
-    shards: Box<[usize]>,
+    shards: Box<[ShardLoad]>,
     /// The last shard that held more than half of `main`.
     busiest_shard_id: ShardId,
 }
 
 impl Load {
     pub fn new(shard_count: usize) -> Self {
-        let shards = vec![0; shard_count].into();
+        let shards = vec![ShardLoad::default(); shard_count].into();
         Self { main: 0, bypass: 0, retries: 0, shards, busiest_shard_id: ShardId(0) }
     }
 
@@ -74,12 +78,25 @@ impl Load {
             update(&mut self.retries);
         }
         if let Some(ShardId(index)) = claim.shard_id {
-            update(&mut self.shards[usize::from(index)]);
+            update(&mut self.shards[usize::from(index)].slot_count);
         }
     }
 
+    pub fn set_shard_failing(&mut self, claim: &Claim, is_failing: bool) {
+        if let Some(ShardId(index)) = claim.shard_id {
+            self.shards[usize::from(index)].is_failing = is_failing;
+        }
+    }
+
+    /// A failing shard gets a few requests at a time, and the first success ends that limit.
+    pub fn is_failing_shard_full(&self, claim: &Claim) -> bool {
+        let shard = claim.shard_id.map(|ShardId(index)| self.shards[usize::from(index)]);
+        shard.is_some_and(|shard| shard.is_failing && shard.slot_count >= FAILING_SHARD_SLOT_COUNT)
+            && claim.key_usage >= MAX_QUIET_KEY_USAGE
+    }
+
     fn has_majority(&self, shard_id: ShardId) -> bool {
-        2 * self.shards[usize::from(shard_id.0)] > self.main
+        2 * self.shards[usize::from(shard_id.0)].slot_count > self.main
     }
 
     fn avoids_busy_shard(&self, claim: &Claim) -> bool {
@@ -122,8 +139,6 @@ pub struct History {
     period_start: Instant,
     pub arrival_count: u64,
     refusal_count: u64,
-    /// Whether a request was refused since the gate last cleared this.
-    pub has_new_refusal: bool,
 }
 
 struct KeyFingerprint {
@@ -148,15 +163,15 @@ impl History {
             period_start: Instant::now(),
             arrival_count: 0,
             refusal_count: 0,
-            has_new_refusal: false,
         }
     }
 
+    /// True from a refusal until a period passes with almost none.
     pub fn is_shedding(&self) -> bool {
         self.refused_keys.is_some()
     }
 
-    pub fn start_shedding(&mut self, now: Instant) {
+    fn start_shedding(&mut self, now: Instant) {
         self.refused_keys = Some(vec![0; REFUSED_KEY_CAPACITY].into());
         self.period_start = now;
         self.arrival_count = 0;
@@ -178,9 +193,11 @@ impl History {
         self.refusal_count = 0;
     }
 
-    pub fn record_refusal(&mut self, object_key: Option<&str>) {
+    pub fn record_refusal(&mut self, object_key: Option<&str>, now: Instant) {
+        if !self.is_shedding() {
+            self.start_shedding(now);
+        }
         self.refusal_count += 1;
-        self.has_new_refusal = true;
         if let (Some(refused_keys), Some(object_key)) = (&mut self.refused_keys, object_key) {
             let fingerprint = KeyFingerprint::new(object_key);
             refused_keys[fingerprint.index] = fingerprint.value;

@@ -13,11 +13,11 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 use super::RequestClass;
-use super::gate::{Gate, Slot};
+use super::gate::{Gate, Slot, SlotOutcome};
 use super::keys::KeyLimiter;
 use super::policy::Claim;
 use crate::RefusalReason;
-use crate::thresholds::{BYTES_PER_SLOT, CONTINUATION_TIMEOUT, REQUEST_TIMEOUT};
+use crate::thresholds::{BYTES_PER_SLOT, REQUEST_TIMEOUT};
 
 struct Scope {
     deadline: Cell<Instant>,
@@ -69,7 +69,12 @@ pub fn get_deadline() -> Instant {
 
 /// Returns the time at which `duration` of the current request's timeout is used up.
 pub fn get_partial_deadline(duration: Duration) -> Instant {
-    get_deadline() - (REQUEST_TIMEOUT - duration)
+    convert_partial_deadline(get_deadline(), duration)
+}
+
+/// Returns the time at which `duration` is used up of the timeout that ends at `deadline`.
+pub(super) fn convert_partial_deadline(deadline: Instant, duration: Duration) -> Instant {
+    deadline - (REQUEST_TIMEOUT - duration)
 }
 
 pub fn restart_timeout() {
@@ -140,8 +145,7 @@ pub async fn admit_chunk(length: usize, deadline: Instant) -> Result<Option<Slot
         None => {
             let entry = gate.enter_chunk(claim);
             drop(own_slot);
-            let slot_deadline = deadline - (REQUEST_TIMEOUT - CONTINUATION_TIMEOUT);
-            gate.wait_for_slot(entry, slot_deadline).await?
+            gate.wait_for_slot(entry, deadline, None).await?
         }
     };
     slot.waits.client = client_wait;
@@ -161,8 +165,15 @@ pub fn keep_slot(slot: Option<Slot>) {
 pub fn record_work(classes: &[RequestClass]) {
     access_ticket(|ticket| {
         if let Some(slot) = ticket.slot.as_mut().filter(|_| classes.contains(&ticket.class)) {
-            slot.is_sample = true;
+            slot.outcome = SlotOutcome::Success;
         }
+    });
+}
+
+/// Declares that the current request failed because its shard is slow or unavailable.
+pub fn record_shard_failure() {
+    access_ticket(|ticket| {
+        ticket.slot.iter_mut().for_each(|slot| slot.outcome = SlotOutcome::ShardFailure);
     });
 }
 

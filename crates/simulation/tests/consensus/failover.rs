@@ -200,7 +200,7 @@ fn leader_is_elected_when_every_sync_exceeds_the_election_timeout() {
 }
 
 #[test]
-fn backlog_of_one_group_is_reported_and_spares_the_others() {
+fn backlog_of_one_group_ends_by_its_deadline_and_spares_the_others() {
     let mut cluster = Cluster::start(3, 3, 2, LONG_LOG);
     let healthy_id = RaftGroupId(1);
     cluster.run_for(SECOND);
@@ -210,18 +210,12 @@ fn backlog_of_one_group_is_reported_and_spares_the_others() {
     let start_write =
         |key| cluster.spawn_task(write_row(cluster.client.clone(), GROUP_ID, key, String::new()));
     let backlog: Vec<_> = (0..15_000).map(start_write).collect();
-    let list_overloads = |cluster: &mut Cluster| {
-        let client = cluster.client.clone();
-        cluster.run_task(async move { [GROUP_ID, healthy_id].map(|id| client.is_overloaded(id)) })
-    };
-    cluster.run_for(SECOND * 3 / 2);
-    assert_eq!(list_overloads(&mut cluster), [true, false]);
-    cluster.run_for(SECOND * 6 / 10);
+    cluster.run_for(SECOND * 21 / 10);
     assert!(backlog.iter().all(|write| write.is_finished()));
+    assert!(backlog.into_iter().all(|write| cluster.join_task(write).is_err()));
     assert_max_latency(&cluster.join_task(load), NORMAL_LATENCY, healthy_id);
 
     (0..3).for_each(|host| cluster.get_node(host).set_throttle(None, ReplicaThrottle::default()));
     cluster.run_for(5 * SECOND);
     cluster.write_rows(0..1);
-    assert_eq!(list_overloads(&mut cluster), [false, false]);
 }
