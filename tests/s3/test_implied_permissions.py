@@ -190,3 +190,25 @@ def test_statement_that_can_match_nothing_is_refused(writer, bucket, elements):
     with expect_error("MalformedPolicy"):
         put_policy(writer, bucket, valid, statement)
     put_policy(writer, bucket, valid)
+
+
+def test_only_a_replicating_key_names_an_origin(cluster, writer, bucket):
+    origin = "00000000000000aa:1700000000000"
+    target = {"Bucket": bucket, "Key": "photo"}
+    writer.put_object(**target, Body=b"local")
+    key = create_key(cluster, "application", f"--read={bucket}", f"--write={bucket}")
+    application = create_client(cluster, key=key)
+    site = create_client(cluster, key=create_key(cluster, "site", f"--replicate={bucket}"))
+    for client in application, site:
+        add_header(client, "x-groupstore-origin", origin)
+    for operation in application.put_object, application.delete_object:
+        with expect_error("AccessDenied"):
+            operation(**target)
+    assert read_object(application, bucket, "photo") == b"local"
+    site.put_object(**target, Body=b"replica")
+    assert (
+        site.head_object(**target)["ResponseMetadata"]["HTTPHeaders"]["x-groupstore-origin"]
+        == origin
+    )
+    headers = {"x-groupstore-origin": "malformed"}
+    assert send_raw_request(cluster, "PUT", f"/{bucket}/photo", headers=headers)[0] == 400

@@ -31,6 +31,7 @@ impl Service {
         if operation.is_read() {
             return Ok(());
         }
+        request.authorize_origin()?;
         // The conditions of a deletion include those of a write.
         if operation.has_write_conditions()
             && let Some(option) =
