@@ -26,7 +26,9 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
                 address,
                 is_https: true,
                 operation: Operation::ListObjects,
-                query: &head.query, headers: &head.headers, is_payload_header_signed: false,
+                query: &head.query,
+                headers: &head.headers,
+                is_payload_header_signed: false,
             };
             let mut effects = ["s3:GetObject", "s3:ListBucket"]
                 .into_iter()
