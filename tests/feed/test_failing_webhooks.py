@@ -132,8 +132,9 @@ def test_a_silent_webhook_gets_few_connections_however_many_buckets_use_it(clust
         waiting_records.append(record)
         is_released.wait()
 
-    def fill_bucket(_):
-        bucket = cluster.create_bucket()
+    def fill_bucket(bucket_index):
+        bucket = f"silent-{bucket_index}"
+        client.create_bucket(Bucket=bucket)
         set_rules(client, bucket, silent.create_rule(CREATED))
         for number in range(8):
             client.put_object(Bucket=bucket, Key=f"{bucket}/{number}")
