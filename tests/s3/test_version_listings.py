@@ -1,11 +1,10 @@
 """Listings of versions that change meanwhile, and responses that name the null version."""
 
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from s3_clients import list_versions, put_version, set_versioning
+from s3_clients import put_version, set_versioning
 
 
 @pytest.mark.parametrize("change", ["delete", "replace"])
@@ -46,27 +45,27 @@ def test_marker_of_an_absent_null_version_repeats_nothing(writer, bucket):
 
 
 def test_page_shows_each_key_at_one_moment(writer, reader, bucket):
-    version_count, writer_count = 200, 8
-    is_finished = threading.Event()
+    """A suspended PUT moves the null version from the end of a page to its start in one step."""
+    keys, version_count = [f"{index:03}" for index in range(100)], 12
 
-    def replace_versions(version_ids):
-        while not is_finished.is_set():
-            version_ids.append(put_version(writer, bucket, "photo"))
-            writer.delete_object(Bucket=bucket, Key="photo", VersionId=version_ids.pop(0))
+    def put_object(key):
+        writer.put_object(Bucket=bucket, Key=key)
 
-    set_versioning(writer, bucket, "Enabled")
-    with ThreadPoolExecutor(writer_count) as pool:
-        ids = list(pool.map(lambda _: put_version(writer, bucket, "photo"), range(version_count)))
-        tasks = [
-            pool.submit(replace_versions, ids[index::writer_count]) for index in range(writer_count)
-        ]
-        try:
-            counts = [len(list_versions(reader, bucket)) for _ in range(60)]
-        finally:
-            is_finished.set()
-    for task in tasks:
-        task.result()
-    assert version_count <= min(counts) <= max(counts) <= version_count + writer_count
+    def list_version_ids(key):
+        # The key exceeds one shard's share of this page, so the listing needs several rounds.
+        page = reader.list_object_versions(Bucket=bucket, Prefix=key, MaxKeys=version_count)
+        return [version["VersionId"] for version in page["Versions"]]
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(put_object, keys))
+        set_versioning(writer, bucket, "Enabled")
+        list(pool.map(put_object, keys * (version_count - 1)))
+        set_versioning(writer, bucket, "Suspended")
+        for key in keys:
+            put = pool.submit(put_object, key)
+            for version_ids in pool.map(list_version_ids, [key] * 7):
+                assert (len(version_ids), version_ids.count("null")) == (version_count, 1)
+            put.result()
 
 
 @pytest.mark.parametrize("status", ["Enabled", "Suspended"])
