@@ -64,6 +64,13 @@ fn issue_identifier(last_id: &mut u32) -> Result<u32, Rejection> {
     Ok(*last_id)
 }
 
+impl ClusterMap {
+    /// Whether a restore or a quorum recovery has happened since the recent map `earlier`.
+    pub fn is_recovered_since(&self, earlier: &Self) -> bool {
+        !(earlier.version..earlier.version + RECOVERY_VERSION_MARGIN).contains(&self.version)
+    }
+}
+
 impl Counters {
     pub fn raise_identifiers(&mut self, map: &mut ClusterMap, id_floor: u32) {
         let incarnations = map.disks.values_mut().map(|disk| &mut disk.incarnation);

@@ -23,10 +23,8 @@ pub enum Command {
         expected_version: u64,
         changes: Vec<MapChange>,
     },
-    /// Makes state that may be outdated safe to use: raises every counter, to at least `id_floor`,
-    /// and holds reclamation. `index_nodes` replace the existing ones. Without them, a nonzero
-    /// `id_floor` that was already reached changes nothing. Returns the new [`ClusterMap`].
-    Recover {
+    /// [`Self::Recover`] as the logs of formats 1 to 3 hold it. It stores no recovery ID.
+    RecoverWithoutId {
         id_floor: u32,
         index_nodes: Option<Vec<Peer>>,
     },
@@ -47,6 +45,13 @@ pub enum Command {
     RecordDiskLocations {
         node_id: NodeId,
         locations: DiskLocations,
+    },
+    /// Makes state that may be outdated safe to use: raises every counter, to at least `id_floor`,
+    /// and holds reclamation. `index_nodes` replace the existing ones. Without them, a nonzero
+    /// `id_floor` that was already reached changes nothing. Returns the new [`ClusterMap`].
+    Recover {
+        id_floor: u32,
+        index_nodes: Option<Vec<Peer>>,
     },
 }
 
@@ -75,6 +80,8 @@ pub struct DirectoryRegistration {
     pub index_id: IndexId,
     pub map_version: u64,
     pub reclamation_hold: Option<String>,
+    /// Changes with every [`Command::Recover`]. `None` if the index was never recovered.
+    pub recovery_id: Option<u64>,
     /// `None` if the directory is not in the map.
     pub disk: Option<(DiskId, DiskEntry)>,
 }

@@ -8,10 +8,12 @@
 //! | `o`, node ID | empty; marks a removed node |
 //! | `p` | empty; exists from a restore until one of the map's directories registers |
 //! | `q`, node ID | [`crate::DiskLocations`] |
+//! | `r` | the ID of the latest recovery, which is the map version that it produced |
 //! | `x` | [`IndexId`] |
 
 use std::io;
 
+use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::{LogTime, Reader, StateMachine, Transaction};
 use groupstore_index::maintenance::IndexId;
 use groupstore_types::{NodeId, codec};
@@ -28,7 +30,9 @@ const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
 /// Only a storage directory can show that the restore's ID range was used before.
 const UNCHECKED_RESTORE_KEY: &[u8] = b"p";
+const RECOVERY_ID_KEY: &[u8] = b"r";
 const INDEX_ID_KEY: &[u8] = b"x";
+const RECOVERY_HOLD_REASON: &str = "the index was recovered, and may lack recent objects";
 
 fn encode_removed_node_key(node_id: NodeId) -> Vec<u8> {
     codec::encode_after(b"o".to_vec(), &node_id)
@@ -63,7 +67,10 @@ impl StateMachine for ControllerStateMachine {
             Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
             Query::FindDirectory { directory_id } => {
                 let map = require_map(reader.get(MAP_KEY)?)?;
+                // A recovery by an earlier release stored no ID, and only its hold shows it.
+                let is_held = map.reclamation_hold.as_deref() == Some(RECOVERY_HOLD_REASON);
                 encode_success(DirectoryRegistration {
+                    recovery_id: reader.get(RECOVERY_ID_KEY)?.or(is_held.then_some(0)),
                     index_id: reader.get(INDEX_ID_KEY)?.unwrap_or(IndexId::LEGACY),
                     map_version: map.version,
                     disk: map.find_disk(directory_id).map(|(id, disk)| (id, disk.clone())),
@@ -105,27 +112,18 @@ fn apply_command(
             })?)
         }
         Command::Recover { id_floor: id_floor @ 1.., index_nodes: None }
+        | Command::RecoverWithoutId { id_floor: id_floor @ 1.., index_nodes: None }
             if id_floor <= counters.incarnation_floor =>
         {
             encode_success(load_map(transaction)?)
         }
+        Command::RecoverWithoutId { id_floor, index_nodes } => {
+            recover_state(transaction, &mut counters, id_floor, index_nodes)?
+        }
         Command::Recover { id_floor, index_nodes } => {
-            if index_nodes.is_some() && !load_map(transaction)?.disks.is_empty() {
-                transaction.put(UNCHECKED_RESTORE_KEY.to_vec(), &());
-            }
-            catalog::raise_counters(transaction, |id| raise_identifier(id, id_floor))?;
-            codec::encode(&edit_map(transaction, &mut counters, |map, counters| {
-                counters.raise_identifiers(map, id_floor);
-                map.reclamation_hold =
-                    Some("the index was recovered, and may lack recent objects".into());
-                if let Some(peers) = index_nodes {
-                    set_index_nodes(
-                        map,
-                        peers.iter().map(|peer| (peer.node_id, describe_peer(peer))).collect(),
-                    );
-                }
-                Ok(())
-            })?)
+            let response = recover_state(transaction, &mut counters, id_floor, index_nodes)?;
+            transaction.put(RECOVERY_ID_KEY.to_vec(), &counters.map_version);
+            response
         }
         Command::RecordDiskLocations { node_id, locations } => {
             let map = load_map(transaction)?;
@@ -150,6 +148,29 @@ fn apply_command(
     };
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(response)
+}
+
+fn recover_state(
+    transaction: &mut Transaction,
+    counters: &mut Counters,
+    id_floor: u32,
+    index_nodes: Option<Vec<Peer>>,
+) -> io::Result<Vec<u8>> {
+    if index_nodes.is_some() && !load_map(transaction)?.disks.is_empty() {
+        transaction.put(UNCHECKED_RESTORE_KEY.to_vec(), &());
+    }
+    catalog::raise_counters(transaction, |id| raise_identifier(id, id_floor))?;
+    Ok(codec::encode(&edit_map(transaction, counters, |map, counters| {
+        counters.raise_identifiers(map, id_floor);
+        map.reclamation_hold = Some(RECOVERY_HOLD_REASON.into());
+        if let Some(peers) = index_nodes {
+            set_index_nodes(
+                map,
+                peers.iter().map(|peer| (peer.node_id, describe_peer(peer))).collect(),
+            );
+        }
+        Ok(())
+    })?))
 }
 
 fn register_node(

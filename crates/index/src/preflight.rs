@@ -35,7 +35,10 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::CountObjects
         | Command::FinishTasks(_)
         | Command::Clean { .. } => SpaceLevel::Critical,
-        Command::Configure(_) | Command::Maintenance(_) | Command::Feed(_) => SpaceLevel::Exhausted,
+        Command::Configure(_)
+        | Command::Maintenance(_)
+        | Command::RemoveUnreadable(_)
+        | Command::Feed(_) => SpaceLevel::Exhausted,
     }
 }
 

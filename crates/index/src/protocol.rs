@@ -72,6 +72,8 @@ pub enum Command {
     Feed(crate::feed::Command),
     /// Removes versions or uploads, and counts them in the record of `erasure_id`.
     Erase { erasure_id: ErasureId, step: ErasureStep },
+    /// Removes the versions and parts that contain a lost chunk.
+    RemoveUnreadable(crate::maintenance::UnreadableRemoval),
 }
 
 /// A change that is applied at most once per request ID.

@@ -9,8 +9,9 @@ use groupstore_index::maintenance::{GroupRanges, IndexId};
 use groupstore_types::{DiskId, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
+use crate::error::Result;
 use crate::pacer::Pacer;
 use crate::{MaintenanceIndex, MaintenanceOptions};
 
@@ -68,6 +69,19 @@ impl Context {
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.maps.borrow().clone()
+    }
+
+    /// Waits until [`Self::get_map`] returns at least `map_version`.
+    pub async fn wait_for_map(&self, map_version: u64) -> Result {
+        let mut maps = self.maps.clone();
+        let has_map = async { maps.wait_for(|map| map.version >= map_version).await.is_ok() };
+        timeout_at(start_deadline(), has_map).await.map_err(std::io::Error::from)?;
+        Ok(())
+    }
+
+    /// Waits until [`Self::get_map`] includes every disk that registered before the call.
+    pub async fn wait_for_current_map(&self) -> Result {
+        self.wait_for_map(self.controller.refresh_map(start_deadline()).await?.version).await
     }
 
     pub fn get_unix_time_ms(&self) -> u64 {

@@ -1,28 +1,31 @@
 //! Confirms that every fragment that the index references exists.
 //!
 //! The storage nodes do the work, a few pages of one shard per request, so it scales with them. It
-//! repairs nothing, and records the unreadable chunks in their shards, where `status` finds them.
+//! records the damaged chunks in their shards, where `status` counts them and repair finds them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
+use groupstore_index::maintenance::{Command, DamageChange};
 use groupstore_rpc::{Lane, Method};
 use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ObjectKey, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-use crate::context::{Context, start_deadline};
+use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
 use crate::status::list_up_storage_nodes;
-use crate::verify::{Defect, Readability};
+use crate::verify::{Defect, Readability, count_spare_fragments};
 
 /// A larger cluster checks one shard per storage node.
 const MIN_CONCURRENT_SHARDS: usize = 8;
-const MAX_LISTED_OBJECTS: usize = 1000;
+/// A request starts no further page once it lists this many objects.
+const MAX_OBJECTS_PER_STEP: usize = 4096;
 /// A request starts no further page after this time.
 const STEP_DURATION: Duration = Duration::from_secs(1);
 /// Covers a last page that waits for disks that do not answer.
@@ -34,6 +37,7 @@ pub(crate) struct CheckChunks {
     shard_id: ShardId,
     cursor: Vec<u8>,
     mode: ScanMode,
+    starts_repairs: bool,
     /// The node first waits for this map, so that it knows every node that the caller does.
     map_version: u64,
 }
@@ -56,6 +60,9 @@ impl Method for CheckChunks {
 pub struct FsckState {
     /// [`ScanMode::Payloads`] also verifies every CRC and digest.
     pub mode: ScanMode,
+    /// Without it, only the unreadable chunks are recorded.
+    #[serde(skip)]
+    pub starts_repairs: bool,
     /// Indexed by shard ID, and `None` for a finished shard.
     pub cursors: Vec<Option<Vec<u8>>>,
     pub report: FsckReport,
@@ -64,7 +71,7 @@ pub struct FsckState {
 impl FsckState {
     pub fn new(map: &ClusterMap, mode: ScanMode) -> Self {
         let cursors = vec![Some(Vec::new()); map.settings.shard_count.into()];
-        Self { mode, cursors, report: FsckReport::default() }
+        Self { mode, starts_repairs: false, cursors, report: FsckReport::default() }
     }
 }
 
@@ -83,8 +90,8 @@ pub struct FsckReport {
     pub degraded_chunk_count: u64,
     /// The chunks with too few intact fragments, and the objects that lack chunk rows.
     pub unreadable_chunk_count: u64,
-    /// The first 1,000 objects with an unreadable chunk.
-    pub unreadable_objects: Vec<ObjectKey>,
+    /// The objects with an unreadable chunk.
+    pub unreadable_objects: BTreeSet<ObjectKey>,
 }
 
 impl FsckReport {
@@ -110,7 +117,7 @@ impl FsckReport {
 
     fn add_unreadable(&mut self, object: &ObjectKey) {
         self.unreadable_chunk_count += 1;
-        self.list_object(object);
+        self.unreadable_objects.insert(object.clone());
     }
 
     fn add_report(&mut self, other: &Self) {
@@ -123,24 +130,14 @@ impl FsckReport {
         self.unreachable_fragment_count += other.unreachable_fragment_count;
         self.degraded_chunk_count += other.degraded_chunk_count;
         self.unreadable_chunk_count += other.unreadable_chunk_count;
-        other.unreadable_objects.iter().for_each(|object| self.list_object(object));
-    }
-
-    fn list_object(&mut self, object: &ObjectKey) {
-        if self.unreadable_objects.len() < MAX_LISTED_OBJECTS
-            && !self.unreadable_objects.contains(object)
-        {
-            self.unreadable_objects.push(object.clone());
-        }
+        self.unreadable_objects.extend(other.unreadable_objects.iter().cloned());
     }
 }
 
 impl Context {
     pub(crate) async fn check_chunks(&self, request: CheckChunks) -> Result<CheckedChunks> {
-        let CheckChunks { shard_id, mut cursor, mode, map_version } = request;
-        let mut maps = self.maps.clone();
-        let has_map = async { maps.wait_for(|map| map.version >= map_version).await.is_ok() };
-        timeout_at(start_deadline(), has_map).await.map_err(std::io::Error::from)?;
+        let CheckChunks { shard_id, mut cursor, mode, starts_repairs, map_version } = request;
+        self.wait_for_map(map_version).await?;
         let mut report = FsckReport::default();
         let end = Instant::now() + STEP_DURATION;
         loop {
@@ -151,17 +148,28 @@ impl Context {
             }
             let map = self.get_map();
             let mut unreadable_owners = Vec::new();
+            let mut damage = Vec::new();
             for (owner, chunk) in &page.chunks {
                 let found = chunk.locations.iter().filter_map(|location| defects.get(location));
-                report.add_chunk(&owner.object, chunk, &found.copied().collect::<Vec<_>>());
+                let found = Vec::from_iter(found.copied());
+                report.add_chunk(&owner.object, chunk, &found);
+                if starts_repairs && found.iter().any(|defect| *defect != Defect::Unreachable) {
+                    let spare_count = count_spare_fragments(chunk, found.len());
+                    damage.push((owner.clone(), DamageChange::Add { spare_count }));
+                }
                 if Readability::from_defects(chunk, &defects, &map) == Readability::Unreadable {
                     unreadable_owners.push(owner.clone());
                 }
             }
             self.index.set_unreadable(unreadable_owners, true).await?;
+            if !damage.is_empty() {
+                self.index.run_command(shard_id, Command::ChangeDamage(damage)).await?;
+            }
             page.incomplete_objects.iter().for_each(|object| report.add_unreadable(object));
+            let can_continue =
+                Instant::now() < end && report.unreadable_objects.len() < MAX_OBJECTS_PER_STEP;
             match page.next_cursor {
-                Some(next_cursor) if Instant::now() < end => cursor = next_cursor,
+                Some(next_cursor) if can_continue => cursor = next_cursor,
                 next_cursor => {
                     report.finished_shard_count = next_cursor.is_none().into();
                     return Ok(CheckedChunks { report, next_cursor });
@@ -173,12 +181,13 @@ impl Context {
 
 /// Tries each storage node that is up once, starting at `node_index`, and leaves that at the one
 /// that answered.
-async fn request_step(
+pub(crate) async fn request_step<T, M: Method<Response = Result<T, String>>>(
     controller: &ControllerClient,
     mut maps: MapWatch,
-    request: &CheckChunks,
+    shard_id: ShardId,
+    request: &M,
     node_index: &mut usize,
-) -> Result<CheckedChunks> {
+) -> Result<T> {
     let map = maps.borrow().clone();
     let nodes = Vec::from_iter(list_up_storage_nodes(&map));
     let mut reason = "no storage node is up".to_string();
@@ -200,10 +209,10 @@ async fn request_step(
         }
         *node_index += 1;
     }
-    Err(MaintenanceError::CheckFailed { shard_id: request.shard_id, reason })
+    Err(MaintenanceError::CheckFailed { shard_id, reason })
 }
 
-/// Checks all shards from the start.
+/// Checks all shards from the start, and starts no repair.
 pub async fn run_fsck(
     controller: &ControllerClient,
     map: ClusterMap,
@@ -222,7 +231,7 @@ pub async fn resume_fsck(
     report_progress: impl Fn(&FsckState),
 ) -> Result<FsckReport> {
     let concurrency = MIN_CONCURRENT_SHARDS.max(list_up_storage_nodes(&map).count());
-    let mode = state.mode;
+    let FsckState { mode, starts_repairs, .. } = state;
     let cursors = state.cursors.clone();
     let maps = &controller.watch_map(map);
     let state = &Mutex::new(state);
@@ -230,9 +239,15 @@ pub async fn resume_fsck(
     let check_shard = |(shard_id, mut next_cursor): (ShardId, Option<Vec<u8>>)| async move {
         let mut node_index = shard_id.0.into();
         while let Some(cursor) = next_cursor {
-            let request =
-                CheckChunks { shard_id, cursor, mode, map_version: maps.borrow().version };
-            let checked = request_step(controller, maps.clone(), &request, &mut node_index).await?;
+            let request = CheckChunks {
+                shard_id,
+                cursor,
+                mode,
+                starts_repairs,
+                map_version: maps.borrow().version,
+            };
+            let checked =
+                request_step(controller, maps.clone(), shard_id, &request, &mut node_index).await?;
             next_cursor = checked.next_cursor;
             let mut state = state.lock();
             state.report.add_report(&checked.report);

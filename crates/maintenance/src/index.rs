@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use groupstore_index::maintenance::{Answer, ChunkPage, Command, GroupRanges, IndexId, Query};
+use groupstore_index::maintenance::{
+    Answer, ChunkPage, Command, GroupRanges, IndexId, Query, Relocation,
+};
 use groupstore_index::{IndexClient, protocol};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, ShardId};
 use serde::de::DeserializeOwned;
@@ -77,6 +79,18 @@ impl MaintenanceIndex {
         let mut chunks: Vec<Option<Chunk>> =
             self.run_query(self.client.find_shard(&owner.object), query).await?;
         Ok(chunks.pop().flatten())
+    }
+
+    /// See [`Relocation`].
+    pub async fn relocate_chunk(
+        &self,
+        owner: &ChunkOwner,
+        expected: &Chunk,
+        relocated: Chunk,
+    ) -> Result {
+        let relocation = Relocation { owner: owner.clone(), expected: expected.clone(), relocated };
+        let shard_id = self.client.find_shard(&owner.object);
+        self.run_command(shard_id, Command::Relocate(vec![relocation])).await
     }
 
     pub fn group_by_shard<T>(

@@ -15,6 +15,8 @@ mod pacer;
 pub mod protocol;
 mod rebuild;
 mod registration;
+mod relink;
+pub mod removal;
 mod service;
 mod shard;
 mod status;
@@ -25,7 +27,7 @@ pub use error::MaintenanceError;
 pub use index::MaintenanceIndex;
 pub use index_passes::{StorePassProgress, run_store_passes};
 pub use options::MaintenanceOptions;
-pub use registration::{DiskRegistration, bind_directory};
+pub use registration::{DiskRegistration, bind_directory, fetch_recovery_id};
 pub use service::{DiskWorkers, start_maintenance};
 pub use status::{
     MaintenanceProblem, MaintenanceStatus, PassTracker, Progress, fetch_status, request_pass,

@@ -79,10 +79,26 @@ pub struct NodeProgress {
     pub disks: BTreeMap<DiskId, DiskProgress>,
     /// The disks that may have been rolled back, and that the shards do not know as suspects yet.
     pub unreported_disks: Vec<DiskId>,
+    /// The incarnation with which each disk runs.
+    pub incarnations: BTreeMap<DiskId, u32>,
+    /// The disks whose [`RecoveryPhase`] is not `Finished`.
+    pub recovering_disks: BTreeMap<DiskId, RecoveryPhase>,
     /// The last failure to verify or repair a chunk, and one failing collection of each disk.
     pub errors: Vec<String>,
     /// Whether a recent rebuild found no disk with space above its compaction reserve.
     pub is_repair_out_of_space: bool,
+}
+
+/// How far a disk is with the latest restore or quorum recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryPhase {
+    /// It searches its records for fragments that the index should reference.
+    Scanning,
+    /// The scan has failed with this message, and is retried.
+    Failing(String),
+    /// It waits for the other disks' scans, and for the shards to link what they found.
+    Scanned,
+    Finished,
 }
 
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]

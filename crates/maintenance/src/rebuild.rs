@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use groupstore_blob::{BlobError, BlobErrorKind, ReportDamage};
 use groupstore_controller::{ClusterMap, DiskState};
-use groupstore_index::maintenance::{Command, Relocation};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
@@ -44,7 +43,7 @@ impl Context {
             if indexes.is_empty() {
                 break;
             }
-            let rebuild = self.rebuild_fragments(owner, &chunk, &indexes, excluded_disks);
+            let rebuild = self.rebuild_fragments(owner, &chunk, &chunk, &indexes, excluded_disks);
             let Err(error) = rebuild.await else { break };
             let Some(current) = self.index.find_chunk(owner).await? else { break };
             if current == chunk || attempt == MAX_REPAIR_ATTEMPTS {
@@ -60,9 +59,12 @@ impl Context {
         Ok(())
     }
 
-    async fn rebuild_fragments(
+    /// Writes `fragment_indexes` of `chunk` again, and commits the result in place of `expected`,
+    /// which is the chunk in the index. The two differ only when found fragments are relinked.
+    pub async fn rebuild_fragments(
         &self,
         owner: &ChunkOwner,
+        expected: &Chunk,
         chunk: &Chunk,
         fragment_indexes: &[u8],
         excluded_disks: &[DiskId],
@@ -91,10 +93,10 @@ impl Context {
                     deadline,
                 )
             };
-            self.replace_chunk(owner, chunk, chunk.length, write).await?;
+            self.replace_chunk(owner, expected, chunk.length, write).await?;
         } else if has_active_domains(&map, min_fragment_count) {
             // The cluster has shrunk. A narrower layout keeps the fault tolerance.
-            self.reencode_chunk(owner, chunk).await?;
+            self.reencode_chunk(owner, expected, chunk).await?;
         } else {
             return Err(BlobError::TooFewDomains { fragment_count: min_fragment_count }.into());
         }
@@ -110,18 +112,18 @@ impl Context {
         if chunk.layout.data_count < self.blobs.choose_layout(chunk.length as usize).data_count
             && self.get_map().reclamation_hold.is_none()
         {
-            self.reencode_chunk(owner, chunk).await?;
+            self.reencode_chunk(owner, chunk, chunk).await?;
             get_event_counter("widened_chunks").inc();
         }
         Ok(())
     }
 
-    async fn reencode_chunk(&self, owner: &ChunkOwner, chunk: &Chunk) -> Result {
+    async fn reencode_chunk(&self, owner: &ChunkOwner, expected: &Chunk, chunk: &Chunk) -> Result {
         let Layout { data_count, parity_count } = self.blobs.choose_layout(chunk.length as usize);
         let parity_bytes =
             (chunk.length / u32::from(data_count)).saturating_mul(parity_count.into());
         let write = |deadline| self.blobs.reencode_chunk(owner, chunk, deadline);
-        self.replace_chunk(owner, chunk, chunk.length.saturating_add(parity_bytes), write).await
+        self.replace_chunk(owner, expected, chunk.length.saturating_add(parity_bytes), write).await
     }
 
     /// Calls `write` with a deadline, within the repair rate, and commits the chunk that it synced.
@@ -138,13 +140,8 @@ impl Context {
         self.repair_pacer.consume_units(cost.into()).await;
 
         let start = Instant::now();
-        let replace = async {
-            let relocated = write(start_deadline()).await?;
-            let relocation =
-                Relocation { owner: owner.clone(), expected: chunk.clone(), relocated };
-            let shard_id = self.index.client.find_shard(&owner.object);
-            self.index.run_command(shard_id, Command::Relocate(vec![relocation])).await
-        };
+        let replace =
+            async { self.index.relocate_chunk(owner, chunk, write(start_deadline()).await?).await };
         let result = replace.await;
         let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
         self.repair_pacer.record_operation(start.elapsed() > target_latency);

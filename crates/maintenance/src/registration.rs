@@ -56,6 +56,18 @@ pub async fn bind_directory(
     Ok(index_id)
 }
 
+/// Waits for the controller, and returns the ID of its latest recovery. Must follow the node's
+/// registration: a later recovery then restarts the node.
+pub async fn fetch_recovery_id(controller: &ControllerClient) -> Result<Option<u64>> {
+    // The answer has the same ID for every directory.
+    let query = Query::FindDirectory { directory_id: 0 };
+    let DirectoryRegistration { recovery_id, .. } =
+        retry_until_available(|deadline| controller.run_query(&query, deadline))
+            .await
+            .map_err(ControllerError::from)?;
+    Ok(recovery_id)
+}
+
 /// One start of one directory, as the controller registered it.
 #[derive(Clone, Copy)]
 pub struct DiskRegistration {

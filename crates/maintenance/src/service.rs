@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use groupstore_blob::ReportDamage;
 use groupstore_consensus::store::passes::PassKind;
 use groupstore_controller::{ControllerClient, MapWatch};
@@ -10,14 +11,16 @@ use groupstore_index::maintenance::IndexId;
 use groupstore_rpc::{Request, Router};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, NodeId};
+use tokio::time::sleep;
 
-use crate::MaintenanceOptions;
-use crate::context::Context;
+use crate::context::{Context, start_deadline};
 use crate::disk::DiskWorker;
 use crate::fsck::CheckChunks;
 use crate::index_passes::request_periodic_passes;
-use crate::protocol::{GetProgress, NodeProgress, ReportReleases, RequestPass};
+use crate::protocol::{GetProgress, NodeProgress, RecoveryPhase, ReportReleases, RequestPass};
+use crate::removal::RemoveUnreadable;
 use crate::shard::supervise_shard;
+use crate::{MaintenanceOptions, fetch_status};
 
 pub type DiskWorkers = Arc<BTreeMap<DiskId, Arc<DiskWorker>>>;
 
@@ -33,8 +36,8 @@ pub fn start_maintenance(
     router: &mut Router,
 ) {
     let context = Arc::new(Context::new(controller, maps, index_id, options));
+    tokio::spawn(report_restarts(context.clone(), workers.clone()));
     for worker in workers.values() {
-        tokio::spawn(worker.clone().report_restart(context.clone()));
         tokio::spawn(worker.clone().run(context.clone()));
     }
     for shard_id in context.index.client.list_shards() {
@@ -46,6 +49,38 @@ pub fn start_maintenance(
         tokio::spawn(request_periodic_passes(context.clone(), kind, period));
     }
     add_handlers(router, &(context, workers));
+}
+
+/// Has the shards fence and verify the disks' earlier groups. After a recovery, that waits until the
+/// found fragments of all disks are linked: a fenced one would have to be copied, and the
+/// verification would rebuild fragments that exist.
+async fn report_restarts(context: Arc<Context>, workers: DiskWorkers) {
+    // One disk of the node at a time polls the cluster.
+    let polling_lock = &tokio::sync::Mutex::new(());
+    let context = &context;
+    let reports = workers.values().map(|worker| async move {
+        if worker.get_recovery_phase() != RecoveryPhase::Finished {
+            worker.scan_after_recovery(context).await;
+            let _guard = polling_lock.lock().await;
+            wait_until_relinked(context).await;
+        }
+        worker.clone().report_restart(context.clone()).await;
+    });
+    join_all(reports).await;
+}
+
+/// Ignores disks that are down or fail, so that one of them does not block the others.
+async fn wait_until_relinked(context: &Context) {
+    for attempt in 0.. {
+        sleep(context.options.compute_retry_delay(attempt.min(5))).await;
+        let status = fetch_status(&context.controller, &context.get_map(), start_deadline()).await;
+        if status.unreachable_shard_count == 0
+            && status.unexamined_chunk_count == 0
+            && !status.recovering_disks.values().any(|phase| *phase == RecoveryPhase::Scanning)
+        {
+            return;
+        }
+    }
 }
 
 fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
@@ -74,6 +109,11 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
         let mut progress = NodeProgress::default();
         for (disk_id, worker) in workers.iter() {
             progress.unreported_disks.extend((!worker.is_restart_reported()).then_some(disk_id));
+            progress.incarnations.insert(*disk_id, worker.get_first_own_group_id().incarnation);
+            let phase = worker.get_recovery_phase();
+            if phase != RecoveryPhase::Finished {
+                progress.recovering_disks.insert(*disk_id, phase);
+            }
             let table = worker.lock_table(&context);
             progress.disks.insert(*disk_id, table.get_progress(&context.options));
             progress.errors.extend(table.find_error());
@@ -85,6 +125,12 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
     router.add_async_handler(state, |(context, _), request: Request<CheckChunks>| async move {
         context.check_chunks(request.message).await.map_err(|error| error.to_string())
     });
+    router.add_async_handler(
+        state,
+        |(context, _), request: Request<RemoveUnreadable>| async move {
+            context.remove_unreadable(request.message).await.map_err(|error| error.to_string())
+        },
+    );
     router.add_async_handler(state, |(context, _), request: Request<ReportDamage>| async move {
         if let Err(error) = context.repair_damage(request.message).await {
             warn_rate_limited!(%error, "cannot repair a damaged fragment");

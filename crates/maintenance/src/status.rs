@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::MaintenanceIndex;
 use crate::context::start_deadline;
 use crate::error::{MaintenanceError, Result};
-use crate::protocol::{DiskProgress, GetProgress, RequestPass};
+use crate::protocol::{DiskProgress, GetProgress, RecoveryPhase, RequestPass};
 use crate::shard::{ShardProgress, Urgency, needs_evacuation};
 
 #[derive(Debug, Default, Clone, Copy, Serialize)]
@@ -22,12 +22,14 @@ pub struct Progress {
     pub remaining_count: u64,
 }
 
-/// Counts are of chunks, and cover what the repair scans have seen so far. They do not include the
-/// fragments of a node that is down but not yet lost.
+/// Counts are of chunks, and cover what the repair scans and `fsck` have seen so far.
 #[derive(Debug, Default, Clone, Serialize)]
 pub struct MaintenanceStatus {
     /// The chunks below full redundancy, unreadable ones included.
     pub degraded_chunk_count: u64,
+    /// Whether `degraded_chunk_count` is exact. Otherwise it is a lower bound, because a shard does
+    /// not answer, or a disk is down, silent, unverified, or lost and not counted yet.
+    pub is_count_complete: bool,
     /// How many more fragments the worst degraded chunk can lose. Negative if it is unreadable.
     pub min_spare_fragment_count: Option<i8>,
     /// The chunks that a read, a scrub or `fsck` found unreadable, and that still are.
@@ -43,6 +45,10 @@ pub struct MaintenanceStatus {
     pub unreachable_shard_count: u64,
     /// The disks that may lack fragments after a crash or damage, until every shard has checked them.
     pub unverified_disks: BTreeSet<DiskId>,
+    /// The disks that have not finished the latest recovery. All are in `unverified_disks`.
+    pub recovering_disks: BTreeMap<DiskId, RecoveryPhase>,
+    /// The chunks with fragments that a recovery's scan found, and that are not examined yet.
+    pub unexamined_chunk_count: u64,
     /// The disks that the map shows as available, but whose nodes did not answer.
     pub silent_disks: BTreeSet<DiskId>,
     /// The disks whose nodes answered.
@@ -85,8 +91,10 @@ impl MaintenanceStatus {
             let description = format!("{count} object chunks are below full redundancy; {detail}");
             add_problem(spare_count < 0, description);
         }
-        if self.is_repair_out_of_space && (self.repair.is_some() || self.verifying_shard_count > 0)
-        {
+        let has_repairs = self.repair.is_some()
+            || self.verifying_shard_count > 0
+            || self.degraded_chunk_count > 0;
+        if self.is_repair_out_of_space && has_repairs {
             add_problem(false, "repair waits for free space; add disks or delete objects".into());
         }
         if let count @ 1.. = self.unreachable_shard_count {
@@ -97,7 +105,16 @@ impl MaintenanceStatus {
             ("disks on which reclamation is behind the deletions", describe_disks(map, backlogs)),
             (
                 "disks under verification after a crash or damage",
-                describe_disks(map, &self.unverified_disks),
+                describe_disks(
+                    map,
+                    self.unverified_disks
+                        .iter()
+                        .filter(|id| !self.recovering_disks.contains_key(id)),
+                ),
+            ),
+            (
+                "disks that are searched for moved fragments after a recovery",
+                describe_disks(map, self.recovering_disks.keys()),
             ),
             ("disks whose nodes do not answer", describe_disks(map, &self.silent_disks)),
         ] {
@@ -111,21 +128,36 @@ impl MaintenanceStatus {
     /// How many more failure domains can fail before an object may become unreadable. A disk whose
     /// state is unknown counts as failed, so a node may be taken out whenever this is positive.
     pub fn count_tolerated_failures(&self, map: &ClusterMap) -> usize {
-        if self.unreachable_shard_count > 0 {
+        if self.unreachable_shard_count > 0 || self.unexamined_chunk_count > 0 {
             return 0;
         }
+        let failed_disks = self.list_failed_disks(map);
+        let failed_domains: BTreeSet<_> =
+            failed_disks.map(|(_, disk)| map.get_failure_domain(disk)).collect();
+        let spare_count = self.min_spare_fragment_count.unwrap_or(i8::MAX).max(0) as usize;
+        usize::from(map.settings.parity_count).saturating_sub(failed_domains.len()).min(spare_count)
+    }
+
+    /// The disks that the index may reference, and that may lack fragments.
+    fn list_failed_disks<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+    ) -> impl Iterator<Item = (&'a DiskId, &'a DiskEntry)> {
         let is_intact = |disk_id: &DiskId, disk: &DiskEntry| {
             disk.provides_redundancy()
                 && map.is_disk_available(disk)
                 && !self.unverified_disks.contains(disk_id)
                 && !self.silent_disks.contains(disk_id)
         };
-        let failed_disks = (map.disks.iter())
-            .filter(|(id, disk)| disk.state != DiskState::Evacuated && !is_intact(id, disk));
-        let failed_domains: BTreeSet<_> =
-            failed_disks.map(|(_, disk)| map.get_failure_domain(disk)).collect();
-        let spare_count = self.min_spare_fragment_count.unwrap_or(i8::MAX).max(0) as usize;
-        usize::from(map.settings.parity_count).saturating_sub(failed_domains.len()).min(spare_count)
+        (map.disks.iter())
+            .filter(move |(id, disk)| disk.state != DiskState::Evacuated && !is_intact(id, disk))
+    }
+
+    /// Whether a disk still searches its records after a recovery, or a shard has yet to examine
+    /// what was found. Until then, an unreadable chunk may become readable.
+    pub fn is_relinking(&self) -> bool {
+        self.unexamined_chunk_count > 0
+            || self.recovering_disks.values().any(|phase| *phase != RecoveryPhase::Scanned)
     }
 
     fn add_shard(&mut self, shard: &ShardProgress, repair: &mut Progress) {
@@ -141,17 +173,31 @@ impl MaintenanceStatus {
             u64::from(shard.is_verification_failing() || checkpoint.scrub.is_failing());
         repair.done_count += checkpoint.evacuation.repaired_count;
         repair.remaining_count += checkpoint.evacuation.list_pending().values().sum::<u64>();
-        let passes = [&checkpoint.evacuation, &checkpoint.verification, &checkpoint.scrub];
-        for (urgency, count) in passes.iter().flat_map(|pass| pass.list_pending()) {
-            let spare_count = match urgency {
-                Urgency::Degraded { spare_fragment_count } => spare_fragment_count as i8,
-                Urgency::Unreadable => -1,
-                Urgency::Draining => continue,
-            };
-            self.degraded_chunk_count += count;
-            let minimum = self.min_spare_fragment_count.get_or_insert(spare_count);
-            *minimum = spare_count.min(*minimum);
+        self.unexamined_chunk_count += shard.damage_counts.get(&None).unwrap_or(&0);
+
+        let damaged = shard
+            .damage_counts
+            .iter()
+            .filter_map(|(spare_count, count)| Some(((*spare_count)?, *count)));
+        let mut sources = vec![Vec::from_iter(damaged)];
+        for pass in [&checkpoint.evacuation, &checkpoint.verification, &checkpoint.scrub] {
+            let pending =
+                pass.list_pending().into_iter().filter_map(|(urgency, count)| match urgency {
+                    Urgency::Degraded { spare_fragment_count } => {
+                        Some((spare_fragment_count as i8, count))
+                    }
+                    Urgency::Unreadable => Some((-1, count)),
+                    Urgency::Draining => None,
+                });
+            sources.push(pending.collect());
         }
+        let spare_counts = sources.iter().flatten().map(|(spare_count, _)| *spare_count);
+        self.min_spare_fragment_count = spare_counts.chain(self.min_spare_fragment_count).min();
+        // Several sources may count the same chunk, so only the largest is a lower bound.
+        let counts =
+            sources.iter().map(|source| source.iter().map(|(_, count)| count).sum::<u64>());
+        self.is_count_complete &= counts.clone().filter(|count| *count > 0).count() <= 1;
+        self.degraded_chunk_count += counts.fold(shard.unreadable_chunk_count, u64::max);
     }
 }
 
@@ -167,7 +213,7 @@ pub async fn fetch_status(
     map: &ClusterMap,
     deadline: Instant,
 ) -> MaintenanceStatus {
-    let mut status = MaintenanceStatus::default();
+    let mut status = MaintenanceStatus { is_count_complete: true, ..Default::default() };
     let mut repair = Progress::default();
     // A disk passes from its node's list to the shards' suspects, so the nodes are asked first.
     let now = Instant::now();
@@ -179,6 +225,14 @@ pub async fn fetch_status(
             Ok(progress) => {
                 status.disks.extend(progress.disks);
                 status.unverified_disks.extend(progress.unreported_disks);
+                status.recovering_disks.extend(progress.recovering_disks);
+                // A recovery raises the incarnations, and the scans begin once the nodes have restarted.
+                for (disk_id, incarnation) in progress.incarnations {
+                    if map.disks.get(&disk_id).is_some_and(|disk| disk.incarnation > incarnation) {
+                        status.recovering_disks.insert(disk_id, RecoveryPhase::Scanning);
+                        status.unverified_disks.insert(disk_id);
+                    }
+                }
                 status.is_repair_out_of_space |= progress.is_repair_out_of_space;
                 progress.errors
             }
@@ -194,12 +248,22 @@ pub async fn fetch_status(
 
     let index = MaintenanceIndex::for_operator(controller.create_index_client(map));
     let fetch_shard = |shard_id| timeout_at(deadline, ShardProgress::fetch(&index, shard_id));
-    for shard in join_all(index.client.list_shards().map(fetch_shard)).await {
-        match shard {
-            Ok(Ok(shard)) => status.add_shard(&shard, &mut repair),
+    let mut shards = Vec::new();
+    for result in join_all(index.client.list_shards().map(fetch_shard)).await {
+        match result {
+            Ok(Ok(shard)) => shards.push(shard),
             _ => status.unreachable_shard_count += 1,
         }
     }
+    shards.iter().for_each(|shard| status.add_shard(shard, &mut repair));
+    let is_counted = |(disk_id, disk): (&DiskId, &DiskEntry)| {
+        disk.state == DiskState::Lost
+            && shards.iter().all(|shard| shard.has_counted_disk(*disk_id, disk))
+    };
+    let are_disks_counted = status.list_failed_disks(map).all(is_counted);
+    status.is_count_complete &= are_disks_counted
+        && status.unreachable_shard_count == 0
+        && status.unexamined_chunk_count == 0;
     status.repair = map.disks.values().any(needs_evacuation).then_some(repair);
     status
 }

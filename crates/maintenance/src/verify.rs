@@ -8,7 +8,7 @@ use std::fmt::Display;
 
 use futures::future::{join_all, try_join_all};
 use groupstore_blob::{BlobErrorKind, FragmentError};
-use groupstore_controller::{ClusterMap, DiskEntry};
+use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
 use groupstore_rpc::{RECONNECT_DELAY, RpcError};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
@@ -17,7 +17,7 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 use tokio::time::sleep;
 
 use crate::context::{Context, MAX_REBUILD_BYTES_IN_PROGRESS, find_up_address, start_deadline};
-use crate::error::Result;
+use crate::error::{MaintenanceError, Result};
 use crate::pacer::Pacer;
 use crate::rebuild::MIN_OPERATION_BYTES;
 
@@ -66,6 +66,19 @@ impl Readability {
     }
 }
 
+/// Returns how many more fragments `chunk` can lose, or -1 if it has too few.
+pub fn count_spare_fragments(chunk: &Chunk, defect_count: usize) -> i8 {
+    let spare_count = usize::from(chunk.layout.parity_count).checked_sub(defect_count);
+    spare_count.map_or(-1, |count| count as i8)
+}
+
+/// Whether no evacuation will rebuild the disk's fragments although it will not answer. Only an
+/// index that a recovery has moved back in time references such a disk.
+pub fn is_disk_gone(map: &ClusterMap, disk_id: DiskId) -> bool {
+    let disk = map.disks.get(&disk_id);
+    disk.is_none_or(|disk| disk.state == DiskState::Evacuated && !map.is_disk_available(disk))
+}
+
 impl Context {
     /// Verifies all fragments of one chunk, within the repair rate.
     pub async fn assess_chunk(&self, owner: &ChunkOwner, chunk: &Chunk) -> Result<Readability> {
@@ -88,6 +101,13 @@ impl Context {
     fn record_verification_error(&self, disk_id: DiskId, error: impl Display) {
         let message = format!("cannot verify the fragments on disk_id={disk_id}: {error}");
         warn_rate_limited!("{message}");
+        *self.last_repair_error.lock() = Some(message);
+    }
+
+    /// Logs why a chunk is not repaired, and keeps that for the command that waits.
+    pub fn record_repair_error(&self, owner: &ChunkOwner, error: &MaintenanceError) {
+        warn_rate_limited!(?owner, %error, "cannot repair a chunk");
+        let message = format!("cannot repair key={:?}: {error}", owner.object.key);
         *self.last_repair_error.lock() = Some(message);
     }
 
@@ -203,12 +223,16 @@ impl Context {
         }
     }
 
-    async fn verify_disk(
+    /// Returns the defective ones of `fragments`, which are all on `disk_id`.
+    pub async fn verify_disk(
         &self,
         disk_id: DiskId,
         fragments: Vec<ReadFragment>,
         mode: ScanMode,
     ) -> Vec<(Location, Defect)> {
+        if is_disk_gone(&self.get_map(), disk_id) {
+            return fragments.iter().map(|fragment| (fragment.location, Defect::Missing)).collect();
+        }
         let batch_length = match mode {
             ScanMode::Headers => MAX_VERIFY_COUNT,
             ScanMode::Payloads => MAX_PAYLOADS_PER_REQUEST,

@@ -18,6 +18,7 @@ use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
 pub use id_ranges::skip_used_ids;
 pub use quorum::{LostQuorum, Survivors};
+pub use restore::BackupCatalog;
 use tokio::time::Instant;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);

@@ -9,6 +9,7 @@ use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{RaftGroupImport, Rows};
 use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowPrefix, Transaction};
+use groupstore_controller::catalog::{self, AccessKey, Bucket, BucketSummary};
 use groupstore_controller::protocol::{Command, Query, Rejection};
 use groupstore_controller::{
     BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, select_state_machine,
@@ -25,6 +26,19 @@ const CONTROLLER_ROWS_PER_PAGE: usize = 64;
 
 fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T, Error> {
     Ok(codec::decode::<Result<T, Rejection>>(response).map_err(std::io::Error::from)??)
+}
+
+/// Answers `query` from a copy of the controller's rows.
+fn run_query<T: DeserializeOwned>(store: &MemoryStore, query: Query) -> Result<T, Error> {
+    let reader = Reader::new(store, CONTROLLER_RAFT_GROUP_ID, 0);
+    let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
+    decode_response(&state_machine.query(&reader, &codec::encode(&query))?)
+}
+
+/// The buckets and access keys that a backup holds.
+pub struct BackupCatalog {
+    pub buckets: Vec<Bucket>,
+    pub keys: Vec<AccessKey>,
 }
 
 impl Backup {
@@ -79,12 +93,21 @@ impl Backup {
         Ok(import.finish(self.manifest.groups[0].elapsed_ms).await?)
     }
 
-    /// Applies [`Command::Recover`] to an in-memory copy of the controller's rows.
-    async fn rewrite_controller_rows(
-        &self,
-        id_floor: u32,
-        peers: Vec<Peer>,
-    ) -> Result<(ClusterMap, Rows), Error> {
+    pub async fn read_catalog(&self) -> Result<BackupCatalog, Error> {
+        let store = self.load_controller_rows().await?;
+        let summaries: Vec<BucketSummary> =
+            run_query(&store, Query::Catalog(catalog::Query::ListBuckets))?;
+        let mut buckets = Vec::new();
+        for BucketSummary { name, .. } in summaries {
+            let (_, bucket): (u64, Option<Bucket>) =
+                run_query(&store, Query::Catalog(catalog::Query::GetBucket(name)))?;
+            buckets.extend(bucket);
+        }
+        let keys = run_query(&store, Query::Catalog(catalog::Query::ListKeys))?;
+        Ok(BackupCatalog { buckets, keys })
+    }
+
+    async fn load_controller_rows(&self) -> Result<MemoryStore, Error> {
         let store = MemoryStore::default();
         let group = &self.manifest.groups[0];
         let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
@@ -95,10 +118,20 @@ impl Backup {
             store.write(puts.collect())?;
         }
 
+        Ok(store)
+    }
+
+    /// Applies [`Command::Recover`] to an in-memory copy of the controller's rows.
+    async fn rewrite_controller_rows(
+        &self,
+        id_floor: u32,
+        peers: Vec<Peer>,
+    ) -> Result<(ClusterMap, Rows), Error> {
+        let store = self.load_controller_rows().await?;
+        let group = &self.manifest.groups[0];
         let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
         let create_reader = || Reader::new(&store, CONTROLLER_RAFT_GROUP_ID, 0);
-        let query = codec::encode(&Query::GetIncarnationFloor);
-        let backup_floor = decode_response(&state_machine.query(&create_reader(), &query)?)?;
+        let backup_floor = run_query(&store, Query::GetIncarnationFloor)?;
         let id_floor = id_floor.max(find_next_range(backup_floor)?);
         let node_count = peers.len();
         let command = codec::encode(&Command::Recover { id_floor, index_nodes: Some(peers) });

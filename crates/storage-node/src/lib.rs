@@ -15,7 +15,7 @@ use groupstore_controller::{
 use groupstore_index::maintenance::IndexId;
 use groupstore_maintenance::{
     DiskRegistration, DiskWorker, DiskWorkers, MaintenanceError, MaintenanceOptions,
-    bind_directory, start_maintenance,
+    bind_directory, fetch_recovery_id, start_maintenance,
 };
 use groupstore_rpc::Router;
 use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
@@ -91,6 +91,7 @@ struct OpenedDisks {
 async fn open_disks(
     map: &ClusterMap,
     directories: Vec<BoundDirectory>,
+    recovery_id: Option<u64>,
     options: VolumeOptions,
     unix_time_ms: u64,
 ) -> io::Result<OpenedDisks> {
@@ -104,7 +105,8 @@ async fn open_disks(
         let registration = DiskRegistration { index_id, directory_id, disk_id, incarnation };
         let opening = timeout(options.io_timeout, async move {
             let volume = Volume::open(disk, disk_id, incarnation, options).await?;
-            DiskWorker::open(Arc::new(volume), registration, options, unix_time_ms).await
+            DiskWorker::open(Arc::new(volume), registration, recovery_id, options, unix_time_ms)
+                .await
         });
         openings.push(async move {
             (disk_id, opening.await.unwrap_or_else(|elapsed| Err(elapsed.into())))
@@ -144,9 +146,10 @@ pub async fn start_storage_node(
     let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
     let registration = controller.register_node(node_id, descriptor, directory_ids);
     let map = registration.await.map_err(ControllerError::from)?;
+    let recovery_id = fetch_recovery_id(controller).await?;
     let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
     let OpenedDisks { workers, failure_reports } =
-        open_disks(&map, directories, volume_options, now_ms).await?;
+        open_disks(&map, directories, recovery_id, volume_options, now_ms).await?;
 
     let reporters = workers.clone();
     let report_disks = move || {

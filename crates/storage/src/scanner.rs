@@ -17,6 +17,7 @@ pub struct ScannedFragment {
     /// The bytes of the file that the record occupies, with the padding of an aligned one.
     pub extent: Range<u64>,
     pub header: FragmentHeader,
+    pub payload_length: usize,
     pub payload_crc: u32,
     /// Present with [`ScanMode::Payloads`](crate::ScanMode) unless it is corrupt. Shares a large
     /// buffer.
@@ -101,14 +102,23 @@ impl GroupScanner {
     }
 
     fn decode_record(&self, record: ScannedRecord) -> GroupEntry {
-        let ScannedRecord { extent, header, payload_crc, payload, is_corrupt, .. } = record;
+        let ScannedRecord {
+            extent, header, payload_length, payload_crc, payload, is_corrupt, ..
+        } = record;
         let Some(header) = FragmentHeader::decode(&header) else {
             return GroupEntry::Damage(extent);
         };
         let location =
             Location { disk_id: self.disk_id, group_id: self.group_id, offset: extent.start };
-        let fragment =
-            ScannedFragment { location, extent, header, payload_crc, payload, is_corrupt };
+        let fragment = ScannedFragment {
+            location,
+            extent,
+            header,
+            payload_length,
+            payload_crc,
+            payload,
+            is_corrupt,
+        };
         GroupEntry::Fragment(fragment)
     }
 }

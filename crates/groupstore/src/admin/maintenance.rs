@@ -1,67 +1,46 @@
-//! Checks and reclaims stored fragments.
+//! The maintenance commands, and the pass over all stored fragments that an erasure or a scrub is.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use comfy_table::{Table, presets};
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
-use groupstore_controller::catalog::{self, BucketSummary};
-use groupstore_controller::protocol::Query;
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
-use groupstore_maintenance::fsck::{FsckReport, FsckState, resume_fsck};
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, MaintenanceStatus, PassTracker, StorePassProgress,
     fetch_status, request_pass, run_store_passes,
 };
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::ClusterOptions;
-use crate::secret_file::{read_or_create_secret_file, write_secret_file};
+use super::fsck::FsckOptions;
+use super::unreadable::{ReleaseOptions, RemovalOptions};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A pass that has been failing for this long ends the command.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Confirm that the fragments of every index entry exist
+    /// Confirm that the fragments of every index entry exist, and start the repair of what is damaged
     ///
-    /// Repairs nothing, and is safe under load. Fails if an object cannot be read.
+    /// Is safe under load. Fails if an object cannot be read.
     Fsck(FsckOptions),
+    /// Remove the versions and parts whose bytes are gone, without an event or a replicated deletion
+    RemoveUnreadable(RemovalOptions),
+    /// Resume freeing all bytes that the index does not reference, unless an object is unreadable
+    ReleaseReclamation(ReleaseOptions),
     /// Physically erase the bytes, names, metadata and tags of deleted and overwritten objects now
     ///
     /// A download that is still reading a deleted object fails.
     Reclaim(PassOptions),
     /// Verify every stored byte and index replica now, and repair what is damaged
     Scrub(PassOptions),
-}
-
-#[derive(clap::Args)]
-pub struct FsckOptions {
-    /// Also read every fragment and verify its checksum
-    #[arg(long)]
-    read_data: bool,
-    /// Also fail if an object is readable but below full redundancy
-    #[arg(long)]
-    strict: bool,
-    /// Save the progress in this file, and resume from it if it exists; a finished check removes it
-    #[arg(long, value_name = "FILE")]
-    state_file: Option<PathBuf>,
-    /// Print JSON instead of a table
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    cluster: ClusterOptions,
 }
 
 #[derive(clap::Args)]
@@ -77,113 +56,17 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Fsck(options) => options.run().await,
+            Self::RemoveUnreadable(options) => options.run().await,
+            Self::ReleaseReclamation(options) => options.run().await,
             Self::Reclaim(options) => options.run(ScanMode::Headers).await,
             Self::Scrub(options) => options.run(ScanMode::Payloads).await,
         }
     }
 }
 
-fn create_progress_bar(length: u64, unit: &str) -> anyhow::Result<ProgressBar> {
+pub(super) fn create_progress_bar(length: u64, unit: &str) -> anyhow::Result<ProgressBar> {
     let template = format!("{{bar:40}} {{pos}}/{{len}} {unit}, {{msg}} [{{elapsed}}]");
     Ok(ProgressBar::new(length).with_style(ProgressStyle::with_template(&template)?))
-}
-
-#[derive(Serialize)]
-struct NamedObject<'a> {
-    /// `None` if the bucket was deleted.
-    bucket: Option<&'a str>,
-    key: &'a str,
-}
-
-impl FsckOptions {
-    fn load_state(&self, map: &ClusterMap) -> anyhow::Result<FsckState> {
-        let mode = if self.read_data { ScanMode::Payloads } else { ScanMode::Headers };
-        let initial_state = FsckState::new(map, mode);
-        let Some(path) = &self.state_file else { return Ok(initial_state) };
-        // It holds object keys, so only its owner may read it.
-        let state = read_or_create_secret_file(path, || initial_state.clone())?;
-        anyhow::ensure!(
-            state.mode == mode && state.cursors.len() == initial_state.cursors.len(),
-            "{} is from a check of another cluster or with another --read-data; remove it",
-            path.display()
-        );
-        Ok(state)
-    }
-
-    async fn check_shards(
-        &self,
-        controller: &ControllerClient,
-        map: ClusterMap,
-    ) -> anyhow::Result<FsckReport> {
-        let progress = create_progress_bar(map.settings.shard_count.into(), "shards")?;
-        let state = self.load_state(&map)?;
-        let save_at = Cell::new(Instant::now());
-        let report = resume_fsck(controller, map, state, |state| {
-            progress.set_position(state.report.finished_shard_count);
-            progress.set_message(format!("{} chunks", state.report.chunk_count));
-            if let Some(path) = self.state_file.as_ref().filter(|_| save_at.get() <= Instant::now())
-            {
-                save_at.set(Instant::now() + SAVE_INTERVAL);
-                if let Err(error) = write_secret_file(path, state) {
-                    eprintln!("The progress is not saved: {error:#}");
-                }
-            }
-        })
-        .await?;
-        progress.finish_and_clear();
-        if let Some(path) = &self.state_file {
-            std::fs::remove_file(path)
-                .with_context(|| format!("cannot remove {}", path.display()))?;
-        }
-        Ok(report)
-    }
-
-    async fn run(self) -> anyhow::Result<()> {
-        let (controller, map) = self.cluster.connect().await?;
-        let report = self.check_shards(&controller, map).await?;
-        let query = Query::Catalog(catalog::Query::ListBuckets);
-        let buckets: Vec<BucketSummary> =
-            controller.run_query(&query, Instant::now() + REQUEST_TIMEOUT).await?;
-        let objects = report.unreadable_objects.iter().map(|object| {
-            let bucket = buckets.iter().find(|bucket| bucket.id == object.bucket_id);
-            NamedObject { bucket: bucket.map(|bucket| &*bucket.name), key: &object.key }
-        });
-        if self.json {
-            let mut document = serde_json::to_value(&report)?;
-            document["unreadable_objects"] = serde_json::to_value(objects.collect::<Vec<_>>())?;
-            println!("{document:#}");
-        } else {
-            println!("{}", format_report(&report));
-            for NamedObject { bucket, key } in objects {
-                println!("unreadable: bucket={} key={key:?}", bucket.unwrap_or("(deleted)"));
-            }
-        }
-        let FsckReport { unreadable_chunk_count, degraded_chunk_count, .. } = report;
-        anyhow::ensure!(
-            unreadable_chunk_count == 0,
-            "{unreadable_chunk_count} chunks cannot be read; if storage nodes are down, start them"
-        );
-        anyhow::ensure!(
-            report.is_clean() || !self.strict,
-            "{degraded_chunk_count} chunks are below full redundancy; start the storage nodes \
-             that are down, or run `groupstore admin scrub`"
-        );
-        Ok(())
-    }
-}
-
-fn format_report(report: &FsckReport) -> String {
-    let rows = [
-        ["Chunks checked", &report.chunk_count.to_string()],
-        ["  below full redundancy", &report.degraded_chunk_count.to_string()],
-        ["  unreadable", &report.unreadable_chunk_count.to_string()],
-        ["Fragments checked", &report.fragment_count.to_string()],
-        ["  size", &ByteSize(report.fragment_bytes).to_string()],
-        ["  missing", &report.missing_fragment_count.to_string()],
-        ["  corrupt", &report.corrupt_fragment_count.to_string()],
-        ["  on unreachable nodes", &report.unreachable_fragment_count.to_string()],
-    ];
-    Table::new().load_style(presets::NOTHING).add_rows(rows).trim_fmt()
 }
 
 fn sum_allocated_bytes(status: &MaintenanceStatus) -> ByteSize {
@@ -221,11 +104,11 @@ fn check_all_disks_answered(map: &ClusterMap, status: &MaintenanceStatus) -> any
 
 /// Fails once the same kind of wait has lasted for [`FAILURE_TIMEOUT`].
 #[derive(Default)]
-struct FailureTimer(Option<Instant>);
+pub(super) struct FailureTimer(Option<Instant>);
 
 impl FailureTimer {
     /// `lines` is empty while the pass progresses.
-    fn check_failure(&mut self, lines: Vec<String>) -> anyhow::Result<()> {
+    pub(super) fn check_failure(&mut self, lines: Vec<String>) -> anyhow::Result<()> {
         self.0 = (!lines.is_empty()).then(|| self.0.unwrap_or_else(Instant::now));
         anyhow::ensure!(
             self.0.is_none_or(|time| time.elapsed() < FAILURE_TIMEOUT),

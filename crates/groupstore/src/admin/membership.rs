@@ -50,8 +50,6 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterOptions,
     },
-    /// Resume freeing all bytes that the index does not reference
-    ReleaseReclamation(ClusterOptions),
     /// Print the cluster map as JSON
     ShowMap(ClusterOptions),
 }
@@ -108,11 +106,6 @@ impl Command {
                 .await?;
                 println!("Reclamation is on hold.");
             }
-            Self::ReleaseReclamation(cluster) => {
-                apply_change(&cluster.connect().await?.0, MapChange::SetReclamationHold(None))
-                    .await?;
-                println!("Reclamation is running.");
-            }
             Self::ShowMap(cluster) => {
                 println!("{}", serde_json::to_string_pretty(&cluster.connect().await?.1)?)
             }
@@ -138,7 +131,7 @@ impl NodeSelection {
 }
 
 /// Plans again if the map changes in between, so the checks in `plan` hold when its changes apply.
-async fn change_map(
+pub(super) async fn change_map(
     controller: &ControllerClient,
     plan: impl Fn(&ClusterMap) -> anyhow::Result<Vec<MapChange>>,
 ) -> anyhow::Result<()> {

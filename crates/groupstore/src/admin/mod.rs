@@ -4,11 +4,14 @@ mod buckets;
 mod data_keys;
 mod faults;
 mod feed;
+mod fsck;
 mod keys;
 mod maintenance;
 mod membership;
 mod recovery;
+mod restored_access;
 mod target;
+mod unreadable;
 
 pub use target::ClusterOptions;
 

@@ -15,26 +15,27 @@ use groupstore_runtime::Environment;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::ClusterOptions;
+use super::restored_access::print_restored_access;
 use crate::secret_file::{read_secret_file, write_secret_file};
 use crate::security::SecretOptions;
 
 const RESTORE_WARNING: &str = "\
 A restore undoes everything after the backup:
-  - Newer objects, buckets and access keys disappear. Deleted access keys work again.
-  - Objects that were deleted, overwritten or relocated since then return, but a GET of one fails
-    if its old bytes were reclaimed.
+  - Newer objects, buckets and access keys disappear. The access listed above returns.
+  - Objects that were deleted or overwritten since then return, but a GET of one fails if its old
+    bytes were reclaimed.
   - A retry of a newer request is applied again.";
 const QUORUM_WARNING: &str = "\
 The surviving voters become the only voters. Acknowledged changes that only the other replicas
-held are lost: PUTs, DELETEs, relocations, buckets and access keys. The other index nodes must
-never start again with their old directories. If any of them can be started, do that instead.";
+held are lost: PUTs, DELETEs, buckets, access keys, and revocations of keys and policies. The other
+index nodes must never start again with their old directories. If any can be started, do that instead.";
 const INTACT_WARNING: &str = "\
 These replicas will vote without confirmation from their unreachable peers. Nothing is lost if their
 disks hold everything that they ever synced. If a disk was restored from a snapshot or a copy,
 acknowledged writes can be lost.";
 const HOLD_NOTICE: &str = "\
-Reclamation is on hold, so no bytes are freed. Run `groupstore admin fsck`, and then
-`groupstore admin release-reclamation`.";
+Reclamation is on hold, so no bytes are freed. Once all storage nodes run, they link the fragments
+that have moved. Run `groupstore admin fsck`, and then `groupstore admin release-reclamation`.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -161,6 +162,7 @@ impl RecoveryOptions {
     async fn restore_backup(self, directory: &Path) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
         let backup = open_verified_backup(directory).await?;
+        print_restored_access(&backup.read_catalog().await?, client.environment());
         self.require_confirmation(RESTORE_WARNING)?;
         backup.restore_cluster(&client, &self.index_nodes, &create_row_counter("imported")).await?;
         println!("Restored. Start the storage nodes and gateways.\n{HOLD_NOTICE}");

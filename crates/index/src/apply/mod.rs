@@ -7,6 +7,7 @@ mod deletions;
 mod erasure;
 mod mutations;
 mod part_usage;
+mod unreadable;
 mod uploads;
 mod versions;
 
@@ -100,6 +101,7 @@ impl<'a, 'store> Applier<'a, 'store> {
             Command::AppendUnits { owner, chunk, unit_count } => {
                 self.append_chunk(owner, &chunk, unit_count)?
             }
+            Command::RemoveUnreadable(removal) => self.remove_unreadable(removal)?,
             Command::Maintenance(command) => {
                 self.locations.apply_command(self.transaction, command)?;
             }

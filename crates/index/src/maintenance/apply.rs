@@ -11,7 +11,8 @@ use super::query::{ChunkRow, find_chunk_row};
 use super::{
     Acknowledgement, Command, INDEX_ID_KEY, IndexId, MISSED_RELEASES_KEY, MissedReleases,
     RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, ReleasedChunk, Relocation, RepairState,
-    SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, encode_unreadable_key, find_index_id, locate_fence,
+    SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, UNREADABLE_TAG, damage, encode_owner_key,
+    find_index_id, locate_fence,
 };
 use crate::keys::SETTINGS_KEY;
 use crate::outcome::{ApplyError, ApplyResult, Rejection};
@@ -133,6 +134,7 @@ impl LocationTracker {
             Command::SetUnreadable { owners, is_unreadable } => {
                 set_unreadable(transaction, &owners, is_unreadable)?;
             }
+            Command::ChangeDamage(changes) => damage::apply_changes(transaction, changes)?,
         }
         Ok(())
     }
@@ -224,7 +226,7 @@ fn set_unreadable(
 ) -> io::Result<()> {
     let mut row_count: u64 = transaction.get(UNREADABLE_COUNT_KEY)?.unwrap_or_default();
     for owner in owners {
-        let key = encode_unreadable_key(owner);
+        let key = encode_owner_key(UNREADABLE_TAG, owner);
         let has_row = transaction.get::<ChunkOwner>(&key)?.is_some();
         if is_unreadable && !has_row {
             transaction.put(key, owner);

@@ -11,14 +11,18 @@
 //! | `f`, page index | the fences of 128 consecutive disk IDs |
 //! | `h`, elapsed time, location | the [`ReleasedChunk`]s of one log entry |
 //! | `i` | [`IndexId`] |
+//! | `j`, blob ID, chunk index | [`ChunkDamage`] |
 //! | `l`, blob ID, chunk index | the `ChunkOwner` of a chunk that was found unreadable |
 //! | `m` | [`RepairState`] |
+//! | `mj` | [`DamageCounts`] |
 //! | `ml` | the number of `l` rows |
 //! | `mm` | [`MissedReleases`] |
 //! | `ms` | empty; exists while a scrub is requested |
 
 mod apply;
+mod blob_users;
 mod chunk_scan;
+mod damage;
 #[cfg(test)]
 mod model;
 mod query;
@@ -28,8 +32,11 @@ use std::io;
 use std::ops::Range;
 
 pub(crate) use apply::LocationTracker;
+pub(crate) use blob_users::has_blob;
+pub use blob_users::{BlobUser, BlobUserPage, UnreadableRemoval};
+pub use damage::{ChunkDamage, ChunkEncoding, DamageChange, DamageCounts, FoundFragment};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, ObjectKey};
-pub(crate) use query::run_query;
+pub(crate) use query::{find_chunk_row, run_query};
 use serde::{Deserialize, Serialize};
 
 use crate::rows::ShardSettings;
@@ -39,8 +46,10 @@ const RELEASE_TAG: u8 = b'h';
 /// Starts a release row. In formats 1 and 2, a nonzero fragment count does.
 const RELEASE_ROW_VERSION: u8 = 0;
 const INDEX_ID_KEY: &[u8] = b"i";
+const DAMAGE_TAG: u8 = b'j';
 const UNREADABLE_TAG: u8 = b'l';
 const REPAIR_STATE_KEY: &[u8] = b"m";
+const DAMAGE_COUNTS_KEY: &[u8] = b"mj";
 const UNREADABLE_COUNT_KEY: &[u8] = b"ml";
 const MISSED_RELEASES_KEY: &[u8] = b"mm";
 const SCRUB_REQUEST_KEY: &[u8] = b"ms";
@@ -65,8 +74,8 @@ fn find_index_id(
     }
 }
 
-fn encode_unreadable_key(owner: &ChunkOwner) -> Vec<u8> {
-    [&[UNREADABLE_TAG][..], &owner.blob_id.0, &owner.chunk_index.to_be_bytes()].concat()
+fn encode_owner_key(tag: u8, owner: &ChunkOwner) -> Vec<u8> {
+    [&[tag][..], &owner.blob_id.0, &owner.chunk_index.to_be_bytes()].concat()
 }
 
 /// Returns the key of the row that holds the disk's fence, and the fence's index in that row.
@@ -110,6 +119,8 @@ pub enum Command {
         is_unreadable: bool,
     },
     AcknowledgeReleases(Acknowledgement),
+    /// Changes the rows that [`Query::ListDamage`] returns.
+    ChangeDamage(Vec<(ChunkOwner, DamageChange)>),
 }
 
 /// Ends one round of forwarding a [`ReleasePage`] to the disks.
@@ -159,6 +170,12 @@ pub enum Query {
     FindChunks(Vec<ChunkOwner>),
     /// Returns `Vec<ReleasedChunk>`: the locations that are now fenced and unreferenced.
     ConfirmReleases(Vec<ReleasedChunk>),
+    /// Returns `Vec<ChunkDamage>`: a bounded number of the chunks that wait for repair.
+    ListDamage { after: Option<ChunkOwner> },
+    /// Returns `Option<ChunkDamage>`.
+    FindDamage(ChunkOwner),
+    /// Returns [`BlobUserPage`]. A listing starts with an empty `cursor`.
+    ListBlobUsers { owner: ChunkOwner, cursor: Vec<u8> },
 }
 
 /// A compare-and-swap of the locations in which `relocated` differs from `expected`.
@@ -245,4 +262,5 @@ pub struct MaintenanceState {
     /// Whether an operator has requested a scrub that no checkpoint has taken over yet.
     pub is_scrub_requested: bool,
     pub unreadable_chunk_count: u64,
+    pub damage_counts: DamageCounts,
 }

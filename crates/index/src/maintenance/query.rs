@@ -8,12 +8,15 @@ use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
 use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, codec};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use super::blob_users::list_blob_users;
 use super::chunk_scan::{MAX_CHUNKS_PER_PAGE, scan_chunks};
 use super::{
-    Answer, INDEX_ID_KEY, MISSED_RELEASES_KEY, MaintenanceState, Query, RELEASE_ROW_VERSION,
-    RELEASE_TAG, REPAIR_STATE_KEY, References, ReleasePage, ReleasedChunk, SCRUB_REQUEST_KEY,
-    UNREADABLE_COUNT_KEY, UNREADABLE_TAG, encode_unreadable_key, find_index_id, locate_fence,
+    Answer, ChunkDamage, DAMAGE_COUNTS_KEY, DAMAGE_TAG, INDEX_ID_KEY, MISSED_RELEASES_KEY,
+    MaintenanceState, Query, RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, References,
+    ReleasePage, ReleasedChunk, SCRUB_REQUEST_KEY, UNREADABLE_COUNT_KEY, UNREADABLE_TAG,
+    encode_owner_key, find_index_id, locate_fence,
 };
 use crate::keys::{SETTINGS_KEY, encode_chunk_key, encode_object_key, read_array};
 use crate::rows::{Content, ObjectRow};
@@ -39,10 +42,22 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
                 repair: reader.get(REPAIR_STATE_KEY)?.unwrap_or_default(),
                 is_scrub_requested: reader.get::<()>(SCRUB_REQUEST_KEY)?.is_some(),
                 unreadable_chunk_count: reader.get(UNREADABLE_COUNT_KEY)?.unwrap_or_default(),
+                damage_counts: reader.get(DAMAGE_COUNTS_KEY)?.unwrap_or_default(),
             };
             encode_answer(reader, state)
         }
-        Query::ListUnreadable { after } => encode_answer(reader, list_unreadable(reader, after)?),
+        Query::ListUnreadable { after } => {
+            encode_answer(reader, list_owner_rows::<ChunkOwner>(reader, UNREADABLE_TAG, after)?)
+        }
+        Query::ListDamage { after } => {
+            encode_answer(reader, list_owner_rows::<ChunkDamage>(reader, DAMAGE_TAG, after)?)
+        }
+        Query::FindDamage(owner) => {
+            encode_answer(reader, reader.get::<ChunkDamage>(&encode_owner_key(DAMAGE_TAG, &owner))?)
+        }
+        Query::ListBlobUsers { owner, cursor } => {
+            encode_answer(reader, list_blob_users(reader, &owner, &cursor)?)
+        }
     }
 }
 
@@ -86,15 +101,20 @@ fn find_chunks(reader: &Reader, owners: &[ChunkOwner]) -> io::Result<Vec<Option<
     owners.iter().map(find_chunk).collect()
 }
 
-fn list_unreadable(reader: &Reader, after: Option<ChunkOwner>) -> io::Result<Vec<ChunkOwner>> {
-    let mut start = after.map_or(vec![UNREADABLE_TAG], |owner| encode_unreadable_key(&owner));
+/// Returns one page of the rows with `tag`, whose keys name a chunk.
+fn list_owner_rows<T: DeserializeOwned>(
+    reader: &Reader,
+    tag: u8,
+    after: Option<ChunkOwner>,
+) -> io::Result<Vec<T>> {
+    let mut start = after.map_or(vec![tag], |owner| encode_owner_key(tag, &owner));
     start.push(0);
-    let mut owners = Vec::new();
-    reader.scan(&start, &[UNREADABLE_TAG + 1], &mut |_, value| {
-        owners.push(codec::decode(value)?);
-        Ok(if owners.len() < MAX_CHUNKS_PER_PAGE { ScanStep::Next } else { ScanStep::Stop })
+    let mut rows = Vec::new();
+    reader.scan(&start, &[tag + 1], &mut |_, value| {
+        rows.push(codec::decode(value)?);
+        Ok(if rows.len() < MAX_CHUNKS_PER_PAGE { ScanStep::Next } else { ScanStep::Stop })
     })?;
-    Ok(owners)
+    Ok(rows)
 }
 
 /// The row that references a chunk.

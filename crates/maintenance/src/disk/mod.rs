@@ -9,6 +9,7 @@ mod policy;
 mod ranking;
 mod reader;
 mod rebalance;
+mod recovery;
 mod relocate;
 mod restart;
 mod scan_result;
@@ -28,6 +29,7 @@ use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{GroupStatus, ScanMode, Volume, VolumeOptions};
 use groupstore_types::{GroupId, ShardId};
 use parking_lot::{Mutex, MutexGuard};
+use recovery::{RecoveryProgress, find_open_recovery};
 use scheduler::Scheduler;
 use table::{GroupTable, compute_fence};
 use tokio::task::yield_now;
@@ -35,7 +37,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::protocol::{DiskReleases, GroupReleases};
+use crate::protocol::{DiskReleases, GroupReleases, RecoveryPhase};
 use crate::registration::DiskRegistration;
 use crate::shard::compute_proof_delay;
 
@@ -62,6 +64,9 @@ pub struct DiskWorker {
     space: Mutex<DiskSpace>,
     /// The groups that may have lost records while the node was stopped.
     restart_suspects: Option<Range<GroupId>>,
+    /// The progress at this start, if the disk has not finished the latest recovery.
+    open_recovery: Option<RecoveryProgress>,
+    recovery_phase: Mutex<RecoveryPhase>,
     /// The last fence seen in each shard. It only avoids redundant `RaiseFence` commands: liveness
     /// is decided by the fence in each answer.
     fences: Mutex<BTreeMap<ShardId, GroupId>>,
@@ -73,9 +78,11 @@ pub struct DiskWorker {
 }
 
 impl DiskWorker {
+    /// `recovery_id` is the controller's, read after the registration.
     pub async fn open(
         volume: Arc<Volume>,
         registration: DiskRegistration,
+        recovery_id: Option<u64>,
         options: VolumeOptions,
         unix_time_ms: u64,
     ) -> io::Result<Self> {
@@ -95,9 +102,20 @@ impl DiskWorker {
             max_listed_count,
             unix_time_ms,
         );
-        let suspects =
-            restart::find_suspects(&volume, table.reported_incarnation, incarnation).await?;
+        let open_recovery = find_open_recovery(&volume, recovery_id).await;
+        let (suspects, recovery_phase) = match open_recovery {
+            Some(_) => (
+                Some(GroupId::default()..GroupId { incarnation, sequence: 0 }),
+                RecoveryPhase::Scanning,
+            ),
+            None => (
+                restart::find_suspects(&volume, table.reported_incarnation, incarnation).await?,
+                RecoveryPhase::Finished,
+            ),
+        };
         let worker = Self {
+            open_recovery,
+            recovery_phase: Mutex::new(recovery_phase),
             restart_suspects: suspects,
             volume,
             confirmed_at: Mutex::default(),
@@ -138,7 +156,15 @@ impl DiskWorker {
         for (group_id, group_releases) in releases.groups {
             table.add_releases(group_id, group_releases);
         }
-        table.advance_fence(context.options.fence_delay)
+        match self.get_recovery_phase() {
+            RecoveryPhase::Finished => table.advance_fence(context.options.fence_delay),
+            _ => GroupId::default(),
+        }
+    }
+
+    /// Every lower group is from an earlier start.
+    pub(crate) fn get_first_own_group_id(&self) -> GroupId {
+        GroupId { incarnation: self.registration.incarnation, sequence: 0 }
     }
 
     /// Must succeed before bytes are freed on the evidence that shards gave until `evidence_at`.
@@ -164,6 +190,7 @@ impl DiskWorker {
                 sleep(context.options.compute_retry_delay(4)).await;
             }
         }
+        self.finish_recovery().await;
         self.table.lock().reported_incarnation = self.volume.get_min_open_group_id().incarnation;
         self.schedule_save();
     }
@@ -192,7 +219,12 @@ impl DiskWorker {
                 self.save_table(&context).await;
             }
             self.limit_appends(&context);
-            scheduler.run_until(Instant::now() + context.options.poll_interval).await;
+            match self.get_recovery_phase() {
+                RecoveryPhase::Finished => {
+                    scheduler.run_until(Instant::now() + context.options.poll_interval).await
+                }
+                _ => sleep(context.options.poll_interval).await,
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! Shards are divided among the storage nodes that are up. A worker keeps its progress in the
 //! shard, so any node can resume it. Two workers for one shard only repeat work.
 
+mod damage;
 mod misses;
 mod page;
 mod pass;
@@ -12,10 +13,13 @@ mod unreadable;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{join3, try_join, try_join_all};
+pub use damage::MAX_CONCURRENT_CHUNKS;
+use futures::future::{join4, try_join, try_join_all};
 use groupstore_controller::protocol::Command as ControllerCommand;
 use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
-use groupstore_index::maintenance::{Command, GroupRanges, MaintenanceState, Query, RepairState};
+use groupstore_index::maintenance::{
+    Command, DamageCounts, GroupRanges, MaintenanceState, Query, RepairState,
+};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, NodeId, ShardId, codec};
 use page::Goal;
@@ -23,6 +27,7 @@ pub use page::Urgency;
 use pass::Pass;
 pub use releases::compute_proof_delay;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use unreadable::UnreadableChunks;
 
@@ -51,18 +56,23 @@ pub struct ShardProgress {
     pub checkpoint: Checkpoint,
     pub is_scrub_requested: bool,
     pub unreadable_chunk_count: u64,
+    pub damage_counts: DamageCounts,
     stored: RepairState,
 }
 
 impl ShardProgress {
     pub async fn fetch(index: &MaintenanceIndex, shard_id: ShardId) -> Result<Self> {
-        let MaintenanceState { repair: stored, is_scrub_requested, unreadable_chunk_count } =
-            index.run_query(shard_id, Query::GetState).await?;
+        let MaintenanceState {
+            repair: stored,
+            is_scrub_requested,
+            unreadable_chunk_count,
+            damage_counts,
+        } = index.run_query(shard_id, Query::GetState).await?;
         let checkpoint = match stored.version {
             0 => Checkpoint::default(),
             _ => codec::decode(&stored.checkpoint).map_err(std::io::Error::from)?,
         };
-        Ok(Self { checkpoint, is_scrub_requested, unreadable_chunk_count, stored })
+        Ok(Self { checkpoint, is_scrub_requested, unreadable_chunk_count, damage_counts, stored })
     }
 
     pub async fn fetch_all(index: &MaintenanceIndex) -> Result<Vec<Self>> {
@@ -77,6 +87,13 @@ impl ShardProgress {
     /// Whether the verification has failed, and no new suspects will start it over.
     pub fn is_verification_failing(&self) -> bool {
         self.stored.suspects.0.is_empty() && self.checkpoint.verification.is_failing()
+    }
+
+    /// Whether the evacuation has counted, or removed, all references to the disk.
+    pub fn has_counted_disk(&self, disk_id: DiskId, disk: &DiskEntry) -> bool {
+        let pass = &self.checkpoint.evacuation;
+        self.is_evacuated(disk_id, disk)
+            || (pass.ranges.0.contains_key(&disk_id) && pass.has_counted_chunks())
     }
 
     fn is_evacuated(&self, disk_id: DiskId, disk: &DiskEntry) -> bool {
@@ -96,7 +113,9 @@ pub async fn supervise_shard(context: Arc<Context>, node_id: NodeId, shard_id: S
     };
     let mut maps = context.maps.clone();
     while maps.wait_for(is_assigned).await.is_ok() {
+        let (damage_counts, damage_receiver) = watch::channel(DamageCounts::new());
         let worker = Worker {
+            damage_counts,
             context: &context,
             shard_id,
             progress: ShardProgress::default(),
@@ -106,8 +125,9 @@ pub async fn supervise_shard(context: Arc<Context>, node_id: NodeId, shard_id: S
         tokio::select! {
             biased;
             result = maps.wait_for(|map| !is_assigned(map)) => if result.is_err() { return },
-            _ = join3(
+            _ = join4(
                 worker.run(),
+                damage::repair_damaged_chunks(&context, shard_id, damage_receiver),
                 releases::forward_releases(&context, shard_id),
                 remove_overdue_blobs(&context, shard_id),
             ) => {}
@@ -120,6 +140,7 @@ struct Worker<'a> {
     shard_id: ShardId,
     progress: ShardProgress,
     unreadable: UnreadableChunks,
+    damage_counts: watch::Sender<DamageCounts>,
     /// Until then new suspects accumulate, so that they share a scan even in a small shard.
     next_verification_at: Instant,
 }
@@ -150,6 +171,7 @@ impl Worker<'_> {
         }
         self.progress = latest;
         self.unreadable.set_count(self.progress.unreadable_chunk_count);
+        self.damage_counts.send_replace(self.progress.damage_counts.clone());
         self.plan_evacuation().await?;
         self.plan_scrub().await?;
         self.plan_verification().await?;

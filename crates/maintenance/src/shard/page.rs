@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::error::Result;
 use crate::rebuild::MIN_OPERATION_BYTES;
-use crate::verify::Defect;
+use crate::verify::{Defect, is_disk_gone};
 
 /// Chunks are repaired in this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,7 +66,10 @@ impl PageRepair<'_> {
         let mut outcome = PageOutcome::default();
         let mut defects = BTreeMap::new();
         if self.goal != Goal::Evacuate {
-            let is_selected = |location: &Location| self.ranges.contains(location);
+            let map = self.context.get_map();
+            let is_selected = |location: &Location| {
+                self.ranges.contains(location) || is_disk_gone(&map, location.disk_id)
+            };
             let locations = page.chunks.iter().flat_map(|(_, chunk)| &chunk.locations);
             let count = locations.filter(|location| is_selected(location)).count() as u64;
             self.context.verify_pacer.consume_units(count * u64::from(MIN_OPERATION_BYTES)).await;
@@ -135,13 +138,10 @@ impl PageRepair<'_> {
         if self.goal != Goal::Evacuate || Some(urgency) <= self.max_urgency {
             match context.repair_chunk(owner, chunk.clone(), needs_rebuild, &[]).await {
                 Ok(()) => disks.clear(),
-                Err(error) => {
-                    warn_rate_limited!(?owner, %error, "cannot repair a chunk");
-                    if self.goal != Goal::Evacuate {
-                        let message = format!("cannot repair key={:?}: {error}", owner.object.key);
-                        *context.last_repair_error.lock() = Some(message);
-                    }
+                Err(error) if self.goal == Goal::Evacuate => {
+                    warn_rate_limited!(?owner, %error, "cannot repair a chunk")
                 }
+                Err(error) => context.record_repair_error(owner, &error),
             }
         }
         Some(ChunkOutcome { urgency, unfinished_disks: disks })

@@ -70,6 +70,11 @@ impl Pass {
         !self.is_finished() && self.max_urgency.is_some()
     }
 
+    /// Whether a whole scan has counted the chunks that [`Self::list_pending`] returns.
+    pub fn has_counted_chunks(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
     pub fn is_runnable(&self, map: &ClusterMap) -> bool {
         let is_over =
             |backoff: &Backoff| backoff.end <= Instant::now() || backoff.map_version != map.version;

@@ -1,4 +1,4 @@
-//! One index node, some storage nodes, and a client that performs the steps of a PUT separately.
+//! Index nodes, some storage nodes, and a client that performs the steps of a PUT separately.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -43,10 +43,10 @@ use tokio::time::{Instant, sleep};
 const STEP: Duration = Duration::from_millis(1);
 /// In simulated time.
 const TIMEOUT: Duration = Duration::from_secs(120);
-const INDEX_ADDRESS: &str = "index";
-const MAX_STORAGE_NODE_COUNT: usize = 8;
-const INDEX_HOST_INDEX: usize = MAX_STORAGE_NODE_COUNT;
-const CLIENT_HOST_INDEX: usize = INDEX_HOST_INDEX + 1;
+const INDEX_ADDRESSES: [&str; 3] = ["index", "index-1", "index-2"];
+pub const MAX_STORAGE_NODE_COUNT: usize = 8;
+const FIRST_INDEX_HOST_INDEX: usize = MAX_STORAGE_NODE_COUNT;
+const CLIENT_HOST_INDEX: usize = FIRST_INDEX_HOST_INDEX + INDEX_ADDRESSES.len();
 
 /// Every test must pass at every seed. `SEED_OFFSET=N cargo test` tries others.
 fn read_seed_offset() -> u64 {
@@ -75,6 +75,19 @@ impl Body {
     }
 }
 
+/// What an index node keeps across restarts.
+#[derive(Clone)]
+struct IndexDirectory {
+    peer: Peer,
+    log_disk: SimulatedDisk,
+    store: Arc<MemoryStore>,
+}
+
+struct IndexHost {
+    directory: IndexDirectory,
+    process: Option<Process>,
+}
+
 /// The simulated processes. Storage node `i` has host index `i`, and node and directory ID `i + 1`.
 pub struct Hosts {
     pub options: MaintenanceOptions,
@@ -82,7 +95,7 @@ pub struct Hosts {
     storage_processes: Mutex<Vec<Option<Process>>>,
     /// The errors with which storage nodes failed to start.
     pub start_errors: Arc<Mutex<Vec<String>>>,
-    index_process: Mutex<Option<Process>>,
+    index_hosts: Mutex<Vec<IndexHost>>,
     /// Runs the client's tasks.
     main_process: Mutex<Process>,
     fabric: Arc<Mutex<Fabric>>,
@@ -99,15 +112,16 @@ async fn serve_requests(client: Client, address: &str, router: Router) -> anyhow
 
 async fn run_index_node(
     controller: ControllerClient,
-    log_disk: Arc<dyn Disk>,
+    directory: IndexDirectory,
 ) -> anyhow::Result<()> {
     let client = controller.rpc_client().clone();
-    let node_id = NodeId(client.environment().generate_in_range(100..1 << 48));
+    let IndexDirectory { peer, log_disk, store } = directory;
+    let Peer { node_id, address } = peer.clone();
     let resources = NodeResources {
         client: client.clone(),
-        local: Peer { node_id, address: INDEX_ADDRESS.into() },
-        log_disk,
-        store: Arc::new(MemoryStore::default()),
+        local: peer,
+        log_disk: Arc::new(log_disk),
+        store,
         select_state_machine,
     };
     let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
@@ -115,11 +129,11 @@ async fn run_index_node(
     consensus.add_handlers(&mut router);
     let down_timeout = Duration::from_secs(1);
     let options = ServiceOptions { down_timeout, repair_delay: TIMEOUT, replace_delay: TIMEOUT };
-    let descriptor = NodeDescriptor::new(Role::Index, INDEX_ADDRESS, INDEX_ADDRESS);
+    let descriptor = NodeDescriptor::new(Role::Index, &address, &address);
     let service = ControllerService::new(controller, consensus, node_id, descriptor, options);
     service.add_handlers(&mut router);
     tokio::spawn(service.run());
-    serve_requests(client, INDEX_ADDRESS, router).await
+    serve_requests(client, &address, router).await
 }
 
 impl Hosts {
@@ -128,7 +142,7 @@ impl Hosts {
         let mut fabric = Fabric::default();
         fabric.host_names =
             (0..MAX_STORAGE_NODE_COUNT).map(|index| format!("storage-{index}")).collect();
-        fabric.host_names.extend([INDEX_ADDRESS.into(), "client".into()]);
+        fabric.host_names.extend(INDEX_ADDRESSES.into_iter().chain(["client"]).map(String::from));
         Self {
             options,
             disks: (0..MAX_STORAGE_NODE_COUNT)
@@ -136,7 +150,7 @@ impl Hosts {
                 .collect(),
             storage_processes: Mutex::new((0..MAX_STORAGE_NODE_COUNT).map(|_| None).collect()),
             start_errors: Arc::default(),
-            index_process: Mutex::default(),
+            index_hosts: Mutex::default(),
             main_process: Mutex::new(Process::start(std::future::pending())),
             secret: OnceLock::new(),
             shutdown_signals: Default::default(),
@@ -151,31 +165,65 @@ impl Hosts {
         let network = Arc::new(SimulatedNetwork { fabric, host_index, random });
         let environment = Environment { network, system: self.system.clone() };
         let secret = self.secret.get_or_init(|| ClusterSecret::generate(&environment)).clone();
-        ControllerClient::new(Client::new(environment, secret), &[INDEX_ADDRESS.into()])
+        let addresses =
+            Vec::from_iter(self.list_index_peers().into_iter().map(|peer| peer.address));
+        ControllerClient::new(Client::new(environment, secret), &addresses)
     }
 
-    /// Replaces the index node, if there is one, with an empty one, and initializes a cluster on it.
+    pub fn get_random(&self) -> &Random {
+        &self.system.random
+    }
+
+    pub fn list_index_peers(&self) -> Vec<Peer> {
+        self.index_hosts.lock().iter().map(|host| host.directory.peer.clone()).collect()
+    }
+
+    /// Replaces the index nodes, if there are any, with `node_count` empty ones.
+    pub fn start_empty_index(&self, node_count: usize) {
+        let create_host = |address: &&str| {
+            let node_id = NodeId(self.system.random.draw_number(100..1 << 48));
+            let directory = IndexDirectory {
+                peer: Peer { node_id, address: address.to_string() },
+                log_disk: SimulatedDisk::new(self.system.random.clone()),
+                store: Arc::default(),
+            };
+            IndexHost { directory, process: None }
+        };
+        *self.index_hosts.lock() = INDEX_ADDRESSES[..node_count].iter().map(create_host).collect();
+        (0..node_count).for_each(|index| self.start_index_node(index));
+    }
+
+    pub fn start_index_node(&self, index: usize) {
+        let controller = self.create_controller_client(FIRST_INDEX_HOST_INDEX + index);
+        let host = &mut self.index_hosts.lock()[index];
+        host.process = Some(Process::start(run_index_node(controller, host.directory.clone())));
+    }
+
+    pub fn stop_index_node(&self, index: usize) {
+        self.index_hosts.lock()[index].process = None;
+    }
+
+    /// Replaces the index nodes with one empty node, and initializes a cluster on it.
     pub fn create_index(&self, max_data_count: u8) {
-        let controller = self.create_controller_client(INDEX_HOST_INDEX);
-        let log_disk = Arc::new(SimulatedDisk::new(self.system.random.clone()));
-        *self.index_process.lock() = None;
-        *self.index_process.lock() = Some(Process::start(run_index_node(controller, log_disk)));
+        self.start_empty_index(1);
         self.run(self.initialize_cluster(max_data_count)).unwrap();
     }
 
     async fn initialize_cluster(&self, max_data_count: u8) -> anyhow::Result<()> {
         let client = self.create_controller_client(CLIENT_HOST_INDEX).rpc_client().clone();
+        let addresses =
+            Vec::from_iter(self.list_index_peers().into_iter().map(|peer| peer.address));
         let settings = ClusterSettings {
             region: "test".into(),
             shard_count: 2,
-            index_replica_count: 1,
+            index_replica_count: addresses.len() as u8,
             parity_count: 2,
             max_data_count,
             min_erasure_coded_bytes: 1,
             shard: Default::default(),
         };
         let credential = Credential::generate(client.environment());
-        Ok(initialize_cluster(&client, &[INDEX_ADDRESS.into()], settings, credential).await?)
+        Ok(initialize_cluster(&client, &addresses, settings, credential).await?)
     }
 
     pub fn start_node(&self, index: usize) {
@@ -254,7 +302,7 @@ impl Hosts {
             Fabric::deliver_packets(&self.fabric, now);
             self.system.unix_time_ms.fetch_add(1, Ordering::Relaxed);
             self.main_process.lock().run_for(STEP);
-            if let Some(process) = &mut *self.index_process.lock() {
+            for process in self.index_hosts.lock().iter_mut().flat_map(|host| &mut host.process) {
                 process.run_for(STEP).transpose().unwrap();
             }
             for process in self.storage_processes.lock().iter_mut().flatten() {
@@ -296,10 +344,27 @@ impl Cluster {
         max_data_count: u8,
         options: MaintenanceOptions,
     ) -> Self {
+        Self::start_with_index_nodes(seed, 1, node_count, max_data_count, options)
+    }
+
+    /// Each index node has a replica of every Raft group.
+    pub fn start_with_index_nodes(
+        seed: u64,
+        index_node_count: usize,
+        node_count: usize,
+        max_data_count: u8,
+        options: MaintenanceOptions,
+    ) -> Self {
         let hosts = Hosts::new(seed, options);
-        hosts.create_index(max_data_count);
+        hosts.start_empty_index(index_node_count);
+        hosts.run(hosts.initialize_cluster(max_data_count)).unwrap();
         (0..node_count).for_each(|index| hosts.start_node(index));
         hosts.advance_time(500);
+        Self::connect(hosts)
+    }
+
+    /// Creates new clients, as a gateway does that starts after a recovery.
+    pub fn connect(hosts: Hosts) -> Self {
         let (controller, index, blobs) = hosts.run(async {
             let controller = hosts.create_controller_client(CLIENT_HOST_INDEX);
             let map = controller.fetch_map(start_deadline()).await.unwrap();
@@ -441,6 +506,10 @@ impl Cluster {
     pub fn assert_intact(&self, bodies: &[Body]) {
         let report = self.run_fsck();
         assert!(report.is_clean() && report.chunk_count == bodies.len() as u64, "{report:?}");
+        self.assert_readable(bodies);
+    }
+
+    pub fn assert_readable(&self, bodies: &[Body]) {
         self.hosts.run(join_all(bodies.iter().map(|Body { owner, bytes, .. }| async move {
             let chunk = self.find_chunk(owner).await;
             let data = self

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use groupstore_commit_log::Disk;
+use groupstore_controller::MapChange;
 use groupstore_maintenance::PassTracker;
 use groupstore_maintenance::fsck::{FsckState, resume_fsck, run_fsck};
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
@@ -51,6 +52,49 @@ fn unreadable_chunks_are_reported_until_they_are_deleted_or_readable() {
         (0..2).for_each(|index| cluster.hosts.start_node(index));
         cluster.wait_until(|| cluster.fetch_status().unreadable_chunk_count == 0);
     }
+}
+
+#[test]
+fn damage_that_fsck_finds_is_counted_at_once_and_repaired() {
+    for seed in 0..8 {
+        let cluster = Cluster::start_replicated(seed, 3);
+        let bodies = cluster.put_objects(30, 5000);
+        cluster.collect_all_groups();
+        let lost_count = 1 + seed as usize % 2;
+        truncate_groups(&cluster, &cluster.hosts.disks[..lost_count]);
+        // Without space, the chunks stay degraded for as long as the test looks at them.
+        (0..lost_count).for_each(|index| cluster.hosts.set_capacity(index, 0));
+        cluster.hosts.advance_time(2000);
+        let map = cluster.fetch_map();
+        let state = FsckState { starts_repairs: true, ..FsckState::new(&map, ScanMode::Headers) };
+        cluster.hosts.run(resume_fsck(&cluster.controller, map.clone(), state, |_| {})).unwrap();
+        let status = cluster.fetch_status();
+        assert_eq!((status.degraded_chunk_count, status.is_count_complete), (30, true));
+        assert_eq!(status.count_tolerated_failures(&map), 2 - lost_count);
+
+        (0..lost_count).for_each(|index| cluster.hosts.set_capacity(index, 1 << 40));
+        cluster.wait_until(|| cluster.fetch_status().degraded_chunk_count == 0);
+        assert_eq!(cluster.fetch_status().count_tolerated_failures(&map), 2);
+        cluster.assert_intact(&bodies);
+    }
+}
+
+#[test]
+fn degraded_count_is_incomplete_until_a_stopped_node_is_lost_and_counted() {
+    let cluster = Cluster::start_replicated(5, 3);
+    cluster.put_objects(10, 1000);
+    assert!(cluster.fetch_status().is_count_complete);
+    cluster.hosts.stop_node(0);
+    assert!(!cluster.fetch_status().is_count_complete);
+    cluster.wait_until(|| cluster.fetch_map().list_down_nodes().count() == 1);
+    assert!(!cluster.fetch_status().is_count_complete);
+
+    cluster.change_map(&[MapChange::MarkDiskLost(cluster.find_disk_id(0))]);
+    cluster.wait_until(|| {
+        let status = cluster.fetch_status();
+        assert!(!status.is_count_complete || status.degraded_chunk_count == 10, "{status:?}");
+        status.is_count_complete
+    });
 }
 
 #[test]

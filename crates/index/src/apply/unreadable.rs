@@ -1,0 +1,63 @@
+//! Removes the versions and parts whose bytes are lost.
+
+use std::io;
+
+use groupstore_types::{BlobId, ObjectKey};
+
+use super::{Applier, ApplyResult};
+use crate::keys::{encode_part_key, encode_upload_key};
+use crate::maintenance::{BlobUser, UnreadableRemoval, find_chunk_row, has_blob};
+use crate::protocol::Rejection;
+use crate::rows::{PartRow, UploadId, UploadRow};
+
+impl Applier<'_, '_> {
+    pub(super) fn remove_unreadable(&mut self, removal: UnreadableRemoval) -> ApplyResult {
+        let UnreadableRemoval { owner, expected, users } = removal;
+        let transaction = &*self.transaction;
+        match find_chunk_row(&owner, |key| transaction.get(key), |key| transaction.get(key))? {
+            None => return Ok(()),
+            Some(row) if row.chunk != expected => return Err(Rejection::Conflict.into()),
+            Some(_) => {}
+        }
+        for user in users {
+            match user {
+                BlobUser::Version(version_id) => {
+                    let mut key = self.open_key(&owner.object)?;
+                    let row = self.find_version(&key, Some(version_id))?;
+                    let object = row.and_then(|row| row.into_object());
+                    if object.is_some_and(|row| has_blob(&row.value.content, owner.blob_id)) {
+                        self.remove_version(&mut key, version_id)?;
+                    }
+                }
+                BlobUser::Part { upload_id, part_number } => {
+                    self.remove_part(&owner.object, upload_id, part_number, owner.blob_id)?;
+                }
+            }
+        }
+        Ok(self.abort_blob(owner.blob_id)?)
+    }
+
+    /// Does nothing unless the upload is open and the part still has `blob_id`.
+    fn remove_part(
+        &mut self,
+        object: &ObjectKey,
+        upload_id: UploadId,
+        part_number: u16,
+        blob_id: BlobId,
+    ) -> io::Result<()> {
+        let upload_key = encode_upload_key(object, upload_id);
+        let part_key = encode_part_key(upload_id, part_number);
+        if let Some(mut upload) = self.transaction.get::<UploadRow>(&upload_key)?
+            && let Some(part) = self.transaction.get::<PartRow>(&part_key)?
+            && part.extent.blob_id == blob_id
+        {
+            self.count_part_bytes(object, upload_id, 0, part.summary.digest.size)?;
+            self.release_extents(&[part.extent]);
+            self.transaction.delete(part_key);
+            // A completion that has already read the part then fails.
+            upload.overwrite_count += 1;
+            self.transaction.put(upload_key, &upload);
+        }
+        Ok(())
+    }
+}
