@@ -92,7 +92,7 @@ class CheckedCluster(OperatedCluster):
         wait_until(lambda: all(is_answering(node, "/readyz") for node in self.list_nodes()))
 
     def wait_for_full_redundancy(self):
-        wait_until(lambda: self.run("admin", "fsck", "--strict").returncode == 0)
+        wait_until(lambda: self.run("admin", "fsck", "--check-only", "--strict").returncode == 0)
 
     @contextlib.contextmanager
     def check_promises(self, duration_seconds):
