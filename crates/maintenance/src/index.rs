@@ -8,19 +8,39 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use groupstore_consensus::ExecuteError;
 use groupstore_index::maintenance::{
     Answer, ChunkPage, Command, GroupRanges, IndexId, Query, Relocation,
 };
 use groupstore_index::{IndexClient, protocol};
 use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, ShardId};
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::context::start_deadline;
 use crate::error::{MaintenanceError, Result};
 
 /// Limits a scan to 200,000 rows a second, about a tenth of a core on the shard's leader.
 pub const SCAN_DELAY_PER_ROW: Duration = Duration::from_micros(5);
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// A shard with a full queue refuses at once, so `send` is repeated with backoff until its deadline.
+async fn retry_refusals<T, F: Future<Output = Result<T, ExecuteError>>>(
+    send: impl Fn(Instant) -> F,
+) -> Result<T, ExecuteError> {
+    let deadline = start_deadline();
+    let mut delay = FIRST_RETRY_DELAY;
+    loop {
+        match send(deadline).await {
+            Err(ExecuteError::Unavailable { .. }) if Instant::now() + delay < deadline => {
+                sleep(delay).await
+            }
+            result => return result,
+        }
+        delay *= 2;
+    }
+}
 
 pub struct MaintenanceIndex {
     pub client: IndexClient,
@@ -39,7 +59,7 @@ impl MaintenanceIndex {
             Some(index_id) => Command::ForIndex { index_id, command: command.into() },
             None => command,
         });
-        self.client.run_command(shard_id, &command, start_deadline()).await??;
+        retry_refusals(|deadline| self.client.run_command(shard_id, &command, deadline)).await??;
         Ok(())
     }
 
@@ -55,7 +75,7 @@ impl MaintenanceIndex {
     ) -> Result<R> {
         let query = protocol::Query::Maintenance(query);
         let Answer { index_id, value } =
-            self.client.run_query(shard_id, &query, start_deadline()).await?;
+            retry_refusals(|deadline| self.client.run_query(shard_id, &query, deadline)).await?;
         match index_id {
             Some(id) if self.expected_id.is_none_or(|expected_id| id == expected_id) => Ok(value),
             _ => Err(MaintenanceError::ForeignShard(shard_id)),
