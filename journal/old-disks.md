@@ -49,8 +49,8 @@ separate abstract model, in which one replica may roll back to any earlier state
 | 5 | 2, one fixed candidate each | 1 | a second rollback | 30,190,979 |
 | 5 | 2, one fixed candidate each (two choices) | 2 | none | 10,304,342 and 53,897,812 |
 
-None has a violation. These take nine minutes (`cargo test -p groupstore-consensus --lib -- --ignored`);
-the default run covers smaller ones. It also removes each part of the rule and expects a violation:
+None has a violation. These took nine minutes on one thread each, and were left out of CI until the search became
+parallel (`simulation.md`). The test suite also removes each part of the rule and expects a violation:
 
 | Removed | First violation found |
 |---|---|

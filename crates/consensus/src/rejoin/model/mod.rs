@@ -4,13 +4,18 @@
 //! It checks safety in every state, and that a power loss of all nodes in any state without a
 //! rollback is followed by an election.
 
+mod fingerprint;
 mod handover;
 mod log;
 mod state;
 
+use fingerprint::compute_fingerprint;
 use log::{Disk, Log, Membership};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rustc_hash::FxHashSet;
 use state::{Role, State};
+
+const BATCH_STATE_COUNT: usize = 4096;
 
 /// The rule, or the rule with one of its parts removed or replaced.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -123,7 +128,7 @@ impl<const N: usize> State<N> {
     }
 }
 
-/// Returns the number of reachable states.
+/// Returns the number of reachable states. The search is depth-first, in parallel batches.
 fn explore_states<const N: usize>(model: Model) -> Result<usize, Violation> {
     let initial = State::<N> {
         disks: [Disk::default(); N],
@@ -135,21 +140,34 @@ fn explore_states<const N: usize>(model: Model) -> Result<usize, Violation> {
         committed: Log::default(),
         terms_with_leader: 0,
     };
-    let mut visited = FxHashSet::from_iter([initial]);
-    let mut frontier = vec![initial];
-    while let Some(state) = frontier.pop() {
-        // States that differ only in an unused backup recover alike.
-        let is_intact = state.backup == initial.backup && !model.is_restart_a_rollback;
-        if is_intact && !state.can_elect_after_power_loss(&model) {
-            println!("{state:?}");
-            return Err(Violation::NoLeaderAfterPowerLoss);
-        }
-        for successor in state.list_successors(&model) {
-            let successor =
-                successor.record_outcomes(&model).inspect_err(|_| println!("{successor:?}"))?;
-            if visited.insert(successor) {
-                frontier.push(successor);
+    let mut visited = FxHashSet::from_iter([compute_fingerprint(&initial)]);
+    let mut stack = vec![initial];
+    while !stack.is_empty() {
+        let batch = stack.split_off(stack.len().saturating_sub(BATCH_STATE_COUNT));
+        let expand_state = |state: State<N>| {
+            // States that differ only in an unused backup recover alike.
+            let is_intact = state.backup == initial.backup && !model.is_restart_a_rollback;
+            if is_intact && !state.can_elect_after_power_loss(&model) {
+                println!("{state:?}");
+                return Err(Violation::NoLeaderAfterPowerLoss);
             }
+            let mut new_states = Vec::new();
+            for successor in state.list_successors(&model).into_iter().filter(|next| *next != state)
+            {
+                let successor =
+                    successor.record_outcomes(&model).inspect_err(|_| println!("{successor:?}"))?;
+                let fingerprint = compute_fingerprint(&successor);
+                if !visited.contains(&fingerprint) {
+                    new_states.push((fingerprint, successor));
+                }
+            }
+            Ok(new_states)
+        };
+        // Results keep the batch's order, so the violation that is found does not depend on timing.
+        for new_states in batch.into_par_iter().map(expand_state).collect::<Vec<_>>() {
+            let new_states = new_states?.into_iter();
+            let unvisited = new_states.filter(|(fingerprint, _)| visited.insert(*fingerprint));
+            stack.extend(unvisited.map(|(_, state)| state));
         }
     }
     Ok(visited.len())
@@ -233,7 +251,6 @@ fn safety_needs_these_parts_of_the_handover() {
 }
 
 #[test]
-#[ignore = "takes minutes and several gigabytes"]
 fn handover_holds_during_a_move_and_fails_among_five_voters() {
     check_model::<4>(HANDOVER_DURING_MOVE);
     let model = Model { rule: Rule::HandoverAmongFive, max_handover_count: 1, ..FIVE_VOTERS };
@@ -279,7 +296,6 @@ fn recovery_needs_every_part_of_the_rule() {
 }
 
 #[test]
-#[ignore = "takes minutes and several gigabytes"]
 fn rule_holds_in_larger_models_with_a_fixed_membership() {
     check_model::<3>(Model { max_restart_count: 1, ..TWO_TERMS });
     check_model::<3>(Model { max_log_length: 1, max_restart_count: 2, ..TWO_TERMS });
@@ -290,7 +306,6 @@ fn rule_holds_in_larger_models_with_a_fixed_membership() {
 }
 
 #[test]
-#[ignore = "takes minutes and several gigabytes"]
 fn rule_holds_in_larger_models_during_membership_changes() {
     check_model::<3>(Model { max_restart_count: 1, ..THIRD_VOTER });
     check_model::<3>(Model { max_log_length: 3, ..THIRD_VOTER });
