@@ -20,10 +20,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::RaftGroupId;
 use crate::protocol::{AddressBook, Peer};
 use crate::store::{Mutation, RowVisitor, ScanStep, StoreReader};
 use crate::wire::{EntryId, Membership};
+use crate::{CorruptionError, RaftGroupId};
 
 pub fn encode_pass_key(kind: u8) -> Vec<u8> {
     vec![b'v', kind]
@@ -89,7 +89,10 @@ impl RaftGroupMeta {
     pub fn load_all(store: &dyn StoreReader) -> io::Result<BTreeMap<RaftGroupId, Self>> {
         let mut groups = BTreeMap::new();
         store.scan(b"m", b"n", &mut |key, value| {
-            groups.insert(RaftGroupId(u16::from_be_bytes([key[1], key[2]])), codec::decode(value)?);
+            let &[_, high, low] = key else {
+                return Err(CorruptionError(format!("key={key:?} names no Raft group")).into());
+            };
+            groups.insert(RaftGroupId(u16::from_be_bytes([high, low])), codec::decode(value)?);
             Ok(ScanStep::Next)
         })?;
         Ok(groups)

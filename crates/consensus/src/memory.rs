@@ -36,9 +36,11 @@ pub struct ReplicaQuota {
 }
 
 impl ReplicaQuota {
-    /// Concurrent callers can each pass the check, and exceed the limit by one reservation.
+    /// Concurrent callers can each pass the check, and exceed the limit by one reservation. An
+    /// empty pool also admits one that exceeds its capacity, whose retries could never succeed.
     pub fn try_reserve(self: &Arc<Self>, byte_count: usize) -> Option<Reservation> {
-        self.has_capacity(byte_count).then(|| self.reserve(byte_count))
+        let fits_alone = self.pool.used_bytes.load(Relaxed) == 0 && byte_count <= MAX_REPLICA_BYTES;
+        (fits_alone || self.has_capacity(byte_count)).then(|| self.reserve(byte_count))
     }
 
     /// For memory that cannot be refused.
@@ -64,9 +66,14 @@ pub struct Reservation {
 impl Reservation {
     /// Ignores the limit.
     pub fn resize(&mut self, byte_count: usize) {
-        let change = byte_count.wrapping_sub(std::mem::replace(&mut self.byte_count, byte_count));
-        self.quota.used_bytes.fetch_add(change, Relaxed);
-        self.quota.pool.used_bytes.fetch_add(change, Relaxed);
+        let old_byte_count = std::mem::replace(&mut self.byte_count, byte_count);
+        for counter in [&self.quota.used_bytes, &self.quota.pool.used_bytes] {
+            let used_bytes = counter.fetch_add(byte_count.wrapping_sub(old_byte_count), Relaxed);
+            assert!(
+                used_bytes >= old_byte_count,
+                "used_bytes={used_bytes} lacks a reservation of byte_count={old_byte_count}"
+            );
+        }
     }
 
     /// Whether the group would be within its limit if this reservation had `byte_count` bytes.
@@ -84,6 +91,15 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn call_that_exceeds_the_pool_is_admitted_alone() {
+        let quota = MemoryPool::new(1000).create_quota();
+        let reservation = quota.try_reserve(2000).unwrap();
+        assert!(quota.try_reserve(1).is_none());
+        drop(reservation);
+        assert!(quota.try_reserve(2000).is_some());
+    }
 
     #[test]
     fn backlogged_groups_stay_within_the_pool_and_leave_capacity_for_another() {

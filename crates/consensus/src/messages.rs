@@ -8,7 +8,7 @@ use crate::health::HealthReport;
 use crate::peers::Epoch;
 use crate::rejoin::handover::HandoverMessage;
 use crate::rejoin::{RejoinAnswer, RejoinRequest};
-use crate::wire::{EntryId, WireEntry};
+use crate::wire::{EntryId, WireEntry, are_entries_valid};
 use crate::write_set::WriteSet;
 
 #[derive(Serialize, Deserialize)]
@@ -101,7 +101,13 @@ impl WireMessage {
         MESSAGE_TYPES.get(usize::from(self.type_code)).copied()
     }
 
+    /// Returns `None` for a malformed message. `raft` takes one with term 0 for a local one.
     pub fn into_message(self, from: u64, to: u64) -> Option<Message> {
+        let has_valid_ids = from != to && from != raft::INVALID_ID;
+        let has_valid_entries = are_entries_valid(self.entry_id, &self.entries, self.term);
+        if !has_valid_ids || self.term == 0 || !has_valid_entries {
+            return None;
+        }
         Some(Message {
             msg_type: self.get_type()?,
             from,
@@ -117,5 +123,62 @@ impl WireMessage {
             entries: self.entries.into_iter().map(Entry::from).collect(),
             ..Message::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use groupstore_types::{NodeId, codec};
+    use raft::eraftpb::EntryType;
+
+    use super::*;
+    use crate::wire::Membership;
+
+    fn set_membership(message: &mut Message, index: u64, voters: &[u64], learners: &[u64]) {
+        let [voters, learners] =
+            [voters, learners].map(|ids| ids.iter().copied().map(NodeId).collect());
+        message.entries[1].entry_type = EntryType::EntryConfChange;
+        message.entries[1].context = codec::encode(&Membership { index, voters, learners }).into();
+    }
+
+    /// Whether an append of the entries 5 and 6 is received after `change`.
+    fn is_received(change: fn(&mut Message)) -> bool {
+        let entries = [5, 6].map(|index| Entry { index, term: 3, ..Entry::default() });
+        let mut message = Message {
+            msg_type: MessageType::MsgAppend,
+            from: 1,
+            to: 2,
+            term: 3,
+            index: 4,
+            log_term: 2,
+            entries: entries.to_vec().into(),
+            ..Message::default()
+        };
+        change(&mut message);
+        let Message { from, to, .. } = message;
+        WireMessage::from_message(message).unwrap().into_message(from, to).is_some()
+    }
+
+    #[test]
+    fn malformed_append_does_not_reach_raft() {
+        assert!(is_received(|_| ()));
+        assert!(is_received(|message| set_membership(message, 6, &[1, 2], &[3])));
+        let malformations: [fn(&mut Message); _] = [
+            |message| message.from = message.to,
+            |message| message.from = raft::INVALID_ID,
+            |message| (message.term, message.entries) = Default::default(),
+            |message| message.index = 1,
+            |message| message.index = u64::MAX,
+            |message| message.entries[1].index = 7,
+            |message| message.entries[1].term = 2,
+            |message| message.entries[1].term = 4,
+            |message| set_membership(message, 5, &[1, 2], &[3]),
+            |message| set_membership(message, 6, &[], &[3]),
+            |message| set_membership(message, 6, &[0, 1], &[]),
+            |message| set_membership(message, 6, &[1, 2], &[2]),
+        ];
+        for (index, malformation) in malformations.into_iter().enumerate() {
+            assert!(!is_received(malformation), "index={index}");
+        }
     }
 }

@@ -110,6 +110,11 @@ impl ReadQueue {
     pub fn confirm_rounds(&mut self, voters: &[NodeId]) {
         let is_confirmed = |round: &mut Round| is_quorum(&round.responders, voters);
         while let Some(mut round) = self.running.pop_front_if(is_confirmed) {
+            assert!(
+                round.calls.iter().all(|call| call.received_at <= round.started_at),
+                "a query arrived after the start of its round with number={}",
+                round.number
+            );
             observe_stage!("read_index_round", round.started_at);
             self.confirmed.append(&mut round.calls);
             self.previous_responders = round.responders;

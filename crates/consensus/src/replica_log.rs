@@ -113,8 +113,13 @@ impl ReplicaLog {
 
     /// `index` must be at least `released_index`.
     pub fn list_entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        let later_count = self.get_last_index().saturating_sub(index) as usize;
-        self.cache.range(self.cache.len().saturating_sub(later_count)..)
+        let later_count = self.get_last_index().saturating_sub(index.max(self.base.index)) as usize;
+        assert!(
+            later_count <= self.cache.len(),
+            "{later_count} entries follow index={index}, but only {} are cached",
+            self.cache.len()
+        );
+        self.cache.range(self.cache.len() - later_count..)
     }
 
     pub fn list_memberships(&self) -> KnownMemberships {
@@ -223,8 +228,13 @@ impl ReplicaLog {
         self.base = base;
     }
 
-    /// Discards the applied entries that are stored in files below `file_id`.
+    /// Discards the entries that are stored in files below `file_id`, which must be released.
     pub fn truncate_files_below(&mut self, file_id: u64) {
+        let unreleased_file_id = self.get_first_unreleased_file_id();
+        assert!(
+            unreleased_file_id.is_none_or(|id| id >= file_id),
+            "unreleased_file_id={unreleased_file_id:?} is below file_id={file_id}"
+        );
         let is_obsolete = |index: &u64| self.get_file_id(*index).is_some_and(|id| id < file_id);
         if let Some(index) =
             (self.base.index + 1..=self.released_index).take_while(is_obsolete).last()

@@ -72,6 +72,17 @@ impl SnapshotChunk {
         self.rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() >= CHUNK_BYTES
     }
 
+    /// Whether `raft` and the store can use the chunk's metadata.
+    pub fn is_valid(&self) -> bool {
+        ![self.recipient_id, raft::INVALID_ID].contains(&self.sender_id)
+            && self.meta.as_ref().is_none_or(|RaftGroupMeta { applied, membership, .. }| {
+                applied.term > 0
+                    && self.term > 0
+                    && membership.is_valid()
+                    && (1..=applied.index).contains(&membership.index)
+            })
+    }
+
     /// The message that offers the completed snapshot to the follower's Raft state machine.
     pub fn to_raft_message(&self) -> Option<Message> {
         let meta = self.meta.as_ref()?;

@@ -34,6 +34,13 @@ impl Membership {
             .then(|| codec::decode(&entry.context).expect("this process encoded the context"))
     }
 
+    /// Whether `raft` accepts it: there is a voter, and no node has ID 0 or both roles.
+    pub fn is_valid(&self) -> bool {
+        !self.voters.is_empty()
+            && !self.contains(NodeId(raft::INVALID_ID))
+            && !self.learners.iter().any(|learner| self.voters.contains(learner))
+    }
+
     pub fn list_members(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().chain(&self.learners).copied()
     }
@@ -64,6 +71,18 @@ pub struct WireEntry {
     id: EntryId,
     membership: Option<Box<Membership>>,
     data: Bytes,
+}
+
+/// Whether `entries` can follow `previous` in a log whose current term is `max_term`. Entries from a
+/// peer or a disk must pass this, because `raft` and the replica's log panic otherwise.
+pub fn are_entries_valid(mut previous: EntryId, entries: &[WireEntry], max_term: u64) -> bool {
+    entries.iter().all(|WireEntry { id, membership, .. }| {
+        let previous = std::mem::replace(&mut previous, *id);
+        previous.index.checked_add(1) == Some(id.index)
+            && (previous.term.max(1)..=max_term).contains(&id.term)
+            && (membership.as_ref())
+                .is_none_or(|membership| membership.index == id.index && membership.is_valid())
+    })
 }
 
 impl From<Entry> for WireEntry {

@@ -319,6 +319,9 @@ impl Workers {
             unix_time_ms: batch.unix_time_ms,
         };
         meta.elapsed_ms = time.elapsed_ms;
-        (self.select_state_machine)(group_id).apply(transaction, time, &batch.commands)
+        let responses =
+            (self.select_state_machine)(group_id).apply(transaction, time, &batch.commands)?;
+        assert_eq!(responses.len(), batch.commands.len(), "{group_id:?} must answer each command");
+        Ok(responses)
     }
 }

@@ -69,7 +69,7 @@ pub struct ReplicaJobs {
     pub cache: Option<ApplyCache>,
 }
 
-#[derive(Default, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 enum Schedule {
     #[default]
     Idle,
@@ -124,6 +124,8 @@ impl JobQueue {
             && let Some(group_id) = self.waiting_ids[priority as usize].pop_front()
         {
             let group = self.groups.get_mut(&group_id).expect("a waiting group has a queue");
+            assert_eq!(group.schedule, Schedule::Waiting, "{group_id:?} is acquired twice");
+            assert_eq!(group.priority, priority, "{group_id:?} waits in the wrong queue");
             group.schedule = Schedule::Running;
             let mut jobs = Vec::new();
             while let Some(job) = group.jobs.pop_front_if(|_| entry_bytes < max_bytes) {
@@ -138,6 +140,7 @@ impl JobQueue {
     pub fn release_batch(&mut self, batch: Vec<ReplicaJobs>) {
         for ReplicaJobs { group_id, cache, .. } in batch {
             let group = self.groups.get_mut(&group_id).expect("a running group has a queue");
+            assert_eq!(group.schedule, Schedule::Running, "{group_id:?} was not held");
             group.cache = cache;
             group.schedule = if group.jobs.is_empty() { Schedule::Idle } else { Schedule::Waiting };
             if group.schedule == Schedule::Waiting {

@@ -67,7 +67,9 @@ impl Driver {
 
     /// Creates a replica that gets its rows and its membership from a snapshot.
     pub(super) fn create_empty_replica(&mut self, group_id: RaftGroupId) {
-        if matches!(self.transitions.get(&group_id), None | Some(Transition::Importing { .. })) {
+        if usize::from(group_id.0) < MAX_RAFT_GROUP_COUNT
+            && matches!(self.transitions.get(&group_id), None | Some(Transition::Importing { .. }))
+        {
             self.transitions.insert(group_id, Transition::Creating);
             let meta = self.create_empty_meta();
             let create = move |store: &dyn Store| store_new_replica(store, group_id, meta, None);
@@ -95,6 +97,9 @@ impl Driver {
             elapsed_ms,
             ..self.create_empty_meta()
         });
+        if meta.as_ref().is_some_and(|meta| !meta.membership.is_valid()) {
+            return;
+        }
         let importing = Transition::Importing { next_chunk: chunk_id.get_next() };
         self.transitions
             .insert(group_id, if meta.is_some() { Transition::Creating } else { importing });

@@ -114,6 +114,11 @@ impl Driver {
         if self.transitions.values().any(|transition| *transition == Transition::Destroying) {
             return;
         }
+        let removable_ids = self.log_files.first_id..=self.log_files.open_id;
+        assert!(
+            removable_ids.contains(&end_file_id),
+            "end_file_id={end_file_id} is outside {removable_ids:?}"
+        );
         self.log_files.first_id = end_file_id;
         self.log_files.last_offsets.retain(|file_id, _| *file_id >= end_file_id);
         let shared_log = self.context.shared_log.clone();

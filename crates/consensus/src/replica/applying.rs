@@ -112,6 +112,7 @@ impl Replica {
     pub(super) fn receive_write_set(&mut self, write_set: WriteSet) {
         let EntryId { term, index } = write_set.last_entry;
         if self.leader_term.is_none()
+            && write_set.first_index <= index
             && !self.is_silent()
             && self.node.snap().is_none()
             && self.node.raft.raft_log.match_term(index, term)

@@ -52,6 +52,7 @@ impl Replica {
             self.node.advance_apply_to(released_index);
             self.log_mut().released_index = released_index;
         }
+        self.assert_invariants();
         self.publish_role(context);
         self.update_log_memory(context);
         if !self.reads.is_empty() {
@@ -106,6 +107,11 @@ impl Replica {
         // Before its term's first commit, a leader may not know the committed membership.
         if self.leader_term.is_some() && self.node.raft.commit_to_current_term() {
             let voters = &self.node.store().membership.voters;
+            assert!(
+                voters.contains(&context.node_id),
+                "the leader of {:?} counts itself toward a quorum of voters={voters:?}",
+                self.group_id
+            );
             self.reads.confirm_rounds(voters);
             if let Some(round) = self.reads.start_round() {
                 for peer in voters.iter().filter(|peer| **peer != context.node_id) {

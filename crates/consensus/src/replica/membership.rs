@@ -146,14 +146,15 @@ impl Replica {
     pub fn force_membership(&mut self, voters: Vec<NodeId>) -> bool {
         let node_id = self.node.raft.id;
         let last = self.get_last_entry();
-        if self.log().is_empty() || self.node.snap().is_some() || !voters.contains(&NodeId(node_id))
-        {
+        let index = last.index + 1;
+        let membership = Membership { index, voters, learners: Vec::new() };
+        let is_valid = membership.is_valid() && membership.contains(NodeId(node_id));
+        if self.log().is_empty() || self.node.snap().is_some() || !is_valid {
             return false;
         }
-        tracing::warn!(group_id = self.group_id.0, ?voters, "forcing a membership");
+        tracing::warn!(group_id = self.group_id.0, voters = ?membership.voters, "forcing a membership");
         let term = self.node.raft.term + FORCED_TERM_INCREMENT;
-        let index = last.index + 1;
-        let context = codec::encode(&Membership { index, voters, learners: Vec::new() }).into();
+        let context = codec::encode(&membership).into();
         let entry = Entry {
             entry_type: EntryType::EntryConfChange,
             term,

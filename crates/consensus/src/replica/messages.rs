@@ -1,5 +1,6 @@
 //! Decides which incoming messages reach `raft`, and corrects what it assumes about peers' disks.
 
+use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
@@ -29,8 +30,9 @@ impl Replica {
                 self.record_rejoin_answer(context, sender_id, *answer)
             }
             RaftGroupMessage::Raft(message) => {
-                if let Some(message) = message.into_message(sender_id.0, context.node_id.0) {
-                    self.receive_raft_message(context, message);
+                match message.into_message(sender_id.0, context.node_id.0) {
+                    Some(message) => self.receive_raft_message(context, message),
+                    None => warn_rate_limited!(%sender_id, "ignored a malformed Raft message"),
                 }
             }
             RaftGroupMessage::ReadProbe { term, round } => {
@@ -98,7 +100,10 @@ impl Replica {
             MessageType::MsgAppend => !self.is_congested(),
             MessageType::MsgAppendResponse => {
                 self.detect_regressed_follower(&message);
-                true
+                // In this term, no follower can have more than its leader.
+                message.reject
+                    || Some(term) != self.leader_term
+                    || message.index <= self.get_last_entry().index
             }
             MessageType::MsgHeartbeatResponse => !self.suspend_congested_follower(&message),
             _ if is_vote_request => {

@@ -71,6 +71,8 @@ pub struct Replica {
     handover: Option<Handover>,
     custodian: Custodian,
     durable_term: u64,
+    /// The last index of the log as of the latest synced write.
+    durable_index: u64,
     /// The membership that this replica would know as committed after a power loss.
     durable_membership: Membership,
     pending_writes: VecDeque<PendingWrite>,
@@ -122,6 +124,7 @@ impl Replica {
             submitted_index: log.applied.index,
             write_sets: WriteSetState::new(context.log_memory.create_quota()),
             durable_term: log.hard_state.term,
+            durable_index: log.get_last_index(),
             durable_membership: memberships.committed.clone(),
             rejoin: Some(Rejoin::new(context.node_id, nonce, memberships)),
             node: RawNode::new(&config, log, &logger).map_err(io::Error::other)?,
@@ -165,6 +168,29 @@ impl Replica {
     fn get_last_entry(&self) -> EntryId {
         let log = &self.node.raft.raft_log;
         EntryId { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Must follow the processing of every `Ready`.
+    fn assert_invariants(&self) {
+        let indexes = [
+            self.log().released_index,
+            self.log().applied.index,
+            self.submitted_index,
+            self.scanned_index,
+            self.node.raft.raft_log.committed,
+            self.log().get_last_index(),
+        ];
+        assert!(
+            indexes.is_sorted(),
+            "{:?} has [released, applied, submitted, scanned, committed, last]={indexes:?}",
+            self.group_id
+        );
+        assert!(
+            self.leader_term.is_none() || !(self.is_rejoining() || self.is_silent()),
+            "{:?} leads in leader_term={:?}, but is rejoining or has handed over its floor",
+            self.group_id,
+            self.leader_term
+        );
     }
 
     /// Returns whether [`Self::advance`] must follow.

@@ -17,8 +17,11 @@ pub struct Barrier {
 impl Replica {
     /// A silent replica is part of no vote, commit or ReadIndex quorum.
     pub(super) fn is_silent(&self) -> bool {
+        self.lacks_floor() || self.handover.as_ref().is_some_and(|handover| handover.is_silent)
+    }
+
+    pub(super) fn lacks_floor(&self) -> bool {
         self.rejoin.as_ref().is_some_and(|rejoin| rejoin.floor().is_none())
-            || self.handover.as_ref().is_some_and(|handover| handover.is_silent)
     }
 
     pub fn is_rejoining(&self) -> bool {

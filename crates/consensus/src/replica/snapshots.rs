@@ -20,7 +20,11 @@ impl Replica {
         let is_current =
             chunk.recipient_id == context.node_id.0 && chunk.term >= self.node.raft.term;
         let is_ready = !self.is_silent() && self.node.snap().is_none();
-        if !is_current || !is_ready || !chunk.id.is_expected(self.next_snapshot_chunk) {
+        if !is_current
+            || !is_ready
+            || !chunk.is_valid()
+            || !chunk.id.is_expected(self.next_snapshot_chunk)
+        {
             return responder.respond(&false);
         }
         // A group that fits in one chunk, such as the controller, is always accepted.

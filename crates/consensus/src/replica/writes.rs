@@ -30,6 +30,7 @@ pub struct PendingWrite {
     messages: Vec<Message>,
     term: u64,
     commit_index: u64,
+    last_index: u64,
     is_synced: bool,
     throttled_until: Option<Instant>,
 }
@@ -41,9 +42,24 @@ impl Replica {
         mut ready: Ready,
     ) -> io::Result<()> {
         if let Some(hard_state) = ready.hs() {
+            let old = &self.log().hard_state;
+            let keeps_vote = [raft::INVALID_ID, hard_state.vote].contains(&old.vote);
+            assert!(
+                hard_state.commit >= old.commit
+                    && (hard_state.term > old.term || hard_state.term == old.term && keeps_vote),
+                "{:?} went back from {old:?} to {hard_state:?}",
+                self.group_id
+            );
             self.log_mut().hard_state = hard_state.clone();
         }
         for entry in ready.entries() {
+            assert!(
+                entry.index > self.scanned_index,
+                "{:?} replaces index={}, which is not above commit_index={}",
+                self.group_id,
+                entry.index,
+                self.scanned_index
+            );
             // Only barriers, memberships and a leader's first entry have no commands.
             if entry.data.is_empty() {
                 self.custodian.discard_floors();
@@ -107,7 +123,7 @@ impl Replica {
                 let recipient_id = NodeId(message.to);
                 let term = message.term;
                 let is_heartbeat = message.msg_type == MessageType::MsgHeartbeat;
-                context.transport.queue_raft_message(self.group_id, message);
+                self.queue_durable_message(context, message);
                 if is_heartbeat {
                     let epoch = context.transport.heartbeat.epoch;
                     let leading = RaftGroupMessage::Leading { term, epoch };
@@ -115,6 +131,31 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Panics if `message` promises a term or an entry that a power loss could take back.
+    fn queue_durable_message(&self, context: &mut Context, message: Message) {
+        let Self { group_id, durable_term, .. } = *self;
+        // The log's base is in the store, which is flushed after a snapshot's installation.
+        let durable_index = self.durable_index.max(self.log().base().index);
+        let is_durable = match message.msg_type {
+            MessageType::MsgRequestPreVote
+            | MessageType::MsgRequestPreVoteResponse
+            | MessageType::MsgRequestVote => true,
+            // A later leader may have replaced the entries that an earlier term acknowledged.
+            MessageType::MsgAppendResponse if message.term == durable_term => {
+                message.reject || message.index <= durable_index
+            }
+            _ => message.term <= durable_term,
+        };
+        assert!(
+            is_durable,
+            "{group_id:?} sends {:?} with term={} and index={}, but has durable_term={durable_term} \
+             and durable_index={durable_index}",
+            message.msg_type, message.term, message.index
+        );
+        assert!(!self.lacks_floor(), "{group_id:?} sends {:?} while silent", message.msg_type);
+        context.transport.queue_raft_message(group_id, message);
     }
 
     /// Writes the hard state and `entries`, which are a suffix of the log.
@@ -135,6 +176,7 @@ impl Replica {
             messages: Vec::new(),
             term: self.log().hard_state.term,
             commit_index: self.log().hard_state.commit,
+            last_index: self.log().get_last_index(),
             is_synced: false,
             throttled_until,
         });
@@ -166,10 +208,11 @@ impl Replica {
         while let Some(write) = self.pending_writes.pop_front_if(is_complete) {
             context.record_write_latency(write.started_at.elapsed());
             self.durable_term = write.term;
+            self.durable_index = write.last_index;
             self.record_durable_commit(write.commit_index);
             self.node.on_persist_ready(write.ready_number);
             for message in write.messages {
-                context.transport.queue_raft_message(self.group_id, message);
+                self.queue_durable_message(context, message);
             }
         }
         if self.durable_term == self.node.raft.term {

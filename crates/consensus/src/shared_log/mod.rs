@@ -32,7 +32,7 @@ const VERIFICATION_PAUSE: Duration = Duration::from_millis(2);
 
 /// Every record restates its group's whole log state, so an empty record is a checkpoint.
 /// The payload is the list of new entries.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct RecordHeader {
     group_id: RaftGroupId,
     incarnation: [u8; 8],
@@ -217,5 +217,12 @@ pub fn reconcile_with_store(group_id: RaftGroupId, log: &mut ReplicaLog) -> io::
         log.hard_state.vote = raft::INVALID_ID;
     }
     log.hard_state.commit = log.hard_state.commit.max(applied.index);
+    if log.hard_state.commit > log.get_last_index() {
+        return Err(create_corruption_error(format!(
+            "{group_id:?} has commit_index={}, but ends at last_index={} with the store at {applied:?}",
+            log.hard_state.commit,
+            log.get_last_index()
+        )));
+    }
     Ok(())
 }

@@ -11,10 +11,10 @@ use groupstore_commit_log::{
 use groupstore_types::codec;
 use raft::eraftpb::{Entry, HardState};
 
-use super::{EXTENSION, LastOffsets, RecordHeader, create_corruption_error, decode_entries};
+use super::{EXTENSION, LastOffsets, RecordHeader, create_corruption_error};
 use crate::RaftGroupId;
 use crate::replica_log::ReplicaLog;
-use crate::wire::EntryId;
+use crate::wire::{EntryId, WireEntry, are_entries_valid};
 
 const PROBE_FILE_NAME: &str = "disk-probe";
 const REPLAY_RETRY_COUNT: u32 = 10;
@@ -121,7 +121,7 @@ pub async fn replay_files(
                 && log.incarnation == header.incarnation
             {
                 let position = Position { file_id, offset: record.offset };
-                replay_record(log, &header, decode_entries(&record.payload)?, position);
+                replay_record(log, &header, codec::decode(&record.payload)?, position)?;
             }
         }
         let is_last = Some(file_id) == last_file_id;
@@ -144,16 +144,25 @@ pub async fn replay_files(
 fn replay_record(
     log: &mut ReplicaLog,
     header: &RecordHeader,
-    entries: Vec<Entry>,
+    entries: Vec<WireEntry>,
     position: Position,
-) {
+) -> io::Result<()> {
+    let is_consistent = |&index: &u64| {
+        index >= header.base.index
+            && position.offset <= u32::MAX.into()
+            && are_entries_valid(EntryId { index, term: 0 }, &entries, header.term)
+    };
+    let previous_index = header.last_index.checked_sub(entries.len() as u64);
+    let Some(previous_index) = previous_index.filter(is_consistent) else {
+        let detail = format!("the entries at {position:?} contradict {header:?}");
+        return Err(create_corruption_error(detail));
+    };
     log.hard_state = HardState {
         term: header.term,
         vote: header.vote,
         commit: header.commit_index,
         ..HardState::default()
     };
-    let previous_index = header.last_index - entries.len() as u64;
     if previous_index == header.base.index {
         log.reset(header.base);
     } else if !(log.base().index..=log.get_last_index()).contains(&previous_index) {
@@ -162,10 +171,68 @@ fn replay_record(
     } else if header.base.index >= log.base().index {
         log.truncate_prefix(header.base);
     }
-    for entry in entries {
+    for entry in entries.into_iter().map(Entry::from) {
         let id = EntryId::from(&entry);
         log.append_entry(entry);
         log.set_position(id, position);
     }
     log.evict_released_entries(u64::MAX, 0);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use groupstore_types::NodeId;
+    use raft::{Config, RawNode};
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::CorruptionError;
+    use crate::keyspace::RaftGroupMeta;
+    use crate::shared_log::reconcile_with_store;
+    use crate::wire::Membership;
+
+    const GROUP_ID: RaftGroupId = RaftGroupId(0);
+
+    fn generate_entry_id(random: &mut SmallRng) -> EntryId {
+        EntryId { term: random.random_range(0..3), index: random.random_range(0..6) }
+    }
+
+    /// Starts a replica from records that pass their checksums, but may come from unrelated logs.
+    fn recover_random_log(random: &mut SmallRng) -> io::Result<()> {
+        let applied = generate_entry_id(random);
+        let membership = Membership { index: 0, voters: vec![NodeId(1)], learners: Vec::new() };
+        let mut log = ReplicaLog::new(&RaftGroupMeta { applied, membership, ..Default::default() });
+        for offset in 0..random.random_range(1..4) {
+            let EntryId { term, index } = generate_entry_id(random);
+            let indexes = (index..).take(random.random_range(0..3));
+            let entries = indexes.map(|index| Entry { index, term, ..Entry::default() }.into());
+            let entries = entries.collect();
+            let header = RecordHeader {
+                group_id: GROUP_ID,
+                incarnation: log.incarnation,
+                term: random.random_range(0..4),
+                vote: 0,
+                commit_index: random.random_range(0..6),
+                base: generate_entry_id(random),
+                last_index: random.random_range(0..8),
+            };
+            replay_record(&mut log, &header, entries, Position { file_id: 0, offset })?;
+        }
+        reconcile_with_store(GROUP_ID, &mut log)?;
+        log.list_memberships();
+        let config = Config { id: 1, applied: applied.index, ..Config::default() };
+        RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).unwrap();
+        Ok(())
+    }
+
+    #[test]
+    fn inconsistent_records_are_corruption_and_cause_no_panic() {
+        let mut random = SmallRng::seed_from_u64(0);
+        let results = Vec::from_iter((0..100_000).map(|_| recover_random_log(&mut random)));
+        let errors = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
+        assert!(errors.iter().all(|error| CorruptionError::is_cause_of(error)));
+        assert!((1..results.len()).contains(&errors.len()), "error_count={}", errors.len());
+    }
 }
