@@ -10,8 +10,10 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($$(nproc) + 5) / 6 )))
 SATURATING_TESTS := tests/test_bench_command.py tests/test_durability.py \
 	$(addprefix tests/gateway/,test_admission.py test_paced_clients.py test_slow_clients.py) \
 	$(addprefix tests/faults/,test_index_memory.py test_memory_budgets.py test_slow_replica.py test_storage_limits.py)
+# These need programs from conda-forge, and so micromamba.
+MINIO_TESTS := $(wildcard tests/feed/test_minio_*.py)
 
-.PHONY: build run test quick-test lint audit package system-packages test-packages
+.PHONY: build run test quick-test test-minio check-defects check-fuzz-targets lint audit package system-packages test-packages
 
 build: system-packages
 	cargo build --release --locked
@@ -19,15 +21,36 @@ build: system-packages
 run: build
 	target/release/groupstore cluster up --data-dir $(DATA_DIR)
 
-test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules
+test: build .venv/installed $(PYTHON_BIN)/prometheus $(JAVASCRIPT_TESTS)/node_modules
 	cargo test --release --locked --workspace
-	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile $(SATURATING_TESTS:%=--ignore %)
+	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile \
+		$(addprefix --ignore ,$(SATURATING_TESTS) $(MINIO_TESTS))
 	$(PYTHON_BIN)/pytest $(SATURATING_TESTS)
 
 # The S3 API and the crates' own tests, without faults or the simulation.
 quick-test: build .venv/installed $(JAVASCRIPT_TESTS)/node_modules
 	cargo test --release --locked --workspace --exclude groupstore-simulation --exclude groupstore-consensus
 	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile tests/s3
+
+# Replication to MinIO, and the migration from it.
+test-minio: build .venv/installed target/minio/bin/minio
+	@$(call ensure_packages,command -v jq,jq)
+	$(PYTHON_BIN)/pytest --numprocesses 2 --dist loadfile $(MINIO_TESTS)
+
+target/minio/bin/minio:
+	micromamba create --yes --prefix $(CURDIR)/target/minio --override-channels --channel conda-forge \
+		minio-server=2025.01.20.14.49.07 minio-client=2025.08.13.08.35.41 rclone=1.73.3
+
+# The simulation's fixed seeds must catch each planted defect.
+check-defects: system-packages
+	python3 scripts/plant_defects.py
+
+# Each is a workspace of its own, which starts from the main workspace's dependency versions.
+check-fuzz-targets: system-packages
+	for directory in crates/*/fuzz; do \
+		cp Cargo.lock $$directory/ && \
+		cargo check --manifest-path $$directory/Cargo.toml --target-dir target/fuzz || exit; \
+	done
 
 lint: system-packages .venv/installed
 	cargo fmt --all --check
@@ -42,6 +65,7 @@ audit:
 	cargo deny --workspace check
 
 package: build
+	@$(call ensure_packages,command -v dpkg-shlibdeps,dpkg-dev)
 	packaging/build-deb.sh target/release/groupstore target/debian
 
 # Installs the Debian packages $(2) unless the command $(1) succeeds.
@@ -59,6 +83,13 @@ test-packages:
 
 $(JAVASCRIPT_TESTS)/node_modules: $(JAVASCRIPT_TESTS)/package-lock.json | test-packages
 	npm ci --prefix $(JAVASCRIPT_TESTS) --ignore-scripts --no-audit --no-fund
+
+# Only the program is unpacked, because installing the package would start a network service.
+$(PYTHON_BIN)/prometheus: | .venv/installed
+	command -v prometheus >/dev/null && ln -sf "$$(command -v prometheus)" $@ || ( \
+		$(SUDO) apt-get update && cd .venv && apt-get download prometheus && \
+		dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=2 ./usr/bin/prometheus && \
+		rm prometheus_*.deb )
 
 # The clients in .venv/clients would change how botocore signs, so only their own tests import them.
 .venv/installed: requirements-dev.txt $(CLIENT_REQUIREMENTS) | test-packages

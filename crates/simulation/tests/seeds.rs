@@ -29,7 +29,8 @@ fn a_seed_replays_identically_with_and_without_a_log() {
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
-    let [totals, _] = run_simulation(&["run", "--seed-count=48"]);
+    // scripts/plant_defects.py checks that these seeds catch every planted defect.
+    let [totals, _] = run_simulation(&["run", "--seed-count=200"]);
     let operations = ["put", "delete", "get", "head", "list", "sweep"];
     let events = ["collected_groups", "compaction_copied_bytes", "rebuilt_fragments"];
     let names = (Fault::value_variants().iter().map(|fault| format!("fault {fault:?}")))
