@@ -1,6 +1,7 @@
 """Handshakes, and transfers through TLS."""
 
 import contextlib
+import json
 import random
 import socket
 import ssl
@@ -13,6 +14,7 @@ from local_cluster import LocalCluster, create_certificate
 from s3_clients import create_client, list_keys, read_object
 
 VERSIONS = [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3]
+LIMITED_KEY = {"access_key": "LIMITEDKEY0123456789", "secret_key": "s" * 40}
 PHOTO = random.Random(0).randbytes(700_000)
 
 
@@ -126,3 +128,33 @@ def test_close_notify_is_answered_after_the_response(https_cluster):
         assert receive_response(connection).status == 200
         with connection.unwrap() as plain_connection:
             assert plain_connection.recv(1) == b""
+
+
+def test_refusal_keeps_the_connection_of_a_short_body_that_awaits_100_continue(
+    tmp_path, monkeypatch
+):
+    certificate_file, key_file = create_certificate(tmp_path)
+    monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate_file))
+    context = ssl.create_default_context(cafile=certificate_file)
+    credential_file = tmp_path / "key.json"
+    credential_file.write_text(json.dumps(LIMITED_KEY))
+    credential_file.chmod(0o600)
+    flags = f"--tls-certificate-file {certificate_file} --tls-key-file {key_file}"
+    flags += f" --key-limit {LIMITED_KEY['access_key']}:bytes=1"
+    with LocalCluster(tmp_path / "data", "--shards=4", f"--gateway-args={flags}") as cluster:
+        create_client(cluster).create_bucket(Bucket="photos")
+        key_arguments = "limited", "--admin", f"--import={credential_file}"
+        cluster.run_admin("create-key", *key_arguments, f"--cluster={tmp_path / 'data'}")
+        cluster.manifest |= LIMITED_KEY
+        client = create_client(cluster)
+        client.put_object(Bucket="photos", Key="exhausts the limit", Body=bytes(1000))
+        expect = "Expect: 100-continue\r\n"
+        with open_tls_connection(client, context) as connection:
+            for _ in range(2):
+                connection.sendall(format_head(client, "PUT", "key", 200_000, expect))
+                assert connection.recv(25) == b"HTTP/1.1 100 Continue\r\n\r\n"
+                connection.sendall(bytes(200_000))
+                response = receive_response(connection)
+                assert b"SlowDown" in response.read() and not response.will_close
+            connection.sendall(format_head(client, "PUT", "key", 5_000_000, expect))
+            assert connection.recv(12) == b"HTTP/1.1 503"
