@@ -6,6 +6,7 @@ import os
 import socket
 import struct
 import time
+from pathlib import Path
 
 import pytest
 from raw_http import format_head, open_connection, receive_response, start_upload
@@ -65,6 +66,31 @@ def test_line_describes_the_request_also_after_a_rotation(logged_cluster):
         expected |= {"received_bytes": received_bytes, "sent_bytes": sent_bytes}
         assert {name: line[name] for name in expected} == expected
         assert line["is_complete"] and line["duration_us"] > 0 and line["time"].endswith("Z")
+
+
+def test_stage_times_explain_a_slow_upload(tmp_path):
+    flags = f"--gateway-args=--access-log {tmp_path / 'access.log'}"
+    arguments = ("--gateways=1", "--storage-nodes=3", "--shards=4", "--fault-injection", flags)
+    with LocalCluster(tmp_path / "data", *arguments) as cluster:
+        cluster.log_file = tmp_path / "access.log"
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        client.put_object(Bucket="photos", Key="first", Body=b"body")
+        slow_node = cluster.list_nodes("storage")[1]
+        directory = f"--cluster={tmp_path / 'data'}"
+        cluster.run_admin("set-sync-latency", f"--node={slow_node['name']}", "400", directory)
+        put = client.put_object(Bucket="photos", Key="key", Body=b"body")
+        get = client.get_object(Bucket="photos", Key="key")
+        put_line, get_line = (
+            find_line(cluster, response["ResponseMetadata"]["RequestId"]) for response in (put, get)
+        )
+        assert put_line["append_us"] >= put_line["slowest_disk_sync_us"] >= 400_000
+        assert put_line["duration_us"] >= put_line["append_us"] + put_line["commit_us"]
+        assert put_line["commit_us"] > 0 and put_line["shard_id"] == get_line["shard_id"]
+        assert put_line["slowest_disk_id"] is not None and get_line["slowest_disk_id"] is None
+        assert get_line["lookup_us"] > 0 and get_line["read_us"] > 0
+        gateway_log = Path(cluster.list_nodes("gateway")[0]["log_file"]).read_text()
+        assert "slow request" in gateway_log and "slowest_disk_sync_us" in gateway_log
 
 
 def test_only_real_keys_and_buckets_become_labels(logged_cluster):

@@ -38,6 +38,7 @@ pub use keys::{ClusterKeys, KeySource};
 pub use read::{ChunkData, ReadOptions};
 pub use seal::SealedChunk;
 use topology::Topology;
+pub use write::{SlowestAppend, WrittenChunk};
 
 /// Above the 20 ms that two consecutive syncs of 10 ms take.
 const MIN_APPEND_HEDGE_DELAY: Duration = Duration::from_millis(30);

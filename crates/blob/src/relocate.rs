@@ -49,7 +49,7 @@ impl BlobClient {
             joins_run: false,
             can_narrow: false,
         };
-        let result = write.append_fragments().await;
+        let result = write.append_fragments().await.map(|appended| appended.locations);
         let locations = result.map_err(|error| excluded_disks.explain_error(error))?;
         for (index, location) in fragment_indexes.iter().zip(locations) {
             relocated.locations[usize::from(*index)] = location;
@@ -98,7 +98,7 @@ impl BlobClient {
             PaddedBytes::copy_payload(&fetch.decode_chunk(None).await?.data)
         };
         let stored = StoredBytes { bytes, chunk_length: chunk.length, seal: chunk.seal };
-        self.store_bytes(owner, stored, Priority::Background, deadline).await
+        Ok(self.store_bytes(owner, stored, Priority::Background, deadline).await?.chunk)
     }
 
     /// Reads every fragment, and returns the indexes of those that are missing, fail their CRC, or

@@ -53,6 +53,25 @@ pub struct StoredBytes {
     pub seal: Option<ChunkSeal>,
 }
 
+/// The append that was the last to be confirmed.
+#[derive(Debug, Clone, Copy)]
+pub struct SlowestAppend {
+    pub disk_id: DiskId,
+    pub sync_latency_us: u64,
+}
+
+#[derive(Debug)]
+pub struct WrittenChunk {
+    pub chunk: Chunk,
+    pub slowest_append: SlowestAppend,
+}
+
+pub struct AppendedFragments {
+    /// In the order of [`ChunkWrite::fragments`].
+    pub locations: PerFragment<Location>,
+    pub slowest_append: SlowestAppend,
+}
+
 /// The appends of some fragments of one chunk.
 pub struct ChunkWrite<'a> {
     pub client: &'a BlobClient,
@@ -80,7 +99,7 @@ impl BlobClient {
         owner: &ChunkOwner,
         sealed: SealedChunk,
         deadline: Instant,
-    ) -> Result<Chunk, BlobError> {
+    ) -> Result<WrittenChunk, BlobError> {
         self.store_bytes(owner, sealed.0, Priority::Foreground, deadline).await
     }
 
@@ -93,7 +112,7 @@ impl BlobClient {
     ) -> Result<Chunk, BlobError> {
         let bytes = PaddedBytes::copy_payload(&data);
         let stored = StoredBytes { bytes, chunk_length: data.len() as u32, seal: None };
-        self.store_bytes(owner, stored, Priority::Foreground, deadline).await
+        Ok(self.store_bytes(owner, stored, Priority::Foreground, deadline).await?.chunk)
     }
 
     pub(crate) async fn store_bytes(
@@ -102,7 +121,7 @@ impl BlobClient {
         StoredBytes { bytes, chunk_length: length, seal }: StoredBytes,
         priority: Priority,
         deadline: Instant,
-    ) -> Result<Chunk, BlobError> {
+    ) -> Result<WrittenChunk, BlobError> {
         let topology = self.topology.load_full();
         let mut layout = topology.choose_layout(length as usize);
         let mut excluded_disks = ExcludedDisks::default();
@@ -137,7 +156,9 @@ impl BlobClient {
                     has_reconnected = true;
                 }
                 Err(error) => return Err(excluded_disks.explain_error(error)),
-                Ok(locations) => return Ok(Chunk { locations, ..chunk }),
+                Ok(AppendedFragments { locations, slowest_append }) => {
+                    return Ok(WrittenChunk { chunk: Chunk { locations, ..chunk }, slowest_append });
+                }
             }
         }
     }
@@ -159,8 +180,8 @@ struct Appends<'a> {
 }
 
 impl ChunkWrite<'_> {
-    /// Returns the locations in the order of `fragments`.
-    pub async fn append_fragments(self) -> Result<PerFragment<Location>, BlobError> {
+    /// `fragments` must not be empty.
+    pub async fn append_fragments(self) -> Result<AppendedFragments, BlobError> {
         let client = self.client;
         let policy = &client.append_hedging;
         let fragment_count = self.fragments.len();
@@ -191,7 +212,7 @@ impl ChunkWrite<'_> {
         let mut synced_count = 0;
         // The time after which more than half of the fragments were synced.
         let mut majority_latency = None::<Duration>;
-        while synced_count < fragment_count {
+        let slowest_append = loop {
             tokio::select! {
                 biased;
                 Response { slot, disk, received_at, result } = appends.in_flight.wait_for_response() => match result {
@@ -205,6 +226,9 @@ impl ChunkWrite<'_> {
                         if is_foreground && slot == 0 {
                             client.sync_latency.record_sample(Duration::from_micros(receipt.sync_latency_us));
                         }
+                        if synced_count == fragment_count {
+                            break SlowestAppend { disk_id: disk.disk_id, sync_latency_us: receipt.sync_latency_us };
+                        }
                     }
                     Err(error) => appends.handle_failure(slot, disk, error)?,
                 },
@@ -217,11 +241,12 @@ impl ChunkWrite<'_> {
                     hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
                 }
             }
-        }
+        };
         if is_foreground {
             polling::record_commit(start.elapsed());
         }
-        Ok(appends.synced.iter().flatten().map(|synced| synced.location).collect())
+        let locations = appends.synced.iter().flatten().map(|synced| synced.location).collect();
+        Ok(AppendedFragments { locations, slowest_append })
     }
 }
 

@@ -8,17 +8,19 @@ mod catalog;
 mod cleanup_worker;
 mod error;
 mod operations;
+mod stages;
 mod store;
 mod thresholds;
 mod transfer;
 
 pub use admission::scope::{
-    exclude_from_timeout, get_deadline, share_timeout, share_timeout_since, take_scope,
+    exclude_from_timeout, get_deadline, run_timed_request, share_timeout, take_scope,
 };
 pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
 pub use catalog::Catalog;
 pub use cleanup_worker::CleanupWorker;
 pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
 pub use operations::*;
+pub use stages::StageTimes;
 pub use store::{ObjectStore, StoreOptions};
 pub use transfer::{ByteStream, DownloadRequest};

@@ -8,12 +8,13 @@ use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::{ControllerClient, MapWatch};
 use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::{IndexClient, get_raft_group_id};
-use groupstore_runtime::{Environment, observe_stage};
+use groupstore_runtime::Environment;
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::Instant;
 
-use crate::admission::scope::record_shard_failure;
+use crate::admission::scope::{record_shard_failure, update_stage_times};
 use crate::admission::{Admission, ClusterLatencies};
+use crate::stages::{RequestStage, record_stage};
 use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher};
 use crate::{AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass};
 
@@ -95,6 +96,7 @@ impl ObjectStore {
         // The shard does not depend on the bucket.
         let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
         let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
+        update_stage_times(|times| times.shard_id = shard_id);
         // The shard would refuse the upload's command, but only after its body was stored.
         let is_full =
             |id| self.index.groups().get_space_level(get_raft_group_id(id)) > SpaceLevel::Normal;
@@ -113,7 +115,7 @@ impl ObjectStore {
     ) -> Result<Receipt, GatewayError> {
         let start = Instant::now();
         let outcome = self.index.run_command(shard_id, command, deadline).await;
-        observe_stage!("gateway_index_commit", start);
+        record_stage(RequestStage::Commit, start);
         if let Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. }) = outcome
         {
             record_shard_failure();

@@ -36,7 +36,7 @@ fn start_deadline() -> Instant {
 async fn write_chunk(blobs: &BlobClient, length: usize) -> Result<Chunk, BlobError> {
     let data = generate_bytes(0..length).into();
     let sealed = blobs.seal_chunk(&OWNER, &data, None, start_deadline()).await?;
-    blobs.write_sealed_chunk(&OWNER, sealed, start_deadline()).await
+    Ok(blobs.write_sealed_chunk(&OWNER, sealed, start_deadline()).await?.chunk)
 }
 
 async fn write_unsealed_chunk(blobs: &BlobClient, length: usize) -> Chunk {

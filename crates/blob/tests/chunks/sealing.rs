@@ -58,7 +58,8 @@ async fn a_customer_key_is_required_even_after_repeated_reads() {
     let blobs = cluster.blobs.clone().with_chunk_cache(|| usize::MAX);
     let (key, data) = (CustomerKey([7; 32]), generate_bytes(0..CODED_LENGTH));
     let sealed = blobs.seal_chunk(&OWNER, &data.clone().into(), Some(&key), start_deadline()).await;
-    let chunk = blobs.write_sealed_chunk(&OWNER, sealed.unwrap(), start_deadline()).await.unwrap();
+    let chunk =
+        blobs.write_sealed_chunk(&OWNER, sealed.unwrap(), start_deadline()).await.unwrap().chunk;
     let read = async |customer_key| {
         let options = ReadOptions { customer_key, md5: None };
         blobs.read_chunk(&OWNER, &chunk, 0..CODED_LENGTH, options, start_deadline()).await

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use groupstore_object_store::StageTimes;
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
 use parking_lot::Mutex;
@@ -43,6 +44,8 @@ struct Line<'a> {
     received_bytes: u64,
     sent_bytes: u64,
     duration_us: u64,
+    #[serde(flatten)]
+    stage_times: &'a StageTimes,
 }
 
 #[derive(Default)]
@@ -113,6 +116,7 @@ impl AccessLog {
             received_bytes: outcome.lengths.received,
             sent_bytes: outcome.lengths.sent,
             duration_us: outcome.duration.as_micros() as u64,
+            stage_times: &record.stage_times,
         };
         let mut text = Vec::with_capacity(512);
         serde_json::to_writer(&mut text, &line).expect("a Vec accepts every write");

@@ -3,11 +3,12 @@
 use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use groupstore_http1::{HeadError, RequestBody, Response};
-use groupstore_object_store::{ObjectStore, share_timeout_since};
-use groupstore_runtime::TraceId;
+use groupstore_object_store::{ObjectStore, run_timed_request};
 use groupstore_runtime::panics::isolate_panic;
+use groupstore_runtime::{TraceId, warn_rate_limited};
 use groupstore_s3_protocol::headers::format_header_value;
 use groupstore_s3_protocol::{S3Error, s3_error};
 use http::request::Parts;
@@ -26,6 +27,9 @@ const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 /// A random delay keeps refused clients from returning together. An SDK's two retries end within
 /// 2 s of an overload, and so do not prolong it.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 250..750;
+
+/// At most one such request per second is logged, with its stage times.
+const SLOW_REQUEST_LATENCY: Duration = Duration::from_millis(250);
 
 pub struct Handler {
     objects: Arc<ObjectStore>,
@@ -60,8 +64,12 @@ impl Handler {
         tracing::debug!(%request_id, method = %head.method, path = head.uri.path(), "request started");
 
         let answer = async |record: &mut RequestRecord| {
-            let call = pin!(self.service.answer_request(head, body, record));
-            TraceId::enter_scope(Some(request_id), share_timeout_since(start, call)).await
+            let (response, stage_times) = {
+                let call = pin!(self.service.answer_request(head, body, record));
+                TraceId::enter_scope(Some(request_id), run_timed_request(start, call)).await
+            };
+            record.stage_times = stage_times;
+            response
         };
         let response = answer_or_report_panic(record, answer).await;
         tracing::debug!(%request_id, status = response.status().as_u16(), "request answered");
@@ -79,6 +87,14 @@ impl Handler {
         let mut response = create_error_response(s3_error!(InvalidRequest, "{error}"), record);
         *response.status_mut() = error.get_status();
         self.finish_response(response, record.request_id)
+    }
+
+    /// `latency` excludes the waits for the client.
+    pub fn log_slow_request(&self, record: &RequestRecord, latency: Duration) {
+        if latency >= SLOW_REQUEST_LATENCY {
+            let stages = format_args!("{:?}", record.stage_times);
+            warn_rate_limited!(request_id = %record.request_id, record.operation, ?latency, stages, "slow request");
+        }
     }
 
     pub fn record_request(&self, record: &RequestRecord, outcome: &Outcome) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_http1::BodyLengths;
+use groupstore_object_store::StageTimes;
 use groupstore_runtime::TraceId;
 use http::{Method, StatusCode};
 
@@ -26,6 +27,8 @@ pub struct RequestRecord {
     pub error_code: Option<&'static str>,
     /// The metric label of a `SlowDown`.
     pub refusal_reason: Option<&'static str>,
+    /// Set when the response is ready.
+    pub stage_times: StageTimes,
 }
 
 impl RequestRecord {
@@ -41,6 +44,7 @@ impl RequestRecord {
             key: None,
             error_code: None,
             refusal_reason: None,
+            stage_times: StageTimes::default(),
         }
     }
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_runtime::metrics::{IntGauge, get_state_gauge};
-use groupstore_runtime::observe_stage;
 use groupstore_types::ShardId;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
@@ -20,6 +19,7 @@ use super::policy::{Claim, History, Lane, Load};
 use super::scope::convert_partial_deadline;
 use super::{AdmissionRequest, LatencySource, RequestClass};
 use crate::RefusalReason;
+use crate::stages::{RequestStage, record_stage};
 use crate::thresholds::{
     CONTINUATION_TIMEOUT, LATENCY_PER_EXTRA_SLOT, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
 };
@@ -270,7 +270,7 @@ impl Gate {
         let start = Instant::now();
         let deadline = convert_partial_deadline(request_deadline, max_wait);
         let result = timeout_at(deadline, receiver).await;
-        observe_stage!("gateway_admission_wait", start);
+        record_stage(RequestStage::Admission, start);
         if let Ok(Ok(mut slot)) = result {
             slot.waits.slot = start.elapsed();
             return Ok(slot);

@@ -1,4 +1,4 @@
-//! The deadline and the admission slot of the current request.
+//! The deadline, the admission slot and the stage times of the current request.
 //!
 //! Invariant: all steps of a request share one deadline. Only a wait for the client moves it, and
 //! each further chunk of a long body restarts it. A request holds no slot while its client is slow.
@@ -16,13 +16,14 @@ use super::RequestClass;
 use super::gate::{Gate, Slot, SlotOutcome};
 use super::keys::KeyLimiter;
 use super::policy::Claim;
-use crate::RefusalReason;
 use crate::thresholds::{BYTES_PER_SLOT, REQUEST_TIMEOUT};
+use crate::{RefusalReason, StageTimes};
 
 struct Scope {
     deadline: Cell<Instant>,
     /// `None` until the request is admitted.
     ticket: RefCell<Option<Ticket>>,
+    stage_times: RefCell<StageTimes>,
 }
 
 pub(super) struct Ticket {
@@ -41,23 +42,33 @@ tokio::task_local! {
     static SCOPE: Scope;
 }
 
-/// Runs `request`, whose timeout starts when it is first polled.
-pub async fn share_timeout<F: Future>(request: F) -> F::Output {
-    share_timeout_since(Instant::now(), request).await
+impl Scope {
+    fn new(deadline: Instant, ticket: Option<Ticket>) -> Self {
+        Self { deadline: deadline.into(), ticket: ticket.into(), stage_times: RefCell::default() }
+    }
 }
 
-pub fn share_timeout_since<F: Future>(
-    start: Instant,
-    request: F,
-) -> impl Future<Output = F::Output> {
-    let scope = Scope { deadline: Cell::new(start + REQUEST_TIMEOUT), ticket: RefCell::default() };
-    SCOPE.scope(scope, request)
+/// Runs `request`, whose timeout starts when it is first polled.
+pub async fn share_timeout<F: Future>(request: F) -> F::Output {
+    SCOPE.scope(Scope::new(Instant::now() + REQUEST_TIMEOUT, None), request).await
+}
+
+/// Runs `request`, whose timeout counts from `start`, and returns where it waited.
+pub async fn run_timed_request<F: Future>(start: Instant, request: F) -> (F::Output, StageTimes) {
+    let mut scoped = pin!(SCOPE.scope(Scope::new(start + REQUEST_TIMEOUT, None), request));
+    let output = scoped.as_mut().await;
+    let scope = scoped.take_value().expect("the scope is taken once");
+    (output, scope.stage_times.into_inner())
+}
+
+pub(crate) fn update_stage_times(update: impl FnOnce(&mut StageTimes)) {
+    let _ = SCOPE.try_with(|scope| update(&mut scope.stage_times.borrow_mut()));
 }
 
 /// Moves the current request's deadline and slot to `rest`, which may then outlive the request's scope.
 pub fn take_scope<F: Future>(rest: F) -> impl Future<Output = F::Output> {
     let ticket = SCOPE.try_with(|scope| scope.ticket.take()).ok().flatten();
-    SCOPE.scope(Scope { deadline: Cell::new(get_deadline()), ticket: RefCell::new(ticket) }, rest)
+    SCOPE.scope(Scope::new(get_deadline(), ticket), rest)
 }
 
 /// Returns the current request's deadline. Outside a request, each call starts a new timeout.

@@ -4,12 +4,12 @@ use groupstore_index::protocol::{ListPage, ListQuery, Rejection};
 use groupstore_index::queries::GetVersion;
 use groupstore_index::rows::{ObjectRow, VersionRow};
 use groupstore_index::{Listable, encode_versions_start};
-use groupstore_runtime::observe_stage;
 use groupstore_types::{ObjectKey, VersionId};
 use serde::Serialize;
 use tokio::time::Instant;
 
 use crate::admission::scope::record_work;
+use crate::stages::{RequestStage, record_stage};
 use crate::{GatewayError, ObjectStore, RequestClass, get_deadline};
 
 /// An ETag is unquoted or `*`. Times are Unix seconds.
@@ -68,7 +68,7 @@ impl ObjectStore {
         let start = Instant::now();
         let query = GetVersion { object: object.clone(), version_id };
         let result = self.query_shard(object, query, deadline).await;
-        observe_stage!("gateway_index_lookup", start);
+        record_stage(RequestStage::Lookup, start);
         Ok(result??)
     }
 

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use groupstore_index::rows::MAX_UNITS_PER_CHUNK;
-use groupstore_runtime::observe_stage;
 use groupstore_types::ReadBody;
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +17,7 @@ use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
 use super::memory::{MemoryPool, Stage};
 use crate::GatewayError;
 use crate::admission::scope::{charge_bytes, get_partial_deadline, restart_timeout};
+use crate::stages::{RequestStage, record_stage};
 use crate::thresholds::{
     ABUNDANT_SIXTEENTHS, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
     NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
@@ -98,7 +98,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
                 break (length, true);
             }
         };
-        observe_stage!("gateway_receive", start);
+        record_stage(RequestStage::Receive, start);
         charge_bytes(length as u64);
         self.returned_size += length as u64;
         Ok(ReceivedChunk { data: self.buffer.take_prefix(length), is_last })

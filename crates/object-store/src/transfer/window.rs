@@ -11,11 +11,11 @@ use groupstore_blob::{BlobErrorKind, ChunkData, ReadOptions};
 use groupstore_index::protocol::IndexedChunk;
 use groupstore_index::queries::FindChunks;
 use groupstore_index::rows::Content;
-use groupstore_runtime::observe_stage;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, CustomerKey, ObjectKey};
 use tokio::time::{Instant, sleep};
 
 use super::memory::{Reservation, Stage};
+use crate::stages::{RequestStage, record_stage};
 use crate::thresholds::{DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT, REQUEST_TIMEOUT};
 use crate::{ErrorClass, GatewayError, ObjectStore};
 
@@ -63,7 +63,7 @@ impl ObjectStore {
             self.report_loss(window);
         }
         let ChunkData { mut bytes, is_verified } = result?;
-        observe_stage!("gateway_read", start);
+        record_stage(RequestStage::Read, start);
         let mut held_length = window.get_fetched_length();
         if bytes.len() < held_length / 2 {
             held_length = bytes.len();

@@ -418,7 +418,7 @@ impl Cluster {
             let deadline = start_deadline();
             let chunk = if index == 0 || bytes[1].is_multiple_of(2) {
                 let sealed = self.blobs.seal_chunk(&owner, &payload, None, deadline).await.unwrap();
-                self.blobs.write_sealed_chunk(&owner, sealed, deadline).await.unwrap()
+                self.blobs.write_sealed_chunk(&owner, sealed, deadline).await.unwrap().chunk
             } else {
                 self.blobs.write_unsealed_chunk(&owner, payload, deadline).await.unwrap()
             };
