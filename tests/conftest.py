@@ -14,9 +14,16 @@ os.environ |= {
     "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
     "NO_PROXY": "*",
 }
-# A host disk can stall for seconds, and a cluster on it then rightly refuses requests. So
-# `tmp_path` is in memory, and a test that needs a real file system uses `disk_directory`.
-os.environ.setdefault("PYTEST_DEBUG_TEMPROOT", "/dev/shm")
+# `tmp_path` must be on a disk: tmpfs has neither direct I/O nor a sync. Many systems have /tmp in
+# memory, but /var/tmp is persistent.
+os.environ.setdefault("PYTEST_DEBUG_TEMPROOT", "/var/tmp")
+
+
+def pytest_sessionstart(session):
+    """Writes back the build's dirty pages, which would otherwise delay some test's syncs."""
+    is_parallel_worker = hasattr(session.config, "workerinput")
+    if not is_parallel_worker:
+        os.sync()
 
 
 @pytest.fixture(scope="session")
@@ -44,7 +51,14 @@ def bucket(writer):
 
 
 @pytest.fixture
+def memory_directory():
+    """For tests that compare disks, whose latency must not depend on the host's other I/O."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
 def disk_directory():
-    """On the host's disk. The test's clients must retry refusals, and assert no duration."""
+    """On the host's disk, even if `PYTEST_DEBUG_TEMPROOT` is elsewhere."""
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         yield Path(directory)

@@ -1,6 +1,10 @@
+import contextlib
 import itertools
+import os
 import random
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from botocore.exceptions import BotoCoreError, ClientError
 
@@ -13,6 +17,21 @@ SLOW_DISKS = "--sync-latency-ms=2..10"
 def generate_body(key):
     generator = random.Random(key)
     return generator.randbytes(generator.choice([4 << 10, 200 << 10]))
+
+
+def test_clusters_of_the_tests_write_directly_to_a_device(tmp_path):
+    def read_group_flags(node):
+        process = Path(f"/proc/{node['pid']}")
+        for link in (process / "fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if link.readlink().suffix == ".group":
+                    yield int((process / "fdinfo" / link.name).read_text().split()[3], 8)
+
+    command = ["stat", "--file-system", "--format=%T", tmp_path]
+    assert subprocess.check_output(command, text=True).strip() not in ("tmpfs", "ramfs")
+    with LocalCluster(tmp_path, "--storage-nodes=3", "--gateways=1") as cluster:
+        for node in cluster.list_nodes("storage"):
+            assert any(flags & os.O_DIRECT for flags in read_group_flags(node))
 
 
 def test_concurrent_uploaders_share_syncs(tmp_path):
@@ -34,7 +53,7 @@ def test_concurrent_uploaders_share_syncs(tmp_path):
     assert replica_write_count > 2 * index['groupstore_events_total{event="raft_sync"}'] > 0
 
 
-def test_acknowledged_objects_survive_sigkill_of_every_process(disk_directory):
+def test_acknowledged_objects_survive_sigkill_of_every_process(tmp_path):
     acknowledged_keys = []
 
     def upload_until_failure(client, uploader_index):
@@ -48,7 +67,7 @@ def test_acknowledged_objects_survive_sigkill_of_every_process(disk_directory):
                 return
             acknowledged_keys.append(key)
 
-    with ThreadPoolExecutor(16) as pool, LocalCluster(disk_directory, SLOW_DISKS) as cluster:
+    with ThreadPoolExecutor(16) as pool, LocalCluster(tmp_path, SLOW_DISKS) as cluster:
         clients = [create_client(cluster, index, retries={"max_attempts": 0}) for index in (0, 1)]
         create_client(cluster).create_bucket(Bucket="photos")
         uploads = pool.map(upload_until_failure, clients * 8, range(16))
@@ -57,7 +76,7 @@ def test_acknowledged_objects_survive_sigkill_of_every_process(disk_directory):
         cluster.kill_nodes(cluster.list_nodes())
         list(uploads)
 
-    with LocalCluster(disk_directory) as reopened:
+    with LocalCluster(tmp_path) as reopened:
         assert reopened.manifest["secret_key"] == cluster.manifest["secret_key"]
         client = create_client(reopened)
         # The first read of a direct write is from the device, and the second by `sendfile`.
