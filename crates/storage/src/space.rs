@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::time::Duration;
 
 use groupstore_commit_log::Disk;
@@ -85,7 +85,12 @@ impl SpaceBudget {
     }
 
     pub fn complete_append(&self, byte_count: u64) {
-        self.completed_bytes.fetch_add(byte_count, Relaxed);
+        let completed_bytes = self.completed_bytes.fetch_add(byte_count, AcqRel) + byte_count;
+        let admitted_bytes = self.admitted_bytes.load(Relaxed);
+        assert!(
+            completed_bytes <= admitted_bytes,
+            "completed_bytes={completed_bytes} exceeds admitted_bytes={admitted_bytes}"
+        );
     }
 
     /// How many more bytes of uploads fit.
