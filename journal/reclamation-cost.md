@@ -77,7 +77,7 @@ rows, the file system is 11 GiB on a loop device with direct I/O, and has no `di
 
 Builds and tests used the same device, whose fresh bandwidth varied from 507 to 786 MB/s between minutes. So the shares
 are rough, and the two ext4 runs with 450 connections leave open whether the earlier punching costs rate. 235 PUTs failed in the
-last XFS run and 11 in the first ext4 run, each with seconds whose p99 exceeded 1 s; those stalls were not isolated.
+last XFS run and 11 in the first ext4 run, each with seconds whose p99 exceeded 1 s; [disk-stalls.md](disk-stalls.md) has their likely cause.
 
 **Part of the lost rate was the measurement.** A connection spends a quarter to a third of its time in its DELETE, so
 with equal connections fewer PUTs were in flight and each sync carried less. In the first run with 450, ext4 wrote 685 MB/s against 692 fresh,
