@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use groupstore_controller::catalog::Bucket;
-use groupstore_s3_protocol::Operation::*;
+use groupstore_s3_protocol::Operation::CreateMultipartUpload;
 use groupstore_s3_protocol::attributes::parse_acl;
 use groupstore_s3_protocol::conditions::parse_delete_conditions;
 use groupstore_s3_protocol::headers::get_text;
+use groupstore_s3_protocol::operation::AdmissionClass;
 use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::s3_error;
 use groupstore_types::VersionId;
@@ -39,15 +40,8 @@ impl Service {
         {
             self.authorize_option(request, option)?;
         }
-        if !matches!(
-            operation,
-            PutObject
-                | PostObject
-                | CopyObject
-                | CreateMultipartUpload
-                | UploadPart
-                | UploadPartCopy
-        ) {
+        let is_upload = operation.get_admission_class() == AdmissionClass::Upload;
+        if !is_upload && *operation != CreateMultipartUpload {
             return Ok(());
         }
         let acl = parse_acl(&head.headers)?;
