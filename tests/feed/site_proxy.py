@@ -97,6 +97,12 @@ class SiteProxy(ThreadingHTTPServer):
         """Withholds the next such request. Its connection is closed, or stays silent."""
         self.held_request, self.is_hold_silent, self.held_method = None, is_silent, method
 
+    def refuse_requests(self, methods, path_part, refusal):
+        def inspect_request(request):
+            return refusal if request.method in methods and path_part in request.path else None
+
+        self.inspect_request = inspect_request
+
     @contextmanager
     def delay_requests(self, method):
         """Delays such requests until the block ends. Yields the list of those that have arrived."""

@@ -27,13 +27,6 @@ def secondary(tmp_path_factory):
         yield running
 
 
-def refuse_requests(proxy, methods, refusal):
-    def inspect_request(request):
-        return refusal if request.method in methods and "refused" in request.path else None
-
-    proxy.inspect_request = inspect_request
-
-
 def run_command(replication, command, *options):
     arguments = ["admin", command, replication.bucket, "--target", replication.target, *options]
     result = replication.source.run(*arguments)
@@ -59,7 +52,7 @@ def test_refused_objects_block_no_other_and_arrive_once_accepted(
     primary, secondary, methods, refusal, is_existing
 ):
     with SiteProxy(secondary.manifest["endpoints"][0]) as proxy:
-        refuse_requests(proxy, methods, refusal)
+        proxy.refuse_requests(methods, "refused", refusal)
         replication = Replication(primary, secondary, proxy.url)
         if not is_existing:
             replication.start().wait_until_caught_up()
@@ -86,7 +79,7 @@ def test_refused_objects_block_no_other_and_arrive_once_accepted(
 
 def test_a_dead_letter_ends_with_its_object_or_by_the_operator(primary, secondary):
     with replicate_through_proxy(primary, secondary) as (replication, proxy):
-        refuse_requests(proxy, ["PUT"], Refusal(400, "MetadataTooLarge"))
+        proxy.refuse_requests(["PUT"], "refused", Refusal(400, "MetadataTooLarge"))
         for key in ["refused/deleted", "refused/skipped"]:
             replication.put_object(key)
         primary.wait_for_feed(replication.bucket, lambda x: x["dead_letter_count"] == 2)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use groupstore_index::rows::{Content, ObjectValue};
 use groupstore_object_store::{ByteStream, DownloadRequest, GatewayError, ObjectStore};
-use groupstore_s3_protocol::timestamps::parse_date;
+use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
 use groupstore_types::ObjectKey;
 use groupstore_types::object::{ReplicaOrigin, Tags};
 
@@ -102,8 +102,8 @@ pub struct RemoteObject {
     pub modified_unix_ms: u64,
     /// As [`normalize_headers`] returns them.
     pub headers: Vec<(String, Vec<u8>)>,
-    /// Whether the store formats `Expires` anew, drops it if it is no date, and replaces an empty
-    /// `Content-Type` with the default, as MinIO does.
+    /// Whether the store drops an `Expires` that is no HTTP date, and replaces an empty
+    /// `Content-Type`, as MinIO does.
     pub rewrites_headers: bool,
     /// The site at which the object was written, and when. Only a groupstore reports it.
     pub origin: Option<ReplicaOrigin>,
@@ -166,11 +166,13 @@ pub fn list_replicated_headers(value: &ObjectValue) -> Vec<(String, Vec<u8>)> {
     normalize_headers(stored.iter().map(|(name, value)| (&**name, &**value)).chain(default_type))
 }
 
-/// Keeps what a store with [`RemoteObject::rewrites_headers`] preserves.
-fn rewrite_headers(headers: Vec<(String, Vec<u8>)>) -> Vec<(String, Vec<u8>)> {
+/// Returns `headers` in a form that a store with [`RemoteObject::rewrites_headers`] preserves.
+pub fn rewrite_headers(headers: Vec<(String, Vec<u8>)>) -> Vec<(String, Vec<u8>)> {
     let rewrite_header = |(name, value): (String, Vec<u8>)| {
         let value = match &*name {
-            "expires" => parse_date(str::from_utf8(&value).ok()?)?.to_string().into(),
+            "expires" => {
+                format_http_date(parse_date(str::from_utf8(&value).ok()?)?).to_string().into()
+            }
             "content-type" if value.is_empty() => DEFAULT_CONTENT_TYPE.into(),
             _ => value,
         };

@@ -73,12 +73,14 @@ impl Replicator {
         let mut task = self.state.tasks.remove(&key).expect("a running task stays in the window");
         let successor = task.successor.take();
         match result {
-            AttemptResult::Done => self.complete_task(key, task, successor),
-            AttemptResult::Ignored if task.has_dead_letter => {
+            AttemptResult::Done | AttemptResult::Ignored if task.has_dead_letter => {
                 self.complete_task(key, task, successor)
             }
-            // Nothing was compared, so a dead letter of the key stays.
-            AttemptResult::Ignored => self.close_task(key, task, successor),
+            AttemptResult::Done if task.cause.has_change => {
+                self.complete_task(key, task, successor)
+            }
+            // A dead letter of the key stays, because its own cause may still ask for a write.
+            AttemptResult::Done | AttemptResult::Ignored => self.close_task(key, task, successor),
             AttemptResult::Skipped(reason) => {
                 get_event_counter("replication_skipped").inc();
                 warn_rate_limited!(key, reason, "an object is not replicated");

@@ -184,6 +184,7 @@ impl Replicator {
 
     /// A scan finds the lost writes, and a sweep of the target the lost deletions.
     async fn resynchronize(&mut self) {
+        self.consumer.dead_letters.request_retry();
         self.state.restart_scan(Cause::from_resynchronization(self.get_unix_time_ms()));
         self.request_sweep(false).await
     }

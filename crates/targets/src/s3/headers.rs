@@ -9,7 +9,9 @@ use aws_sdk_s3::config::interceptors::{
 use aws_sdk_s3::config::{ConfigBag, Intercept, RuntimeComponents};
 use aws_sdk_s3::error::BoxError;
 use aws_smithy_runtime_api::http::Headers;
-use groupstore_feed::{SourceObject, TargetError, TargetResult, list_replicated_headers};
+use groupstore_feed::{
+    SourceObject, TargetError, TargetResult, list_replicated_headers, rewrite_headers,
+};
 use groupstore_s3_protocol::attributes::is_stored_header;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
@@ -29,9 +31,12 @@ pub struct ObjectHeaders {
 
 impl ObjectHeaders {
     /// Before it verifies a signature, a server replaces each run of white space in a header with
-    /// one space. `collapses_unicode_spaces` says that the target does so beyond ASCII too.
-    pub fn new(source: &SourceObject, collapses_unicode_spaces: bool) -> TargetResult<Self> {
+    /// one space. MinIO does so beyond ASCII too.
+    pub fn new(source: &SourceObject, is_minio: bool) -> TargetResult<Self> {
         let mut stored = list_replicated_headers(&source.value);
+        if is_minio {
+            stored = rewrite_headers(stored);
+        }
         let tags = source.value.attributes.tags.iter().map(|(key, value)| {
             let [key, value] = [key, value].map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
             format!("{key}={value}")
@@ -52,9 +57,7 @@ impl ObjectHeaders {
                 (Ok(text), _) if !is_ambiguous(&text) => text,
                 // Servers disagree on how such a value is signed, and it need not be.
                 (_, false) => continue,
-                (Ok(text), true) if collapses_unicode_spaces => {
-                    Vec::from_iter(text.split_whitespace()).join(" ")
-                }
+                (Ok(text), true) if is_minio => Vec::from_iter(text.split_whitespace()).join(" "),
                 (Ok(text), true) => text,
                 (Err(_), true) => return Err(create_error("not UTF-8, so it cannot be signed")),
             };

@@ -1,0 +1,69 @@
+"""Replication to MinIO, which signs, stores and returns some headers in its own way."""
+
+import random
+
+import pytest
+from feed_cluster import FeedCluster
+from minio_server import MinioServer
+from replicated_bucket import Replication, check_stable_replicas, post_fields, put_raw_headers
+
+from s3_clients import read_object, set_versioning
+
+SCREENSHOT_NAME = "Screenshot 2027-01-08 at 9.41.00\u202fAM.png"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with FeedCluster(tmp_path_factory.mktemp("groupstore")) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with MinioServer(tmp_path_factory.mktemp("minio")) as running:
+        yield running
+
+
+@pytest.fixture
+def replication(cluster, minio):
+    replication = Replication(cluster, minio)
+    set_versioning(replication.destination_client, replication.bucket, "Enabled")
+    return replication.start()
+
+
+@pytest.mark.parametrize(
+    "header_lines",
+    [
+        [b"Cache-Control: public", b"Cache-Control: max-age=60"],
+        [f'Content-Disposition: inline; filename="{SCREENSHOT_NAME}"'.encode()],
+        [b"Content-Disposition: caf\xe9.png"],
+        [b"Expires: 0"],
+        [b"Expires: Wed, 21 Oct 2037 07:28:00 GMT"],
+        [b"Expires: 2037-10-21T07:28:00Z"],
+        [b"Content-Language: "],
+        [b"Content-Type: "],
+        [b"Content-Encoding: gzip, br"],
+    ],
+    ids=lambda lines: ascii(lines[0]),
+)
+def test_an_unusual_header_is_copied_once(replication, header_lines):
+    put_raw_headers(replication, "photo", header_lines)
+    check_stable_replicas(replication, 1)
+
+
+@pytest.mark.parametrize("value", [SCREENSHOT_NAME, "café", " Sunset ", "", "=?UTF-8?b?w6k=?="])
+def test_unusual_metadata_is_copied_once(replication, value):
+    post_fields(replication, "photo", {"x-amz-meta-title": value})
+    check_stable_replicas(replication, 1)
+
+
+def test_parts_and_tags_are_copied_once(replication):
+    parts = [random.Random(1).randbytes(5 << 20), b"the last part"]
+    replication.upload_parts("video", parts, Tagging="album=a%20b")
+    replication.put_object("a  b~", b"photo")
+    check_stable_replicas(replication, 2)
+    body = read_object(replication.destination_client, replication.bucket, "video")
+    assert len(body) == sum(map(len, parts)) and body.endswith(parts[1])
+    replication.set_tag("video", "other")
+    replication.delete_object("a  b~")
+    assert list(replication.check_convergence()) == ["video"]
