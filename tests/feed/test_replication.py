@@ -266,7 +266,10 @@ def test_an_outage_beyond_the_retention_is_followed_by_a_resynchronization(tmp_p
         for number in range(5):
             replication.delete_object(f"old/{number}")
             replication.put_object(f"old/{number + 5}", b"second")
-        source.wait_for_feed(replication.bucket, lambda x: x["has_gap"] and x["lag_seconds"] > 8)
+        status = source.wait_for_feed(
+            replication.bucket, lambda x: x["has_gap"] and x["lag_seconds"] > 8
+        )
+        assert status["error"]
         proxy.is_partitioned = False
         wait_until(lambda: replication.list_differences() == {"foreign": "only_at_target"})
         assert replication.wait_until_caught_up()["gap_count"] > 0
@@ -288,7 +291,7 @@ def test_two_sites_replicate_to_each_other_without_a_loop(primary, secondary):
         backward.wait_until_caught_up()
         assert forward.check_convergence() == {"deleted": b"second"}
         backward.wait_until_caught_up()
-        assert "PUT" not in [method for method, _ in proxy.forwarded_requests]
+        assert {method for method, _ in proxy.forwarded_requests} == {"HEAD"}
 
         # Of two writes at different sites, the later one wins, though the earlier one arrives last.
         proxy.is_partitioned = True
