@@ -165,14 +165,9 @@ def test_disks_that_cannot_answer_keep_their_location_and_have_no_space(tmp_path
 
 def test_disk_without_bandwidth_is_named_for_its_writes(tmp_path):
     with OperatedCluster(tmp_path, "--fault-injection") as cluster, cluster.run_load():
-        names = ["index-1", "storage-1"]
-        for name in names:
-            cluster.check_output("admin", "set-disk-bandwidth", f"--node={name}", "100KB")
-        # The load's index entries are small, so the cap must be lower to delay them.
-        cluster.check_output("admin", "set-disk-bandwidth", "--node=index-1", "5KB")
-        for name in names:
+        for name, bandwidth in ("index-1", "5KB"), ("storage-1", "100KB"):
+            cluster.check_output("admin", "set-disk-bandwidth", f"--node={name}", bandwidth)
             wait_for_problem(cluster, f"{name} is slow: Disk write takes")
-        for name in names:
             cluster.check_output("admin", "set-disk-bandwidth", f"--node={name}", "0")
         wait_until_healthy(cluster)
 
