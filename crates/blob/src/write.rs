@@ -157,7 +157,10 @@ impl BlobClient {
                 }
                 Err(error) => return Err(excluded_disks.explain_error(error)),
                 Ok(AppendedFragments { locations, slowest_append }) => {
-                    return Ok(WrittenChunk { chunk: Chunk { locations, ..chunk }, slowest_append });
+                    return Ok(WrittenChunk {
+                        chunk: Chunk { locations, ..chunk },
+                        slowest_append,
+                    });
                 }
             }
         }

@@ -214,7 +214,6 @@ impl ClusterReport {
         let failed_domains = failed_disks.map(|(node, _)| node.descriptor.get_failure_domain());
         let failed_count = BTreeSet::from_iter(failed_domains).len();
         self.tolerated_storage_failures = parity_count.saturating_sub(failed_count);
-        self.is_degraded_count_complete = failed_count == 0;
         if failed_count > parity_count {
             let consequence = "so some objects may be unreadable";
             self.add_problem(

@@ -192,9 +192,9 @@ function rankNodes(nodes, total) {
   });
 }
 
-function formatDegradedCount({ maintenance, is_degraded_count_complete }) {
+function formatDegradedCount({ maintenance }) {
   const count = maintenance.degraded_chunk_count;
-  if (is_degraded_count_complete) return formatCount(count);
+  if (maintenance.is_count_complete) return formatCount(count);
   return count ? `≥ ${formatCount(count)}` : "unknown";
 }
 

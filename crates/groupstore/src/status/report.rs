@@ -50,8 +50,6 @@ pub struct ClusterReport {
     /// Of the active storage disks that work. `None` without a map.
     #[serde(flatten)]
     pub space: Option<DiskSpace>,
-    /// Whether `maintenance` counts every chunk that is below full redundancy.
-    pub is_degraded_count_complete: bool,
     pub maintenance: MaintenanceStatus,
     /// The notifications and replications.
     pub feeds: Vec<SubscriptionStatus>,
@@ -147,9 +145,6 @@ impl ClusterReport {
         }
         self.tolerated_storage_failures =
             self.tolerated_storage_failures.min(maintenance.count_tolerated_failures(map));
-        self.is_degraded_count_complete &= maintenance.unreachable_shard_count == 0
-            && maintenance.unverified_disks.is_empty()
-            && maintenance.silent_disks.is_empty();
         for disk in self.nodes.iter_mut().flat_map(|node| &mut node.disks) {
             if disk.disk_id.is_some_and(|id| maintenance.unverified_disks.contains(&id)) {
                 disk.add_condition(DiskCondition::Unverified);

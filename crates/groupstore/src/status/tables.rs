@@ -39,7 +39,7 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
         ),
     ]);
     let degraded_count = match report.maintenance.degraded_chunk_count {
-        count if report.is_degraded_count_complete => count.to_string(),
+        count if report.maintenance.is_count_complete => count.to_string(),
         0 => "an unknown number of".into(),
         count => format!("at least {count}"),
     };
