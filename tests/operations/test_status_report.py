@@ -49,8 +49,8 @@ def list_stop_risks(status, role):
     return [node["stop_risk"] for node in status["nodes"] if node["role"] == role]
 
 
-def test_full_disks_are_named_and_make_uploads_unavailable_without_traffic(tmp_path):
-    with OperatedCluster(tmp_path, f"--storage-wrapper={WRAPPER}") as cluster:
+def test_full_disks_are_named_and_make_uploads_unavailable_without_traffic(memory_directory):
+    with OperatedCluster(memory_directory, f"--storage-wrapper={WRAPPER}") as cluster:
         client = create_photo_bucket(cluster)
         *_, second, first = cluster.list_nodes("storage")
         fillers = [fill_disk(first)]
@@ -163,8 +163,28 @@ def test_disks_that_cannot_answer_keep_their_location_and_have_no_space(tmp_path
         assert describe_location(broken_disk) in output
 
 
-def test_disk_without_bandwidth_is_named_for_its_writes(tmp_path):
-    with OperatedCluster(tmp_path, "--fault-injection") as cluster, cluster.run_load():
+def test_count_of_degraded_chunks_is_unknown_and_then_exact(tmp_path):
+    """With three storage nodes, each holds a copy of every chunk, and repair has no target."""
+    arguments = "--storage-nodes=3", "--index-args=--repair-delay=8s"
+    with OperatedCluster(tmp_path, *arguments) as cluster:
+        client = create_client(cluster)
+        client.create_bucket(Bucket="photos")
+        for number in range(20):
+            client.put_object(Bucket="photos", Key=str(number), Body=bytes(8192))
+        cluster.stop_node(cluster.get_node("storage-0"))
+        counts = []
+
+        def is_count_exact():
+            output = cluster.check_output("status")
+            counts.append(re.search("Objects: +(.*) chunks below full redundancy", output)[1])
+            return counts[-1].isdigit()
+
+        wait_until(is_count_exact)
+        assert (counts[0], counts[-1]) == ("an unknown number of", "20")
+
+
+def test_disk_without_bandwidth_is_named_for_its_writes(memory_directory):
+    with OperatedCluster(memory_directory, "--fault-injection") as cluster, cluster.run_load():
         for name, bandwidth in ("index-1", "5KB"), ("storage-1", "100KB"):
             cluster.check_output("admin", "set-disk-bandwidth", f"--node={name}", bandwidth)
             wait_for_problem(cluster, f"{name} is slow: Disk write takes")
@@ -172,8 +192,8 @@ def test_disk_without_bandwidth_is_named_for_its_writes(tmp_path):
         wait_until_healthy(cluster)
 
 
-def test_constant_sync_latency_is_reported_as_that_duration(tmp_path):
-    with OperatedCluster(tmp_path, "--fault-injection") as cluster, cluster.run_load():
+def test_constant_sync_latency_is_reported_as_that_duration(memory_directory):
+    with OperatedCluster(memory_directory, "--fault-injection") as cluster, cluster.run_load():
         for name in "storage-1", "index-1":
             set_sync_latency(cluster, cluster.get_node(name), "5000")
         durations = []
@@ -205,22 +225,26 @@ def test_every_node_that_may_stop_is_stopped_and_no_request_fails(tmp_path):
         assert "any one node, except\n           - gateway-0: " in cluster.check_output("status")
         stopped_nodes = []
 
-        def find_stoppable_node(role):
-            nodes = [node for node in cluster.get_status()["nodes"] if node["role"] == role]
-            names = [n["name"] for n in nodes if n["state"] == "up" and n["stop_risk"] is None]
-            return names and cluster.get_node(names[0])
+        def list_stoppable_names(status, role):
+            nodes = [node for node in status["nodes"] if node["role"] == role]
+            running_nodes = [node for node in nodes if node["state"] == "up"]
+            return [node["name"] for node in running_nodes if node["stop_risk"] is None]
+
+        def wait_for_stoppable_node(role):
+            status = wait_for_status(cluster, lambda status: list_stoppable_names(status, role))
+            return cluster.get_node(list_stoppable_names(status, role)[0])
 
         for role, stoppable_count in ("storage", 2), ("index", 1), ("gateway", 0):
             for _ in range(stoppable_count):
-                wait_until(lambda role=role: find_stoppable_node(role))
-                stopped_nodes.append(find_stoppable_node(role))
+                stopped_nodes.append(wait_for_stoppable_node(role))
                 cluster.stop_node(stopped_nodes[-1])
-            assert not find_stoppable_node(role)
+            assert list_stoppable_names(cluster.get_status(), role) == []
             verify()
         assert "May stop:  no node" in cluster.check_output("status")
         for node in stopped_nodes:
             cluster.start_node(node)
-        wait_until(lambda: find_stoppable_node("storage") and find_stoppable_node("index"))
+        for role in "storage", "index":
+            wait_for_stoppable_node(role)
 
 
 def test_last_nodes_that_uploads_need_may_not_stop(tmp_path):

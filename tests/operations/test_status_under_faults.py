@@ -26,8 +26,8 @@ from local_cluster import wait_until
 from s3_clients import create_client
 
 
-def test_refused_uploads_and_dead_gateways_are_unavailable(tmp_path):
-    with OperatedCluster(tmp_path, "--fault-injection") as cluster:
+def test_refused_uploads_and_dead_gateways_are_unavailable(memory_directory):
+    with OperatedCluster(memory_directory, "--fault-injection") as cluster:
         client = create_client(cluster, retries={"max_attempts": 0})
         client.create_bucket(Bucket="photos")
         for node in cluster.list_nodes("storage"):
@@ -57,8 +57,8 @@ def test_refused_uploads_and_dead_gateways_are_unavailable(tmp_path):
     ("names", "latency_ms"),
     [(["storage-1"], "100"), (["storage-2"], "10000"), (["index-0", "index-2"], "100")],
 )
-def test_slow_disk_is_named_for_as_long_as_it_is_slow(tmp_path, names, latency_ms):
-    with OperatedCluster(tmp_path, "--fault-injection") as cluster:
+def test_slow_disk_is_named_for_as_long_as_it_is_slow(memory_directory, names, latency_ms):
+    with OperatedCluster(memory_directory, "--fault-injection") as cluster:
         nodes = [cluster.get_node(name) for name in names]
         for node in nodes:
             set_sync_latency(cluster, node, latency_ms)
