@@ -17,7 +17,7 @@ const MOVE_TIME: Duration = Duration::from_millis(500);
 /// Enough for a connection to fail after its unanswered pings.
 const DISCONNECTION_TIME: Duration = Duration::from_millis(4200);
 /// Enough for a write to time out, and for its client's next write to finish on another gateway.
-const LATE_COMMAND_DELAY: Duration = Duration::from_millis(2500);
+const LATE_COMMAND_DELAY: Duration = Duration::from_millis(3000);
 
 /// Each method returns whether it injected its fault.
 impl FaultInjector {

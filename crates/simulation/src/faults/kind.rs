@@ -60,4 +60,6 @@ pub enum Fault {
     TargetOutage,
     /// Requests reach the webhook and the second site late, also after their timeouts.
     TargetDelay,
+    /// Only the writes reach the second site late.
+    LateReplicaWrites,
 }

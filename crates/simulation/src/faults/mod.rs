@@ -143,12 +143,13 @@ impl FaultInjector {
                 });
                 true
             }
-            Fault::TargetOutage | Fault::TargetDelay => {
+            Fault::TargetOutage | Fault::TargetDelay | Fault::LateReplicaWrites => {
                 let probability = self.random.choose_value(&[0.1, 0.3, 1.0]);
                 let condition = &mut world.targets.state.lock().condition;
                 match fault {
                     Fault::TargetOutage => condition.loss_probability = probability,
-                    _ => condition.delay_probability = probability,
+                    Fault::TargetDelay => condition.delay_probability = probability,
+                    _ => condition.delays_site_writes = true,
                 }
                 self.schedule_action(world.now + duration, |world| {
                     world.targets.state.lock().condition = TargetCondition::default();

@@ -35,6 +35,8 @@ pub struct TargetCondition {
     pub loss_probability: f64,
     /// Of a delay that may exceed the sender's timeout.
     pub delay_probability: f64,
+    /// Delays only the second site's writes, so that later reads and fences overtake them.
+    pub delays_site_writes: bool,
 }
 
 #[derive(Default)]
@@ -94,9 +96,32 @@ impl Targets {
         &self,
         handle_request: impl FnOnce(&mut TargetState) -> TargetResult<T> + Send + 'static,
     ) -> TargetResult<T> {
-        let TargetCondition { loss_probability, delay_probability } = self.state.lock().condition;
+        self.send_delayed_request(Duration::ZERO, handle_request).await
+    }
+
+    /// `object` is `None` for a deletion. A transfer lasts long enough for its key to change.
+    async fn send_write(
+        &self,
+        write: &RemoteWrite,
+        object: Option<RemoteObject>,
+        content: State,
+    ) -> TargetResult {
+        let is_late = self.state.lock().condition.delays_site_writes;
+        let transfer_time = self.random.draw_duration(if is_late { 512..4096 } else { 4..256 });
+        let write = write.clone();
+        let apply_write = move |state: &mut TargetState| state.apply_write(write, object, content);
+        self.send_delayed_request(transfer_time, apply_write).await
+    }
+
+    async fn send_delayed_request<T: Send + 'static>(
+        &self,
+        extra_delay: Duration,
+        handle_request: impl FnOnce(&mut TargetState) -> TargetResult<T> + Send + 'static,
+    ) -> TargetResult<T> {
+        let TargetCondition { loss_probability, delay_probability, .. } =
+            self.state.lock().condition;
         let max_delay_ms = if self.random.draw_bool(delay_probability) { 8192 } else { 16 };
-        let delay = self.random.draw_duration(max_delay_ms / 16..max_delay_ms);
+        let delay = extra_delay + self.random.draw_duration(max_delay_ms / 16..max_delay_ms);
         let [is_request_lost, is_response_lost] =
             [(); 2].map(|()| self.random.draw_bool(loss_probability));
         let state = self.state.clone();
@@ -192,8 +217,7 @@ impl Site for Targets {
             rewrites_headers: false,
             origin: Some(write.origin),
         };
-        let write = write.clone();
-        self.send_request(move |state| state.apply_write(write, Some(object), content)).await
+        self.send_write(write, Some(object), content).await
     }
 
     async fn put_tags(&self, write: &RemoteWrite, tags: &Tags) -> TargetResult {
@@ -201,8 +225,7 @@ impl Site for Targets {
     }
 
     async fn delete_object(&self, write: &RemoteWrite) -> TargetResult {
-        let write = write.clone();
-        self.send_request(move |state| state.apply_write(write, None, State::Absent)).await
+        self.send_write(write, None, State::Absent).await
     }
 
     async fn fence_write(&self, _: &str, write_id: u64) -> TargetResult {

@@ -18,7 +18,7 @@ use crate::production::{FEED_BUCKET, FEED_BUCKET_ID, Gateway, VersionedAction, V
 use crate::world::take_timestamp;
 
 const KEY_COUNT: u32 = 6;
-const NEW_KEY_PROBABILITY: f64 = 0.15;
+const NEW_KEY_PROBABILITY: f64 = 0.25;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
@@ -105,7 +105,7 @@ impl Workload {
     async fn change_new_key_twice(&self) -> anyhow::Result<()> {
         let key = format!("twice/{:012x}", self.random.draw_number(0..1_u64 << 48));
         self.write_version(key.clone(), VersionedAction::Put(self.generate_body())).await;
-        sleep(self.random.draw_duration(4..1024)).await;
+        sleep(self.random.draw_duration(32..1024)).await;
         let action = match self.random.draw_bool(0.5) {
             true => VersionedAction::Put(self.generate_body()),
             false => VersionedAction::Delete { version_id: None },
