@@ -124,7 +124,7 @@ impl Workload {
         let hot_key = format!("hot/{}", self.random.draw_number(0..self.hot_key_count));
         let route = self.choose_route();
         match self.random.draw_number(0..100) {
-            0..16 => self.write_new_key(route).await,
+            0..16 => self.write_new_key(route, Change::Put(self.generate_body())).await,
             16..19 => self.copy_key(hot_key).await,
             19..37 => self.write_key(&hot_key, Change::Put(self.generate_body())).await,
             37..42 => self.write_key(&hot_key, Change::Delete).await,
@@ -138,7 +138,9 @@ impl Workload {
             52..56 => self.read_key(route, &self.choose_sent_write()?.0.key, ReadMethod::Get).await,
             56..58 => self.list_keys(route, &self.choose_sent_write()?.0.key).await,
             58..62 => self.list_keys(route, "hot").await,
-            62..85 => self.read_key(route, &hot_key, ReadMethod::Head).await,
+            // Unlike a late PUT, a late DELETE meets no fence.
+            62..70 => self.write_new_key(route, Change::Delete).await,
+            70..88 => self.read_key(route, &hot_key, ReadMethod::Head).await,
             _ => self.read_key(route, &hot_key, ReadMethod::Get).await,
         }
     }
@@ -276,10 +278,10 @@ impl Workload {
         self.attempt_write(self.choose_route(), &id, request).await
     }
 
-    /// A second PUT follows a failed one. Nothing later hides a late commit of the first.
-    async fn write_new_key(&self, route: Route) -> anyhow::Result<()> {
+    /// A PUT follows if `change` fails. Nothing later hides a late commit of `change`.
+    async fn write_new_key(&self, route: Route, change: Change) -> anyhow::Result<()> {
         let key = self.generate_new_key();
-        let (id, request) = self.add_write(&key, Change::Put(self.generate_body()), None);
+        let (id, request) = self.add_write(&key, change, None);
         if self.attempt_write(route, &id, request).await.is_err() {
             self.write_key(&key, Change::Put(self.generate_body())).await?;
         }
