@@ -106,10 +106,12 @@ def test_disk_whose_io_does_not_return_is_failed_and_repaired(tmp_path):
         with paths[0].open() as file:
             wait_until(lambda: try_lease(file))
             with ThreadPoolExecutor(1) as pool:
-                pool.submit(cluster.run, "admin", "fsck")
+                pool.submit(cluster.run, "admin", "fsck", "--check-only")
                 wait_until(lambda: list_failed_disks(cluster), timeout_seconds=30)
                 assert "failed" in str(cluster.get_status()["problems"])
-                wait_until(lambda: cluster.run("admin", "fsck", "--strict").returncode == 0)
+                wait_until(
+                    lambda: cluster.run("admin", "fsck", "--check-only", "--strict").returncode == 0
+                )
                 assert list_failed_disks(cluster)
         signal.signal(signal.SIGIO, previous_handler)
         for key in keys:

@@ -69,10 +69,10 @@ class PopulatedCluster(LocalCluster):
         return subprocess.check_output(command, text=True)
 
     def run_fsck(self):
-        return json.loads(self.run_admin("fsck", "--read-data", "--json").stdout)
+        return json.loads(self.run_admin("fsck", "--check-only", "--read-data", "--json").stdout)
 
     def is_fully_redundant(self):
-        return self.run_admin("fsck", "--read-data", "--strict").returncode == 0
+        return self.run_admin("fsck", "--check-only", "--read-data", "--strict").returncode == 0
 
     def remove_unreferenced_records(self):
         """Hedged and retried PUTs leave copies whose corruption nothing would report."""

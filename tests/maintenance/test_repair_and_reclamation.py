@@ -80,7 +80,7 @@ def test_corruption_is_repaired_by_a_read_or_a_scrub_and_loss_is_reported(tmp_pa
         assert cluster.is_fully_redundant()
 
         cluster.corrupt_fragments("first/4", copy_count=None)
-        result = cluster.run_admin("fsck", "--read-data")
+        result = cluster.run_admin("fsck", "--check-only", "--read-data")
         assert result.returncode != 0
         assert 'bucket=photos key="first/4"' in result.stdout
         assert cluster.run_fsck()["unreadable_objects"] == [{"bucket": BUCKET, "key": "first/4"}]
