@@ -39,9 +39,10 @@ Blocked threads were sampled from `/proc/PID/task/TID/stack` every 40 ms under t
 depends on, `strace -e inject=CALL:delay_exit=1500000` delayed each punch, removal, rename and truncation by 1.5 s.
 
 - **A slow free failed the whole disk.** A disk counted as hung once any operation was 30 s old, and a batch of 128 punches or
-  one removal was one operation. With the delay, appends kept a p99 under 100 ms for 37 s, and then every PUT was refused. Without
-  injection, a discard took 5 ms under load, and a punched group of 1 GiB has thousands of extents, so its removal can approach the
-  timeout. Now each successful sync restarts the age of the running frees, and the same run served PUTs in all of its 60 s.
+  one removal was one operation. With the delay and 1,000 PUT/s for 60 s, the p99 stayed at 30 ms for 36 s, and then all 24,107
+  remaining PUTs were refused. Without injection, a discard took 5 ms under load, and a punched group of 1 GiB has thousands of extents,
+  so its removal can approach the timeout. Now each successful sync restarts the age of the running frees, and the same run refused
+  nothing, at a p99 of 37 ms. An earlier pair of runs on saturated cores showed the same outage, and `cluster_busy` refusals in both builds.
 - **The network thread could close a removed file.** Closing the last descriptor frees the blocks, which took up to 0.6 s for a
   group of 128 MiB. Another thread was meant to do that, but a response that waited for `sendfile` held its own reference, and
   dropped it on the thread that also serves appends. This was found by reading; no sample caught it. The descriptor's own destructor
