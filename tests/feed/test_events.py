@@ -170,7 +170,9 @@ def test_a_failing_webhook_delays_no_other_and_shows_no_secret(
         for number in range(40):
             client.put_object(Bucket=bucket, Key=str(number))
         wait_until(lambda: len(receiver.list_records()) == 40)
-        status = cluster.wait_for_feed(other_bucket, lambda feed: "401" in str(feed["error"]))
+        status = cluster.wait_for_feed(
+            other_bucket, lambda feed: "401" in str(feed["error"]) and feed["lag_seconds"] > 0
+        )
         assert status["state"] == "failing" and not status["is_caught_up"]
 
         def is_lag_exported():

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use self::redelivery::Redelivery;
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call};
 use crate::limiter::{TargetLimiter, TargetPermit};
-use crate::{Event, EventSink, NotificationRule, TargetError, TargetResult};
+use crate::{Event, EventSink, NotificationRule, Subscription, TargetError, TargetResult};
 
 const MAX_ENTRIES_PER_REQUEST: usize = 100;
 /// After this many failures of its own request, an event becomes a dead letter.
@@ -320,6 +320,9 @@ impl<'a> Notifier<'a> {
     }
 
     fn add_refused_message(&mut self, batch: &Batch, reason: String) {
+        let Subscription { bucket_name: bucket, target_name: target, .. } =
+            &*self.consumer.subscription;
+        warn_rate_limited!(bucket, target, reason, "an event has become a dead letter");
         let unix_time_ms = self.consumer.objects.environment().system.get_unix_time_ms();
         let letters = &mut self.consumer.dead_letters;
         match &batch.message {
