@@ -21,6 +21,12 @@ use crate::dead_letters::MIN_PASS_INTERVAL;
 
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(30);
 
+#[derive(Default)]
+struct PassOutcome {
+    has_delivery: bool,
+    has_failure: bool,
+}
+
 pub struct Redelivery<'a> {
     objects: Arc<ObjectStore>,
     shard_id: ShardId,
@@ -54,31 +60,33 @@ impl<'a> Redelivery<'a> {
             let mut interval = MIN_PASS_INTERVAL;
             loop {
                 _ = timeout(interval, self.retry_requests.notified()).await;
-                if self.run_pass().await {
-                    break;
-                }
-                interval = MAX_PASS_INTERVAL.min(interval * 2);
+                interval = match self.run_pass().await {
+                    PassOutcome { has_failure: false, .. } => break,
+                    // What fails now may be an event that was not attempted before.
+                    PassOutcome { has_delivery: true, .. } => MIN_PASS_INTERVAL,
+                    _ => MAX_PASS_INTERVAL.min(interval * 2),
+                };
             }
         }
     }
 
-    /// Returns whether every dead letter that it met was delivered.
-    async fn run_pass(&self) -> bool {
-        let mut is_complete = true;
+    async fn run_pass(&self) -> PassOutcome {
+        let mut outcome = PassOutcome::default();
         // One at a time, so that none is sent long after an operator has skipped or erased it.
         let mut query = ListDeadLetters::new(self.queue, 1);
         loop {
             let read =
                 |deadline| self.objects.index().query(self.shard_id, query.clone(), deadline);
-            let Some(letter) = retry_index_call(read).await.pop() else { return is_complete };
+            let Some(letter) = retry_index_call(read).await.pop() else { return outcome };
             let id = letter.id.clone();
             match self.deliver_letter(&letter).await {
                 Ok(()) => {
+                    outcome.has_delivery = true;
                     self.apply_change(DeadLetterChange::Remove(id.clone())).await;
                     query.after = Some(id);
                 }
                 Err(reason) => {
-                    is_complete = false;
+                    outcome.has_failure = true;
                     // The key's later events stay behind this one.
                     query.after = Some(DeadLetterId { sequence: Sequence(u64::MAX), ..id.clone() });
                     if letter.reason.as_ref() != Some(&reason) {
