@@ -1,5 +1,6 @@
 """A recovery after relocations and deletions, as docs/disaster-recovery.md describes it."""
 
+import contextlib
 import json
 import random
 import shutil
@@ -93,12 +94,53 @@ def test_release_waits_for_the_nodes_that_joined_after_the_backup(cluster, tmp_p
     cluster.assert_release_keeps_objects(bodies)
 
 
-def test_stale_survivor_keeps_the_objects_that_moved_without_it(cluster):
+def test_restore_after_the_removal_of_a_node_onto_other_index_nodes(cluster, tmp_path):
+    backup = tmp_path / "backup"
     bodies = cluster.put_objects([1000, 100_000] * 10)
+    cluster.run_admin("backup", backup)
+    cluster.start_nodes("storage-3")
+    cluster.run_admin("remove", "storage-0")
+    cluster.kill_nodes(*cluster.processes)
+    run_command("admin", "prepare-restore", "--secret-file", cluster.secret_file)
+    prepared_secret = cluster.secret_file.read_bytes()
+    cluster.INDEX_NAMES = ("index-3", "index-4", "index-5", "index-6")
+    restore = ("admin", "restore", backup, "--accept-data-loss")
+    cluster.start_nodes(*cluster.INDEX_NAMES)
+    cluster.run_on_index(*restore)
+
+    # As if the command had been interrupted before it rewrote the secret.
+    cluster.secret_file.write_bytes(prepared_secret)
+    assert "empty --data-dir" in cluster.run_on_index(*restore, expected_status=1)
+    cluster.kill_nodes(*cluster.INDEX_NAMES)
+    for name in cluster.INDEX_NAMES:
+        shutil.rmtree(cluster.directory / name)
+    cluster.start_nodes(*cluster.INDEX_NAMES)
+    cluster.run_on_index(*restore)
+    cluster.start_nodes("storage-1", "storage-2", "storage-3", "gateway-0")
+    cluster.run_admin("drain", "--no-wait", "storage-0")
+    cluster.run_admin("fsck")
+    cluster.run_admin("remove", "storage-0")
+    cluster.assert_release_keeps_objects(bodies)
+
+
+def test_rekey_waits_for_a_backup_that_restores_the_rewritten_objects(cluster, tmp_path):
+    bodies = cluster.put_objects([1000, 100_000] * 5)
+    cluster.run_admin("backup", tmp_path / "old")
+    cluster.run_admin("rotate-data-key")
+    refusal = cluster.run_admin("encrypt-objects", "--rekey", expected_status=1)
+    assert "backup lacks the current data key" in refusal
+    cluster.run_admin("backup", tmp_path / "new")
+    assert '"rewritten_chunk_count": 10' in cluster.run_admin("encrypt-objects", "--rekey")
+    cluster.restore_backup(tmp_path / "new")
+    cluster.start_nodes(*cluster.STORAGE_NAMES)
+    cluster.assert_release_keeps_objects(bodies)
+
+
+def test_stale_survivor_keeps_the_objects_that_moved_without_it(cluster):
     # With index-1 down, the acknowledgements show that index-0 has each shard's whole log.
     cluster.processes["index-1"].terminate()
     cluster.processes.pop("index-1").wait()
-    bodies = cluster.put_objects(map(len, bodies.values()))
+    bodies = cluster.put_objects([1000, 100_000] * 10)
     cluster.start_nodes("index-1")
     wait_until(lambda: not cluster.get_status()["problems"])
     cluster.kill_nodes("index-0")
@@ -164,6 +206,30 @@ def test_entries_whose_bytes_are_gone_are_listed_and_removed(cluster, tmp_path):
     cluster.assert_release_keeps_objects(kept)
 
 
+def test_every_version_that_shares_lost_bytes_is_removed(cluster, tmp_path):
+    """The versions exceed one page of the shard's search."""
+    client = cluster.client
+    target = {"Bucket": BUCKET, "Key": "key"}
+    set_versioning(client, BUCKET, "Enabled")
+    kept_id = put_version(client, BUCKET, "key", b"kept")
+    version_ids = [put_version(client, BUCKET, "key", b"shared")]
+    for _ in range(1030):
+        response = client.copy_object(**target, CopySource=target, MetadataDirective="REPLACE")
+        version_ids.append(response["VersionId"])
+    cluster.run_admin("backup", tmp_path / "backup")
+    for version_id in version_ids:
+        client.delete_object(**target, VersionId=version_id)
+    cluster.run_admin("reclaim")
+    cluster.restore_backup(tmp_path / "backup")
+    cluster.start_nodes(*cluster.STORAGE_NAMES)
+
+    assert "1 chunks cannot be read" in cluster.run_admin("fsck", expected_status=1)
+    removal = cluster.run_admin("remove-unreadable", "--accept-data-loss")
+    assert removal.count("removed: ") == len(version_ids)
+    assert list_versions(client, BUCKET) == [("key", kept_id)]
+    cluster.assert_release_keeps_objects({"key": b"kept"})
+
+
 def test_release_with_unreadable_objects_needs_the_flag(cluster, tmp_path):
     (key,) = cluster.put_objects([100])
     cluster.run_admin("backup", tmp_path / "backup")
@@ -193,6 +259,21 @@ def test_fragments_that_fsck_finds_missing_are_rebuilt(cluster):
     wait_until(lambda: not cluster.get_status()["problems"])
     cluster.kill_nodes("storage-1", "storage-2")
     cluster.assert_objects(bodies)
+
+
+def test_reclaim_continues_after_the_command_has_returned(cluster):
+    (key,) = cluster.put_objects([1000])
+
+    def has_record():
+        paths = cluster.directory.glob("storage-*/*.group")
+        with contextlib.suppress(FileNotFoundError):
+            return any(key.encode() in path.read_bytes() for path in paths)
+        return True
+
+    cluster.client.delete_object(Bucket=BUCKET, Key=key)
+    assert has_record()
+    cluster.run_admin("reclaim", "--no-wait")
+    wait_until(lambda: not has_record())
 
 
 def test_restore_lists_the_keys_and_public_buckets_before_it_asks(cluster, tmp_path):

@@ -2,7 +2,7 @@
 
 use groupstore_consensus::protocol::Peer;
 use groupstore_index::maintenance::IndexId;
-use groupstore_types::{DiskId, NodeId};
+use groupstore_types::{DataKeyId, DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Credential};
@@ -53,6 +53,15 @@ pub enum Command {
         id_floor: u32,
         index_nodes: Option<Vec<Peer>>,
     },
+    /// Returns `()`.
+    RecordBackup(BackupRecord),
+}
+
+/// Describes the latest complete backup.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BackupRecord {
+    /// Its current data key, or `None` if it holds no key.
+    pub data_key_id: Option<DataKeyId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +81,8 @@ pub enum Query {
     GetDiskLocations {
         node_ids: Vec<NodeId>,
     },
+    /// Returns `Option<BackupRecord>`.
+    GetLatestBackup,
 }
 
 /// What the controller knows about one storage directory, read from one snapshot.

@@ -9,6 +9,7 @@
 //! | `p` | empty; exists from a restore until one of the map's directories registers |
 //! | `q`, node ID | [`crate::DiskLocations`] |
 //! | `r` | the ID of the latest recovery, which is the map version that it produced |
+//! | `s` | [`BackupRecord`] |
 //! | `x` | [`IndexId`] |
 
 use std::io;
@@ -22,7 +23,7 @@ use crate::catalog::{self, Credential};
 use crate::disk_locations::{encode_locations_key, read_locations, record_locations};
 use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::placement::{describe_peer, set_index_nodes};
-use crate::protocol::{Command, DirectoryRegistration, Query, Rejection};
+use crate::protocol::{BackupRecord, Command, DirectoryRegistration, Query, Rejection};
 use crate::rejection::{encode_rejection, encode_success};
 use crate::{ClusterMap, Registration, Role};
 
@@ -31,6 +32,7 @@ const COUNTERS_KEY: &[u8] = b"n";
 /// Only a storage directory can show that the restore's ID range was used before.
 const UNCHECKED_RESTORE_KEY: &[u8] = b"p";
 const RECOVERY_ID_KEY: &[u8] = b"r";
+const LATEST_BACKUP_KEY: &[u8] = b"s";
 const INDEX_ID_KEY: &[u8] = b"x";
 const RECOVERY_HOLD_REASON: &str = "the index was recovered, and may lack recent objects";
 
@@ -64,6 +66,9 @@ impl StateMachine for ControllerStateMachine {
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
             Query::Catalog(query) => catalog::run_query(reader, query)?,
             Query::GetDiskLocations { node_ids } => read_locations(reader, node_ids)?,
+            Query::GetLatestBackup => {
+                encode_success(reader.get::<BackupRecord>(LATEST_BACKUP_KEY)?)
+            }
             Query::GetIncarnationFloor => encode_success(counters.incarnation_floor),
             Query::FindDirectory { directory_id } => {
                 let map = require_map(reader.get(MAP_KEY)?)?;
@@ -128,6 +133,10 @@ fn apply_command(
         Command::RecordDiskLocations { node_id, locations } => {
             let map = load_map(transaction)?;
             record_locations(transaction, &map, node_id, locations)?
+        }
+        Command::RecordBackup(record) => {
+            transaction.put(LATEST_BACKUP_KEY.to_vec(), &record);
+            encode_success(())
         }
         Command::ReportEvacuated { disk_id, incarnation } => {
             let result = edit_map(transaction, &mut counters, |map, _| {

@@ -11,8 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_commit_log::{Disk, read_state_file, write_state_file};
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{RaftGroupExport, Rows};
+use groupstore_controller::protocol::{BackupRecord, Command, Query};
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ControllerClient};
-use groupstore_types::{codec, compute_crc};
+use groupstore_types::{DataKeyId, codec, compute_crc};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, MAX_CONCURRENT_GROUPS, compute_deadline};
@@ -83,6 +84,13 @@ impl Backup {
         Ok(Self { disk, manifest })
     }
 
+    /// Tells the controller which data key this complete backup holds, for [`check_key_backed_up`].
+    pub async fn record_completion(&self, controller: &ControllerClient) -> Result<(), Error> {
+        let data_key_id = self.read_catalog().await?.data_keys.last().map(|entry| entry.key.id);
+        let command = Command::RecordBackup(BackupRecord { data_key_id });
+        Ok(controller.run_command(&command, compute_deadline()).await?)
+    }
+
     pub async fn open(disk: Arc<dyn Disk>) -> Result<Self, Error> {
         let manifest = read_state_file(&*disk, MANIFEST_FILE_NAME).await?;
         Ok(Self { disk, manifest: manifest.ok_or(Error::MissingManifest)? })
@@ -114,6 +122,22 @@ impl Backup {
         };
         let result = read.await;
         result.map_err(|error| Error::Damaged { file_name, offset, reason: error.to_string() })
+    }
+}
+
+/// Fails if the cluster has been backed up, but its latest backup lacks `current_key_id`. Objects
+/// that are rewritten under that key would be lost in a restore, although the backup lists them.
+pub async fn check_key_backed_up(
+    controller: &ControllerClient,
+    current_key_id: Option<DataKeyId>,
+) -> Result<(), Error> {
+    match controller.run_query(&Query::GetLatestBackup, compute_deadline()).await? {
+        Some(BackupRecord { data_key_id })
+            if data_key_id.is_none() || data_key_id != current_key_id =>
+        {
+            Err(Error::KeyNotBackedUp)
+        }
+        _ => Ok(()),
     }
 }
 

@@ -11,7 +11,7 @@ mod restore;
 
 use std::time::Duration;
 
-pub use backup::{Backup, Manifest};
+pub use backup::{Backup, Manifest, check_key_backed_up};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{BootstrapError, ControllerError};
@@ -43,6 +43,11 @@ pub enum Error {
     NodeNotEmpty(String),
     #[error("no surviving node is a voter of {0}; list its nodes, or restore a backup")]
     NoSurvivor(String),
+    #[error(
+        "the latest backup lacks the current data key, so a restore could not read the rewritten \
+         objects; run `groupstore admin backup` first"
+    )]
+    KeyNotBackedUp,
     #[error(transparent)]
     Group(#[from] groupstore_consensus::recovery::RecoveryError),
     #[error(transparent)]

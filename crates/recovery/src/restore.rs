@@ -9,7 +9,7 @@ use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{RaftGroupImport, Rows};
 use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowPrefix, Transaction};
-use groupstore_controller::catalog::{self, AccessKey, Bucket, BucketSummary};
+use groupstore_controller::catalog::{self, AccessKey, Bucket, BucketSummary, DataKeyEntry};
 use groupstore_controller::protocol::{Command, Query, Rejection};
 use groupstore_controller::{
     BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, select_state_machine,
@@ -35,10 +35,12 @@ fn run_query<T: DeserializeOwned>(store: &MemoryStore, query: Query) -> Result<T
     decode_response(&state_machine.query(&reader, &codec::encode(&query))?)
 }
 
-/// The buckets and access keys that a backup holds.
+/// The buckets and keys that a backup holds.
 pub struct BackupCatalog {
     pub buckets: Vec<Bucket>,
     pub keys: Vec<AccessKey>,
+    /// With the current key last.
+    pub data_keys: Vec<DataKeyEntry>,
 }
 
 impl Backup {
@@ -104,7 +106,8 @@ impl Backup {
             buckets.extend(bucket);
         }
         let keys = run_query(&store, Query::Catalog(catalog::Query::ListKeys))?;
-        Ok(BackupCatalog { buckets, keys })
+        let data_keys = run_query(&store, Query::Catalog(catalog::Query::ListDataKeys))?;
+        Ok(BackupCatalog { buckets, keys, data_keys })
     }
 
     async fn load_controller_rows(&self) -> Result<MemoryStore, Error> {

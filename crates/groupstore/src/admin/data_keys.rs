@@ -10,6 +10,7 @@ use groupstore_controller::catalog::{self, DataKeyEntry, DataKeyPurpose, generat
 use groupstore_controller::{ControllerClient, protocol};
 use groupstore_index::maintenance::{self, Relocation};
 use groupstore_maintenance::MaintenanceIndex;
+use groupstore_recovery::check_key_backed_up;
 use groupstore_storage::ScanMode;
 use groupstore_types::{Chunk, ChunkOwner, DataKeyId};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -150,6 +151,9 @@ impl EncryptOptions {
         let (controller, map) = self.cluster.connect().await?;
         let index = controller.create_index_client(&map);
         let current_key_id = fetch_keys(&controller).await?.last().map(|entry| entry.key.id);
+        if !self.dry_run {
+            check_key_backed_up(&controller, current_key_id).await?;
+        }
         let blobs = BlobClient::start(controller.rpc_client().clone(), controller.watch_map(map))
             .with_key_source(ClusterKeys::start(controller.clone(), index.clone()));
         let index = MaintenanceIndex::for_operator(index);

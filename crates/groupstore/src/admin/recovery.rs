@@ -117,8 +117,10 @@ async fn create_backup(cluster: &ClusterOptions, directory: &Path) -> anyhow::Re
         anyhow::Ok(Backup::create(&controller, disk, &create_row_counter("exported")).await?)
     };
     let describe_failure = || format!("cannot create the backup {}", directory.display());
-    print_summary(&create.await.with_context(describe_failure)?, directory);
-    Ok(())
+    let backup = create.await.with_context(describe_failure)?;
+    print_summary(&backup, directory);
+    let recording = backup.record_completion(&controller);
+    recording.await.context("the backup is complete, but the controller has not recorded it")
 }
 
 async fn open_verified_backup(directory: &Path) -> anyhow::Result<Backup> {

@@ -98,6 +98,16 @@ async fn repair_row(context: &Context, row: &ChunkDamage) -> Result<RepairOutcom
     const RESOLVED: RepairOutcome = RepairOutcome { spare_count: None, is_unreadable: false };
     let owner = &row.owner;
     let record_error = |error: MaintenanceError| context.record_repair_error(owner, &error);
+    // Such a row may stay for long, and the heads alone usually show that nothing has changed.
+    if row.spare_count == Some(-1)
+        && row.found.is_empty()
+        && let Some(chunk) = context.index.find_chunk(owner).await?
+        && let readability = context.assess_chunk(owner, &chunk).await?
+        && readability != Readability::Readable
+    {
+        let is_unreadable = readability == Readability::Unreadable;
+        return Ok(RepairOutcome { spare_count: row.spare_count, is_unreadable });
+    }
     let mut examined = context.examine_chunk(owner).await?;
     if let Some(current) = &examined {
         let result = context.relink_chunk(owner, current, &row.found).await;
