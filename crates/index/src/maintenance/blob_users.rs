@@ -52,7 +52,8 @@ pub fn has_blob(content: &Content, blob_id: BlobId) -> bool {
     }
 }
 
-/// Visits the key's object row, its uploads and its version rows, which is their order in the shard.
+/// Visits the key's uploads and then its version rows. Every page includes the object row, because
+/// the removal of the previous page's versions may have moved the next one there.
 pub fn list_blob_users(
     reader: &Reader,
     owner: &ChunkOwner,
@@ -60,8 +61,7 @@ pub fn list_blob_users(
 ) -> io::Result<BlobUserPage> {
     let ChunkOwner { object, blob_id, .. } = owner;
     let mut users = Vec::new();
-    if cursor.is_empty()
-        && let Some(row) = reader.find_current(object)?
+    if let Some(row) = reader.find_current(object)?
         && has_blob(&row.value.content, *blob_id)
     {
         users.push(BlobUser::Version(row.get_version().id));
