@@ -4,7 +4,6 @@ import random
 import re
 
 import pytest
-from feed_cluster import FeedCluster
 from replicated_bucket import (
     Replication,
     check_stable_replicas,
@@ -16,18 +15,6 @@ from replicated_bucket import (
 from s3_clients import list_keys, list_versions, read_object, set_versioning
 
 PARTS = [random.Random(1).randbytes(5 << 20), b"the last part"]
-
-
-@pytest.fixture(scope="module")
-def primary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("primary")) as running:
-        yield running
-
-
-@pytest.fixture(scope="module")
-def secondary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("secondary")) as running:
-        yield running
 
 
 @pytest.mark.parametrize("is_multipart", [False, True])

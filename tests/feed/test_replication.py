@@ -18,18 +18,6 @@ from local_cluster import create_certificate, wait_until
 from s3_clients import list_keys, read_object
 
 
-@pytest.fixture(scope="module")
-def primary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("primary")) as running:
-        yield running
-
-
-@pytest.fixture(scope="module")
-def secondary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("secondary"), "--shards=3") as running:
-        yield running
-
-
 def test_existing_objects_and_later_changes_arrive_with_their_metadata(primary, secondary):
     replication = Replication(primary, secondary)
     client, bucket, generator = replication.source_client, replication.bucket, random.Random(1)
@@ -272,7 +260,8 @@ def test_an_outage_beyond_the_retention_is_followed_by_a_resynchronization(tmp_p
         assert status["error"]
         proxy.is_partitioned = False
         wait_until(lambda: replication.list_differences() == {"foreign": "only_at_target"})
-        assert replication.wait_until_caught_up()["gap_count"] > 0
+        status = replication.wait_until_caught_up()
+        assert status["gap_count"] > 0 and "only the target has it" in status["last_skip_reason"]
 
 
 def test_two_sites_replicate_to_each_other_without_a_loop(primary, secondary):

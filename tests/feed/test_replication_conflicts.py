@@ -13,18 +13,6 @@ from local_cluster import create_certificate, wait_until
 from s3_clients import list_keys, set_versioning
 
 
-@pytest.fixture(scope="module")
-def primary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("primary")) as running:
-        yield running
-
-
-@pytest.fixture(scope="module")
-def secondary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("secondary")) as running:
-        yield running
-
-
 @dataclass
 class TwoSites:
     forward: Replication

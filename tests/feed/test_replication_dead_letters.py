@@ -21,12 +21,6 @@ def primary(tmp_path_factory):
         yield running
 
 
-@pytest.fixture(scope="module")
-def secondary(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("secondary")) as running:
-        yield running
-
-
 def run_command(replication, command, *options):
     arguments = ["admin", command, replication.bucket, "--target", replication.target, *options]
     result = replication.source.run(*arguments)

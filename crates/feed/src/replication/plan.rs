@@ -132,12 +132,9 @@ impl KeyState<'_> {
         }
         if !has_change {
             // A key that only the target has is a lost deletion, or another writer's only copy.
-            return match remote.origin {
-                None if remote.modified_unix_ms / 1000 >= created_unix_ms / 1000 => Plan::Skip(
-                    "only the target has it; `replicate --resync --prune` deletes such keys",
-                ),
-                _ => Plan::Ignore,
-            };
+            return Plan::Skip(
+                "only the target has it; `replicate --resync --prune` deletes such keys",
+            );
         }
         let Some(origin) = remote.origin else { return deletion };
         if remote.headers.iter().any(|(name, value)| !is_signable(name, value)) {

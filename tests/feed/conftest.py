@@ -1,0 +1,16 @@
+"""The two sites of the replication tests."""
+
+import pytest
+from feed_cluster import FeedCluster
+
+
+@pytest.fixture(scope="module")
+def primary(tmp_path_factory):
+    with FeedCluster(tmp_path_factory.mktemp("primary")) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def secondary(tmp_path_factory):
+    with FeedCluster(tmp_path_factory.mktemp("secondary"), "--shards=3") as running:
+        yield running
