@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from feed_cluster import FeedCluster
-from replicated_bucket import Replication
+from replicated_bucket import Replication, replicate_through_proxy
 from site_proxy import Refusal, SiteProxy
 
 from local_cluster import wait_until
@@ -217,3 +217,28 @@ def test_a_quorum_recovery_keeps_the_changes_that_only_one_site_has(tmp_path, se
         assert backward.list_differences() == {"deleted": "only_at_target"}
         backward.start("--resync", "--prune")
         check_sites(forward, backward, EXPECTED_OBJECTS | {"pending write": b"new"})
+
+
+def test_an_attempt_that_started_before_a_hold_writes_nothing(tmp_path, second):
+    with (
+        FeedCluster(tmp_path / "first", "--gateways=1") as first,
+        replicate_through_proxy(first, second) as (replication, proxy),
+    ):
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+        with proxy.delay_requests("HEAD") as requests:
+            replication.delete_object("photo")
+            wait_until(lambda: requests)
+            proxy.inspect_request = lambda request: None
+            run_admin(first, "hold-reclamation", "restore")
+
+            # A gateway learns of the hold with its next heartbeat.
+            def is_paused():
+                replication.put_object("probe")
+                return "paused" in first.run("status").stdout
+
+            wait_until(is_paused)
+            proxy.forwarded_requests.clear()
+        # The delayed HEAD is followed by a deletion, or after a failure by a HEAD of the bucket.
+        wait_until(lambda: len(proxy.forwarded_requests) >= 2)
+        assert "photo" in list_keys(replication.destination_client, replication.bucket)

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
+use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
+use groupstore_index::feed::GetCheckpoint;
 use groupstore_index::rows::ObjectRow;
 use groupstore_object_store::{ObjectStore, get_deadline};
 use groupstore_runtime::metrics::get_event_counter;
@@ -77,6 +79,10 @@ pub struct Attempt {
     pub is_retry: bool,
 }
 
+fn convert_index_error(error: ExecuteError) -> TargetError {
+    TargetError::Unavailable(format!("index: {error}"))
+}
+
 impl Replication {
     pub fn new(
         objects: Arc<ObjectStore>,
@@ -126,11 +132,8 @@ impl Replication {
             scope: FailureScope::AllKeys,
             is_write_uncertain: *is_fence,
         };
-        // A restored index may be older than the target.
-        if !is_fence && self.maps.borrow().reclamation_hold.is_some() {
-            return Err(create_failure(
-                "paused until `groupstore admin release-reclamation`".into(),
-            ));
+        if !is_fence {
+            self.check_hold().map_err(|error| create_failure(error.to_string()))?;
         }
         let target_site_id =
             self.get_target_site_id().await.map_err(|error| create_failure(error.to_string()))?;
@@ -160,7 +163,31 @@ impl Replication {
 
     pub(super) async fn find_row(&self, object: &ObjectKey) -> TargetResult<Option<ObjectRow>> {
         let result = self.objects.index().get_object(object, get_deadline()).await;
-        result.map_err(|error| TargetError::Unavailable(format!("index: {error}")))
+        result.map_err(convert_index_error)
+    }
+
+    /// A restored index may be older than the target.
+    fn check_hold(&self) -> TargetResult {
+        if self.maps.borrow().reclamation_hold.is_some() {
+            let reason = "paused until `groupstore admin release-reclamation`";
+            return Err(TargetError::Unavailable(reason.into()));
+        }
+        Ok(())
+    }
+
+    /// An index that was replaced during an attempt has no rows, and the target then has the only
+    /// copies. So an absent row counts only if the shard has a checkpoint afterwards, as it had
+    /// before the attempt started.
+    async fn check_shard_history(&self, object: &ObjectKey) -> TargetResult {
+        let index = self.objects.index();
+        let query =
+            GetCheckpoint { bucket_id: object.bucket_id, consumer_id: self.subscription.id };
+        let saved = index.query(index.find_shard(object), query, get_deadline()).await;
+        if saved.map_err(convert_index_error)?.is_none_or(|saved| saved.checkpoint.token == 0) {
+            let reason = "index: the key's shard no longer has this replication";
+            return Err(TargetError::Unavailable(reason.into()));
+        }
+        Ok(())
     }
 
     async fn synchronize_key(
@@ -189,6 +216,8 @@ impl Replication {
             },
             remote => (remote?, self.find_row(&object).await?),
         };
+        // The hold may have started while the target was read.
+        self.check_hold()?;
         let state = KeyState {
             subscription: &self.subscription,
             rule: &self.rule,
@@ -231,6 +260,7 @@ impl Replication {
                 }
             }
             Plan::Delete { unix_ms, skip_reason } => {
+                self.check_shard_history(&object).await?;
                 *is_write_sent = true;
                 self.site.delete_object(&create_write(unix_ms)).await?;
                 if let Some(reason) = skip_reason {
