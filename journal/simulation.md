@@ -166,3 +166,54 @@ One scratch build has all of them, each behind an environment variable. Seeds st
 The 48 fixed seeds miss both replication defects. The first shows only if it hits a key's last change, and the second only if the
 target's ETag is the same again. Three older rows are weaker than before: the early storage acknowledgement (9 of 100 then), the group
 file's directory (34) and the failed sync (9). The cause was not examined; there are now more kinds of faults to share a seed's time.
+
+## A follower that never caught up
+
+0.3.0 compared its transport limit with the byte count of a connection that had failed, and so never replaced it. 10,000 seeds
+missed that for three reasons: sockets accepted any number of bytes, so no queue built up; the limit was 64 MiB against a few hundred
+kilobytes of log; and the last check compared only terms. Sockets now have a capacity, seeds vary it with the pools and the limit, and
+every round ends with identical rows on all replicas.
+
+The small pools found a second fault at once. `fsck` tried each storage node once, without a delay, so it could not finish while a shard
+refused some queries.
+
+**The operator** again intervenes only while it waits for the replicas. cb5998b had let it act in any wait, because a node that was
+shutting down still looked healthy. The wait now lasts until that node has restarted. **The drain test** lost its premise whenever the
+drained node led a group, whose removal takes one more pass. It now moves that leadership first, and checks all 16 seeds. Cancelling after
+the first of the two moves did not work: the test then timed out, presumably because a balanced cluster does not move the replica back.
+
+## Planted defects in CI
+
+A Cargo feature would have put twenty branches into production code, and one patch per defect needs twenty builds. So
+`planted-defects.toml` has search-and-replace edits, which one build of a copy switches by an environment variable. The price is that an
+edit breaks when its line changes, which happened to six of them on the first day; the script then fails before it builds.
+
+Random faults mask one another, so four rounds now inject a single fault each. The script stops after three catches, so these are
+rough rates: catching seeds of the seeds run.
+
+| Defect | 0.3.0 | Now | Added for it |
+|---|--:|--:|---|
+| Storage acknowledges before the sync | 3 of 100 | 4 of 6 | a power loss under load in every seed |
+| The Raft log acknowledges before the sync | 7 of 50 | 3 of 19 | the same |
+| A failed sync counts as a success | 1 of 100 | 3 of 3 | `PowerLossAfterSyncErrors` |
+| No directory sync for a group file | 6 of 100 | 3 of 6 | |
+| Reads skip the ReadIndex quorum | 5 of 100 | 3 of 4 | a round for `StaleLeader` |
+| A restarted replica votes at once | 9 of 100 | 4 of 9 | a round for `RollbackOfLastCopy` |
+| Apply ignores the fence | 5 of 100 | 4 of 36 | a round for `SuspensionAcrossCollection` |
+| The leader appends expired commands | 5 of 400 | 11 of 40 | `LateCommands`, and DELETEs of new keys |
+| Replication ignores a change during a key's transfer | 1 of 400 | 30 of 32 | keys that change twice, and slow transfers |
+| Replication does not fence an unanswered write | 2 of 600 | 23 of 32 | those keys, and `LateReplicaWrites` |
+| A failed connection keeps its queue limit | | 3 of 32 | socket buffers, `LongPause` |
+
+**Wrong guesses.** `LateCommands` alone caught expired commands in 1 of 32 seeds, probably because a late PUT's fragments are fenced by
+then; a DELETE has none. Keys that change twice gave the replication defects only 4 of 53 and 3 of 82, until transfers took up to 256 ms.
+A follower that skips range deletions was caught by none of 200 seeds, and was replaced by one that skips all deletions. Only the property
+test in `write_set.rs` covers the former.
+
+A seed now simulates 65 s and costs 3.6 CPU-seconds, on a busy machine and without link-time optimization.
+
+## The model checks in CI
+
+Three ignored tests searched 165 million states on one thread each. The search now expands 4,096 states from the top of its stack in
+parallel, and keeps 128-bit fingerprints instead of states. Every state count is unchanged. All models together took 1,970 CPU-seconds on
+a busy machine.
