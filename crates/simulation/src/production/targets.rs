@@ -19,13 +19,16 @@ use groupstore_types::VersionId;
 use groupstore_types::object::Tags;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::requests::{Change, create_version};
 use crate::random::Random;
 use crate::world::take_timestamp;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The webhook refuses one in this many events, each for [`REFUSAL_DURATION`].
+const REFUSED_EVENT_INTERVAL: u64 = 61;
+const REFUSAL_DURATION: Duration = Duration::from_secs(2);
 const SITE_ID: u64 = 1;
 const MAX_LISTED_KEYS: usize = 2;
 
@@ -47,6 +50,8 @@ pub struct TargetState {
     pub replica_states: BTreeMap<String, Vec<ReplicaState>>,
     objects: BTreeMap<String, RemoteObject>,
     used_write_ids: BTreeSet<u64>,
+    /// By the event's sequencer.
+    first_refusals: BTreeMap<u64, Instant>,
 }
 
 #[derive(Clone)]
@@ -69,6 +74,16 @@ fn convert_event(event: &Event) -> VersionChange {
 }
 
 impl TargetState {
+    /// Refuses some events for long enough that they become dead letters, and then accepts them.
+    fn refuse_event(&mut self, event: &Event) -> bool {
+        if !event.unix_time_ms.is_multiple_of(REFUSED_EVENT_INTERVAL) {
+            return false;
+        }
+        let first_refusal =
+            self.first_refusals.entry(event.sequencer.0).or_insert_with(Instant::now);
+        first_refusal.elapsed() < REFUSAL_DURATION
+    }
+
     /// `object` is `None` for a deletion.
     fn apply_write(
         &mut self,
@@ -152,6 +167,9 @@ impl EventSink for Targets {
     async fn deliver_events(&self, _: &str, events: &[Event]) -> TargetResult {
         let events = events.to_vec();
         self.send_request(|state| {
+            if events.iter().any(|event| state.refuse_event(event)) {
+                return Err(TargetError::Rejected("refused".into()));
+            }
             for event in events {
                 let sequencer = event.sequencer.0;
                 let change = convert_event(&event);
