@@ -166,9 +166,10 @@ def test_cycles_keep_the_live_objects_through_a_spike(cluster, writer):
     assert writer.list_objects_v2(Bucket="cycles")["KeyCount"] == 30
 
 
-def test_lifecycle_script_ends_with_a_summary(tmp_path):
+def test_lifecycle_benchmark_ends_with_a_summary(tmp_path):
     cpus = ",".join(map(str, os.sched_getaffinity(0)))
-    command = [sys.executable, REPOSITORY / "scripts/lifecycle.py", "--rate=20", "--threads=1"]
+    command = [sys.executable, REPOSITORY / "scripts/benchmark", "lifecycle", "--rate=20"]
+    command += ["--threads=1"]
     command += [f"--server-cpus={cpus}", f"--client-cpus={cpus}", f"--parent-directory={tmp_path}"]
     command += ["--live-objects=50", "--warm-gibibytes=0", "--connections=10"]
     command += ["--warmup-seconds=0", "--duration-seconds=2", "--window-seconds=1"]

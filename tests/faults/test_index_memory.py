@@ -10,9 +10,9 @@ from urllib.parse import urlsplit
 from checked_cluster import CheckedCluster, pause_nodes
 from shard_load import open_connection, presign_puts, raise_file_limit
 
+from benchmark.host import read_peak_mebibytes
 from cluster_health import wait_until_healthy
 from local_cluster import BINARY, LocalCluster, wait_until
-from measure import read_peak_mebibytes
 from s3_clients import create_client
 
 BUDGET_MIB = 384

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from checked_cluster import CheckedCluster
 from shard_load import open_connection, presign_puts, raise_file_limit, send_put_head
 
-from measure import read_peak_mebibytes
+from benchmark.host import read_peak_mebibytes
 from s3_clients import create_client
 
 BUDGETS_MIB = {"gateway": 512, "storage": 256, "index": 800}

@@ -6,8 +6,8 @@ import resource
 import pytest
 from paced_clients import count_statuses, download_slowly, encode_form, encode_put, upload_slowly
 
+from benchmark.host import read_peak_mebibytes
 from local_cluster import LocalCluster
-from measure import read_peak_mebibytes
 from s3_clients import create_client, read_object
 
 # Smaller than the bytes that each test has in transit.

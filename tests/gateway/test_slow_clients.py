@@ -8,8 +8,8 @@ import signal
 import pytest
 from raw_http import format_head, open_connection, receive_response, start_upload
 
+from benchmark.host import read_peak_mebibytes
 from local_cluster import LocalCluster, is_running, wait_until
-from measure import read_peak_mebibytes
 from s3_clients import create_client, list_keys, read_object, send_raw_request
 
 MEMORY_BUDGET_MIB = 256

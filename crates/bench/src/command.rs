@@ -1,8 +1,11 @@
-//! `groupstore bench`: one run, or a search for the goodput.
+//! `groupstore bench`: one run, a series of runs, or a search for the goodput.
 
-use std::fmt;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::str::FromStr;
 use std::sync::Arc;
+use std::{fmt, io};
 
+use anyhow::Context;
 use serde::Serialize;
 
 use crate::BenchOptions;
@@ -60,11 +63,14 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
             print_result(&search, options)?;
             search.runs
         }
-        rate => {
-            let report = workload.run_load(rate)?;
-            print_result(&report, options)?;
-            vec![report]
+        _ if options.steps_from_stdin => {
+            let run_step = |line: io::Result<String>| {
+                let Step { rate, connections } = line?.parse()?;
+                run_and_print(workload, Some(rate.get().into()), connections)
+            };
+            io::stdin().lines().map(run_step).collect::<anyhow::Result<_>>()?
         }
+        rate => vec![run_and_print(workload, rate, options.connections)?],
     };
     for (operation, summary) in reports.iter().flat_map(|report| &report.total.operations) {
         anyhow::ensure!(
@@ -79,6 +85,35 @@ pub fn run_benchmark(options: BenchOptions) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// One line of `--steps-from-stdin`.
+struct Step {
+    rate: NonZeroU32,
+    connections: NonZeroUsize,
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> anyhow::Result<Self> {
+        let step = line.split_once(' ').and_then(|(rate, connections)| {
+            Some(Self { rate: rate.parse().ok()?, connections: connections.parse().ok()? })
+        });
+        step.with_context(|| {
+            format!("step={line:?} is not two positive integers: RATE CONNECTIONS")
+        })
+    }
+}
+
+fn run_and_print(
+    workload: &'static Workload,
+    rate: Option<f64>,
+    connections: NonZeroUsize,
+) -> anyhow::Result<Report> {
+    let report = workload.run_load(rate, connections.get())?;
+    print_result(&report, &workload.options)?;
+    Ok(report)
 }
 
 fn print_result(
@@ -112,7 +147,7 @@ fn search_goodput(workload: &'static Workload, mut rate: f64) -> anyhow::Result<
         && search.runs.len() < MAX_SEARCH_RUNS
     {
         eprintln!("offering {rate} PUT/s");
-        let report = workload.run_load(Some(rate))?;
+        let report = workload.run_load(Some(rate), workload.options.connections.get())?;
         if report.meets_latency_limit() {
             search.goodput = rate;
         } else {

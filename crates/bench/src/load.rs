@@ -125,9 +125,12 @@ impl Workload {
     }
 
     /// Runs at `rate` cycles per second, or in a closed loop, and prints progress every second.
-    pub fn run_load(&'static self, rate: Option<f64>) -> anyhow::Result<Report> {
+    pub fn run_load(
+        &'static self,
+        rate: Option<f64>,
+        client_count: usize,
+    ) -> anyhow::Result<Report> {
         let options = &self.options;
-        let client_count = self.options.connections.get();
         let thread_count = self.count_threads(client_count)?;
         // The recorders live until the process exits, because spawned tasks borrow them.
         let recorders = &*Vec::from_iter((0..thread_count).map(|_| Mutex::default())).leak();

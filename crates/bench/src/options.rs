@@ -73,6 +73,9 @@ pub struct BenchOptions {
     /// Search, starting at --rate, for the highest rate whose p99 is within --latency-limit-ms
     #[arg(long, requires = "rate")]
     pub find_goodput: bool,
+    /// Run once for each line `RATE CONNECTIONS` of standard input, on the same live objects
+    #[arg(long, conflicts_with_all = ["rate", "spike_rate"])]
+    pub steps_from_stdin: bool,
     #[arg(long, default_value_t = 100)]
     pub latency_limit_ms: u32,
     /// The object size, or the median size with --size-sigma

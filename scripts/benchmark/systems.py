@@ -1,5 +1,6 @@
 """Starts groupstore or a peer on the reference setup: pinned cores and delayed syncs."""
 
+import argparse
 import contextlib
 import json
 import os
@@ -7,13 +8,14 @@ import shlex
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any
 
+from benchmark.host import CLIENT_CPUS, SERVER_CPUS
 from local_cluster import BINARY, REPOSITORY, LocalCluster, create_certificate
 
-SCRIPTS = REPOSITORY / "scripts"
+PACKAGE_DIRECTORY = Path(__file__).parent
 # The conda-forge package and the program of each peer.
 PEER_PACKAGES = {"minio": "minio-server", "seaweedfs": "seaweedfs", "garage": "garage"}
 PEER_PROGRAMS = {"minio": "minio", "seaweedfs": "weed", "garage": "garage"}
@@ -27,19 +29,50 @@ SYSTEMS = ("groupstore", *PEERS, "groupstore-syncdelay")
 class Setup:
     system: str = "groupstore"
     parent_directory: str = "/dev/shm"
-    server_cpus: str = "0-15"
-    client_cpus: str = "16-31"
+    server_cpus: str = SERVER_CPUS
+    client_cpus: str = CLIENT_CPUS
     sync_latency_ms: str = "2..10"
     # An existing groupstore cluster, which is reopened and kept. Empty for a temporary one.
     cluster_directory: str = ""
     cluster_arguments: str = ""
     server_binary: str = BINARY
-    # HTTPS, and internal TLS as between machines. The peers ignore it.
-    uses_tls: bool = False
+    bench_binary: str = BINARY
+    # Turns off HTTPS and internal TLS. The peers never have them.
+    plaintext: bool = False
+
+    def select_system(self, name: str) -> "Setup":
+        """`name` is one of `SYSTEMS`, or the path of a groupstore binary."""
+        if name in SYSTEMS:
+            return replace(self, system=name)
+        if not os.access(name, os.X_OK):
+            raise ValueError(f"system={name!r} is neither an executable nor one of {SYSTEMS}")
+        return replace(self, system="groupstore", server_binary=os.path.abspath(name))
+
+    def add_cluster_arguments(self, arguments: str) -> "Setup":
+        return replace(self, cluster_arguments=f"{arguments} {self.cluster_arguments}")
+
+
+def add_setup_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("setup").add_argument
+    add("--system", choices=SYSTEMS, default=Setup.system, help="peers run without TLS")
+    add("--server-binary", default=BINARY)
+    add("--bench-binary", default=BINARY)
+    add("--plaintext", action="store_true", help="no HTTPS and no internal TLS")
+    add("--parent-directory", default=Setup.parent_directory, help="of the cluster's data")
+    add("--cluster-directory", default="", help="reopen and keep this cluster, such as an aged one")
+    add("--server-cpus", default=Setup.server_cpus, help="default: the first half")
+    add("--client-cpus", default=Setup.client_cpus, help="default: the second half")
+    add("--sync-latency-ms", default=Setup.sync_latency_ms)
+    add("--cluster-arguments", default="", help="more flags for `groupstore cluster up`")
+
+
+def create_setup(options: argparse.Namespace) -> Setup:
+    return Setup(**{field.name: getattr(options, field.name) for field in fields(Setup)})
 
 
 @dataclass(frozen=True)
 class RunningSystem:
+    setup: Setup
     manifest_file: Path
     pids_by_role: dict[str, list[int]]
     cluster: LocalCluster | None
@@ -47,12 +80,27 @@ class RunningSystem:
     # The environment variables that a client needs.
     client_variables: dict[str, str] = field(default_factory=dict)
 
+    def get_cluster(self) -> LocalCluster:
+        if self.cluster is None:
+            raise ValueError(f"this measurement needs groupstore, not system={self.setup.system}")
+        return self.cluster
+
+    def read_manifest(self) -> dict[str, Any]:
+        manifest: dict[str, Any] = json.loads(self.manifest_file.read_text())
+        return manifest
+
+    def run_command(self, *arguments: str) -> str:
+        """Runs a `groupstore` command against the cluster, and returns its output."""
+        cluster = self.get_cluster()
+        command = [cluster.binary, *arguments, f"--cluster={cluster.directory}"]
+        return subprocess.check_output(command, text=True)
+
     def create_client(self, **configuration: object) -> Any:
         """Returns a boto3 client of the first endpoint."""
         import boto3  # type: ignore[import-untyped]
         from botocore.config import Config  # type: ignore[import-untyped]
 
-        manifest = json.loads(self.manifest_file.read_text())
+        manifest = self.read_manifest()
         return boto3.client(
             "s3",
             endpoint_url=manifest["endpoints"][0],
@@ -64,15 +112,11 @@ class RunningSystem:
         )
 
 
-def list_cpus(cpu_list: str) -> list[int]:
-    """Expands a list such as `0-3,8`."""
-    ranges = [[int(bound) for bound in part.split("-")] for part in cpu_list.split(",")]
-    return [number for bounds in ranges for number in range(bounds[0], bounds[-1] + 1)]
-
-
 def build_syncdelay(directory: Path) -> Path:
     program = directory / "syncdelay"
-    subprocess.run(["cc", "-O2", "-o", program, SCRIPTS / "syncdelay/syncdelay.c"], check=True)
+    subprocess.run(
+        ["cc", "-O2", "-o", program, PACKAGE_DIRECTORY / "syncdelay/syncdelay.c"], check=True
+    )
     return program
 
 
@@ -85,7 +129,7 @@ def start_groupstore(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
         wrapper = f"{build_syncdelay(directory)} --min-ms 2 --max-ms 10 --serial --"
         arguments += [f"--storage-wrapper={wrapper}", f"--index-wrapper={wrapper}"]
     variables, client_variables = {}, {}
-    if setup.uses_tls:
+    if not setup.plaintext:
         certificate_file, key_file = map(str, create_certificate(directory))
         client_variables["SSL_CERT_FILE"] = certificate_file
         variables = {
@@ -108,7 +152,7 @@ def start_groupstore(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
             )
         directories = [Path(node["data_directory"]) for node in cluster.list_nodes("storage")]
         yield RunningSystem(
-            cluster.manifest_file, pids_by_role, cluster, directories, client_variables
+            setup, cluster.manifest_file, pids_by_role, cluster, directories, client_variables
         )
 
 
@@ -119,7 +163,7 @@ def start_peer(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
         action = "install" if PEER_PREFIX.exists() else "create"
         install = ["micromamba", action, "-qy", "-c", "conda-forge", "-p", str(PEER_PREFIX)]
         subprocess.run([*install, PEER_PACKAGES[setup.system]], check=True)
-    script, data_directory = SCRIPTS / "peer_cluster.sh", directory / "data"
+    script, data_directory = PACKAGE_DIRECTORY / "peer_cluster.sh", directory / "data"
     variables = {"SYNCDELAY": str(build_syncdelay(directory)), "SERVER_CPUS": setup.server_cpus}
     subprocess.run(
         [script, "start", setup.system, PEER_PREFIX, data_directory, "parallel"],
@@ -140,7 +184,7 @@ def start_peer(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
         manifest_file.write_text(json.dumps(manifest))
         pids = [int(pid) for pid in values["SERVER_PIDS"].split(",")]
         yield RunningSystem(
-            manifest_file, {"server": pids}, None, list(data_directory.glob("node*"))
+            setup, manifest_file, {"server": pids}, None, list(data_directory.glob("node*"))
         )
     finally:
         subprocess.run([script, "stop", data_directory], check=True)

@@ -1,10 +1,14 @@
-"""Measures each S3 operation in a saturating closed loop, for time_operations.py."""
+"""Runs each S3 operation in a saturating closed loop, and prints a table.
 
+Each cell is one new cluster: its rate, its p99 and the servers' CPU time per request.
+"""
+
+import argparse
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
-from measure import Report, measure_run
-from systems import PEERS, Setup, list_cpus, start_system
+from benchmark.load_generator import BUCKET, Report, measure_load
+from benchmark.systems import PEERS, Setup, add_setup_arguments, create_setup, start_system
 
 # The peers take this many times longer to write the objects that a load needs.
 PEER_KEY_COUNT_DIVISOR = 20
@@ -48,15 +52,14 @@ LOADS = {
 }
 
 
-def list_arguments(stream: Stream, setup: Setup, seconds: int) -> list[str]:
+def list_arguments(stream: Stream, setup: Setup, options: argparse.Namespace) -> list[str]:
     divisor = PEER_KEY_COUNT_DIVISOR if setup.system in PEERS else 1
     return [
         f"--operation={stream.operation}",
         f"--size={stream.size}",
-        f"--key-count={stream.key_count // divisor}",
-        f"--connections={stream.connection_count}",
-        f"--threads={len(list_cpus(setup.client_cpus))}",
-        f"--duration-seconds={seconds}",
+        f"--key-count={max(round(stream.key_count * options.scale / divisor), 1)}",
+        f"--connections={max(round(stream.connection_count * options.scale), 1)}",
+        f"--duration-seconds={options.seconds}",
         "--warmup-seconds=1",
         *stream.arguments,
     ]
@@ -75,23 +78,34 @@ def format_cell(stream: Stream, report: Report, has_cpu_time: bool) -> str:
     return cell
 
 
-def measure_load(streams: list[Stream], setup: Setup, seconds: int) -> str:
+def measure_cell(streams: list[Stream], setup: Setup, options: argparse.Namespace) -> str:
     """The CPU time per request is known only for a load of one stream."""
     with start_system(setup) as system, ThreadPoolExecutor(len(streams)) as pool:
         if setup.system not in PEERS:
-            system.create_client().create_bucket(Bucket="bench")
+            system.create_client().create_bucket(Bucket=BUCKET)
 
         def measure_stream(stream: Stream) -> str:
-            report = measure_run(system, setup, list_arguments(stream, setup, seconds))
+            report = measure_load(system, list_arguments(stream, setup, options))
             cell = format_cell(stream, report, has_cpu_time=len(streams) == 1)
             return cell if len(streams) == 1 else f"{stream.operation} {cell}"
 
         return "; ".join(pool.map(measure_stream, streams))
 
 
-def print_saturation_table(setups: list[Setup], load_names: list[str], seconds: int) -> None:
-    print("| Load |", *(f"{setup.system} |" for setup in setups))
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--systems", nargs="+", help="the columns: names of systems, or paths of binaries")
+    add("--loads", nargs="+", choices=LOADS, default=list(LOADS))
+    add("--seconds", type=int, default=5, help="of each load")
+    add("--scale", type=float, default=1, help="of the numbers of keys and connections")
+    add_setup_arguments(parser)
+
+
+def run_subcommand(options: argparse.Namespace) -> None:
+    names = options.systems or [options.system]
+    setups = [create_setup(options).select_system(name) for name in names]
+    print("| Load |", *(f"{name} |" for name in names))
     print("|---|" + "--:|" * len(setups))
-    for name in load_names:
-        cells = [f"{measure_load(LOADS[name], setup, seconds)} |" for setup in setups]
+    for name in options.loads:
+        cells = [f"{measure_cell(LOADS[name], setup, options)} |" for setup in setups]
         print(f"| {name} |", *cells, flush=True)

@@ -1,31 +1,29 @@
 """Times operations on a key with many versions, and on a key of another bucket with few.
 
-The two buckets take turns in every round. Each cell is the median in milliseconds, with boto3's own
+The two buckets alternate in every round. Each cell is the median in milliseconds, with boto3's own
 work. The last line is the duration of `groupstore admin erase` for the key with many versions.
 """
 
 import argparse
 import statistics
-import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-import boto3  # type: ignore[import-untyped]
-import urllib3
-
-from local_cluster import LocalCluster
+from benchmark.systems import RunningSystem, add_setup_arguments, create_setup, start_system
 
 KEY = "photo"
 WRITER_COUNT = 32
-ROUND_COUNT = 300
 
 
-def fill_bucket(client: Any, bucket: str, version_count: int) -> str:
+def fill_bucket(system: RunningSystem, bucket: str, version_count: int) -> str:
     """Returns the ID of the oldest version of `KEY`, which lies between two other keys."""
+    # A dependency of boto3, which the subcommands without an SDK client must not need.
+    import urllib3
+
+    client = system.create_client(signature_version="s3v4")
     client.create_bucket(Bucket=bucket)
     client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     for key in "before", "trailing":
@@ -33,7 +31,8 @@ def fill_bucket(client: Any, bucket: str, version_count: int) -> str:
     oldest_id: str = client.put_object(Bucket=bucket, Key=KEY, Body=b"oldest")["VersionId"]
     url = client.generate_presigned_url("put_object", {"Bucket": bucket, "Key": KEY})
     retries = urllib3.Retry(10, status_forcelist=[503], backoff_factor=0.1)
-    pool = urllib3.PoolManager(maxsize=WRITER_COUNT, retries=retries)
+    ca_file = system.client_variables.get("SSL_CERT_FILE")
+    pool = urllib3.PoolManager(maxsize=WRITER_COUNT, retries=retries, ca_certs=ca_file)
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         responses = executor.map(
             lambda _: pool.request("PUT", url, body=b"x").status, range(version_count - 1)
@@ -56,20 +55,14 @@ def list_operations(client: Any, bucket: str, oldest_id: str) -> dict[str, Calla
     }
 
 
-def print_measurements(cluster: LocalCluster, version_count: int) -> None:
-    client = boto3.client(
-        "s3",
-        endpoint_url=cluster.manifest["endpoints"][0],
-        region_name=cluster.manifest["region"],
-        aws_access_key_id=cluster.manifest["access_key"],
-        aws_secret_access_key=cluster.manifest["secret_key"],
-    )
+def print_measurements(system: RunningSystem, version_count: int, round_count: int) -> None:
+    client = system.create_client()
     operations = {
-        bucket: list_operations(client, bucket, fill_bucket(client, bucket, count))
+        bucket: list_operations(client, bucket, fill_bucket(system, bucket, count))
         for bucket, count in {"few": 1, "many": version_count}.items()
     }
     durations_ms = defaultdict(list)
-    for _ in range(ROUND_COUNT):
+    for _ in range(round_count):
         for bucket, bucket_operations in operations.items():
             for name, operation in bucket_operations.items():
                 start = time.perf_counter()
@@ -80,21 +73,16 @@ def print_measurements(cluster: LocalCluster, version_count: int) -> None:
         medians = (f"{statistics.median(durations_ms[bucket, name]):.2f}" for bucket in operations)
         print(f"| {name} | {' | '.join(medians)} |")
     start = time.perf_counter()
-    cluster.run_admin("erase", f"many/{KEY}", f"--cluster={cluster.directory}").check_returncode()
+    system.run_command("admin", "erase", f"many/{KEY}")
     print(f"erase: {time.perf_counter() - start:.1f} s")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--version-count", type=int, default=100_000)
-    parser.add_argument("--data-dir", default="/dev/shm", help="holds a temporary cluster")
-    arguments = parser.parse_args()
-    with (
-        tempfile.TemporaryDirectory(dir=arguments.data_dir) as directory,
-        LocalCluster(Path(directory)) as cluster,
-    ):
-        print_measurements(cluster, arguments.version_count)
+    parser.add_argument("--round-count", type=int, default=300)
+    add_setup_arguments(parser)
 
 
-if __name__ == "__main__":
-    main()
+def run_subcommand(options: argparse.Namespace) -> None:
+    with start_system(create_setup(options)) as system:
+        print_measurements(system, options.version_count, options.round_count)

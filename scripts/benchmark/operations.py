@@ -1,8 +1,7 @@
-"""Times each S3 operation on groupstore and on MinIO, and prints a table.
+"""Times each S3 operation with one boto3 client, and prints a table.
 
-With one client, a time runs from sending a request to the end of its response, so it excludes the
-SDK's own work. Each cell is the median and the maximum in milliseconds, and the systems take turns
-in every round. With --saturate, `groupstore bench` runs each load in a closed loop instead.
+A time runs from sending a request to the end of its response, so it excludes the SDK's own work.
+Each cell is the median and the maximum in milliseconds, and the systems alternate in every round.
 """
 
 import argparse
@@ -14,8 +13,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from saturation import LOADS, print_saturation_table
-from systems import SYSTEMS, RunningSystem, Setup, start_system
+from benchmark.systems import RunningSystem, add_setup_arguments, create_setup, start_system
 
 BODY_SIZES = {"200 KiB": 200 << 10, "32 MiB": 32 << 20}
 KEY_COUNT = 1000
@@ -109,37 +107,24 @@ class TimedClient:
         self.time_call("delete_bucket")
 
 
-def print_latency_table(setups: list[Setup], round_count: int) -> None:
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--systems", nargs="+", help="the columns: names of systems, or paths of binaries")
+    add("--round-count", type=int, default=5)
+    add_setup_arguments(parser)
+
+
+def run_subcommand(options: argparse.Namespace) -> None:
+    names = options.systems or [options.system]
+    setups = [create_setup(options).select_system(name) for name in names]
     with contextlib.ExitStack() as stack:
         clients = [TimedClient(stack.enter_context(start_system(setup))) for setup in setups]
-        for round_index in range(round_count):
+        for round_index in range(options.round_count):
             for client in clients:
                 client.run_round(f"round-{round_index}")
-    print("| Operation | Input |", *(f"{setup.system} |" for setup in setups))
+    print("| Operation | Input |", *(f"{name} |" for name in names))
     print("|---|---|" + "--:|" * len(setups))
     for name in clients[0].durations_ms:
         samples = [client.durations_ms[name] for client in clients]
         cells = [f"{statistics.median(values):.1f} ({max(values):.1f})" for values in samples]
         print("|", " | ".join([name, *cells]), "|")
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    add = parser.add_argument
-    add("--systems", nargs="+", choices=SYSTEMS, default=["groupstore", "minio"])
-    add("--server-cpus", default=Setup.server_cpus)
-    add("--client-cpus", default=Setup.client_cpus)
-    add("--round-count", type=int, default=5)
-    add("--saturate", nargs="*", choices=LOADS, metavar="LOAD", help=f"of {', '.join(LOADS)}")
-    add("--seconds", type=int, default=5, help="of each saturating load")
-    options = parser.parse_args()
-    cpus = {"server_cpus": options.server_cpus, "client_cpus": options.client_cpus}
-    setups = [Setup(name, **cpus) for name in options.systems]
-    if options.saturate is None:
-        print_latency_table(setups, options.round_count)
-    else:
-        print_saturation_table(setups, options.saturate or list(LOADS), options.seconds)
-
-
-if __name__ == "__main__":
-    main()

@@ -9,72 +9,49 @@ Unrecognized arguments are passed to `groupstore bench`.
 """
 
 import argparse
-import contextlib
 import dataclasses
 import json
 import math
 import statistics
-import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY, LocalCluster, Node, wait_until
-from measure import Report, measure_run, warm_memory
-from systems import RunningSystem, Setup, start_system
+from benchmark.host import measure_disk_bytes, warm_memory
+from benchmark.load_generator import Report, measure_load, print_report, run_bench
+from benchmark.output import format_fields
+from benchmark.systems import RunningSystem, add_setup_arguments, create_setup, start_system
+from local_cluster import LocalCluster, Node, wait_until
 
 SAMPLE_SECONDS = 0.25
 
 
 def print_values(**values: float) -> None:
-    print(*(f"{name}={round(value, 2):g}" for name, value in values.items()), flush=True)
-
-
-def print_report(report: Report) -> None:
-    for name in ("put", "delete"):
-        if summary := report.get(name):
-            failures = ("refused_count", "error_count", "wrong_answer_count")
-            print(name, end=" ")
-            print_values(
-                **{field: summary[field] for field in ("per_second", "p50_ms", "p99_ms")},
-                failed_count=sum(summary[field] for field in failures),
-            )
-    print("p99_ms_by_second", *(round(second["p99_ms"]) for second in report["by_second"]))
+    print(format_fields({name: round(value, 2) for name, value in values.items()}), flush=True)
 
 
 def sum_allocated_bytes(nodes: Iterable[Node]) -> int:
-    byte_count = 0
-    for node in nodes:
-        for path in Path(node["data_directory"]).iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                byte_count += path.stat().st_blocks * 512
-    return byte_count
+    return measure_disk_bytes(node["data_directory"] for node in nodes)
 
 
 @dataclasses.dataclass
 class Experiment:
     system: RunningSystem
     cluster: LocalCluster
-    setup: Setup
     options: argparse.Namespace
-    bench_arguments: list[str]
     pool: ThreadPoolExecutor
 
-    def start_load(self, *arguments: str) -> Future[Report]:
+    def start_load(self) -> Future[Report]:
         """Returns when the warm-up has ended."""
         warmup = f"--warmup-seconds={self.options.warmup_seconds}"
-        load = self.pool.submit(measure_run, self.system, self.setup, [warmup, *arguments])
+        load = self.pool.submit(measure_load, self.system, [warmup, *self.options.bench_arguments])
         time.sleep(self.options.warmup_seconds)
         return load
 
     def run_admin(self, *arguments: str) -> Any:
-        result = self.cluster.run_admin(*arguments, f"--cluster={self.cluster.directory}")
-        if result.returncode != 0:
-            raise RuntimeError(result.stderr)
-        return json.loads(result.stdout)
+        return json.loads(self.system.run_command("admin", *arguments))
 
     def sum_event(self, event: str) -> float:
         return self.cluster.sum_metrics("storage")[f'groupstore_events_total{{event="{event}"}}']
@@ -83,7 +60,7 @@ class Experiment:
         return any(disk["state"] == "lost" for disk in self.run_admin("show-map")["disks"].values())
 
     def measure_reclamation(self) -> Report:
-        load, samples = self.start_load(*self.bench_arguments), []
+        load, samples = self.start_load(), []
         events = ("group_written_bytes", "compaction_copied_bytes", "packed_bytes")
         before = {event: self.sum_event(event) for event in events}
         while not load.done():
@@ -100,12 +77,12 @@ class Experiment:
         return load.result()
 
     def measure_repair(self) -> Report:
-        self.cluster.run_bench(*self.options.other_load.split(), cpus=self.setup.client_cpus)
+        run_bench(self.system, self.options.other_load.split())
         victim = self.cluster.list_nodes("storage")[0]
         self.cluster.kill_nodes([victim])
         self.cluster.manifest["nodes"].remove(victim)
         wait_until(self.has_lost_disk)
-        load = self.start_load(*self.bench_arguments)
+        load = self.start_load()
         load_start = time.monotonic()
         wait_until(lambda: self.sum_event("rebuilt_fragments"))
         events = ("rebuilt_fragments", "rebuilt_bytes")
@@ -126,9 +103,8 @@ class Experiment:
         return load.result()
 
     def add_node(self, role: str) -> Node:
-        command = [BINARY, "cluster", "add", role, f"--cluster={self.cluster.directory}"]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        self.cluster.manifest = json.loads(self.cluster.manifest_file.read_text())
+        self.system.run_command("cluster", "add", role)
+        self.cluster.manifest = self.system.read_manifest()
         return self.cluster.list_nodes(role)[-1]
 
     def measure_write_share(self, node: Node) -> float:
@@ -145,7 +121,7 @@ class Experiment:
         return len(counts) == len(self.cluster.list_nodes("index")) and spread <= 1
 
     def measure_doubling(self) -> Report:
-        load = self.start_load(*self.bench_arguments)
+        load = self.start_load()
         counts, start = (
             Counter(node["role"] for node in self.cluster.list_nodes()),
             time.monotonic(),
@@ -157,33 +133,32 @@ class Experiment:
             self.add_node(role)
         gateways = [self.add_node("gateway") for _ in range(counts["gateway"])]
         manifest_file = self.cluster.directory / "new-gateways.json"
-        endpoints = [f"http://{gateway['s3_address']}" for gateway in gateways]
+        scheme = "http" if self.system.setup.plaintext else "https"
+        endpoints = [f"{scheme}://{gateway['s3_address']}" for gateway in gateways]
         manifest_file.write_text(json.dumps(self.cluster.manifest | {"endpoints": endpoints}))
         system = dataclasses.replace(self.system, manifest_file=manifest_file)
-        other_load = self.pool.submit(
-            measure_run, system, self.setup, self.options.other_load.split()
-        )
+        other_load = self.pool.submit(measure_load, system, self.options.other_load.split())
         while not self.are_replicas_balanced():
             time.sleep(SAMPLE_SECONDS)
         print_values(seconds_to_share=seconds_to_share, seconds_to_balance=time.monotonic() - start)
         if load.done():
             raise RuntimeError("the load ended before the shards moved; raise --duration-seconds")
         print_values(final_share=self.measure_write_share(first_node))
-        print("new gateways:", end=" ")
+        print("new gateways:")
         print_report(other_load.result())
+        print("old gateways:")
         return load.result()
 
 
-def main() -> None:
-    experiments = {
-        "reclaim": Experiment.measure_reclamation,
-        "repair": Experiment.measure_repair,
-        "double": Experiment.measure_doubling,
-    }
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("experiment", choices=experiments)
-    for name, default in dataclasses.asdict(Setup()).items():
-        parser.add_argument(f"--{name.replace('_', '-')}", default=default)
+EXPERIMENTS = {
+    "reclaim": Experiment.measure_reclamation,
+    "repair": Experiment.measure_repair,
+    "double": Experiment.measure_doubling,
+}
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("experiment", choices=EXPERIMENTS)
     parser.add_argument("--warm-gibibytes", type=int, default=16)
     parser.add_argument("--warmup-seconds", type=int, default=2)
     parser.add_argument(
@@ -191,18 +166,15 @@ def main() -> None:
         default="--rate=3000 --duration-seconds=6",
         help="bench arguments: the load before a repair, or that of the added gateways",
     )
-    options, arguments = parser.parse_known_args()
+    add_setup_arguments(parser)
+    parser.set_defaults(bench_arguments=[])
+
+
+def run_subcommand(options: argparse.Namespace) -> None:
+    setup = create_setup(options)
     if options.experiment == "repair":
-        options.cluster_arguments += " '--index-args=--down-timeout=2s --repair-delay=1s'"
-    setup = Setup(**{name: getattr(options, name) for name in dataclasses.asdict(Setup())})
+        setup = setup.add_cluster_arguments("'--index-args=--down-timeout=2s --repair-delay=1s'")
     with ThreadPoolExecutor() as pool, start_system(setup) as system:
-        assert system.cluster, "only groupstore can be measured"
+        experiment = Experiment(system, system.get_cluster(), options, pool)
         warm_memory(options.warm_gibibytes)
-        experiment = Experiment(system, system.cluster, setup, options, arguments, pool)
-        report = experiments[options.experiment](experiment)
-    print_report(report)
-    print("cpu_us_per_put", report["cpu_us"])
-
-
-if __name__ == "__main__":
-    main()
+        print_report(EXPERIMENTS[options.experiment](experiment))

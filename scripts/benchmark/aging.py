@@ -2,13 +2,14 @@
 
 The cluster in DIRECTORY is created or reopened, written to through S3, and stopped. Its groups are
 64 KiB instead of 1 GiB, and every record is referenced, so `fsck` passes afterward. 27,000 groups
-take about 2 GB per disk. Unrecognized arguments are passed to `groupstore cluster up`.
+take about 2 GB per disk.
 
 With --time-restarts, it then times the shutdown and the start of one storage node.
 """
 
 import argparse
 import os
+import shlex
 import signal
 import time
 import urllib.request
@@ -60,19 +61,19 @@ def time_restart(cluster: LocalCluster, node: Node) -> None:
     )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("--groups-per-disk", type=int, default=27_000)
-    parser.add_argument("--time-restarts", type=int, default=0, metavar="COUNT")
-    options, arguments = parser.parse_known_args()
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("directory", type=Path)
+    add("--groups-per-disk", type=int, default=27_000)
+    add("--time-restarts", type=int, default=0, metavar="COUNT")
+    add("--cluster-arguments", default="", help="more flags for `groupstore cluster up`")
+
+
+def run_subcommand(options: argparse.Namespace) -> None:
+    arguments = shlex.split(options.cluster_arguments)
     with LocalCluster(
         options.directory, "--storage-args=--group-size=64KiB", *arguments
     ) as cluster:
         add_groups(cluster, options.groups_per_disk)
         for _ in range(options.time_restarts):
             time_restart(cluster, cluster.list_nodes("storage")[0])
-
-
-if __name__ == "__main__":
-    main()

@@ -6,9 +6,9 @@ readonly SERVER_COUNT=6 BUCKET=bench
 
 exit_with_usage() {
     cat >&2 <<'USAGE'
-usage: cluster.sh start PEER INSTALL_PREFIX DATA_DIRECTORY SYNC_MODEL
-       cluster.sh counts DATA_DIRECTORY   print sync counts summed over all processes
-       cluster.sh stop DATA_DIRECTORY     kill the cluster and delete DATA_DIRECTORY
+usage: peer_cluster.sh start PEER INSTALL_PREFIX DATA_DIRECTORY SYNC_MODEL
+       peer_cluster.sh counts DATA_DIRECTORY   print sync counts summed over all processes
+       peer_cluster.sh stop DATA_DIRECTORY     kill the cluster and delete DATA_DIRECTORY
 
 PEER             minio            defaults, parity 2
                  minio-osync      minio with MINIO_FS_OSYNC=on (calls the host-wide sync(2))
@@ -26,7 +26,7 @@ USAGE
 }
 
 exit_with_error() {
-    echo "cluster.sh: $*" >&2
+    echo "peer_cluster.sh: $*" >&2
     exit 1
 }
 
