@@ -19,6 +19,8 @@ pub mod process;
 mod production;
 pub mod random;
 mod replicas;
+#[cfg(test)]
+mod replication_tests;
 mod scenario;
 mod workload;
 mod world;

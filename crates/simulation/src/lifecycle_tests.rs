@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use groupstore_controller::Role;
 use groupstore_controller::catalog::{BucketChange, DAY_MS, LifecycleRule};
 use groupstore_index::protocol::ListQuery;
 use groupstore_index::rows::UploadSummary;
@@ -18,22 +17,13 @@ use crate::world::World;
 /// Covers several cleanup passes. Three of these are shorter than the upload timeout.
 const SCAN_DURATION: Duration = Duration::from_millis(1200);
 
-fn call_gateway<T: Send + 'static, F: Future<Output = anyhow::Result<T>> + Send + 'static>(
-    world: &mut World,
-    call: impl FnOnce(Gateway) -> F,
-) -> anyhow::Result<T> {
-    let host = &world.hosts[world.list_hosts(Role::Gateway)[0]];
-    let (runtime, gateway) = host.gateway.lock().running.clone().expect("the gateway has started");
-    world.run_client_task(runtime.spawn(call(gateway)))??
-}
-
 #[test]
 fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
     let random = Random::new(0);
     let mut world = World::new(random.clone(), Parameters::draw(&random));
     world.run_client_task(Operator(world.create_node(0)).initialize_cluster())??;
     world.run_for(Duration::from_secs(5))?;
-    let bucket_id = call_gateway(&mut world, |Gateway { objects, catalog, .. }| async move {
+    let bucket_id = world.call_gateway(|Gateway { objects, catalog, .. }| async move {
         let id = objects.create_bucket(&catalog, "videos").await?.id;
         let rules = [("a/", true), ("b/", false)].map(|(prefix, is_enabled)| LifecycleRule {
             is_enabled,
@@ -51,7 +41,7 @@ fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
     ];
     for (new_keys, expected_keys) in days {
         for &key in new_keys {
-            call_gateway(&mut world, |Gateway { objects, .. }| async move {
+            world.call_gateway(|Gateway { objects, .. }| async move {
                 let request_id = RequestId(objects.environment().generate_bytes());
                 let write = WriteRequest::new(ObjectKey { bucket_id, key: key.into() }, request_id);
                 Ok(objects.create_upload(write, Default::default(), None).await?)
@@ -61,7 +51,7 @@ fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
             host.system.unix_time_ms.fetch_add(DAY_MS, Ordering::Relaxed);
         }
         world.run_for(SCAN_DURATION)?;
-        let page = call_gateway(&mut world, |Gateway { objects, .. }| async move {
+        let page = world.call_gateway(|Gateway { objects, .. }| async move {
             Ok(objects.list_items::<UploadSummary>(ListQuery::new(bucket_id, "", 10)).await?)
         })?;
         let keys: Vec<_> = page.items.into_iter().map(|item| item.name).collect();

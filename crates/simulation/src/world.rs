@@ -264,6 +264,20 @@ impl World {
             }
         }
     }
+
+    /// Runs the cluster until `call` has ended on the first gateway.
+    #[cfg(test)]
+    pub fn call_gateway<
+        T: Send + 'static,
+        F: Future<Output = anyhow::Result<T>> + Send + 'static,
+    >(
+        &mut self,
+        call: impl FnOnce(crate::production::Gateway) -> F,
+    ) -> anyhow::Result<T> {
+        let host = &self.hosts[self.list_hosts(Role::Gateway)[0]];
+        let (runtime, gateway) = host.gateway.lock().running.clone().context("no gateway runs")?;
+        self.run_client_task(runtime.spawn(call(gateway)))??
+    }
 }
 
 impl Drop for World {

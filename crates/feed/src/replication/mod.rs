@@ -189,11 +189,16 @@ impl Replicator {
         self.request_sweep(false).await
     }
 
-    async fn request_sweep(&self, prunes: bool) {
-        if self.replication.rule.replicates_deletions {
-            self.append_requests(SWEEP_SHARD_ID, vec![ConsumerRequest::SweepTarget { prunes }])
-                .await;
+    async fn request_sweep(&mut self, prunes: bool) {
+        if !self.replication.rule.replicates_deletions {
+            return;
         }
+        // A running attempt may have read its row before a lost deletion, and its write may reach
+        // the target after the sweep has listed that key's range. So its key is compared again.
+        for task in self.state.tasks.values_mut().filter(|task| task.phase == Phase::Running) {
+            task.successor.get_or_insert(Successor { pending_since_unix_ms: None });
+        }
+        self.append_requests(SWEEP_SHARD_ID, vec![ConsumerRequest::SweepTarget { prunes }]).await;
     }
 
     async fn append_requests(&self, shard_id: ShardId, requests: Vec<ConsumerRequest>) {

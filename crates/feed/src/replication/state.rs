@@ -40,7 +40,7 @@ pub struct Task {
     pub has_dead_letter: bool,
     #[serde(skip)]
     pub phase: Phase,
-    /// Set if the key got another change after the attempt had started.
+    /// Set if the key got another change, or may have got a lost one, after the attempt had started.
     #[serde(skip)]
     pub successor: Option<Successor>,
     #[serde(skip)]

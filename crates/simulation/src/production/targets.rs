@@ -45,6 +45,8 @@ pub struct TargetCondition {
 #[derive(Default)]
 pub struct TargetState {
     pub condition: TargetCondition,
+    /// Replaces the random duration of each write to the second site.
+    pub fixed_transfer_time: Option<Duration>,
     pub deliveries: BTreeMap<String, Vec<Delivery>>,
     pub gap_count: u64,
     pub replica_states: BTreeMap<String, Vec<ReplicaState>>,
@@ -123,6 +125,7 @@ impl Targets {
     ) -> TargetResult {
         let is_late = self.state.lock().condition.delays_site_writes;
         let transfer_time = self.random.draw_duration(if is_late { 512..4096 } else { 4..256 });
+        let transfer_time = self.state.lock().fixed_transfer_time.unwrap_or(transfer_time);
         let write = write.clone();
         let apply_write = move |state: &mut TargetState| state.apply_write(write, object, content);
         self.send_delayed_request(transfer_time, apply_write).await
