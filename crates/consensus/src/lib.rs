@@ -5,6 +5,7 @@
 //! per group and per follower, so one slow group or follower does not delay the others.
 
 mod apply;
+mod change_log;
 mod client;
 mod clock;
 mod context;
@@ -40,6 +41,7 @@ mod write_set;
 use std::io;
 use std::time::Duration;
 
+pub use change_log::{ChangeLog, ConfirmedLeader};
 pub use client::{ExecuteError, RaftGroupClient};
 pub use keyspace::{RaftGroupMeta, Reader, RowPrefix};
 pub use node::{
@@ -47,8 +49,10 @@ pub use node::{
 };
 pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};
+pub use snapshot::{compute_next_key, read_page};
 pub use throttle::ReplicaThrottle;
 pub use transaction::Transaction;
+pub use write_set::RowChange;
 
 /// Group IDs are below this bound.
 pub const MAX_RAFT_GROUP_COUNT: usize = 1025;
@@ -59,6 +63,13 @@ const TICK_INTERVAL: Duration = Duration::from_millis(25);
     Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct RaftGroupId(pub u16);
+
+impl RaftGroupId {
+    /// Names the group as operators know it.
+    pub fn describe(self) -> String {
+        self.0.checked_sub(1).map_or("the controller".into(), |shard| format!("shard {shard}"))
+    }
+}
 
 /// The node's log or store is damaged. The node must rejoin with an empty directory and a new
 /// identity. Travels inside an [`io::Error`].

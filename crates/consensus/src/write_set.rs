@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::Mutation;
 use crate::wire::EntryId;
 
-/// Keys are those of a state machine, without the store's prefix.
+/// Keys are those of a state machine, without the store's prefix. The index archive stores this type.
 #[derive(Serialize, Deserialize)]
 pub enum RowChange<'a> {
     Put {

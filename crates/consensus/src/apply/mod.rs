@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 pub use self::queue::Priority;
 use self::queue::{ApplyCache, Job, JobQueue, ReplicaJobs};
+use crate::change_log::ChangeLog;
 use crate::events::{AppliedBatch, AppliedEntries, Event, EventSender};
 use crate::keyspace::{RaftGroupMeta, RowPrefix};
 use crate::memory::Reservation;
@@ -42,6 +43,7 @@ struct PoolState {
 struct Output {
     mutations: Vec<Mutation>,
     applied: AppliedBatch,
+    changes: Vec<(RaftGroupId, WriteSet)>,
 }
 
 impl Output {
@@ -71,6 +73,7 @@ struct SubmittedJob {
 struct Workers {
     environment: Environment,
     store: Arc<dyn Store>,
+    change_log: Arc<ChangeLog>,
     select_state_machine: StateMachineSelector,
     events: EventSender,
     commands_per_entry: metrics::Histogram,
@@ -83,6 +86,7 @@ impl ApplyPool {
     pub fn new(
         environment: &Environment,
         store: &Arc<dyn Store>,
+        change_log: &Arc<ChangeLog>,
         select_state_machine: StateMachineSelector,
         events: &EventSender,
         max_worker_count: usize,
@@ -90,6 +94,7 @@ impl ApplyPool {
         let workers = Workers {
             environment: environment.clone(),
             store: store.clone(),
+            change_log: change_log.clone(),
             select_state_machine,
             events: events.clone(),
             commands_per_entry: metrics::get_batch_histogram("commands_per_raft_entry"),
@@ -207,6 +212,7 @@ impl Workers {
                 Job::Write(write_set, _memory) => {
                     self.apply_entries(work, std::mem::take(&mut entries), output)?;
                     self.store_write_set(work, &write_set, output)?;
+                    output.changes.push((work.group_id, write_set));
                     has_pending_write_set = true;
                 }
                 Job::Run(task) => {
@@ -248,12 +254,14 @@ impl Workers {
                 .extend(responses.map(|(call, output)| Response { call, output }));
         }
         let rows = transaction.take_cache();
-        let write_set = (work.priority == Priority::Foreground).then(|| WriteSet {
+        let write_set = WriteSet {
             first_index,
             last_entry: meta.applied,
             elapsed_ms: meta.elapsed_ms,
             transactions: vec![transaction.encode_changes().into()],
-        });
+        };
+        output.changes.push((group_id, write_set.clone()));
+        let write_set = (work.priority == Priority::Foreground).then_some(write_set);
         output.mutations.extend(transaction.into_mutations());
         output.finish_group(group_id, &meta, write_set);
         work.cache = Some(ApplyCache { meta, rows });
@@ -287,9 +295,12 @@ impl Workers {
         Ok(())
     }
 
-    fn write_output(&self, Output { mutations, applied }: Output) -> io::Result<()> {
+    fn write_output(&self, Output { mutations, applied, changes }: Output) -> io::Result<()> {
         if !mutations.is_empty() {
             self.store.write(mutations)?;
+            for (group_id, write_set) in changes {
+                self.change_log.record_changes(group_id, write_set);
+            }
             self.events.send(Event::Applied(applied));
         }
         Ok(())

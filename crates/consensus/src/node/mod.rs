@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub use self::store_passes::{ErasureHook, StorePasses};
 use crate::apply::ApplyPool;
+use crate::change_log::ChangeLog;
 use crate::context::Context;
 pub use crate::driver::NodeCondition;
 use crate::driver::{Driver, DriverHandle, LogFiles, add_watch_handler};
@@ -71,6 +72,8 @@ pub struct NodeOptions {
     pub pool_bytes: usize,
     /// The capacity of the pool of unsent messages, which the node's peers share equally.
     pub max_unsent_bytes: usize,
+    /// The capacity of the [`ChangeLog`].
+    pub max_change_log_bytes: usize,
 }
 
 impl NodeOptions {
@@ -90,6 +93,7 @@ impl Default for NodeOptions {
             apply_worker_count: 16,
             pool_bytes: 64 << 20,
             max_unsent_bytes: 64 << 20,
+            max_change_log_bytes: 32 << 20,
         }
     }
 }
@@ -117,6 +121,7 @@ pub struct ConsensusNode {
     /// after they do.
     is_leaving: AtomicBool,
     exports: Arc<ExportService>,
+    change_log: Arc<ChangeLog>,
     events: EventSender,
     inbox: Arc<CallInbox>,
     /// Indexed by Raft group ID.
@@ -141,6 +146,7 @@ impl ConsensusNode {
 
         let (sender, receiver) = mpsc::unbounded_channel();
         let events = EventSender(sender);
+        let change_log = Arc::new(ChangeLog::new(options.max_change_log_bytes));
         let context = Context {
             environment: environment.clone(),
             node_id,
@@ -160,6 +166,7 @@ impl ConsensusNode {
             apply_pool: ApplyPool::new(
                 &environment,
                 &store,
+                &change_log,
                 select_state_machine,
                 &events,
                 options.apply_worker_count,
@@ -205,6 +212,7 @@ impl ConsensusNode {
             shared_log: recovered.shared_log,
             is_leaving: AtomicBool::new(false),
             exports,
+            change_log,
             events,
             inbox,
             queue_quotas,
@@ -385,6 +393,10 @@ impl ConsensusNode {
         if timeout(HAND_OFF_TIMEOUT, hand_off).await.is_err() {
             tracing::warn!(timeout = ?HAND_OFF_TIMEOUT, "some leaderships were not transferred");
         }
+    }
+
+    pub fn change_log(&self) -> &ChangeLog {
+        &self.change_log
     }
 
     pub fn update_peer(&self, peer: Peer) {

@@ -121,6 +121,7 @@ impl Options {
         let options = ConsensusOptions {
             pool_bytes: budget.pool_bytes,
             max_unsent_bytes: budget.pool_bytes,
+            max_change_log_bytes: budget.pool_bytes / 2,
             max_absence: *self.replace_delay * 2,
             ..Default::default()
         };

@@ -38,6 +38,7 @@ pub const SHORT_LOG: NodeOptions = NodeOptions {
     apply_worker_count: 2,
     pool_bytes: 64 << 20,
     max_unsent_bytes: 64 << 20,
+    max_change_log_bytes: 1 << 20,
 };
 pub const LONG_LOG: NodeOptions = NodeOptions { retained_log_file_count: 10_000, ..SHORT_LOG };
 const STEP_DURATION: Duration = Duration::from_millis(2);
