@@ -8,6 +8,10 @@ use tokio::time::Instant;
 
 use crate::{FeedSettings, Subscription, SubscriptionKind};
 
+/// A replication's work moves between shards this often: a shard asks the first one for a sweep of
+/// the target, and the sweep asks each key's shard for a comparison.
+const MAX_HANDOFF_COUNT: usize = 2;
+
 #[derive(Debug, Default, Clone, PartialEq, Serialize)]
 pub struct SubscriptionStatus {
     pub bucket: String,
@@ -49,6 +53,30 @@ pub async fn fetch_statuses(
     if settings.subscriptions.is_empty() {
         return Vec::new();
     }
+    let mut statuses = query_shards(index, settings, deadline).await;
+    // The shards answer at different times, so one round misses work that moves to a shard that has
+    // answered. Each further round finds the work after one more handoff.
+    let needs_confirmation =
+        |status: &SubscriptionStatus| status.is_caught_up && status.target_bucket.is_some();
+    for _ in 0..MAX_HANDOFF_COUNT {
+        if !statuses.iter().any(needs_confirmation) {
+            break;
+        }
+        let newer_statuses = query_shards(index, settings, deadline).await;
+        for (status, newer_status) in statuses.iter_mut().zip(newer_statuses) {
+            if needs_confirmation(status) {
+                *status = newer_status;
+            }
+        }
+    }
+    statuses
+}
+
+async fn query_shards(
+    index: &IndexClient,
+    settings: &FeedSettings,
+    deadline: Instant,
+) -> Vec<SubscriptionStatus> {
     // Read first, so that a slow shard adds nothing to the lag of the others.
     let now_unix_ms = index.groups().rpc_client().environment().system.get_unix_time_ms();
     let queries = index.list_shards().map(|id| index.query(id, ListProgress, deadline));

@@ -1,13 +1,17 @@
-//! Races between a transfer to the second site and the loss of its key's next feed entry.
+//! Races of a replication's resynchronization, which need exact timing.
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use groupstore_checker::history::State;
-use groupstore_index::feed::{self, Action};
+use groupstore_controller::{ControllerClient, Role, find_leaders};
+use groupstore_feed::{Subscriptions, fetch_statuses};
+use groupstore_index::feed::{self, Action, ConsumerRequest};
+use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Command;
 use groupstore_object_store::get_deadline;
 use groupstore_types::ShardId;
+use tokio::time::Instant;
 
 use crate::parameters::{LONG_FEED_RETENTION, Parameters};
 use crate::production::{FEED_BUCKET_ID, Gateway, Operator, VersionedAction, VersionedRequest};
@@ -21,19 +25,15 @@ const TRANSFER_DURATION: Duration = Duration::from_millis(950);
 const START_DURATION: Duration = Duration::from_millis(300);
 /// Enough for a transfer, and for the deletion that follows it.
 const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
+/// Enough for a consumer to handle a request and to save its checkpoint.
+const QUERY_DELAY: Duration = Duration::from_millis(1500);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
-async fn discard_feed_entries(gateway: Gateway) -> anyhow::Result<()> {
-    let action = Action::Trim { retention_ms: 0 };
-    let command = Command::Feed(feed::Command { bucket_id: FEED_BUCKET_ID, action });
-    gateway.objects.index().run_command(ShardId(0), &command, get_deadline()).await??;
-    Ok(())
-}
-
-#[test]
-fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::Result<()> {
+/// Returns a cluster whose empty bucket has a replication that has caught up.
+fn start_cluster(shard_count: u16) -> anyhow::Result<World> {
     let random = Random::new(0);
     let parameters = Parameters {
-        shard_count: 1,
+        shard_count,
         feed_retention: LONG_FEED_RETENTION,
         ..Parameters::draw(&random)
     };
@@ -44,6 +44,71 @@ fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::R
     world.call_gateway(Gateway::create_feed_bucket)?;
     world.call_gateway(Gateway::start_replication)?;
     world.run_for(CATCH_UP_DURATION)?;
+    world.call_gateway(Gateway::check_subscriptions)?;
+    Ok(world)
+}
+
+fn run_action(world: &mut World, shard_id: ShardId, action: Action) -> anyhow::Result<()> {
+    let command = Command::Feed(feed::Command { bucket_id: FEED_BUCKET_ID, action });
+    world.call_gateway(|gateway| async move {
+        gateway.objects.index().run_command(shard_id, &command, get_deadline()).await??;
+        Ok(())
+    })
+}
+
+/// Returns the index of the host that leads each shard.
+fn list_leader_hosts(world: &mut World) -> anyhow::Result<Vec<usize>> {
+    let operator = Operator(world.create_node(0));
+    let statuses = world.run_client_task(async move { operator.fetch_statuses().await })??;
+    let leaders = find_leaders(&statuses);
+    let hosts = world.list_hosts(Role::Index);
+    let find_host = |shard_id| {
+        let leader_id = leaders.get(&get_raft_group_id(shard_id))?.leader_id?;
+        Some(hosts[statuses.iter().position(|status| status.node_id == leader_id)?])
+    };
+    let shard_ids = (0..world.parameters.shard_count).map(ShardId);
+    shard_ids.map(find_host).collect::<Option<_>>().context("a shard has no leader")
+}
+
+#[test]
+fn status_sees_a_sweep_that_is_requested_between_the_answers_of_two_shards() -> anyhow::Result<()> {
+    let mut world = start_cluster(8)?;
+    let node = world.create_node(0);
+    let controller = ControllerClient::new(node.client, &node.index_addresses);
+    let (index, settings) = world.run_client_task(async move {
+        let index = controller.create_index_client(&*controller.refresh_map(get_deadline()).await?);
+        let subscriptions = Subscriptions { controller, index, timeout: STATUS_TIMEOUT };
+        let mut settings = subscriptions.fetch_settings().await?;
+        settings.subscriptions.retain(|subscription| subscription.target_name == "site");
+        // Connects to the leaders, so that the next query reaches each at once.
+        let statuses = fetch_statuses(&subscriptions.index, &settings, get_deadline()).await;
+        ensure!(statuses[0].is_caught_up, "{statuses:?}");
+        Ok((subscriptions.index, settings))
+    })??;
+    let leader_hosts = list_leader_hosts(&mut world)?;
+    let delayed_shard = leader_hosts.iter().position(|&host| host != leader_hosts[0]);
+    let delayed_shard = delayed_shard.context("one host leads all shards")?;
+
+    // The sweep cannot end while the second site does not answer.
+    world.targets.state.lock().condition.loss_probability = 1.0;
+    world.fabric.lock().blocked_links.insert((0, leader_hosts[delayed_shard]));
+    let consumer_id = settings.subscriptions[0].id;
+    let query = world.spawn_client_task(async move {
+        fetch_statuses(&index, &settings, Instant::now() + STATUS_TIMEOUT).await
+    });
+    let requests = vec![ConsumerRequest::Resynchronize { prunes: false }];
+    let action = Action::AppendRequests { consumer_id, requests };
+    run_action(&mut world, ShardId(delayed_shard as u16), action)?;
+    world.run_for(QUERY_DELAY)?;
+    world.fabric.lock().blocked_links.clear();
+    let statuses = world.run_client_task(query)??;
+    ensure!(statuses[0].is_scanning && !statuses[0].is_caught_up, "{statuses:?}");
+    Ok(())
+}
+
+#[test]
+fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::Result<()> {
+    let mut world = start_cluster(1)?;
     world.targets.state.lock().fixed_transfer_time = Some(TRANSFER_DURATION);
 
     // Several keys, because a poll may read a deletion before it is discarded.
@@ -58,7 +123,7 @@ fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::R
         world.call_gateway(|gateway| gateway.write_version(put))?;
         world.run_for(START_DURATION)?;
         world.call_gateway(|gateway| gateway.write_version(deletion))?;
-        world.call_gateway(discard_feed_entries)?;
+        run_action(&mut world, ShardId(0), Action::Trim { retention_ms: 0 })?;
         world.run_for(CATCH_UP_DURATION)?;
         world.call_gateway(Gateway::check_subscriptions)?;
         let targets = world.targets.state.lock();
