@@ -13,11 +13,11 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use clap::{CommandFactory, Parser};
-use groupstore_allocator::CachingAllocator;
+use mimalloc::MiMalloc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
-static ALLOCATOR: CachingAllocator = CachingAllocator;
+static ALLOCATOR: MiMalloc = MiMalloc;
 
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each disk bounds its own blocking work, so hung disks never reach this limit.
