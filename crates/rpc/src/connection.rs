@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use groupstore_runtime::{Environment, RunningMedian, Stream, TraceId, polling, warn_rate_limited};
+use groupstore_runtime::{Environment, RunningMedian, Stream, TraceId, warn_rate_limited};
 use groupstore_types::{Payload, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,13 +17,12 @@ use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::batch::FramePayload;
-use crate::call_rate::CallRate;
 use crate::frame::{CODE_OK, CODE_PING, Envelope, ONE_WAY_CALL_ID};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Side, perform_handshake};
 use crate::outbox::{Outbox, OutgoingFrame};
 use crate::socket::{ConnectionTasks, SocketReader, SplitStream, split_stream};
 use crate::tls::TlsSession;
-use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
+use crate::{ClusterSecret, Method, RpcError, Transport};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_PINGS: u32 = 3;
@@ -85,7 +84,6 @@ struct State {
     /// No later than the deadline of any waiter.
     next_expiry: Instant,
     failure: Option<Failure>,
-    call_rate: CallRate,
     /// The server's clock read at least `server_time_us` at the local time `received_at`.
     server_time_us: u64,
     received_at: Instant,
@@ -122,7 +120,6 @@ impl Connection {
                 last_call_id: ONE_WAY_CALL_ID,
                 waiters: FxHashMap::default(),
                 next_expiry: now,
-                call_rate: CallRate::new(now),
                 failure: None,
                 server_time_us: 0,
                 received_at: now,
@@ -191,17 +188,9 @@ impl Connection {
             state.server_time_us + deadline.duration_since(state.received_at).as_micros() as u64;
         let trace_id = TraceId::get_current();
         let envelope = Envelope { code: M::ID, call_id, server_time_us, trace_id, transport };
-        // A thread that polls at intervals already queues many calls before its writers run.
-        let is_deferred = M::LANE == Lane::Data
-            && !polling::has_interval()
-            && state.call_rate.record_call(Instant::now());
         let payload = FramePayload::Bytes(payload);
         let frame = OutgoingFrame { envelope, header, payload, session: state.session.as_deref() };
-        if is_deferred {
-            self.outbox.defer_frame(frame);
-        } else {
-            self.outbox.send_frame(frame);
-        }
+        self.outbox.send_frame(frame);
     }
 
     pub fn send_one_way(

@@ -5,7 +5,6 @@
 //! Each request is answered separately, in any order.
 
 mod batch;
-mod call_rate;
 mod client;
 mod connection;
 mod frame;
@@ -28,7 +27,7 @@ pub use server::{Request, Responder, Router};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Control,
-    /// Under load, a call waits up to about a millisecond to share a write with other calls.
+    /// Appends, commands and queries.
     Data,
     /// Reads of object data, which must not queue behind appends.
     Read,

@@ -4,9 +4,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -19,10 +17,6 @@ use crate::tls::TlsSession;
 
 /// Above this many unsent bytes, a client refuses new calls and a server stops reading requests.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// This many bytes are worth a write of their own.
-const MAX_DEFERRED_BYTES: usize = 256 << 10;
-/// Tokio rounds this up to its next millisecond tick.
-const DEFERRAL: Duration = Duration::from_micros(1);
 
 #[derive(Default)]
 pub struct Outbox {
@@ -35,8 +29,6 @@ struct Queue {
     batch: Batch,
     /// Includes the batch that is being written.
     byte_count: usize,
-    /// Whether `batch` is to be written as soon as the socket is free.
-    is_due: bool,
     writer: Option<Waker>,
 }
 
@@ -47,14 +39,6 @@ pub struct OutgoingFrame<'a, H> {
     pub payload: FramePayload,
     /// Needed only for a payload with a MAC.
     pub session: Option<&'a TlsSession>,
-}
-
-impl Queue {
-    /// Returns the writer's waker, which the caller wakes after it has released the lock.
-    fn mark_due(&mut self) -> Option<Waker> {
-        self.is_due = !self.batch.is_empty();
-        self.writer.take_if(|_| self.is_due)
-    }
 }
 
 impl Outbox {
@@ -74,38 +58,11 @@ impl Outbox {
 
     /// Queues `frame`, to be written with all frames before it as soon as the socket is free.
     pub fn send_frame(&self, frame: OutgoingFrame<impl Serialize>) {
-        self.push_frame(frame, 0);
-    }
-
-    /// Queues `frame`, to share a write with the frames that follow until the next timer tick.
-    pub fn defer_frame(self: &Arc<Self>, frame: OutgoingFrame<impl Serialize>) {
-        if self.push_frame(frame, MAX_DEFERRED_BYTES) {
-            let outbox = self.clone();
-            let deferral = tokio::time::sleep(DEFERRAL);
-            tokio::spawn(async move {
-                deferral.await;
-                outbox.flush();
-            });
-        }
-    }
-
-    /// Returns whether `frame` starts a batch that is not yet due.
-    fn push_frame(&self, frame: OutgoingFrame<impl Serialize>, max_deferred_bytes: usize) -> bool {
         let OutgoingFrame { envelope, header, payload, session } = frame;
         let mut queue = self.queue.lock();
-        let starts_batch = queue.batch.is_empty();
         queue.byte_count += queue.batch.push_frame(envelope, header, payload, session);
-        if queue.byte_count <= max_deferred_bytes {
-            return starts_batch;
-        }
-        let writer = queue.mark_due();
+        let writer = queue.writer.take();
         drop(queue);
-        writer.into_iter().for_each(Waker::wake);
-        false
-    }
-
-    fn flush(&self) {
-        let writer = self.queue.lock().mark_due();
         writer.into_iter().for_each(Waker::wake);
     }
 
@@ -121,7 +78,7 @@ impl Outbox {
         loop {
             poll_fn(|context| {
                 let mut queue = self.queue.lock();
-                if !std::mem::take(&mut queue.is_due) {
+                if queue.batch.is_empty() {
                     queue.writer = Some(context.waker().clone());
                     return Poll::Pending;
                 }
