@@ -13,6 +13,9 @@ use tokio::time::Instant;
 use crate::connection::{CallResult, ClientContext, Connection};
 use crate::{ClusterSecret, Lane, Method, RpcError, Transport};
 
+/// A failed connection that no call has replaced for this long belongs to a departed node.
+const UNUSED_ADDRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
 #[derive(Clone)]
 pub struct Client(Arc<Pool>);
 
@@ -136,6 +139,7 @@ impl Client {
         }
         let mut connections = connections.write();
         find_usable(&connections).unwrap_or_else(|| {
+            connections.retain(|_, connection| !connection.has_failed_for(UNUSED_ADDRESS_TIMEOUT));
             let connection = Connection::open(self.0.context.clone(), address);
             connections.insert(address.to_owned(), connection.clone());
             connection

@@ -142,8 +142,12 @@ impl Connection {
     }
 
     pub fn is_replaceable(&self) -> bool {
+        self.has_failed_for(RECONNECT_DELAY)
+    }
+
+    pub fn has_failed_for(&self, duration: Duration) -> bool {
         let state = self.state.lock();
-        state.failure.as_ref().is_some_and(|failure| failure.failed_at.elapsed() >= RECONNECT_DELAY)
+        state.failure.as_ref().is_some_and(|failure| failure.failed_at.elapsed() >= duration)
     }
 
     pub fn is_settled(&self) -> bool {
