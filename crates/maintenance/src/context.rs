@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Result;
+use crate::outbox::ReleaseOutbox;
 use crate::pacer::Pacer;
 use crate::{MaintenanceIndex, MaintenanceOptions};
 
@@ -34,6 +35,7 @@ pub struct Context {
     /// For the whole chunks that the scrubs of this node's shards read.
     pub scrub_pacer: Pacer,
     pub rebuild_memory: Semaphore,
+    pub release_outbox: ReleaseOutbox,
     /// The latest failure to verify or repair since a pass was requested. The command that waits
     /// for the pass prints it.
     pub last_repair_error: Mutex<Option<String>>,
@@ -62,6 +64,7 @@ impl Context {
             repair_pacer: Pacer::new(options.repair_bytes_per_second),
             verify_pacer: Pacer::new(options.repair_bytes_per_second),
             rebuild_memory: Semaphore::new(MAX_REBUILD_BYTES_IN_PROGRESS as usize),
+            release_outbox: ReleaseOutbox::new(),
             last_repair_error: Mutex::default(),
             out_of_space_at: Mutex::default(),
         }

@@ -11,6 +11,7 @@ pub mod fsck;
 mod index;
 mod index_passes;
 mod options;
+mod outbox;
 mod pacer;
 pub mod protocol;
 mod rebuild;

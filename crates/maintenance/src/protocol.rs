@@ -8,8 +8,8 @@ use groupstore_storage::ScanMode;
 use groupstore_types::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
 
-/// Passes on a shard's releases. It may be repeated. Returns, for each disk that is on the node, the
-/// lowest group that must not be fenced yet.
+/// Passes on the releases of some shards. It may be repeated. Returns, for each disk that is on the
+/// node, the lowest group that must not be fenced yet.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ReportReleases(pub BTreeMap<DiskId, DiskReleases>);
 
@@ -35,11 +35,17 @@ pub struct GroupReleases {
     pub dead_records: Vec<DeadRecord>,
     /// The length of the other released records.
     pub unproven_bytes: u64,
-    /// The part of `dead_records` that an earlier report counted as unproven.
+    /// The part of `dead_records` that this or an earlier report counted as unproven.
     pub confirmed_bytes: u64,
 }
 
 impl GroupReleases {
+    pub fn append(&mut self, mut other: Self) {
+        self.dead_records.append(&mut other.dead_records);
+        self.unproven_bytes += other.unproven_bytes;
+        self.confirmed_bytes += other.confirmed_bytes;
+    }
+
     /// Keeps only the byte count.
     pub fn discard_proofs(&mut self) {
         let lengths =

@@ -17,6 +17,7 @@ use crate::context::{Context, start_deadline};
 use crate::disk::DiskWorker;
 use crate::fsck::CheckChunks;
 use crate::index_passes::request_periodic_passes;
+use crate::outbox::deliver_releases;
 use crate::protocol::{GetProgress, NodeProgress, RecoveryPhase, ReportReleases, RequestPass};
 use crate::removal::RemoveUnreadable;
 use crate::shard::supervise_shard;
@@ -40,6 +41,7 @@ pub fn start_maintenance(
     for worker in workers.values() {
         tokio::spawn(worker.clone().run(context.clone()));
     }
+    tokio::spawn(deliver_releases(context.clone()));
     for shard_id in context.index.client.list_shards() {
         tokio::spawn(supervise_shard(context.clone(), node_id, shard_id));
     }

@@ -49,16 +49,12 @@ impl Collection<'_> {
     ) -> Result<Vec<RecordLiveness>> {
         let index = &self.context.index;
         let disk_id = self.disk_id;
-        let min_group_id = compute_fence(self.group_id);
+        let required_fence = compute_fence(self.group_id);
         loop {
-            if self.worker.fences.lock().get(&shard_id) < Some(&min_group_id) {
-                index.run_command(shard_id, Command::RaiseFence { disk_id, min_group_id }).await?;
-            }
             let owners = records.iter().map(|record| record.header.owner.clone()).collect();
             let References { fence, chunks } =
                 index.run_query(shard_id, Query::FindReferences { disk_id, owners }).await?;
-            self.worker.fences.lock().insert(shard_id, fence);
-            if fence >= min_group_id {
+            if fence >= required_fence {
                 assert_eq!(chunks.len(), records.len(), "one chunk per owner");
                 let classified = records.into_iter().zip(chunks).map(|(record, chunk)| {
                     let chunk = chunk.filter(|chunk| chunk.locations.contains(&record.location));
@@ -66,6 +62,13 @@ impl Collection<'_> {
                 });
                 return Ok(classified.collect());
             }
+            // Only a shard that has no releases for this disk lacks the fence. One command then
+            // also serves the scans of all other sealed groups.
+            let fence_delay = self.context.options.fence_delay;
+            let permitted_fence = self.worker.lock_table(self.context).advance_fence(fence_delay);
+            let min_group_id = permitted_fence.max(required_fence);
+            index.run_command(shard_id, Command::RaiseFence { disk_id, min_group_id }).await?;
+            get_event_counter("scan_fence_commands").inc();
         }
     }
 

@@ -27,7 +27,7 @@ use groupstore_controller::{DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{GroupStatus, ScanMode, Volume, VolumeOptions};
-use groupstore_types::{GroupId, ShardId};
+use groupstore_types::GroupId;
 use parking_lot::{Mutex, MutexGuard};
 use recovery::{RecoveryProgress, find_open_recovery};
 use scheduler::Scheduler;
@@ -67,9 +67,6 @@ pub struct DiskWorker {
     /// The progress at this start, if the disk has not finished the latest recovery.
     open_recovery: Option<RecoveryProgress>,
     recovery_phase: Mutex<RecoveryPhase>,
-    /// The last fence seen in each shard. It only avoids redundant `RaiseFence` commands: liveness
-    /// is decided by the fence in each answer.
-    fences: Mutex<BTreeMap<ShardId, GroupId>>,
     copied_bytes: IntCounter,
     /// An erasure syncs twice, and PUTs wait behind those syncs, so only one runs at a time.
     erasure_lock: tokio::sync::Mutex<()>,
@@ -124,7 +121,6 @@ impl DiskWorker {
             table: Mutex::new(table),
             save_at: Mutex::new(Instant::now()),
             space: Mutex::default(),
-            fences: Mutex::default(),
             erasure_lock: Default::default(),
             copied_bytes: get_event_counter("compaction_copied_bytes"),
             reported_damage: Mutex::default(),

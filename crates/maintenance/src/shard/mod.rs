@@ -4,10 +4,10 @@
 //! shard, so any node can resume it. Two workers for one shard only repeat work.
 
 mod damage;
-mod misses;
 mod page;
 mod pass;
 mod releases;
+mod unproven;
 mod unreadable;
 
 use std::collections::BTreeMap;

@@ -4,13 +4,13 @@
 //! then confirmed with one lookup per chunk.
 //!
 //! Invariant: a release row is removed only after each of its disks has at least counted its bytes,
-//! or together with a note in the shard that the disk has missed it.
+//! or together with a note in the shard that the disk has missed it. The note is removed once the
+//! node's outbox has delivered the missed releases. If another forwarder may have written it, the
+//! disk is told of a gap instead, and looks up all its records.
 
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::time::Duration;
 
-use futures::future::join_all;
 use groupstore_controller::ClusterMap;
 use groupstore_index::maintenance::{Acknowledgement, Command, Query, ReleasePage, ReleasedChunk};
 use groupstore_runtime::metrics::get_event_counter;
@@ -18,47 +18,45 @@ use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, GroupId, Location, ShardId};
 use tokio::time::{Instant, sleep_until};
 
-use super::misses::RetainedMisses;
+use super::unproven::UnprovenReleases;
 use crate::MaintenanceOptions;
-use crate::context::{Context, find_up_address};
+use crate::context::Context;
 use crate::error::Result;
-use crate::protocol::{DeadRecord, DiskReleases, GroupReleases, ReportReleases};
+use crate::outbox::Ticket;
+use crate::protocol::{DeadRecord, DiskReleases};
 use crate::status::list_up_storage_nodes;
 
 /// The record prefix and a header with a short key.
 const TYPICAL_HEAD_LENGTH: u32 = 96;
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_UNDELIVERED_GROUPS: usize = 32_768;
 /// Past either limit a release stays unproven, and each of its disks looks the record up. A chunk
 /// takes about 250 bytes, and the forwarders of one node share the first limit.
 const MAX_UNPROVEN_CHUNKS_PER_NODE: usize = 96 << 10;
-const MAX_UNPROVEN_POLLS: u32 = 64;
+/// Ten minutes by default, which is longer than a group stays open under load.
+const MAX_UNPROVEN_POLLS: u32 = 2400;
 const MAX_CONFIRMATIONS_PER_QUERY: usize = 1024;
-/// A round sends a message from each shard to each node, so a large cluster has longer rounds.
-const MESSAGES_PER_POLL: usize = 256;
+/// A round costs each node one report per destination, and the index one query and one command per
+/// shard. So it takes one poll interval per this many nodes, or shards.
+const NODES_PER_POLL: usize = 32;
+const SHARDS_PER_POLL: usize = 64;
 const MAX_POLLS_PER_ROUND: usize = 8;
 
-struct UnprovenRelease {
-    chunk: ReleasedChunk,
-    expires_at: Instant,
-}
+type Reports = BTreeMap<DiskId, DiskReleases>;
 
 struct Forwarder<'a> {
     context: &'a Context,
     shard_id: ShardId,
     min_elapsed_ms: u64,
-    /// The fences that this forwarder has committed.
-    fences: BTreeMap<DiskId, GroupId>,
-    unproven: Vec<UnprovenRelease>,
-    /// Between rounds, it holds the byte counts for the disks that did not answer.
-    outbox: BTreeMap<DiskId, DiskReleases>,
-    retained_misses: RetainedMisses,
+    unproven: UnprovenReleases,
+    /// The latest ticket of each disk, until it is delivered.
+    tickets: BTreeMap<DiskId, Ticket>,
+    /// While the shard's `miss_count` has this value, `tickets` cover every miss that it notes.
+    expected_miss_count: u64,
 }
 
 fn compute_round_interval(map: &ClusterMap, options: &MaintenanceOptions) -> Duration {
-    let message_count = list_up_storage_nodes(map).count() * usize::from(map.settings.shard_count);
-    let poll_count = (message_count / MESSAGES_PER_POLL).clamp(1, MAX_POLLS_PER_ROUND);
-    options.poll_interval * poll_count as u32
+    let poll_count = (list_up_storage_nodes(map).count().div_ceil(NODES_PER_POLL))
+        .max(usize::from(map.settings.shard_count).div_ceil(SHARDS_PER_POLL));
+    options.poll_interval * poll_count.min(MAX_POLLS_PER_ROUND) as u32
 }
 
 /// Returns the time from a group's sealing until its earlier releases are confirmed. After the fence
@@ -72,14 +70,14 @@ pub async fn forward_releases(context: &Context, shard_id: ShardId) {
         context,
         shard_id,
         min_elapsed_ms: 0,
-        fences: BTreeMap::new(),
-        unproven: Vec::new(),
-        outbox: BTreeMap::new(),
-        retained_misses: RetainedMisses::default(),
+        unproven: UnprovenReleases::default(),
+        tickets: BTreeMap::new(),
+        expected_miss_count: 0,
     };
     loop {
         let map = context.get_map();
-        let round_end = Instant::now() + compute_round_interval(&map, &context.options);
+        let round_interval = compute_round_interval(&map, &context.options);
+        let round_end = context.release_outbox.compute_next_round_start(round_interval);
         match forwarder.run_round(&map).await {
             Ok(true) => continue,
             Ok(false) => {}
@@ -89,126 +87,114 @@ pub async fn forward_releases(context: &Context, shard_id: ShardId) {
     }
 }
 
-impl Forwarder<'_> {
-    /// Returns whether more releases are waiting.
-    async fn run_round(&mut self, map: &ClusterMap) -> Result<bool> {
-        let index = &self.context.index;
-        let query = Query::ListReleases { min_elapsed_ms: self.min_elapsed_ms };
-        let page: ReleasePage = index.run_query(self.shard_id, query).await?;
-        let confirmed = self.confirm_releases().await?;
-        confirmed.iter().for_each(|chunk| self.add_fragments(chunk, true));
-        self.add_new_releases(page.chunks, map);
-        self.retained_misses.check_shard(&page.missed);
-        for disk_id in page.missed.disks.keys() {
-            self.outbox.entry(*disk_id).or_default().has_gap |=
-                !self.retained_misses.contains(*disk_id);
+fn add_fragments(reports: &mut Reports, chunk: &ReleasedChunk, was_unproven: bool) {
+    let length = chunk.fragment_length.saturating_add(TYPICAL_HEAD_LENGTH);
+    for &Location { disk_id, group_id, offset } in &chunk.locations {
+        let group = reports.entry(disk_id).or_default().groups.entry(group_id).or_default();
+        match chunk.unproven_owner {
+            Some(_) => group.unproven_bytes += u64::from(length),
+            None => group.dead_records.push(DeadRecord { offset, length }),
         }
+        group.confirmed_bytes += if was_unproven { length.into() } else { 0 };
+    }
+}
 
-        let mut fences = self.deliver_outbox(map).await;
-        fences.retain(|disk_id, fence| self.fences.get(disk_id) < Some(fence));
-        let undelivered_disks = Vec::from_iter(self.outbox.keys().copied());
-        let mut notified = page.missed.disks.clone();
-        notified.retain(|disk_id, _| !self.outbox.contains_key(disk_id));
-        let truncated_disks = self.trim_outbox();
-        self.retained_misses.record_delivery(&page.missed, &undelivered_disks, &truncated_disks);
-        let missed_disks = if page.row_ids.is_empty() { Vec::new() } else { undelivered_disks };
-        let acknowledgement =
-            Acknowledgement { row_ids: page.row_ids, fences, missed_disks, notified };
-        if acknowledgement != Acknowledgement::default() {
-            let command = Command::AcknowledgeReleases(acknowledgement.clone());
-            index.run_command(self.shard_id, command).await?;
-            self.retained_misses.record_acknowledgement(&acknowledgement);
-            self.fences.extend(acknowledgement.fences);
+impl Forwarder<'_> {
+    /// Returns whether more releases are waiting. `map` must precede the round's queries.
+    async fn run_round(&mut self, map: &ClusterMap) -> Result<bool> {
+        let query = Query::ListReleases { min_elapsed_ms: self.min_elapsed_ms };
+        let page: ReleasePage = self.context.index.run_query(self.shard_id, query).await?;
+        let confirmed = self.confirm_releases().await?;
+
+        let mut reports = Reports::new();
+        page.chunks.iter().for_each(|chunk| add_fragments(&mut reports, chunk, false));
+        let mut missed_disks = Vec::from_iter(reports.keys().copied());
+        confirmed.iter().for_each(|chunk| add_fragments(&mut reports, chunk, true));
+        self.keep_unproven_releases(page.chunks, map);
+        if page.missed.miss_count != self.expected_miss_count {
+            self.expected_miss_count = page.missed.miss_count;
+            for disk_id in page.missed.disks.keys() {
+                reports.entry(*disk_id).or_default().has_gap = true;
+            }
         }
+        let fences = self.deliver_reports(reports, map).await;
+
+        missed_disks.retain(|disk_id| self.tickets.contains_key(disk_id));
+        let mut notified = page.missed.disks;
+        notified.retain(|disk_id, _| !self.tickets.contains_key(disk_id));
+        let row_ids = page.row_ids;
+        self.acknowledge_page(Acknowledgement { row_ids, fences, missed_disks, notified }).await?;
         self.min_elapsed_ms = page.last_elapsed_ms;
         Ok(page.is_truncated)
     }
 
     /// Returns the dead fragments among the unproven releases that are fenced by now.
     async fn confirm_releases(&mut self) -> Result<Vec<ReleasedChunk>> {
-        let is_fenced =
-            |location: &Location| self.fences.get(&location.disk_id) > Some(&location.group_id);
-        let now = Instant::now();
-        let due = self.unproven.extract_if(.., |release| {
-            release.expires_at <= now || release.chunk.locations.iter().all(is_fenced)
-        });
-        let due = Vec::from_iter(due.map(|release| release.chunk));
+        let due = self.unproven.take_due_releases(Instant::now());
         let mut confirmed = Vec::new();
         for batch in due.chunks(MAX_CONFIRMATIONS_PER_QUERY) {
             let query = Query::ConfirmReleases(batch.into());
             confirmed.append(&mut self.context.index.run_query(self.shard_id, query).await?);
-            get_event_counter("reclamation_lookups").inc_by(batch.len() as u64);
+            get_event_counter("confirmation_lookups").inc_by(batch.len() as u64);
         }
         Ok(confirmed)
     }
 
-    fn add_new_releases(&mut self, chunks: Vec<ReleasedChunk>, map: &ClusterMap) {
+    fn keep_unproven_releases(&mut self, mut chunks: Vec<ReleasedChunk>, map: &ClusterMap) {
         let node_count = list_up_storage_nodes(map).count().max(1);
         let shards_per_node = usize::from(map.settings.shard_count).div_ceil(node_count);
-        let max_unproven_count = MAX_UNPROVEN_CHUNKS_PER_NODE / shards_per_node;
-        // A disk answers even an empty report with its fence.
-        for location in self.unproven.iter().flat_map(|release| &release.chunk.locations) {
-            self.outbox.entry(location.disk_id).or_default();
+        let free_count = (MAX_UNPROVEN_CHUNKS_PER_NODE / shards_per_node)
+            .saturating_sub(self.unproven.count_chunks());
+        chunks.retain(|chunk| chunk.unproven_owner.is_some());
+        if chunks.len() > free_count {
+            get_event_counter("dropped_proofs").inc_by((chunks.len() - free_count) as u64);
+            chunks.truncate(free_count);
         }
         let expires_at = Instant::now() + self.context.options.poll_interval * MAX_UNPROVEN_POLLS;
-        for chunk in chunks {
-            self.add_fragments(&chunk, false);
-            if chunk.unproven_owner.is_some() && self.unproven.len() < max_unproven_count {
-                self.unproven.push(UnprovenRelease { chunk, expires_at });
-            }
-        }
+        chunks.into_iter().for_each(|chunk| self.unproven.add_release(chunk, expires_at));
     }
 
-    fn add_fragments(&mut self, chunk: &ReleasedChunk, was_unproven: bool) {
-        let length = chunk.fragment_length.saturating_add(TYPICAL_HEAD_LENGTH);
-        for &Location { disk_id, group_id, offset } in &chunk.locations {
-            let group = self.outbox.entry(disk_id).or_default().groups.entry(group_id).or_default();
-            match chunk.unproven_owner {
-                Some(_) => group.unproven_bytes += u64::from(length),
-                None => group.dead_records.push(DeadRecord { offset, length }),
-            }
-            group.confirmed_bytes += if was_unproven { length.into() } else { 0 };
+    /// Leaves in `self.tickets` the disks that are behind. Returns the new fences that disks permit.
+    async fn deliver_reports(
+        &mut self,
+        mut reports: Reports,
+        map: &ClusterMap,
+    ) -> BTreeMap<DiskId, GroupId> {
+        for disk_id in self.unproven.list_awaited_disks() {
+            reports.entry(disk_id).or_default();
         }
-    }
+        for (disk_id, releases) in &mut reports {
+            releases.incarnation = map.disks.get(disk_id).map_or(0, |disk| disk.incarnation);
+        }
+        let outbox = &self.context.release_outbox;
+        let disk_ids = Vec::from_iter(reports.keys().copied());
+        let ticket = outbox.add_releases(reports);
+        self.tickets.extend(disk_ids.into_iter().map(|disk_id| (disk_id, ticket)));
 
-    /// Leaves in the outbox what was not delivered. Returns the fences that the disks permit.
-    async fn deliver_outbox(&mut self, map: &ClusterMap) -> BTreeMap<DiskId, GroupId> {
-        let mut reports = BTreeMap::<_, ReportReleases>::new();
-        for (disk_id, releases) in take(&mut self.outbox) {
-            let disk = map.disks.get(&disk_id);
-            // IDs ascend, so a disk outside the map was removed, unless it is newer than the map.
-            if disk.is_some() || map.disks.keys().next_back() < Some(&disk_id) {
-                let incarnation = disk.map_or(0, |disk| disk.incarnation);
-                let report = reports.entry(find_up_address(map, disk_id)).or_default();
-                report.0.insert(disk_id, DiskReleases { incarnation, ..releases });
+        let mut fences = BTreeMap::new();
+        for (disk_id, ticket) in self.tickets.clone() {
+            if outbox.wait_for_delivery(disk_id, ticket, self.context.options.poll_interval).await {
+                self.tickets.remove(&disk_id);
+            }
+            let fence = outbox.get_permitted_fence(disk_id);
+            if fence > self.unproven.get_fence(disk_id) {
+                fences.insert(disk_id, fence);
             }
         }
-        let client = self.context.controller.rpc_client();
-        let deadline = Instant::now() + DELIVERY_TIMEOUT;
-        let mut calls = Vec::new();
-        for (address, report) in &reports {
-            calls.push(async move { client.call((*address)?, report, deadline).await.ok() });
-        }
-        let fences = BTreeMap::from_iter(join_all(calls).await.into_iter().flatten().flatten());
-        self.outbox = reports.into_values().flat_map(|report| report.0).collect();
-        self.outbox.retain(|disk_id, _| !fences.contains_key(disk_id));
         fences
     }
 
-    /// Reduces the outbox to byte counts: a proof is valid only for the disk incarnation of its own
-    /// round. Keeps at most [`MAX_UNDELIVERED_GROUPS`], and returns the disks that lost any.
-    fn trim_outbox(&mut self) -> Vec<DiskId> {
-        let mut capacity = MAX_UNDELIVERED_GROUPS;
-        let mut truncated_disks = Vec::new();
-        self.outbox.retain(|disk_id, releases| {
-            if releases.groups.len() > capacity {
-                releases.groups = take(&mut releases.groups).into_iter().take(capacity).collect();
-                truncated_disks.push(*disk_id);
-            }
-            capacity -= releases.groups.len();
-            releases.groups.values_mut().for_each(GroupReleases::discard_proofs);
-            !releases.groups.is_empty()
-        });
-        truncated_disks
+    async fn acknowledge_page(&mut self, acknowledgement: Acknowledgement) -> Result {
+        if acknowledgement == Acknowledgement::default() {
+            return Ok(());
+        }
+        let Acknowledgement { fences, missed_disks, notified, .. } = &acknowledgement;
+        let changes_misses = !missed_disks.is_empty() || !notified.is_empty();
+        let fences = fences.clone();
+        let command = Command::AcknowledgeReleases(acknowledgement);
+        self.context.index.run_command(self.shard_id, command).await?;
+        self.expected_miss_count += u64::from(changes_misses);
+        self.unproven.raise_fences(fences);
+        Ok(())
     }
 }

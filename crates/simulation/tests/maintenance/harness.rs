@@ -98,7 +98,7 @@ pub struct Hosts {
     index_hosts: Mutex<Vec<IndexHost>>,
     /// Runs the client's tasks.
     main_process: Mutex<Process>,
-    fabric: Arc<Mutex<Fabric>>,
+    pub fabric: Arc<Mutex<Fabric>>,
     system: Arc<SimulatedSystem>,
     secret: OnceLock<ClusterSecret>,
     shutdown_signals: [Arc<Notify>; MAX_STORAGE_NODE_COUNT],

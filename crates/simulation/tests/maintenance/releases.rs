@@ -1,11 +1,13 @@
 //! Records that are freed on the proof of a release, without a lookup by their disk.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use groupstore_controller::MapChange;
-use groupstore_maintenance::MaintenanceOptions;
+use groupstore_index::maintenance::{Query, ReleasePage};
+use groupstore_maintenance::{MaintenanceIndex, MaintenanceOptions};
 
 use crate::harness::{Cluster, create_options};
 
@@ -95,6 +97,40 @@ fn release_that_its_disk_receives_late_is_erased_within_the_period() {
         cluster.hosts.advance_time(1000);
     });
     cluster.hosts.advance_time(ERASURE_PERIOD_MS);
+    assert!(!cluster.has_remains(&deleted) && !cluster.has_keys(&deleted));
+    cluster.assert_intact(&live);
+}
+
+fn list_release_pages(cluster: &Cluster) -> Vec<ReleasePage> {
+    let index = MaintenanceIndex::for_operator(cluster.index.clone());
+    let list_releases = |shard_id| {
+        index.run_query(shard_id, Query::ListReleases { min_elapsed_ms: 0 }).map(Result::unwrap)
+    };
+    cluster.hosts.run(join_all(cluster.index.list_shards().map(list_releases)))
+}
+
+/// The third node forwards no shard, and stays up because it still reaches the controller.
+#[test]
+fn silent_node_delays_only_its_own_releases() {
+    let cluster = start_with_erasure_period(8);
+    let mut live = cluster.put_objects(50, 20_000);
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS + 500);
+    let deleted = live.split_off(40);
+    cluster.hosts.fabric.lock().blocked_links.extend([(0, 2), (1, 2)]);
+    for body in &deleted {
+        cluster.delete_objects([body]);
+        cluster.hosts.advance_time(300);
+        assert!(list_release_pages(&cluster).iter().all(|page| page.row_ids.is_empty()));
+    }
+    let list_missed_disks = || {
+        let pages = list_release_pages(&cluster).into_iter();
+        BTreeSet::from_iter(pages.flat_map(|page| page.missed.disks.into_keys()))
+    };
+    assert_eq!(list_missed_disks(), [cluster.find_disk_id(2)].into());
+
+    cluster.hosts.fabric.lock().blocked_links.clear();
+    cluster.hosts.advance_time(ERASURE_PERIOD_MS);
+    assert_eq!(list_missed_disks(), [].into());
     assert!(!cluster.has_remains(&deleted) && !cluster.has_keys(&deleted));
     cluster.assert_intact(&live);
 }
