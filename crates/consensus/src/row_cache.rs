@@ -64,6 +64,7 @@ impl RowCache {
         if self.idle_probe_count > MAX_IDLE_PROBE_COUNT {
             self.filters.truncate(1);
         }
+        self.filters[index].continue_loading(reader)?;
         Ok(self.filters[index].may_contain(key))
     }
 
@@ -82,5 +83,44 @@ impl RowCache {
             let filters = self.filters.iter_mut().filter(|filter| key.starts_with(&filter.prefix));
             filters.for_each(|filter| filter.insert(key));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{MemoryStore, Store};
+    use crate::{RaftGroupId, Transaction};
+
+    fn encode_key(number: u64) -> Vec<u8> {
+        [&b"r"[..], &number.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes()].concat()
+    }
+
+    #[test]
+    fn new_leader_completes_a_large_filter_while_keys_are_written() {
+        const OLD_KEY_COUNT: u64 = 50_000;
+        const KEY_COUNT: u64 = 55_000;
+        let store = MemoryStore::default();
+        let create_reader = || Reader::new(&store, RaftGroupId(1), 0);
+        let mut transaction = Transaction::new(create_reader());
+        (0..OLD_KEY_COUNT).for_each(|number| transaction.put(encode_key(number), &number));
+        store.write(transaction.into_mutations().collect()).unwrap();
+
+        let mut cache = RowCache::default();
+        for number in OLD_KEY_COUNT..KEY_COUNT {
+            let mut transaction = Transaction::with_cache(create_reader(), cache);
+            transaction.put(encode_key(number), &number);
+            for stored in [number - OLD_KEY_COUNT, number - 1, number] {
+                assert_eq!(transaction.get_filtered(&encode_key(stored), 1).unwrap(), Some(stored));
+            }
+            cache = transaction.take_cache();
+            store.write(transaction.into_mutations().collect()).unwrap();
+        }
+        let mut count_hits = |numbers: std::ops::Range<u64>| {
+            let keys = numbers.map(encode_key);
+            keys.filter(|key| cache.may_contain(&create_reader(), b"r", key).unwrap()).count()
+        };
+        assert!(count_hits(KEY_COUNT..KEY_COUNT + 1000) < 100);
+        assert_eq!(count_hits(0..KEY_COUNT), KEY_COUNT as usize);
     }
 }

@@ -14,8 +14,11 @@ const FIRST_WORD_COUNT: usize = 1024;
 const GROWTH_FACTOR: usize = 4;
 /// With four bits each, a full segment has about 2% false positives.
 const KEYS_PER_WORD: usize = 6;
-/// Bounds the time for which loading a filter delays apply.
-const MAX_SCANNED_KEY_COUNT: usize = 16_384;
+/// Bounds the time for which a new filter delays apply.
+const FIRST_LOAD_KEY_COUNT: usize = 16_384;
+/// The other keys are loaded in steps, which take about as long as the lookups of their probes.
+const PROBES_PER_LOAD: usize = 128;
+const KEYS_PER_LOAD: usize = 8 * PROBES_PER_LOAD;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(64 << 20);
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -50,36 +53,72 @@ impl Drop for Segment {
     }
 }
 
-/// Covers all stored keys that start with `prefix`.
+/// Covers the stored keys that start with `prefix`, up to those that are not loaded yet.
 pub struct KeyFilter {
     pub prefix: Vec<u8>,
-    /// `None` once the keys were too many to load or to hold.
+    /// `None` once the keys were too many to hold.
     segments: Option<Vec<Segment>>,
     /// The number of keys that the last segment can still take.
     free_key_count: usize,
+    /// The keys from this one on are not loaded yet.
+    first_unloaded_key: Option<Vec<u8>>,
+    probe_count: usize,
 }
 
 impl KeyFilter {
     pub fn load(reader: &Reader, prefix: &[u8]) -> io::Result<Self> {
-        let mut filter =
-            Self { prefix: prefix.to_vec(), segments: Some(Vec::new()), free_key_count: 0 };
-        let mut end = prefix.to_vec();
-        let mut key_count = 0;
-        while end.pop_if(|byte| *byte == 0xff).is_some() {}
-        *end.last_mut().expect("no row key starts with 0xff") += 1;
-        reader.scan(prefix, &end, &mut |key, _| {
-            filter.insert(key);
-            key_count += 1;
-            if key_count <= MAX_SCANNED_KEY_COUNT {
-                return Ok(ScanStep::Next);
-            }
-            filter.segments = None;
-            Ok(ScanStep::Stop)
-        })?;
+        let mut filter = Self {
+            prefix: prefix.to_vec(),
+            segments: Some(Vec::new()),
+            free_key_count: 0,
+            first_unloaded_key: Some(prefix.to_vec()),
+            probe_count: 0,
+        };
+        filter.load_keys(reader, FIRST_LOAD_KEY_COUNT)?;
         Ok(filter)
     }
 
+    /// Must be called once per probe, so that a large filter is completed while it is in use.
+    pub fn continue_loading(&mut self, reader: &Reader) -> io::Result<()> {
+        self.probe_count += 1;
+        if self.probe_count.is_multiple_of(PROBES_PER_LOAD) && self.segments.is_some() {
+            self.load_keys(reader, KEYS_PER_LOAD)?;
+        }
+        Ok(())
+    }
+
+    fn load_keys(&mut self, reader: &Reader, max_key_count: usize) -> io::Result<()> {
+        let Some(start) = self.first_unloaded_key.clone() else { return Ok(()) };
+        let mut end = self.prefix.clone();
+        while end.pop_if(|byte| *byte == 0xff).is_some() {}
+        *end.last_mut().expect("no row key starts with 0xff") += 1;
+        let mut key_indexes = 0..max_key_count;
+        let mut first_unloaded_key = None;
+        reader.scan(&start, &end, &mut |key, _| {
+            if key_indexes.next().is_none() {
+                first_unloaded_key = Some(key.to_vec());
+                return Ok(ScanStep::Stop);
+            }
+            self.insert_or_discard(key);
+            Ok(ScanStep::Next)
+        })?;
+        self.first_unloaded_key = first_unloaded_key;
+        Ok(())
+    }
+
+    fn is_loaded(&self, key: &[u8]) -> bool {
+        self.first_unloaded_key.as_deref().is_none_or(|unloaded_key| key < unloaded_key)
+    }
+
+    /// Must be called for each written key. One that is not loaded yet is left to the loading.
     pub fn insert(&mut self, key: &[u8]) {
+        if self.is_loaded(key) {
+            self.insert_or_discard(key);
+        }
+    }
+
+    /// Discards all segments if the memory limit is reached.
+    fn insert_or_discard(&mut self, key: &[u8]) {
         if self.try_insert(key).is_none() {
             self.segments = None;
         }
@@ -106,7 +145,8 @@ impl KeyFilter {
             let (index, bits) = segment.locate_key(hash);
             segment.0[index] & bits == bits
         };
-        self.segments.as_ref().is_none_or(|segments| segments.iter().any(contains))
+        !self.is_loaded(key)
+            || self.segments.as_ref().is_none_or(|segments| segments.iter().any(contains))
     }
 }
 
