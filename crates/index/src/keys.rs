@@ -19,6 +19,7 @@
 //! | `t`, 0, bucket ID | the bytes of the bucket's counted parts, unless 0 |
 //! | `t`, 1, upload ID | the bytes of the upload's parts, once they are counted |
 //! | `t`, 2, upload ID | the `Condition`s of the upload's creation, if it had any |
+//! | `t`, 3 | the buckets that are fenced, see [`crate::bucket_fences`] |
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
 //! | `v`, bucket ID, escaped key, two NULs, inverted sequence | `VersionRow` |
 //! | `w`, bucket ID, key | the sequence of the null version's `VersionRow`, unless it is 0 |
@@ -47,6 +48,7 @@ pub const CHUNK_TAG: u8 = b'c';
 pub const CLEANUP_TAG: u8 = b'g';
 pub const VERSION_TAG: u8 = b'v';
 pub const BUCKET_PART_BYTES_PREFIX: &[u8] = b"t\0";
+pub const BUCKET_FENCES_KEY: &[u8] = b"t\x03";
 const UPLOAD_TAG: u8 = b'u';
 /// The length of a tag and a bucket ID.
 const BUCKET_PREFIX_LENGTH: usize = 5;

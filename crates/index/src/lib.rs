@@ -7,6 +7,7 @@
 //! passes `apply::deduplication`, `apply::mutations` and `apply::versions`; a read passes `query`.
 
 mod apply;
+mod bucket_fences;
 mod buckets;
 pub mod change;
 mod client;

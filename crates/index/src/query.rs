@@ -10,12 +10,13 @@ use groupstore_types::{BlobId, BucketId, DataKey, ObjectKey, VersionId, Versioni
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::bucket_fences::list_bucket_fences;
 use crate::buckets::list_usage;
 use crate::duplicates::{RequestHistory, find_history};
 use crate::erasure::ErasureRecord;
 use crate::expiry::list_expired;
 use crate::keys::{
-    decode_bucket_id, decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_chunk_key,
+    decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_chunk_key,
     encode_cleanup_key, encode_data_key_key, encode_deletion_key, encode_object_key,
     encode_part_key, encode_upload_key,
 };
@@ -166,17 +167,6 @@ fn find_chunks(
         Ok(ScanStep::Next)
     })?;
     Ok(chunks)
-}
-
-fn list_bucket_fences(reader: &Reader) -> io::Result<Vec<(BucketId, u32)>> {
-    let mut fences = Vec::new();
-    reader.scan(b"d", b"e", &mut |key, value| {
-        if let BucketState::Deleting { attempt, is_cancelled: false } = codec::decode(value)? {
-            fences.push((decode_bucket_id(key)?, attempt));
-        }
-        Ok(ScanStep::Next)
-    })?;
-    Ok(fences)
 }
 
 fn list_cleanup_keys(reader: &Reader, kind: CleanupKind) -> io::Result<Vec<CleanupKey>> {

@@ -18,6 +18,7 @@ use groupstore_types::{BucketId, DataKey, Versioning, codec};
 
 use self::cleanup::TaskProgress;
 pub use self::mutations::check_conditions;
+use crate::bucket_fences::update_bucket_fences;
 use crate::buckets::BucketTable;
 use crate::change::Change;
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
@@ -168,6 +169,9 @@ impl<'a, 'store> Applier<'a, 'store> {
         if self.transaction.get(&row_key)? < Some(state) {
             self.transaction.put(row_key, &state);
             self.writable_bucket_id = None;
+            if self.is_format_4 {
+                update_bucket_fences(self.transaction, bucket_id, state)?;
+            }
             if state == BucketState::Deleted {
                 self.buckets.remove_bucket(self.transaction, bucket_id);
             }
