@@ -5,7 +5,8 @@ import random
 import shutil
 import subprocess
 
-from botocore.exceptions import ClientError
+import pytest
+from botocore.exceptions import BotoCoreError, ClientError
 
 from local_cluster import BINARY, LocalCluster, wait_until
 from operations.operated_cluster import OperatedCluster
@@ -80,3 +81,32 @@ def test_wiped_disks_give_an_internal_error_but_stopped_nodes_do_not(tmp_path):
         cluster.start_node(stopped_node)
         wait_until(lambda: get_error_code() == "InternalError", timeout_seconds=30)
         assert cluster.sum_metrics("gateway")[PROBLEM_METRIC] == 1
+
+
+def test_download_that_is_aborted_by_lost_bytes_counts_as_a_failed_request(tmp_path):
+    def count_failures():
+        return sum(
+            count
+            for name, count in cluster.sum_metrics("gateway").items()
+            if name.startswith("groupstore_failed_requests_total")
+            and 'operation="GetObject"' in name
+            and 'reason="internal_error"' in name
+        )
+
+    with OperatedCluster(tmp_path) as cluster:
+        client = create_client(cluster, retries={"total_max_attempts": 1})
+        client.create_bucket(Bucket="photos")
+        # More than the gateway reads ahead.
+        client.put_object(Bucket="photos", Key="video", Body=bytes(80 << 20))
+        client.get_object(Bucket="photos", Key="video")["Body"].close()
+        response = client.get_object(Bucket="photos", Key="video")
+        assert count_failures() == 0
+        for path in tmp_path.rglob("*.group"):
+            os.truncate(path, 0)
+        # Storage nodes keep recent fragments in memory.
+        cluster.kill_nodes(cluster.list_nodes("storage"))
+        for node in cluster.list_nodes("storage"):
+            cluster.start_node(node)
+        with pytest.raises(BotoCoreError):
+            response["Body"].read()
+        wait_until(lambda: count_failures() == 1)

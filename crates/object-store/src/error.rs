@@ -13,6 +13,8 @@ pub enum GatewayError {
     Refused(#[from] RefusalReason),
     #[error("the object was overwritten or deleted during the download")]
     ObjectReplaced,
+    #[error("a version references a blob whose chunk rows are missing")]
+    ChunkRowMissing,
     #[error("the bytes that were decoded from parity do not match the object's ETag")]
     EtagMismatch,
     #[error(transparent)]
@@ -107,7 +109,7 @@ impl GatewayError {
         match self {
             Self::Refused(reason) => ErrorClass::Refused(*reason),
             Self::ObjectReplaced => ErrorClass::Refused(RefusalReason::Conflict),
-            Self::EtagMismatch => ErrorClass::DataLost,
+            Self::ChunkRowMissing | Self::EtagMismatch => ErrorClass::DataLost,
             Self::CustomerKey(error) => ErrorClass::CustomerKey(*error),
             Self::Panicked => ErrorClass::Internal,
             Self::Rejected(rejection) => classify_rejection(*rejection),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use groupstore_http1::{Response, ResponseBody};
 use groupstore_object_store::{get_deadline, take_scope};
 use groupstore_runtime::TraceId;
@@ -16,7 +16,7 @@ use http::{HeaderMap, HeaderValue, StatusCode, header};
 use tokio::time::{timeout, timeout_at};
 
 use super::RequestResult;
-use crate::server::RequestRecord;
+use crate::server::{DocumentError, RequestRecord};
 
 /// Lets a request that fails at its deadline report that in its status.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
@@ -75,22 +75,26 @@ pub async fn answer_with_keep_alive(
         response.headers_mut().extend(headers);
         return Ok(response);
     }
+    let mut response = create_typed_response("application/xml", ResponseBody::default());
+    let document_error = DocumentError::attach_to(&mut response);
+    let operation = operation.map(move |result| match result {
+        Ok(result) => result.document,
+        Err(error) => {
+            document_error.set_error(&error);
+            error.create_document(request_id)
+        }
+    });
     let operation = Box::pin(TraceId::enter_scope(Some(request_id), take_scope(operation)));
-    let remainder = stream::unfold(Some(operation), move |operation| async move {
+    let remainder = stream::unfold(Some(operation), |operation| async move {
         let mut operation = operation?;
         Some(match timeout(KEEP_ALIVE_INTERVAL, &mut operation).await {
-            Ok(result) => {
-                let document = result.map_or_else(
-                    |error| error.create_document(request_id),
-                    |result| result.document,
-                );
-                (document.into_root_element(), None)
-            }
+            Ok(document) => (document.into_root_element(), None),
             Err(_) => (Bytes::from_static(b" "), Some(operation)),
         })
     });
     let chunks = stream::iter([Bytes::from_static(DECLARATION.as_bytes())]).chain(remainder);
-    Ok(create_typed_response("application/xml", ResponseBody::Chunked(chunks.map(Ok).boxed())))
+    *response.body_mut() = ResponseBody::Chunked(chunks.map(Ok).boxed());
+    Ok(response)
 }
 
 pub fn insert_etag(headers: &mut HeaderMap, etag: ETag) {
@@ -127,10 +131,13 @@ async fn only_a_late_failure_follows_a_200() {
         groupstore_object_store::share_timeout(answer_with_keep_alive(request_id, operation))
     };
     assert!(answer_after(1).await.is_err());
-    let ResponseBody::Chunked(chunks) = answer_after(5).await.unwrap().into_body() else {
+    let mut response = answer_after(5).await.unwrap();
+    let document_error = response.extensions_mut().remove::<DocumentError>().unwrap();
+    let ResponseBody::Chunked(chunks) = response.into_body() else {
         panic!("a late response has no length");
     };
     let chunks: Vec<_> = chunks.try_collect().await.unwrap();
     assert_eq!(chunks.iter().filter(|chunk| *chunk == " ").count(), 6);
     assert!(Element::parse(&chunks.concat(), &["Error"]).is_ok());
+    assert_eq!(document_error.get_error().unwrap().refusal_reason, Some("test"));
 }

@@ -50,7 +50,7 @@ enum ResultClass {
 }
 
 fn classify_outcome(outcome: &Outcome) -> ResultClass {
-    match outcome.status {
+    match outcome.get_final_status() {
         Some(StatusCode::SERVICE_UNAVAILABLE) => ResultClass::Refused,
         Some(status) if status.is_server_error() => ResultClass::ServerError,
         Some(status) if status.is_client_error() => ResultClass::ClientError,
@@ -285,7 +285,7 @@ impl RequestMetrics {
     }
 
     pub fn record_request(&self, record: &RequestRecord, outcome: &Outcome) {
-        match (outcome.status, &outcome.method) {
+        match (outcome.get_final_status(), &outcome.method) {
             (Some(StatusCode::SERVICE_UNAVAILABLE), _) => {
                 self.count_refusal(record.refusal_reason.unwrap_or("unavailable"), Some(record));
             }
@@ -337,6 +337,7 @@ fn labels_are_bounded_and_idle_ones_make_room() {
     let outcome = Outcome {
         method: None,
         status: Some(StatusCode::OK),
+        body_error_status: None,
         is_complete: true,
         lengths: Default::default(),
         duration: Duration::ZERO,

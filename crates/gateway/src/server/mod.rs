@@ -1,6 +1,7 @@
 //! The S3 endpoint: accepts a bounded number of connections, and drains them at shutdown.
 
 mod access_log;
+mod body_error;
 mod capacity;
 mod client;
 mod handler;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use access_log::AccessLog;
+pub(crate) use body_error::{BodyError, DocumentError};
 pub use capacity::{Capacity, MIN_DESCRIPTOR_LIMIT};
 use client::Arrival;
 use futures::FutureExt;

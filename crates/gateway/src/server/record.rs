@@ -62,9 +62,18 @@ pub struct Outcome {
     pub method: Option<Method>,
     /// `None` if the client disconnected before the response.
     pub status: Option<StatusCode>,
+    /// The status of the error that the body reported, or that aborted it.
+    pub body_error_status: Option<StatusCode>,
     /// Whether the whole response was written.
     pub is_complete: bool,
     pub lengths: BodyLengths,
     /// From the head to the end of the response.
     pub duration: Duration,
+}
+
+impl Outcome {
+    /// The status that the response would have had if its end had been known at its start.
+    pub fn get_final_status(&self) -> Option<StatusCode> {
+        self.body_error_status.or(self.status)
+    }
 }

@@ -60,8 +60,11 @@ impl ObjectStore {
             Content::Blobs(extents) => match extents.iter().find(|extent| extent.size > 0) {
                 Some(extent) => {
                     let lookup = self.find_chunks(object, extent.blob_id, 0, 1, get_deadline());
-                    let first =
-                        Box::pin(lookup).await?.pop().ok_or(GatewayError::ObjectReplaced)?;
+                    let Some(first) = Box::pin(lookup).await?.pop() else {
+                        let error =
+                            self.explain_absent_chunk(object, extent.blob_id, get_deadline());
+                        return Err(Box::pin(error).await);
+                    };
                     first.chunk.seal.is_some()
                 }
                 None => true,

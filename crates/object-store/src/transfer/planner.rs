@@ -100,14 +100,19 @@ impl WindowPlanner {
             self.chunks = Box::pin(lookup).await?;
             self.chunks.reverse();
         }
+        let find_extent = |indexed: &IndexedChunk| {
+            let offset = u64::from(indexed.chunk_index) * *unit_length;
+            offset..offset + u64::from(indexed.chunk.length)
+        };
         // The chunks of a deleted blob disappear one by one.
-        let IndexedChunk { chunk_index, chunk } =
-            self.chunks.last().ok_or(GatewayError::ObjectReplaced)?.clone();
-        let chunk_offset = u64::from(chunk_index) * *unit_length;
-        let chunk_end = chunk_offset + u64::from(chunk.length);
-        if !(chunk_offset..chunk_end).contains(&range.start) {
-            return Err(GatewayError::ObjectReplaced);
-        }
+        let Some(next) = self.chunks.last().filter(|next| find_extent(next).contains(&range.start))
+        else {
+            return Err(
+                Box::pin(store.explain_absent_chunk(&self.object, *blob_id, deadline)).await
+            );
+        };
+        let Range { start: chunk_offset, end: chunk_end } = find_extent(next);
+        let IndexedChunk { chunk_index, chunk } = next.clone();
         let [start, max_end] =
             [range.start, range.end.min(chunk_end)].map(|offset| (offset - chunk_offset) as usize);
         let pool = &store.memory.downloads;

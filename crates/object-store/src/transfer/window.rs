@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use groupstore_blob::{BlobErrorKind, ChunkData, ReadOptions};
-use groupstore_index::protocol::IndexedChunk;
+use groupstore_index::maintenance::{self, Answer, BlobUserPage};
+use groupstore_index::protocol::{IndexedChunk, Query};
 use groupstore_index::queries::FindChunks;
 use groupstore_index::rows::Content;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, CustomerKey, ObjectKey};
@@ -110,8 +111,7 @@ impl ObjectStore {
                     }
                     result => return Ok(result?),
                 };
-            let current_chunk = Box::pin(self.find_current_chunk(window, deadline)).await?;
-            match current_chunk.ok_or(GatewayError::ObjectReplaced)? {
+            match Box::pin(self.find_current_chunk(window, deadline)).await? {
                 current_chunk if current_chunk == window.chunk => return Err(error.into()),
                 current_chunk => window.chunk = current_chunk,
             }
@@ -122,7 +122,7 @@ impl ObjectStore {
         &self,
         window: &Window,
         deadline: Instant,
-    ) -> Result<Option<Chunk>, GatewayError> {
+    ) -> Result<Chunk, GatewayError> {
         let ChunkOwner { object, blob_id, chunk_index } = &window.owner;
         // The order matters: an inline chunk moves to a chunk row when its version becomes
         // noncurrent, and never back.
@@ -131,10 +131,37 @@ impl ObjectStore {
             && let Content::Inline { blob_id: current_id, chunk } = row.value.content
             && current_id == *blob_id
         {
-            return Ok(Some(chunk));
+            return Ok(chunk);
         }
         let found = self.find_chunks(object, *blob_id, *chunk_index, 1, deadline).await?.pop();
-        Ok(found.filter(|found| found.chunk_index == *chunk_index).map(|found| found.chunk))
+        match found.filter(|found| found.chunk_index == *chunk_index) {
+            Some(found) => Ok(found.chunk),
+            None => Err(self.explain_absent_chunk(object, *blob_id, deadline).await),
+        }
+    }
+
+    /// Returns the error for a chunk row that a lookup did not find. Chunk rows are removed only
+    /// after their blob's last reference, so those of a blob that is still referenced are lost.
+    pub(crate) async fn explain_absent_chunk(
+        &self,
+        object: &ObjectKey,
+        blob_id: BlobId,
+        deadline: Instant,
+    ) -> GatewayError {
+        let shard_id = self.index().find_shard(object);
+        let mut next_cursor = Some(Vec::new());
+        while let Some(cursor) = next_cursor {
+            let owner = ChunkOwner { object: object.clone(), blob_id, chunk_index: 0 };
+            let query = Query::Maintenance(maintenance::Query::ListBlobUsers { owner, cursor });
+            let answer: Result<Answer<BlobUserPage>, _> =
+                self.index().run_query(shard_id, &query, deadline).await;
+            match answer.map(|answer| answer.value) {
+                Ok(page) if page.users.is_empty() => next_cursor = page.next_cursor,
+                Ok(_) => return GatewayError::ChunkRowMissing,
+                Err(error) => return error.into(),
+            }
+        }
+        GatewayError::ObjectReplaced
     }
 
     pub(crate) async fn find_chunks(

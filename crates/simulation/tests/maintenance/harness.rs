@@ -199,6 +199,10 @@ impl Hosts {
         host.process = Some(Process::start(run_index_node(controller, host.directory.clone())));
     }
 
+    pub fn get_index_store(&self, index: usize) -> Arc<MemoryStore> {
+        self.index_hosts.lock()[index].directory.store.clone()
+    }
+
     pub fn stop_index_node(&self, index: usize) {
         self.index_hosts.lock()[index].process = None;
     }

@@ -2,12 +2,22 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use groupstore_commit_log::Disk;
+use groupstore_consensus::store::Store;
+use groupstore_consensus::{Reader, Transaction};
 use groupstore_controller::MapChange;
+use groupstore_index::get_raft_group_id;
+use groupstore_index::rows::Content;
 use groupstore_maintenance::PassTracker;
 use groupstore_maintenance::fsck::{FsckState, resume_fsck, run_fsck};
+use groupstore_object_store::{
+    BodySource, CopySource, DownloadRequest, ErrorClass, GatewayError, ObjectStore, RefusalReason,
+    StoreOptions, WriteRequest, get_deadline, share_timeout,
+};
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
+use groupstore_types::{BucketId, ObjectKey, RequestId};
 use parking_lot::Mutex;
 
 use crate::harness::Cluster;
@@ -157,5 +167,54 @@ fn fsck_resumes_from_any_state_that_it_reported() {
         let report =
             cluster.hosts.run(resume_fsck(&cluster.controller, map.clone(), state, |_| {}));
         assert_eq!(report.unwrap(), expected);
+    }
+}
+
+#[test]
+fn absent_chunk_row_is_a_loss_for_copies_and_downloads_until_its_object_is_replaced() {
+    let cluster = Cluster::start_replicated(1, 3);
+    let map = cluster.fetch_map();
+    let options = StoreOptions { chunk_length: 20_000, ..StoreOptions::default() };
+    let store = cluster.hosts.run(async {
+        ObjectStore::start(&cluster.controller, cluster.controller.watch_map(map), options, |_| {})
+    });
+    let create_write = |key: &str| {
+        let object = ObjectKey { bucket_id: BucketId(1), key: key.into() };
+        WriteRequest::new(object, RequestId(store.environment().generate_bytes()))
+    };
+    let object = create_write("video").object;
+    let put_object = || {
+        let source = BodySource::from_bytes(vec![0; 50_000].into());
+        let put = store.put_object(create_write("video"), Default::default(), source, |_| Ok(()));
+        cluster.hosts.run(async { share_timeout(put).await }).unwrap();
+    };
+    let classify_failure = |result: Result<(), GatewayError>| result.unwrap_err().classify();
+    for chunk_index in [0_u32, 2] {
+        put_object();
+        let value = cluster.hosts.run(async { store.get_row(&object, get_deadline()).await });
+        let value = value.unwrap().value;
+        let Content::Blobs(extents) = &value.content else { panic!("the object is inline") };
+        let rows = cluster.hosts.get_index_store(0);
+        let group_id = get_raft_group_id(cluster.index.find_shard(&object));
+        let mut transaction = Transaction::new(Reader::new(&*rows, group_id, 0));
+        let unit_index = chunk_index * 20_000 / extents[0].chunk_length;
+        transaction.delete([&b"c"[..], &extents[0].blob_id.0, &unit_index.to_be_bytes()].concat());
+        rows.write(transaction.into_mutations().collect()).unwrap();
+
+        let download = async || {
+            let request = DownloadRequest::new(object.clone(), value.clone(), 0..50_000);
+            store.open_download(request).await?.try_for_each(async |_| Ok(())).await
+        };
+        let copy = async {
+            let source =
+                CopySource { object: object.clone(), range: None, conditions: Default::default() };
+            let copy = store.copy_object(create_write("copy"), source, Default::default());
+            share_timeout(copy).await.map(drop)
+        };
+        assert_eq!(classify_failure(cluster.hosts.run(copy)), ErrorClass::DataLost);
+        assert_eq!(classify_failure(cluster.hosts.run(download())), ErrorClass::DataLost);
+        put_object();
+        let conflict = ErrorClass::Refused(RefusalReason::Conflict);
+        assert_eq!(classify_failure(cluster.hosts.run(download())), conflict);
     }
 }

@@ -20,6 +20,7 @@ use http::StatusCode;
 use super::{add_version_id, create_version_write};
 use crate::pipeline::response::{create_empty_response, create_xml_response};
 use crate::pipeline::{OptionTarget, Request, RequestResult, Service};
+use crate::server::DocumentError;
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 
@@ -153,7 +154,7 @@ pub async fn delete_objects(
     if let Some(index) = results.iter().position(fails_request) {
         results.swap_remove(index)?;
     }
-    Ok(create_xml_response("DeleteResult", |xml| {
+    let mut response = create_xml_response("DeleteResult", |xml| {
         for (target, result) in targets.iter().zip(&results).filter(|_| !is_quiet) {
             let Ok(deleted) = result else { continue };
             xml.write_element("Deleted", |xml| {
@@ -172,5 +173,10 @@ pub async fn delete_objects(
                 xml.write_text("Message", error.message());
             });
         }
-    }))
+    });
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    if let Some(error) = errors.find(|error| error.code().get_status().is_server_error()) {
+        DocumentError::attach_to(&mut response).set_error(error);
+    }
+    Ok(response)
 }

@@ -1,15 +1,11 @@
 //! GetObject and HeadObject.
 
-use std::io;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_http1::{Response, ResponseBody};
 use groupstore_index::rows::{Content, ObjectRow, ObjectValue};
-use groupstore_object_store::{
-    ByteStream, ConditionFailure, DownloadRequest, Encryption, GatewayError,
-};
-use groupstore_runtime::warn_rate_limited;
+use groupstore_object_store::{ConditionFailure, DownloadRequest, Encryption};
 use groupstore_s3_protocol::attributes::{has_response_overrides, restore_headers};
 use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::{ByteRange, ConditionSubject};
@@ -25,7 +21,8 @@ use super::multipart::check_part_number;
 use super::{check_read_key, fetch_row, parse_conditions};
 use crate::handlers::buckets::lifecycle::insert_expiration;
 use crate::pipeline::response::insert_etag;
-use crate::pipeline::{Authority, Request, RequestResult, Service};
+use crate::pipeline::{Authority, Request, RequestError, RequestResult, Service};
+use crate::server::BodyError;
 
 pub struct Part<'a> {
     pub size: u64,
@@ -134,26 +131,6 @@ fn describe_content(
     Ok(selection.range.unwrap_or(0..digest.size))
 }
 
-/// Chunk rows are absent once their object was replaced, and a retry then succeeds. If the object
-/// still references them, they are lost.
-async fn open_download(
-    service: &Service,
-    request: &Request<'_>,
-    download: DownloadRequest,
-) -> RequestResult<ByteStream> {
-    let content = &download.value.content;
-    let content_with_chunk_rows = matches!(content, Content::Blobs(_)).then(|| content.clone());
-    let result = service.objects.open_download(download).await;
-    if let Err(GatewayError::ObjectReplaced) = result
-        && let Some(content) = content_with_chunk_rows
-        && Box::pin(fetch_row(service, request)).await?.value.content == content
-    {
-        warn_rate_limited!(request_id = %request.request_id, "an object's chunk rows are missing");
-        Err(s3_error!(InternalError, "The object's data is lost or corrupt."))?;
-    }
-    Ok(result?)
-}
-
 /// GetObject, or HeadObject with exactly the same status and headers.
 pub async fn read_object(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
     let head = &request.head;
@@ -186,7 +163,8 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
         _ => {
             let customer_key = request.encryption.customer_key.clone();
             let download = DownloadRequest { object, value: row.value, range, customer_key };
-            open_download(service, request, download).await?.map_err(io::Error::other).boxed()
+            let segments = service.objects.open_download(download).await?;
+            segments.map_err(|error| BodyError::from(&*RequestError::from(error)).into()).boxed()
         }
     };
     *response.body_mut() = ResponseBody::Streamed { length, segments };
