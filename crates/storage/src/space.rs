@@ -93,6 +93,10 @@ impl SpaceBudget {
         );
     }
 
+    pub fn get_reserve_bytes(&self) -> u64 {
+        self.reserve_bytes.load(Relaxed)
+    }
+
     /// How many more bytes of uploads fit.
     pub fn get_writable_bytes(&self) -> u64 {
         self.compute_limit(AppendPurpose::Upload).saturating_sub(self.admitted_bytes.load(Relaxed))

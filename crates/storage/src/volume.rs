@@ -150,6 +150,11 @@ impl Volume {
         self.disk.get_space().await
     }
 
+    /// The free space that only compaction may use.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        self.space.get_reserve_bytes()
+    }
+
     /// Calls `completion` once `payload` is synced or has failed.
     pub fn append_fragment(
         &self,
