@@ -1,7 +1,10 @@
 DATA_DIR ?= data
+# target/release/groupstore makes the same package in less time, with a slower binary.
+PACKAGE_BINARY ?= target/optimized/groupstore
 PYTHON_BIN := .venv/bin
 JAVASCRIPT_TESTS := tests/s3/javascript
 CLIENT_REQUIREMENTS := tests/s3/requirements-clients.txt
+BUILD_OPTIMIZED := python3 scripts/build_optimized.py
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 
 # Each test worker runs a cluster of its own.
@@ -13,7 +16,7 @@ SATURATING_TESTS := tests/test_bench_command.py tests/test_durability.py \
 # These need programs from conda-forge, and so micromamba.
 MINIO_TESTS := $(wildcard tests/feed/test_minio_*.py)
 
-.PHONY: build run test quick-test test-minio check-defects check-fuzz-targets lint audit package system-packages test-packages
+.PHONY: build run test quick-test test-minio check-defects check-fuzz-targets lint audit optimized package system-packages test-packages
 
 build: system-packages
 	cargo build --release --locked
@@ -64,9 +67,15 @@ lint: system-packages .venv/installed
 audit:
 	cargo deny --workspace check
 
-package: build
+# Profile-guided optimization: two more builds, with a short local load between them.
+optimized: system-packages
+	@$(call ensure_packages,command -v python3 && command -v openssl,python3 openssl)
+	@$(call ensure_packages,$(BUILD_OPTIMIZED) --find-profdata,llvm-$$($(BUILD_OPTIMIZED) --print-llvm-version))
+	$(BUILD_OPTIMIZED)
+
+package: $(if $(filter target/optimized/%,$(PACKAGE_BINARY)),optimized,build)
 	@$(call ensure_packages,command -v dpkg-shlibdeps,dpkg-dev)
-	packaging/build-deb.sh target/release/groupstore target/debian
+	packaging/build-deb.sh $(PACKAGE_BINARY) target/debian
 
 # Installs the Debian packages $(2) unless the command $(1) succeeds.
 ensure_packages = ($(1)) >/dev/null 2>&1 || ($(SUDO) apt-get update && $(SUDO) apt-get install -y $(2))
