@@ -41,6 +41,8 @@ pub fn create_options(
     // each change erases those of removed files, and repairs a damaged MANIFEST.
     let mut options = Options::default()
         .get_options_from_string("max_manifest_file_size=1;max_manifest_space_amp_pct=0")?;
+    // Otherwise the blocks of removed files stay cached, and the cache grows to its limit.
+    options = options.get_options_from_string("uncache_aggressiveness=300")?;
     options.set_manifest_preallocation_size(0);
     // A LOG file would keep the keys that bound each compaction.
     options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Error, |level, message| {

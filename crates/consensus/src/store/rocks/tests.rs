@@ -111,6 +111,21 @@ fn query_gives_up_on_a_million_deleted_rows_and_has_them_compacted() {
 }
 
 #[test]
+fn blocks_of_compacted_files_leave_the_cache() {
+    const ROW_COUNT: u32 = 50_000;
+    const VALUE: [u8; 200] = [1; 200];
+    let (_directory, store) = create_store();
+    put_rows(&store, ROW_COUNT, &VALUE);
+    let initial_bytes = store.cache.get_usage();
+    generate_keys(ROW_COUNT).for_each(|key| drop(store.get(&key).unwrap()));
+    let block_bytes = store.cache.get_usage() - initial_bytes;
+    assert!(block_bytes >= ROW_COUNT as usize * VALUE.len(), "block_bytes={block_bytes}");
+    run_task(&store, StoreTask::Erase).unwrap();
+    let remaining_bytes = store.cache.get_usage().saturating_sub(initial_bytes);
+    assert!(remaining_bytes < block_bytes / 10, "remaining_bytes={remaining_bytes}");
+}
+
+#[test]
 fn verification_finds_a_flipped_bit_anywhere_in_a_cached_file_and_a_missing_file() {
     let (directory, store) = create_store();
     put_rows(&store, 1000, b"value");
@@ -191,7 +206,7 @@ fn short_scans_return_the_current_rows_or_fail_while_blocks_are_evicted() {
     let (_directory, store) = create_store();
     let mut random = StdRng::seed_from_u64(0);
     let mut model = BTreeMap::new();
-    let mut draw_key = || random.random_range(0..10_000_u32).to_be_bytes().to_vec();
+    let mut draw_key = || random.random_range(0..50_000_u32).to_be_bytes().to_vec();
     let mut answered_count = 0;
     let mut blocked_count = 0;
     for version in 0..12 {
