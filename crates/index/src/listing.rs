@@ -15,6 +15,9 @@ use crate::rows::{
 };
 use crate::versions::RowSource;
 
+/// For a short listing whose keys are spread evenly over the shards.
+const MAX_SECOND_ROUND_PROBABILITY: f64 = 0.025;
+
 /// What a listing returns for each row.
 pub trait Listable: DeserializeOwned + Clone {
     fn create_query(query: ListQuery) -> Query;
@@ -163,35 +166,40 @@ fn list_rows<T>(
     reader.scan(&start_key, &range.end, &mut |row_key, value| {
         let key = table.decode_key(row_key)?;
         let Some(rest) = key.strip_prefix(prefix) else { return Ok(ScanStep::Next) };
-        let (item, step) = match rest.find(delimiter).filter(|_| !delimiter.is_empty()) {
-            Some(index) => {
-                let name = &key[..prefix.len() + index + delimiter.len()];
-                let step = ScanStep::Seek(table.encode_range(*bucket_id, name).end);
-                if name.as_bytes() < start.as_slice() {
-                    return Ok(step);
-                }
-                (ListItem { name: name.into(), summary: None }, step)
-            }
-            None => {
-                let summary = Some(summarize(&key, value)?);
-                (ListItem { name: key.into(), summary }, ScanStep::Next)
-            }
-        };
+        let delimiter_index = if delimiter.is_empty() { None } else { rest.find(delimiter) };
+        let common_prefix =
+            delimiter_index.map(|index| &key[..prefix.len() + index + delimiter.len()]);
+        let step = common_prefix.map_or(ScanStep::Next, |name| {
+            ScanStep::Seek(table.encode_range(*bucket_id, name).end)
+        });
+        if common_prefix.is_some_and(|name| name.as_bytes() < start.as_slice()) {
+            return Ok(step);
+        }
         if page.items.len() == *max_items {
             page.is_truncated = true;
             return Ok(ScanStep::Stop);
         }
-        page.items.push(item);
+        page.items.push(match common_prefix {
+            Some(name) => ListItem { name: name.into(), summary: None },
+            None => ListItem { summary: Some(summarize(&key, value)?), name: key.into() },
+        });
         Ok(step)
     })?;
     Ok(page)
 }
 
 /// The page size at which one round over `shard_count` shards nearly always yields `item_count`
-/// items: the mean share of a shard plus four standard deviations.
+/// items: the mean share of a shard plus four standard deviations, or less if that mean is small.
 pub fn compute_shard_page_size(item_count: usize, shard_count: usize) -> usize {
     let mean = item_count.div_ceil(shard_count);
-    item_count.min(mean + 4 * mean.isqrt() + 2)
+    let max_page_size = item_count.min(mean + 4 * mean.isqrt() + 2);
+    // Bounds the probability that `page_size` of the items are in one shard.
+    let mut probability = shard_count as f64;
+    let is_sufficient = |page_size: &usize| {
+        probability *= item_count as f64 / (shard_count * page_size) as f64;
+        probability <= MAX_SECOND_ROUND_PROBABILITY
+    };
+    (1..max_page_size).find(is_sufficient).unwrap_or(max_page_size)
 }
 
 /// Merges shard pages up to the smallest last item of a truncated page. Beyond that item, the
@@ -211,4 +219,31 @@ pub fn merge_pages<T: Listable>(pages: Vec<ListPage<T>>, max_items: usize) -> Li
     let is_truncated = limit.is_some() || items.len() > max_items;
     items.truncate(max_items);
     ListPage { items, is_truncated }
+}
+
+#[cfg(test)]
+mod tests {
+    use groupstore_types::BucketId;
+
+    use super::*;
+
+    #[test]
+    fn short_listing_fetches_few_items_per_shard_and_rarely_needs_a_second_round() {
+        const LISTING_COUNT: usize = 2000;
+        for (item_count, shard_count, expected_size) in [(5, 32, 3), (10, 32, 4), (10, 256, 3)] {
+            let page_size = compute_shard_page_size(item_count, shard_count.into());
+            assert_eq!(page_size, expected_size);
+            let fills_a_page = |listing_index: &usize| {
+                let mut key_counts = vec![0; shard_count.into()];
+                for key in (0..item_count).map(|index| format!("{listing_index}/{index}")) {
+                    let object = ObjectKey { bucket_id: BucketId(1), key };
+                    key_counts[usize::from(object.compute_shard(shard_count).0)] += 1;
+                }
+                key_counts.iter().any(|key_count| *key_count >= page_size)
+            };
+            let second_round_count = (0..LISTING_COUNT).filter(fills_a_page).count();
+            let fraction = second_round_count as f64 / LISTING_COUNT as f64;
+            assert!(fraction <= MAX_SECOND_ROUND_PROBABILITY, "fraction={fraction}");
+        }
+    }
 }
