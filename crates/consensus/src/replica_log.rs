@@ -32,6 +32,10 @@ struct Runs(VecDeque<Run>);
 
 impl Runs {
     fn find_run(&self, index: u64) -> Option<usize> {
+        // Nearly every lookup is for the last run.
+        if self.0.back()?.first_index <= index {
+            return Some(self.0.len() - 1);
+        }
         self.0.partition_point(|run| run.first_index <= index).checked_sub(1)
     }
 

@@ -85,6 +85,15 @@ impl WriteSet {
         for rows in changes.split_mut(|change| change.get_row_key().is_none()) {
             rows.sort_by_key(RowChange::get_row_key);
         }
+        // Only a row's last change is stored. Nearly every transaction changes its bucket's counts.
+        changes.dedup_by(|later, earlier| {
+            let is_same_row =
+                later.get_row_key().is_some_and(|key| earlier.get_row_key() == Some(key));
+            if is_same_row {
+                std::mem::swap(later, earlier);
+            }
+            is_same_row
+        });
         mutations.extend(changes.into_iter().map(|change| match change {
             RowChange::Put { key, value } => Mutation::Put(encode_key(key), value.to_vec()),
             RowChange::Delete { key } => Mutation::Delete(encode_key(key)),
