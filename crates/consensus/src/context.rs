@@ -24,9 +24,6 @@ use crate::space::SpaceBudget;
 use crate::store::Store;
 use crate::transport::Transport;
 
-/// The inverse of a new sample's weight in [`Context::write_latency`].
-const LATENCY_SAMPLE_COUNT: u32 = 64;
-
 pub struct Context {
     pub environment: Environment,
     pub node_id: NodeId,
@@ -38,8 +35,6 @@ pub struct Context {
     /// The epoch must change before the next frame is sent.
     pub is_epoch_outdated: bool,
     pub tick_count: u64,
-    /// A moving average of the time that a log write takes, including its wait for the previous sync.
-    pub write_latency: Duration,
     pub apply_pool: ApplyPool,
     pub queries: QueryRunner,
     /// Holds the cached log entries of all replicas.
@@ -65,11 +60,6 @@ pub struct Context {
 impl Context {
     pub fn get_unix_time_ms(&self) -> u64 {
         self.environment.system.get_unix_time_ms().saturating_add_signed(self.clock_correction_ms)
-    }
-
-    pub fn record_write_latency(&mut self, latency: Duration) {
-        self.write_latency =
-            (self.write_latency * (LATENCY_SAMPLE_COUNT - 1) + latency) / LATENCY_SAMPLE_COUNT;
     }
 
     pub fn start_fetch(&self, group_id: RaftGroupId, request: FetchRequest) {

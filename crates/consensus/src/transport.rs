@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use groupstore_rpc::{Client, Lane, Method};
+use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_types::NodeId;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,7 @@ pub struct Transport {
     next_announcements: BTreeMap<NodeId, Instant>,
     frames: BTreeMap<Destination, PendingFrame>,
     read_probes: Vec<ReadProbeMessage>,
+    frame_counter: IntCounter,
     /// `MsgSnapshot` messages, which the driver turns into transfers.
     pub snapshot_requests: Vec<(RaftGroupId, Message)>,
 }
@@ -92,6 +94,7 @@ impl Transport {
         Self {
             heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
             read_probes: Vec::new(),
+            frame_counter: get_event_counter("raft_frame"),
             client,
             local,
             max_queued_bytes,
@@ -161,8 +164,9 @@ impl Transport {
         }
     }
 
-    /// Raft retransmits what is lost here.
-    pub fn send_frames(&mut self) {
+    /// Returns the number of frames for the connections of appends. Raft retransmits what is lost here.
+    pub fn send_frames(&mut self) -> u32 {
+        let mut data_frame_count = 0;
         for probe in self.read_probes.drain(..) {
             let ReadProbeMessage { group_id, recipient_id, message, is_required } = probe;
             let data_frame = self.frames.get(&Destination { recipient_id, is_data: true });
@@ -187,6 +191,8 @@ impl Transport {
                         .extend(addresses.map(|(node_id, address)| Peer { node_id, address }));
                 }
             }
+            data_frame_count += u32::from(is_data);
+            self.frame_counter.inc();
             let batch = MessageBatch {
                 sender: self.local.clone(),
                 recipient_id,
@@ -204,5 +210,6 @@ impl Transport {
                 tracing::trace!(%error, "dropped Raft messages");
             }
         }
+        data_frame_count
     }
 }

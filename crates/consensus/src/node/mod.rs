@@ -162,7 +162,6 @@ impl ConsensusNode {
             peers: Peers::default(),
             is_epoch_outdated: true,
             tick_count: 0,
-            write_latency: Duration::ZERO,
             apply_pool: ApplyPool::new(
                 &environment,
                 &store,

@@ -206,7 +206,6 @@ impl Replica {
             write.is_synced && write.throttled_until.is_none_or(|time| time <= Instant::now())
         };
         while let Some(write) = self.pending_writes.pop_front_if(is_complete) {
-            context.record_write_latency(write.started_at.elapsed());
             self.durable_term = write.term;
             self.durable_index = write.last_index;
             self.record_durable_commit(write.commit_index);
