@@ -175,12 +175,12 @@ impl Volume {
     /// Like [`Self::erase_records`], by replacing the group's file with a packed one.
     pub async fn pack_group(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
         let _change = GroupChange::start(self, group_id);
-        let source = self.open_sealed_group(group_id, FileUse::Change).await?;
-        let holes = source.list_holes().await?;
+        let holes = self.open_sealed_group(group_id, FileUse::Change).await?.list_holes().await?;
+        let source = self.disk.open_file(&format_group_name(group_id)).await?;
         let copy_name = format_copy_name(group_id);
         let replace = async {
             let target = self.disk.create_direct_file(&copy_name).await?;
-            write_packed_file(&*source, [extents, &holes].concat(), &*target).await?;
+            write_packed_file(&source, [extents, &holes].concat(), &*target).await?;
             self.disk.rename_file(&copy_name, &format_group_name(group_id)).await
         };
         if let Err(error) = replace.await {

@@ -52,14 +52,30 @@ pub async fn is_packed(file: &dyn DiskFile) -> io::Result<bool> {
     Ok(read_header(file).await?.is_some())
 }
 
-/// Returns the group that `file` stores, whether or not it is packed. A packed file with a corrupt
-/// header is returned as it is, and its records then count as damage.
+/// Returns the group that `file` stores, whether or not it is packed.
 pub async fn open_any_format(file: Arc<dyn DiskFile>) -> io::Result<Arc<dyn DiskFile>> {
-    let Some(length) = read_header(&*file).await? else { return Ok(file) };
-    let map_length = length.div_ceil(PAGE_SPAN) * PAGE_LENGTH as u64;
-    Ok(match file.get_length().await?.checked_sub(map_length) {
-        Some(map_offset) => Arc::new(PackedFile { file, length, map_offset }),
+    Ok(match PackedFile::open(&file).await? {
+        Some(packed) => Arc::new(packed),
         None => file,
+    })
+}
+
+/// Where a file stores the bytes of its group.
+pub struct GroupLayout {
+    pub group_length: u64,
+    /// Ascending. The group has zeros between them.
+    pub runs: Vec<Run>,
+}
+
+pub async fn read_layout(file: &Arc<dyn DiskFile>) -> io::Result<GroupLayout> {
+    if let Some(packed) = PackedFile::open(file).await? {
+        let runs = packed.find_runs(0..packed.length).await?;
+        return Ok(GroupLayout { group_length: packed.length, runs });
+    }
+    let group_length = file.get_length().await?;
+    Ok(GroupLayout {
+        group_length,
+        runs: vec![Run { range: 0..group_length, file_offset: Some(0) }],
     })
 }
 
@@ -70,19 +86,34 @@ struct PackedFile {
 }
 
 /// Bytes of the group that are contiguous in the file.
-struct Run {
-    range: Range<u64>,
+pub struct Run {
+    pub range: Range<u64>,
     /// `None` if the page is corrupt.
-    file_offset: Option<u64>,
+    pub file_offset: Option<u64>,
 }
 
 impl Run {
-    fn get_file_range(&self) -> Option<Range<u64>> {
+    pub fn get_file_range(&self) -> Option<Range<u64>> {
         self.file_offset.map(|offset| offset..offset + (self.range.end - self.range.start))
+    }
+
+    /// `range` must lie within this run.
+    pub fn select_range(&self, range: Range<u64>) -> Self {
+        let file_offset = self.file_offset.map(|offset| offset + (range.start - self.range.start));
+        Self { range, file_offset }
     }
 }
 
 impl PackedFile {
+    /// Returns `None` for a plain file. A packed file with a corrupt header counts as plain, and its
+    /// records then count as damage.
+    async fn open(file: &Arc<dyn DiskFile>) -> io::Result<Option<Self>> {
+        let Some(length) = read_header(&**file).await? else { return Ok(None) };
+        let map_length = length.div_ceil(PAGE_SPAN) * PAGE_LENGTH as u64;
+        let map_offset = file.get_length().await?.checked_sub(map_length);
+        Ok(map_offset.map(|map_offset| Self { file: file.clone(), length, map_offset }))
+    }
+
     /// Returns the parts of `range` that are not known to be zeros, in ascending order.
     async fn find_runs(&self, range: Range<u64>) -> io::Result<Vec<Run>> {
         let start = range.start.min(self.length);
@@ -218,17 +249,18 @@ mod tests {
             offsets.dedup();
             Vec::from_iter(offsets.as_chunks().0.iter().map(|[start, end, _]| *start..*end))
         };
-        let mut file = disk.create_file("source").await.unwrap();
-        file.write_at(0, vec![expected.clone().into()]).await.unwrap();
+        let mut source = disk.create_file("source").await.unwrap();
+        source.write_at(0, vec![expected.clone().into()]).await.unwrap();
         for extent_count in [3000, 2, 100] {
             let dropped = draw_ranges(extent_count);
             let punched = draw_ranges(300);
             let name = extent_count.to_string();
             let target = disk.create_direct_file(&name).await.unwrap();
-            write_packed_file(&*file, dropped.clone(), &*target).await.unwrap();
+            write_packed_file(&source, dropped.clone(), &*target).await.unwrap();
             let nonzero_count = expected.iter().filter(|byte| **byte != 0).count();
             assert!(target.get_length().await.unwrap() < nonzero_count as u64 * 5 / 4);
-            file = open_any_format(disk.open_file(&name).await.unwrap()).await.unwrap();
+            source = disk.open_file(&name).await.unwrap();
+            let file = open_any_format(source.clone()).await.unwrap();
             file.punch_holes(punched.clone()).await.unwrap();
             dropped
                 .into_iter()

@@ -1,36 +1,57 @@
 //! Writes a [packed](crate::packed) copy of a group.
 //!
 //! Each kept byte is copied once, from a read's buffer into a buffer that is written as it is.
+//! Reads follow the source's file offsets, so packing a packed file again costs only its stored bytes.
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use groupstore_commit_log::{DiskFile, allocate_aligned};
 
-use crate::packed::{BITMAP_LENGTH, GRANULE_LENGTH, HEADER_LENGTH, PAGE_SPAN, TAG, append_crc};
+use crate::packed::{
+    BITMAP_LENGTH, GRANULE_LENGTH, GroupLayout, HEADER_LENGTH, PAGE_SPAN, Run, TAG, append_crc,
+    read_layout,
+};
+use crate::unreadable::DAMAGE_BYTE;
 
-const MAX_READ_LENGTH: u64 = 512 << 10;
+/// One read covers the runs that start in one such part of the file, and no run is longer.
+const READ_SPAN: u64 = 512 << 10;
 /// Reading across a shorter gap costs less than a second read.
 const MIN_SKIPPED_LENGTH: u64 = 64 << 10;
 const MIN_WRITE_LENGTH: usize = 1 << 20;
-const BUFFER_CAPACITY: usize = MIN_WRITE_LENGTH + 2 * MAX_READ_LENGTH as usize;
+const BUFFER_CAPACITY: usize = MIN_WRITE_LENGTH + 3 * READ_SPAN as usize;
 
-/// Returns the parts of `0..length` outside `dropped_ranges`, cut at multiples of the read length.
-fn list_kept_ranges(length: u64, mut dropped_ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    dropped_ranges.push(length..length);
+/// Returns the parts of the ascending `runs` outside `dropped_ranges`, cut at multiples of `READ_SPAN`.
+fn list_kept_runs(runs: &[Run], mut dropped_ranges: Vec<Range<u64>>) -> Vec<Run> {
     dropped_ranges.sort_by_key(|range| range.start);
-    let mut kept_ranges = Vec::new();
+    let mut dropped_ranges =
+        dropped_ranges.into_iter().filter(|range| !range.is_empty()).peekable();
+    let mut kept_runs = Vec::new();
     let mut offset = 0;
-    for dropped in dropped_ranges {
-        while offset < dropped.start.min(length) {
-            let end = dropped.start.min((offset + 1).next_multiple_of(MAX_READ_LENGTH));
-            kept_ranges.push(offset..end);
+    for run in runs {
+        offset = offset.max(run.range.start);
+        while offset < run.range.end {
+            if let Some(dropped) = dropped_ranges.next_if(|dropped| dropped.start <= offset) {
+                offset = offset.max(dropped.end);
+                continue;
+            }
+            let dropped_start = dropped_ranges.peek().map_or(u64::MAX, |dropped| dropped.start);
+            let end =
+                run.range.end.min(dropped_start).min((offset + 1).next_multiple_of(READ_SPAN));
+            kept_runs.push(run.select_range(offset..end));
             offset = end;
         }
-        offset = offset.max(dropped.end);
     }
-    kept_ranges
+    kept_runs
+}
+
+fn shares_read(left: &Run, right: &Run) -> bool {
+    left.get_file_range().zip(right.get_file_range()).is_some_and(|(left, right)| {
+        left.start / READ_SPAN == right.start / READ_SPAN
+            && (left.end..left.end + MIN_SKIPPED_LENGTH).contains(&right.start)
+    })
 }
 
 async fn read_exact(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Bytes> {
@@ -102,10 +123,34 @@ impl PackedWriter<'_> {
         self.add_granule(offset, last);
     }
 
-    /// Writes the buffer's whole blocks. No stored granule may be added to afterward.
+    /// Adds `runs`, of which each [shares its read](shares_read) with the next.
+    async fn copy_runs(&mut self, source: &dyn DiskFile, runs: &[Run]) -> io::Result<()> {
+        let file_ranges = runs.iter().filter_map(Run::get_file_range);
+        let Some(read_range) = file_ranges.clone().reduce(|first, last| first.start..last.end)
+        else {
+            let range = runs[0].range.clone();
+            self.add_bytes(range.start, &vec![DAMAGE_BYTE; range.count()]);
+            return Ok(());
+        };
+        let covering = read_exact(source, read_range.clone()).await;
+        for (run, file_range) in runs.iter().zip(file_ranges) {
+            match &covering {
+                Ok(bytes) => {
+                    let start = (file_range.start - read_range.start) as usize;
+                    self.add_bytes(run.range.start, &bytes[start..][..file_range.count()]);
+                }
+                // The error may concern only dropped bytes.
+                Err(_) => self.add_bytes(run.range.start, &read_exact(source, file_range).await?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the buffer's whole blocks before its last granule, to which bytes may still be added.
     async fn write_buffer(&mut self) -> io::Result<()> {
         let mut full = std::mem::replace(&mut self.buffer, allocate_aligned(BUFFER_CAPACITY));
-        let length = full.len() - full.len() % self.target.get_write_alignment();
+        let final_length = full.len() - GRANULE_LENGTH as usize;
+        let length = final_length - final_length % self.target.get_write_alignment();
         self.buffer.extend_from_slice(&full[length..]);
         full.truncate(length);
         self.target.write_at(self.written_length, vec![full.freeze()]).await?;
@@ -114,13 +159,14 @@ impl PackedWriter<'_> {
     }
 }
 
-/// Writes and syncs a packed copy of `source` without `dropped_ranges`, which may be unreadable.
+/// Writes and syncs a packed copy of the group in the plain or packed file `source`, without the
+/// group's `dropped_ranges`, which may be unreadable.
 pub async fn write_packed_file(
-    source: &dyn DiskFile,
+    source: &Arc<dyn DiskFile>,
     dropped_ranges: Vec<Range<u64>>,
     target: &dyn DiskFile,
 ) -> io::Result<()> {
-    let length = source.get_length().await?;
+    let GroupLayout { group_length: length, runs } = read_layout(source).await?;
     let mut writer = PackedWriter {
         target,
         written_length: 0,
@@ -132,30 +178,14 @@ pub async fn write_packed_file(
         bitmap: [0; BITMAP_LENGTH],
     };
     writer.buffer.put(append_crc([&TAG[..], &length.to_le_bytes()].concat(), 0));
-    // Separate reads are in different granules, so the buffer may be written between them.
-    let shares_read = |left: &Range<u64>, right: &Range<u64>| {
-        left.start / MAX_READ_LENGTH == right.start / MAX_READ_LENGTH
-            && right.start - left.end < MIN_SKIPPED_LENGTH
-    };
-    let kept_ranges = list_kept_ranges(length, dropped_ranges);
-    let reads: Vec<_> = kept_ranges.chunk_by(shares_read).collect();
-    for ranges in reads {
-        let read_offset = ranges[0].start;
-        let covering = read_exact(source, read_offset..ranges[ranges.len() - 1].end).await;
-        for Range { start, end } in ranges.iter().cloned() {
-            match &covering {
-                Ok(bytes) => {
-                    let range = (start - read_offset) as usize..(end - read_offset) as usize;
-                    writer.add_bytes(start, &bytes[range]);
-                }
-                // The error may concern only dropped bytes.
-                Err(_) => writer.add_bytes(start, &read_exact(source, start..end).await?),
-            }
-        }
+    let kept_runs = list_kept_runs(&runs, dropped_ranges);
+    let reads: Vec<_> = kept_runs.chunk_by(shares_read).collect();
+    for runs in reads {
+        writer.copy_runs(&**source, runs).await?;
         if writer.buffer.len() >= MIN_WRITE_LENGTH {
             writer.write_buffer().await?;
         }
-        // I/O on cached pages never suspends, and appends share this thread.
+        // I/O on cached pages never suspends, and the caller may share this thread or cancel the copy.
         tokio::task::yield_now().await;
     }
     let page_count = length.div_ceil(PAGE_SPAN);

@@ -7,6 +7,7 @@
 use std::io::ErrorKind;
 
 use futures::future::join_all;
+use groupstore_commit_log::run_on_own_thread;
 use groupstore_controller::DiskState;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
@@ -172,7 +173,11 @@ impl Collection<'_> {
 
     async fn pack_group(&self, dead_extents: &[Extent], live_bytes: u64) -> Result {
         self.confirm_registration().await?;
-        self.worker.volume.pack_group(self.group_id, dead_extents).await?;
+        let volume = self.worker.volume.clone();
+        let group_id = self.group_id;
+        let extents = dead_extents.to_vec();
+        // On the network thread, the copy would delay requests, and each read would wait for them.
+        run_on_own_thread(async move { volume.pack_group(group_id, &extents).await }).await?;
         get_event_counter("packed_bytes").inc_by(live_bytes);
         Ok(())
     }
