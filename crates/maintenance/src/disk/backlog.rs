@@ -38,7 +38,7 @@ impl GroupTable {
     }
 
     /// Sums the waiting dead bytes of this incarnation's groups that are too young to be collected.
-    fn sum_unfenced_dead_bytes(&self, proof_delay: Duration) -> u64 {
+    pub fn sum_unfenced_dead_bytes(&self, proof_delay: Duration) -> u64 {
         let young_groups = self.groups.get_all().iter().rev().take_while(|(group_id, group)| {
             group_id.incarnation == self.min_open_group_id.incarnation
                 && group.sealed_at.is_none_or(|time| time.elapsed() < proof_delay)

@@ -22,6 +22,8 @@ const SETTLED_POLL_COUNT: u32 = 2;
 const PUNCH_SHARE_OF_LIMIT: f64 = 0.6;
 /// Copying starts later, because its cost per freed byte falls as the dead share rises.
 const COPY_SHARE_OF_LIMIT: f64 = 0.95;
+/// Under steady deletions, the deadest group has about this multiple of the disk's dead share.
+const STEADY_COPY_FACTOR: f64 = 2.0;
 /// A half-empty group is searched for records of failed PUTs once it has had no release for this
 /// long, and not before [`Group::get_quiet_at`].
 const QUIET_POLL_COUNT: u32 = 40;
@@ -109,12 +111,24 @@ impl GroupTable {
             return Some((group_id, Purpose::Scan));
         }
         let limit = options.max_dead_fraction / if is_nearly_full { 8.0 } else { 1.0 };
-        let disk_dead_fraction = self.groups.get_total(Total::IdleDeadBytes) as f64
-            / self.groups.get_total(Total::AllocatedBytes).max(1) as f64;
+        let allocated_bytes = self.groups.get_total(Total::AllocatedBytes).max(1) as f64;
+        let disk_dead_fraction =
+            self.groups.get_total(Total::IdleDeadBytes) as f64 / allocated_bytes;
         let min_copy_fraction = COPY_SHARE_OF_LIMIT * limit;
+        // While only the groups that wait for their fences exceed the limit, copying the others at
+        // `min_copy_fraction` would cost several times as much, and still not meet it.
+        let unfenced_fraction =
+            self.sum_unfenced_dead_bytes(state.proof_delay) as f64 / allocated_bytes;
+        let min_sealed_fraction = match disk_dead_fraction - unfenced_fraction > min_copy_fraction {
+            true => min_copy_fraction,
+            false => (STEADY_COPY_FACTOR * min_copy_fraction).min(0.5).max(min_copy_fraction),
+        };
         let settling_time = options.poll_interval * SETTLED_POLL_COUNT;
         let whole_groups = self.list_dead_groups(state).filter_map(|(group_id, group)| {
             let has_enough_dead_bytes = match disk_dead_fraction > min_copy_fraction {
+                true if group.sealed_at.is_some() => {
+                    group.get_dead_fraction() >= min_sealed_fraction
+                }
                 true => group.get_dead_fraction() >= min_copy_fraction,
                 false => {
                     group.get_dead_fraction() >= 0.5 && !is_within(group.released_at, settling_time)
