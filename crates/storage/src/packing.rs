@@ -198,3 +198,19 @@ pub async fn write_packed_file(
     target.write_at(written_length, vec![buffer.freeze(), map.into()]).await?;
     target.sync_data().await
 }
+
+#[cfg(test)]
+#[test]
+fn reads_of_a_packed_source_follow_its_stored_bytes_and_not_its_group_length() {
+    const RUN_LENGTH: u64 = 8 << 10;
+    // One record remains in each MiB of the group.
+    let runs = Vec::from_iter((0..256).map(|index| Run {
+        range: index << 20..(index << 20) + RUN_LENGTH,
+        file_offset: Some(index * RUN_LENGTH),
+    }));
+    let dropped_ranges = runs.iter().step_by(2).map(|run| run.range.clone()).collect();
+    let kept_runs = list_kept_runs(&runs, dropped_ranges);
+    let expected_ranges = runs.iter().skip(1).step_by(2).map(Run::get_file_range);
+    assert!(kept_runs.iter().map(Run::get_file_range).eq(expected_ranges));
+    assert_eq!(kept_runs.chunk_by(shares_read).count() as u64, 256 * RUN_LENGTH / READ_SPAN);
+}

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::DiskWorker;
 use super::job::{Job, Purpose};
-use super::liveness::RecordLiveness;
+use super::liveness::{LookupCause, RecordLiveness};
 use super::reader::BatchReader;
 use super::scan_result::{
     Extent, GroupScanResult, MIN_REMAINDER_DIVISOR, ReclaimMethod, is_punching_faster,
@@ -68,6 +68,12 @@ pub async fn collect_group(
         purpose,
         dead_offsets: job.list_dead_offsets(),
         is_retry: job.is_retry,
+        scan_cause: match purpose {
+            Purpose::Audit(_) | Purpose::Erase => LookupCause::Audit,
+            Purpose::Rebalance => LookupCause::Relocation,
+            _ if job.unlisted_bytes > 0 => LookupCause::UnprovenRelease,
+            _ => LookupCause::Remainder,
+        },
         pacer: matches!(purpose, Purpose::Audit(_))
             .then(|| Pacer::new(context.options.scrub_bytes_per_second)),
     };
@@ -98,6 +104,7 @@ pub struct Collection<'a> {
     /// Ascending. Releases have proven these records dead.
     pub dead_offsets: Vec<u64>,
     is_retry: bool,
+    scan_cause: LookupCause,
     pacer: Option<Pacer>,
 }
 
@@ -209,7 +216,7 @@ impl Collection<'_> {
         while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
             scanned_offsets.extend(batch.iter().map(|record| record.extent.start));
             let mut repairs = Vec::new();
-            for liveness in self.classify_records(batch).await? {
+            for liveness in self.classify_records(batch, self.scan_cause).await? {
                 match liveness.chunk {
                     None => scan.dead_extents.push(liveness.record.extent),
                     Some(_) if liveness.record.is_corrupt => {
@@ -261,7 +268,7 @@ impl Collection<'_> {
         let mut extents = Vec::new();
         while let Some(mut batch) = reader.read_batch(u64::MAX).await? {
             batch.retain(|record| scanned_offsets.binary_search(&record.extent.start).is_err());
-            let classified = self.classify_records(batch).await?.into_iter();
+            let classified = self.classify_records(batch, self.scan_cause).await?.into_iter();
             extents.extend(
                 classified
                     .filter(|liveness| liveness.chunk.is_none())

@@ -21,11 +21,35 @@ pub struct RecordLiveness {
     pub chunk: Option<Chunk>,
 }
 
+/// Why records are looked up. Each cause has its own counter.
+#[derive(Clone, Copy)]
+pub enum LookupCause {
+    /// Releases arrived without a proof.
+    UnprovenRelease,
+    /// Little of the group is left, and that may be records of failed PUTs.
+    Remainder,
+    /// Before and after a record is moved.
+    Relocation,
+    Audit,
+}
+
+impl LookupCause {
+    fn get_event_name(self) -> &'static str {
+        match self {
+            Self::UnprovenRelease => "unproven_release_lookups",
+            Self::Remainder => "remainder_lookups",
+            Self::Relocation => "relocation_lookups",
+            Self::Audit => "audit_lookups",
+        }
+    }
+}
+
 impl Collection<'_> {
     /// Returns the records in file order.
     pub async fn classify_records(
         &self,
         mut records: Vec<ScannedFragment>,
+        cause: LookupCause,
     ) -> Result<Vec<RecordLiveness>> {
         let is_listed = |record: &mut ScannedFragment| {
             self.dead_offsets.binary_search(&record.location.offset).is_ok()
@@ -33,7 +57,7 @@ impl Collection<'_> {
         let listed =
             records.extract_if(.., is_listed).map(|record| RecordLiveness { record, chunk: None });
         let mut classified = Vec::from_iter(listed);
-        get_event_counter("reclamation_lookups").inc_by(records.len() as u64);
+        get_event_counter(cause.get_event_name()).inc_by(records.len() as u64);
         let shards = self.context.index.group_by_shard(records, |record| &record.header.owner);
         let queries =
             shards.into_iter().map(|(shard_id, records)| self.classify_in_shard(shard_id, records));

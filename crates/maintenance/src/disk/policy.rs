@@ -257,4 +257,34 @@ mod tests {
         assert_eq!(find_group(0), other_id);
         assert_eq!(find_group(options.erasure_period.as_millis() as u64 / 2), damaged_id);
     }
+
+    #[test]
+    fn dead_bytes_of_an_unfenced_group_cause_no_copy_of_a_barely_dead_one() {
+        const GROUP_BYTES: u64 = 100 << 20;
+        let options = MaintenanceOptions::default();
+        let state = SchedulingState {
+            options: &options,
+            max_group_bytes: GROUP_BYTES,
+            proof_delay: Duration::from_secs(3600),
+            is_nearly_full: false,
+            can_start_copy: true,
+            unix_time_ms: 0,
+        };
+        // The last of three groups was sealed just now.
+        let find_copy = |dead_percents: [u64; 3]| {
+            let mut table = GroupTable::restore(Default::default(), &[], GroupId::from(3), 0, 0);
+            for (file_id, dead_percent) in (0..).zip(dead_percents) {
+                let age = state.proof_delay * (2 - file_id as u32);
+                let mut group = Group { allocated_bytes: GROUP_BYTES, ..Group::default() };
+                group.sealed_at = Some(Instant::now() - age);
+                group.small_records.byte_count = GROUP_BYTES / 100 * dead_percent;
+                table.groups.insert_group(GroupId::from(file_id), group);
+            }
+            table.find_reclaimable(&state)
+        };
+        let first_copy = Some((GroupId::from(0), Purpose::Pack));
+        assert_eq!(find_copy([25, 0, 45]), None);
+        assert_eq!(find_copy([40, 0, 45]), first_copy);
+        assert_eq!(find_copy([32, 30, 45]), first_copy);
+    }
 }

@@ -7,7 +7,7 @@ use groupstore_types::{Chunk, DiskId};
 
 use super::collect::{Collection, MAX_BATCH_BYTES};
 use super::job::Purpose;
-use super::liveness::RecordLiveness;
+use super::liveness::{LookupCause, RecordLiveness};
 use super::rebalance;
 use super::scan_result::{Extent, GroupScanResult};
 use crate::context::start_deadline;
@@ -27,7 +27,7 @@ impl Collection<'_> {
         let mut reader = self.open_reader(mode, skipped_extents).await?;
         while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
             let extents: Vec<_> = batch.iter().map(|record| record.extent.clone()).collect();
-            self.move_records(self.classify_records(batch).await?).await?;
+            self.move_records(self.classify_records(batch, LookupCause::Relocation).await?).await?;
             if is_incremental {
                 self.erase_extents(&extents).await?;
             }
@@ -68,8 +68,8 @@ impl Collection<'_> {
         let commit = |(shard_id, batch)| index.run_command(shard_id, Command::Relocate(batch));
         try_join_all(shards.into_iter().map(commit)).await?;
         result?;
-        match self.classify_records(records).await?.iter().all(|liveness| liveness.chunk.is_none())
-        {
+        let classified = self.classify_records(records, LookupCause::Relocation).await?;
+        match classified.iter().all(|liveness| liveness.chunk.is_none()) {
             true => Ok(()),
             false => Err(MaintenanceError::StillReferenced),
         }
