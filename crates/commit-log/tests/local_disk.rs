@@ -33,3 +33,20 @@ async fn response_that_outlives_its_removed_file_does_not_close_it_on_the_networ
     };
     timeout(Duration::from_secs(60), wait_until_closed).await.unwrap();
 }
+
+#[tokio::test]
+async fn direct_reads_return_any_range_of_a_file_with_an_unaligned_length() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::open(directory.path()).unwrap();
+    let contents = Vec::from_iter((0..10_000).map(|index| (index % 251) as u8));
+    let file = disk.create_file("file").await.unwrap();
+    file.write_at(0, vec![contents.clone().into()]).await.unwrap();
+    let file = disk.open_direct_file("file").await.unwrap();
+    for offset in [0, 1, 4095, 4096, 9999, 10_000, 10_001, 20_000] {
+        for length in [0, 1, 4096, 5000, 20_000] {
+            let expected = Vec::from_iter(contents.iter().copied().skip(offset).take(length));
+            let bytes = file.read_at(offset as u64, length).await.unwrap();
+            assert!(bytes == expected, "offset={offset} length={length}");
+        }
+    }
+}

@@ -176,7 +176,7 @@ impl Volume {
     pub async fn pack_group(&self, group_id: GroupId, extents: &[Range<u64>]) -> io::Result<()> {
         let _change = GroupChange::start(self, group_id);
         let holes = self.open_sealed_group(group_id, FileUse::Change).await?.list_holes().await?;
-        let source = self.disk.open_file(&format_group_name(group_id)).await?;
+        let source = self.disk.open_direct_file(&format_group_name(group_id)).await?;
         let copy_name = format_copy_name(group_id);
         let replace = async {
             let target = self.disk.create_direct_file(&copy_name).await?;

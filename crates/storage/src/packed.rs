@@ -259,8 +259,8 @@ mod tests {
             write_packed_file(&source, dropped.clone(), &*target).await.unwrap();
             let nonzero_count = expected.iter().filter(|byte| **byte != 0).count();
             assert!(target.get_length().await.unwrap() < nonzero_count as u64 * 5 / 4);
-            source = disk.open_file(&name).await.unwrap();
-            let file = open_any_format(source.clone()).await.unwrap();
+            source = disk.open_direct_file(&name).await.unwrap();
+            let file = open_any_format(disk.open_file(&name).await.unwrap()).await.unwrap();
             file.punch_holes(punched.clone()).await.unwrap();
             dropped
                 .into_iter()

@@ -16,14 +16,14 @@ use crate::packed::{
 };
 use crate::unreadable::DAMAGE_BYTE;
 
-/// One read covers the runs that start in one such part of the file, and no run is longer.
+/// One read covers the runs that start in one such part of the file.
 const READ_SPAN: u64 = 512 << 10;
 /// Reading across a shorter gap costs less than a second read.
 const MIN_SKIPPED_LENGTH: u64 = 64 << 10;
 const MIN_WRITE_LENGTH: usize = 1 << 20;
-const BUFFER_CAPACITY: usize = MIN_WRITE_LENGTH + 3 * READ_SPAN as usize;
+const BUFFER_CAPACITY: usize = MIN_WRITE_LENGTH + 2 * READ_SPAN as usize;
 
-/// Returns the parts of the ascending `runs` outside `dropped_ranges`, cut at multiples of `READ_SPAN`.
+/// Returns the parts of the ascending `runs` outside `dropped_ranges`, cut at the ends of pages.
 fn list_kept_runs(runs: &[Run], mut dropped_ranges: Vec<Range<u64>>) -> Vec<Run> {
     dropped_ranges.sort_by_key(|range| range.start);
     let mut dropped_ranges =
@@ -39,7 +39,7 @@ fn list_kept_runs(runs: &[Run], mut dropped_ranges: Vec<Range<u64>>) -> Vec<Run>
             }
             let dropped_start = dropped_ranges.peek().map_or(u64::MAX, |dropped| dropped.start);
             let end =
-                run.range.end.min(dropped_start).min((offset + 1).next_multiple_of(READ_SPAN));
+                run.range.end.min(dropped_start).min((offset + 1).next_multiple_of(PAGE_SPAN));
             kept_runs.push(run.select_range(offset..end));
             offset = end;
         }
@@ -52,6 +52,10 @@ fn shares_read(left: &Run, right: &Run) -> bool {
         left.start / READ_SPAN == right.start / READ_SPAN
             && (left.end..left.end + MIN_SKIPPED_LENGTH).contains(&right.start)
     })
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
 }
 
 async fn read_exact(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Bytes> {
@@ -84,43 +88,52 @@ impl PackedWriter<'_> {
         }
     }
 
+    /// Marks the granule at `offset` as stored, and returns whether it already was.
+    fn mark_granule(&mut self, offset: u64) -> bool {
+        let index = (offset % PAGE_SPAN / GRANULE_LENGTH) as usize;
+        let was_stored = self.bitmap[index / 8] & 1 << (index % 8) != 0;
+        self.bitmap[index / 8] |= 1 << (index % 8);
+        was_stored
+    }
+
     /// Adds `bytes`, which lie within one granule and start at `offset`, unless they are all zeros.
-    #[inline(always)]
-    fn add_granule(&mut self, offset: u64, bytes: &[u8]) {
+    fn add_partial_granule(&mut self, offset: u64, bytes: &[u8]) {
         const LENGTH: usize = GRANULE_LENGTH as usize;
-        if bytes.iter().fold(0, |any, byte| any | byte) == 0 {
+        if is_zero(bytes) {
             return;
         }
-        if offset / PAGE_SPAN > self.page_index {
-            self.finish_pages_below(offset / PAGE_SPAN);
-        }
-        let index = (offset % PAGE_SPAN / GRANULE_LENGTH) as usize;
-        let is_stored = self.bitmap[index / 8] & 1 << (index % 8) != 0;
-        self.bitmap[index / 8] |= 1 << (index % 8);
-        if bytes.len() == LENGTH {
-            return self.buffer.extend_from_slice(bytes);
-        } else if !is_stored {
+        if !self.mark_granule(offset) {
             self.buffer.put_bytes(0, LENGTH);
         }
         let start = self.buffer.len() - LENGTH + offset as usize % LENGTH;
         self.buffer[start..][..bytes.len()].copy_from_slice(bytes);
     }
 
-    /// The offsets of successive calls must ascend.
+    /// `bytes` must lie within one page, and the offsets of successive calls must ascend.
     fn add_bytes(&mut self, offset: u64, bytes: &[u8]) {
         let added_end_offset = self.added_end_offset;
         assert!(offset >= added_end_offset, "offset={offset} is below {added_end_offset}");
-        self.added_end_offset = offset + bytes.len() as u64;
+        let end_offset = offset + bytes.len() as u64;
+        assert!(
+            offset % PAGE_SPAN + bytes.len() as u64 <= PAGE_SPAN,
+            "{offset}..{end_offset} spans pages"
+        );
+        self.added_end_offset = end_offset;
+        self.finish_pages_below(offset / PAGE_SPAN);
         let first_length = (offset.next_multiple_of(GRANULE_LENGTH) - offset) as usize;
         let (first, rest) = bytes.split_at(first_length.min(bytes.len()));
         let (granules, last) = rest.as_chunks::<{ GRANULE_LENGTH as usize }>();
-        self.add_granule(offset, first);
+        self.add_partial_granule(offset, first);
         let mut offset = offset + first.len() as u64;
-        for granule in granules {
-            self.add_granule(offset, granule);
+        for nonzero_granules in granules.split(|granule| is_zero(granule)) {
+            self.buffer.extend_from_slice(nonzero_granules.as_flattened());
+            for _ in nonzero_granules {
+                self.mark_granule(offset);
+                offset += GRANULE_LENGTH;
+            }
             offset += GRANULE_LENGTH;
         }
-        self.add_granule(offset, last);
+        self.add_partial_granule(end_offset - last.len() as u64, last);
     }
 
     /// Adds `runs`, of which each [shares its read](shares_read) with the next.
