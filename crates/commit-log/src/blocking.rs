@@ -6,7 +6,6 @@ use std::io;
 use std::sync::Arc;
 use std::task::Poll;
 
-use groupstore_runtime::polling::PollRequest;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinHandle;
@@ -45,9 +44,7 @@ pub async fn run_on_own_thread<T: Send + 'static>(
         return output;
     }
     let (_caller_guard, caller_dropped) = oneshot::channel::<()>();
-    let poll_request = PollRequest::for_current_thread();
     let task = tokio::task::spawn_blocking(move || {
-        let _poll_request = poll_request;
         CALL_MODE.set(CallMode::Block);
         let output = Handle::current().block_on(async {
             tokio::select! {
@@ -90,13 +87,11 @@ async fn join_blocking_task<T>(task: JoinHandle<T>) -> T {
 #[derive(Clone)]
 pub struct ThreadLimit {
     permits: Arc<Semaphore>,
-    /// Whether the caller's thread handles a result at once, even if it polls at intervals.
-    is_urgent: bool,
 }
 
 impl ThreadLimit {
     fn new(thread_count: usize) -> Self {
-        Self { permits: Arc::new(Semaphore::new(thread_count)), is_urgent: false }
+        Self { permits: Arc::new(Semaphore::new(thread_count)) }
     }
 
     pub async fn run<T: Send + 'static>(
@@ -111,9 +106,8 @@ impl ThreadLimit {
         }
         let permit =
             self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let poll_request = self.is_urgent.then(PollRequest::for_current_thread);
         let task = tokio::task::spawn_blocking(move || {
-            let _guards = (permit, poll_request);
+            let _permit = permit;
             work()
         });
         join_blocking_task(task).await
@@ -132,8 +126,7 @@ impl Default for DiskThreads {
     fn default() -> Self {
         Self {
             reads: ThreadLimit::new(32),
-            // The disk is idle until the next write or sync starts.
-            writes: ThreadLimit { is_urgent: true, ..ThreadLimit::new(12) },
+            writes: ThreadLimit::new(12),
             frees: ThreadLimit::new(12),
         }
     }

@@ -117,7 +117,6 @@ fn run_async(
 ) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(thread_count.get())
-        .on_thread_park(groupstore_runtime::polling::wait_for_next_poll)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;

@@ -186,7 +186,6 @@ fn main() -> anyhow::Result<()> {
     let node = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(options.node_threads)
         .thread_name(NODE_THREAD_NAME)
-        .on_thread_park(groupstore_runtime::polling::wait_for_next_poll)
         .enable_all()
         .build()?;
     let disk = LocalDisk::open(directory.path())?;

@@ -11,7 +11,7 @@ use groupstore_commit_log::{
     Record, ScanMode, SparseScanner, WriterOptions, find_cached_record, format_file_name,
     is_media_error, read_record, read_record_range, write_state_file,
 };
-use groupstore_runtime::{FileRange, polling};
+use groupstore_runtime::FileRange;
 use groupstore_types::{ChunkOwner, DiskId, GroupId, Location};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -212,10 +212,6 @@ impl Volume {
             completion(result.map_err(StorageError::Append).map(|record| {
                 let group_id = record.position.file_id.into();
                 let location = Location { disk_id, group_id, offset: record.position.offset };
-                if priority == Priority::Foreground {
-                    // An append waits for the running sync, and then for its own.
-                    polling::record_commit(2 * record.sync_duration);
-                }
                 lists.add_record(group_id, record.get_extent(), record.get_head());
                 if let Some(recent) = recent {
                     let payload = record.get_payload();
