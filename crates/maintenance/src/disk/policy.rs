@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use groupstore_controller::DiskSpace;
 use groupstore_storage::ScanMode;
 use groupstore_types::GroupId;
 use tokio::time::Instant;
@@ -30,6 +31,9 @@ const QUIET_POLL_COUNT: u32 = 40;
 /// Sealing for every few deletes would make many small files, so the open group is sealed early only
 /// once this fraction of `max_group_bytes` is dead.
 const MIN_OPEN_DEAD_DIVISOR: u64 = 64;
+const NEARLY_FULL_FREE_PERCENT: u64 = 10;
+/// See [`GroupTable::is_nearly_full`].
+const MIN_FREE_GROUP_COUNT: u64 = 4;
 /// How many groups at the front of a queue are considered.
 const MAX_CANDIDATES: usize = 8;
 /// After this many failures, a collection no longer relies on the group's record list.
@@ -104,6 +108,14 @@ impl Candidate {
 }
 
 impl GroupTable {
+    /// Whether space is worth many copies, and a lookup of every record. That is not so while the
+    /// free space exceeds all groups and a few more: other files then fill the file system.
+    pub fn is_nearly_full(&self, space: DiskSpace, max_group_bytes: u64) -> bool {
+        let allocated_bytes = self.groups.get_total(Total::AllocatedBytes);
+        space.free_bytes < space.capacity_bytes / 100 * NEARLY_FULL_FREE_PERCENT
+            && space.free_bytes < allocated_bytes + MIN_FREE_GROUP_COUNT * max_group_bytes
+    }
+
     /// Returns the collection that frees the most for the least work, among those worth starting.
     pub fn find_reclaimable(&self, state: &SchedulingState) -> Option<(GroupId, Purpose)> {
         let &SchedulingState { options, is_nearly_full, can_start_copy, .. } = state;
@@ -286,5 +298,21 @@ mod tests {
         assert_eq!(find_copy([25, 0, 45]), None);
         assert_eq!(find_copy([40, 0, 45]), first_copy);
         assert_eq!(find_copy([32, 30, 45]), first_copy);
+    }
+
+    #[test]
+    fn file_system_that_other_files_fill_is_not_nearly_full_while_the_groups_have_room() {
+        const GIB: u64 = 1 << 30;
+        let is_nearly_full = |allocated_bytes, free_bytes| {
+            let mut table = GroupTable::restore(Default::default(), &[], GroupId::from(1), 0, 0);
+            table
+                .groups
+                .insert_group(GroupId::from(0), Group { allocated_bytes, ..Group::default() });
+            table.is_nearly_full(DiskSpace { capacity_bytes: 250 * GIB, free_bytes }, GIB)
+        };
+        assert!(!is_nearly_full(2 * GIB, 24 * GIB));
+        assert!(is_nearly_full(0, 3 * GIB));
+        assert!(is_nearly_full(226 * GIB, 24 * GIB));
+        assert!(!is_nearly_full(224 * GIB, 26 * GIB));
     }
 }

@@ -18,7 +18,6 @@ use crate::shard::compute_proof_delay;
 const MAX_RECLAIM_JOBS: usize = 4;
 /// Until a copy has replaced its group, both take space.
 const MAX_COPY_JOBS: usize = 2;
-const NEARLY_FULL_FREE_PERCENT: u64 = 10;
 
 struct FinishedJob {
     job: Job,
@@ -79,8 +78,7 @@ impl Scheduler {
             options: &context.options,
             max_group_bytes: worker.max_group_bytes,
             proof_delay: compute_proof_delay(&context.get_map(), &context.options),
-            is_nearly_full: space.free_bytes
-                < space.capacity_bytes / 100 * NEARLY_FULL_FREE_PERCENT,
+            is_nearly_full: worker.table.lock().is_nearly_full(space, worker.max_group_bytes),
             can_start_copy: self.count_jobs(Purpose::is_copy) < MAX_COPY_JOBS,
             unix_time_ms: context.get_unix_time_ms(),
         };
