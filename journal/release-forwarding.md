@@ -32,6 +32,19 @@ Calculated for 60 storage nodes, while every round has releases for every node:
 
 The shorter round is deliberate: 64 messages per second and node are about 1% of its 6,000 appends at the peak.
 
+## Counts on one host
+
+Eight storage nodes, 256 shards and groups of 16 MiB; 20,000 PUTs of 8 KiB at 500/s, with uniform deletes beyond 2,000 live objects.
+One run each on an overloaded virtual machine. The new build also has unrelated changes.
+
+| | 0.3.0 | After |
+|---|--:|--:|
+| Reports | not counted; at most 2,048 per round | 2,304 in 41 s; at most 64 per round |
+| Fence commands of scans | not counted | 1, in 298 collections |
+| Lookups | 15,628 | 17,232, of which 12,373 are confirmations |
+
+So this load shows no gain in lookups: its groups fill in 10 s, within the old expiry. The rates of 60 nodes were not measured.
+
 ## Not built
 
 | Option | Why not |

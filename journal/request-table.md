@@ -50,3 +50,10 @@ it applies its first mutation of format 3.
 Five million records of SDK deletions, written by `store_load --record-count`, take 37 bytes each on disk. Format 2's
 took about 60. At Fablewood's 40,000 cycles/s the table holds at most 8.6 billion records instead of 14 billion.
 The filter's own gain was not measured apart from the other changes to the store.
+
+## The filter after a leader change
+
+A new leader scanned 16,384 keys of the period, and with more it had no filter for up to six hours. Filters on the followers
+would take three to five times the memory, and one long scan would stall apply. The scan now continues by 1,024 keys per 128 probes,
+which is meant to cost about as much as their lookups, and the loaded key range is used at once. A shard with 50 million records
+and 2,500 probes per second needs a calculated 42 minutes. The gain was not timed.
