@@ -11,7 +11,7 @@ use groupstore_consensus::store::{RowVisitor, ScanStep};
 use groupstore_consensus::{Reader, Transaction};
 use groupstore_types::{BucketId, codec};
 
-use crate::keys::{BUCKET_FENCES_KEY, decode_bucket_id};
+use crate::keys::{BUCKET_FENCES_KEY, RowTag, decode_bucket_id};
 use crate::rows::BucketState;
 
 /// The attempt that holds each fence.
@@ -28,7 +28,7 @@ fn scan_fences(
     scan: impl FnOnce(&[u8], &[u8], &mut RowVisitor) -> io::Result<()>,
 ) -> io::Result<BucketFences> {
     let mut fences = BucketFences::new();
-    scan(b"d", b"e", &mut |key, value| {
+    scan(&[RowTag::BucketState as u8], &[RowTag::BucketState as u8 + 1], &mut |key, value| {
         apply_state(&mut fences, decode_bucket_id(key)?, codec::decode(value)?);
         Ok(ScanStep::Next)
     })?;

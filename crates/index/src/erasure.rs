@@ -8,6 +8,7 @@ use std::ops::AddAssign;
 use groupstore_types::BucketId;
 use serde::{Deserialize, Serialize};
 
+use crate::keys::RowTag;
 use crate::protocol::{KeyVersion, Query};
 use crate::queries::ShardQuery;
 use crate::rows::CleanupKey;
@@ -18,7 +19,7 @@ pub struct ErasureId(pub [u8; 16]);
 
 impl ErasureId {
     pub(crate) fn encode_key(self) -> Vec<u8> {
-        [&b"e\x04"[..], &self.0].concat()
+        [&[RowTag::FeedState as u8, 4][..], &self.0].concat()
     }
 }
 

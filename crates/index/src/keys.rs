@@ -6,8 +6,8 @@
 //! | `b`, blob ID | `BlobRow` |
 //! | `c`, blob ID, chunk index | `Chunk` |
 //! | `d`, bucket ID | `BucketState` |
-//! | `e` | see [`crate::feed`] |
-//! | `f`, `h` and `m` | see [`crate::maintenance`] |
+//! | `e` and `j` | see [`crate::feed`] |
+//! | `f`, `h`, `i`, `l`, `m` and `z` | see [`crate::maintenance`] |
 //! | `g`, kind, elapsed time, ID | `CleanupTask` |
 //! | `k`, data key ID | `DataKey` |
 //! | `n` | the request table's state |
@@ -36,20 +36,51 @@ use groupstore_types::{BlobId, BucketId, DataKeyId, ObjectKey, RequestId};
 
 use crate::rows::{CleanupKey, CleanupKind, UploadId};
 
-pub const SETTINGS_KEY: &[u8] = b"s";
-pub const REQUEST_TABLE_KEY: &[u8] = b"n";
-pub const FORMAT_2_REQUEST_TAG: u8 = b'q';
-pub const REQUEST_TAG: u8 = b'r';
-pub const OBJECT_TAG: u8 = b'o';
-pub const FORMAT_KEY: &[u8] = b"x";
-pub const COUNT_STATE_KEY: &[u8] = b"y";
-pub const BUCKET_TAG: u8 = b'a';
-pub const CHUNK_TAG: u8 = b'c';
-pub const CLEANUP_TAG: u8 = b'g';
-pub const VERSION_TAG: u8 = b'v';
-pub const BUCKET_PART_BYTES_PREFIX: &[u8] = b"t\0";
-pub const BUCKET_FENCES_KEY: &[u8] = b"t\x03";
-const UPLOAD_TAG: u8 = b'u';
+/// The first byte of a row key. The compiler rejects two variants with one value.
+#[repr(u8)]
+pub enum RowTag {
+    Bucket = b'a',
+    Blob = b'b',
+    Chunk = b'c',
+    BucketState = b'd',
+    FeedState = b'e',
+    Fence = b'f',
+    Cleanup = b'g',
+    Release = b'h',
+    IndexId = b'i',
+    FeedEntry = b'j',
+    DataKey = b'k',
+    Unreadable = b'l',
+    MaintenanceState = b'm',
+    RequestTable = b'n',
+    Object = b'o',
+    Part = b'p',
+    Format2Request = b'q',
+    Request = b'r',
+    Settings = b's',
+    Supplement = b't',
+    Upload = b'u',
+    Version = b'v',
+    NullVersion = b'w',
+    Format = b'x',
+    CountState = b'y',
+    Damage = b'z',
+}
+
+pub const SETTINGS_KEY: &[u8] = &[RowTag::Settings as u8];
+pub const REQUEST_TABLE_KEY: &[u8] = &[RowTag::RequestTable as u8];
+pub const FORMAT_2_REQUEST_TAG: u8 = RowTag::Format2Request as u8;
+pub const REQUEST_TAG: u8 = RowTag::Request as u8;
+pub const OBJECT_TAG: u8 = RowTag::Object as u8;
+pub const FORMAT_KEY: &[u8] = &[RowTag::Format as u8];
+pub const COUNT_STATE_KEY: &[u8] = &[RowTag::CountState as u8];
+pub const BUCKET_TAG: u8 = RowTag::Bucket as u8;
+pub const CHUNK_TAG: u8 = RowTag::Chunk as u8;
+pub const CLEANUP_TAG: u8 = RowTag::Cleanup as u8;
+pub const VERSION_TAG: u8 = RowTag::Version as u8;
+pub const BUCKET_PART_BYTES_PREFIX: &[u8] = &[RowTag::Supplement as u8, 0];
+pub const BUCKET_FENCES_KEY: &[u8] = &[RowTag::Supplement as u8, 3];
+const UPLOAD_TAG: u8 = RowTag::Upload as u8;
 /// The length of a tag and a bucket ID.
 const BUCKET_PREFIX_LENGTH: usize = 5;
 /// The length of an upload row's key after the object key.
@@ -116,7 +147,7 @@ pub fn decode_bucket_id(row_key: &[u8]) -> io::Result<BucketId> {
 }
 
 pub fn encode_blob_key(blob_id: BlobId) -> Vec<u8> {
-    [&b"b"[..], &blob_id.0].concat()
+    [&[RowTag::Blob as u8][..], &blob_id.0].concat()
 }
 
 pub fn encode_chunk_key(blob_id: BlobId, chunk_index: u32) -> Vec<u8> {
@@ -132,7 +163,7 @@ pub fn encode_bucket_key(bucket_id: BucketId) -> Vec<u8> {
 }
 
 pub fn encode_deletion_key(bucket_id: BucketId) -> Vec<u8> {
-    encode_bucket_bound(b'd', bucket_id, &[])
+    encode_bucket_bound(RowTag::BucketState as u8, bucket_id, &[])
 }
 
 pub fn encode_cleanup_key(key: CleanupKey) -> Vec<u8> {
@@ -164,7 +195,7 @@ pub fn encode_versions_end(object: &ObjectKey) -> Vec<u8> {
 }
 
 pub fn encode_null_version_key(object: &ObjectKey) -> Vec<u8> {
-    encode_bucket_bound(b'w', object.bucket_id, object.key.as_bytes())
+    encode_bucket_bound(RowTag::NullVersion as u8, object.bucket_id, object.key.as_bytes())
 }
 
 fn encode_bucket_bound(tag: u8, bucket_id: BucketId, key: &[u8]) -> Vec<u8> {
@@ -176,15 +207,15 @@ pub fn encode_bucket_part_bytes_key(bucket_id: BucketId) -> Vec<u8> {
 }
 
 pub fn encode_upload_part_bytes_key(upload_id: UploadId) -> Vec<u8> {
-    [&b"t\x01"[..], &upload_id.0].concat()
+    [&[RowTag::Supplement as u8, 1][..], &upload_id.0].concat()
 }
 
 pub fn encode_upload_conditions_key(upload_id: UploadId) -> Vec<u8> {
-    [&b"t\x02"[..], &upload_id.0].concat()
+    [&[RowTag::Supplement as u8, 2][..], &upload_id.0].concat()
 }
 
 pub fn encode_part_key(upload_id: UploadId, part_number: u16) -> Vec<u8> {
-    [&b"p"[..], &upload_id.0, &part_number.to_be_bytes()].concat()
+    [&[RowTag::Part as u8][..], &upload_id.0, &part_number.to_be_bytes()].concat()
 }
 
 /// The ID is a hash. With 96 bits of it, a year of 120,000 requests per second on 256 shards has a
@@ -198,7 +229,7 @@ pub fn encode_format_2_request_key(epoch: u64, request_id: RequestId) -> Vec<u8>
 }
 
 pub fn encode_data_key_key(id: DataKeyId) -> Vec<u8> {
-    [&b"k"[..], &id.0].concat()
+    [&[RowTag::DataKey as u8][..], &id.0].concat()
 }
 
 pub fn encode_upload_key(object: &ObjectKey, upload_id: UploadId) -> Vec<u8> {

@@ -14,10 +14,11 @@ use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{ConsumerId, Sequence};
+use crate::keys::RowTag;
 use crate::versions::RowSource;
 
-const COUNT_PREFIX: &[u8] = b"e\x02";
-const LETTER_PREFIX: &[u8] = b"e\x03";
+const COUNT_PREFIX: &[u8] = &[RowTag::FeedState as u8, 2];
+const LETTER_PREFIX: &[u8] = &[RowTag::FeedState as u8, 3];
 /// Ends the object key within a row key. UTF-8 never has this byte.
 const KEY_TERMINATOR: u8 = 0xff;
 const MAX_LETTERS_PER_PAGE: usize = 256;

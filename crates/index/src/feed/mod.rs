@@ -30,6 +30,8 @@ use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
 use serde::{Deserialize, Serialize};
 
+use crate::keys::RowTag;
+
 pub use crate::change::ChangeKind;
 
 /// Orders the entries of one feed. It starts with the log's wall-clock time, so it also rises
@@ -270,8 +272,8 @@ pub struct ConsumerProgress {
     pub first_dead_letter: Option<DeadLetter>,
 }
 
-const STATE_PREFIX: &[u8] = b"e\0";
-const CHECKPOINT_PREFIX: &[u8] = b"e\x01";
+const STATE_PREFIX: &[u8] = &[RowTag::FeedState as u8, 0];
+const CHECKPOINT_PREFIX: &[u8] = &[RowTag::FeedState as u8, 1];
 
 fn encode_state_key(bucket_id: BucketId) -> Vec<u8> {
     [STATE_PREFIX, &bucket_id.0.to_be_bytes()].concat()
@@ -282,7 +284,7 @@ fn encode_checkpoint_key(bucket_id: BucketId, consumer_id: ConsumerId) -> Vec<u8
 }
 
 fn encode_entry_key(bucket_id: BucketId, sequence: Sequence) -> Vec<u8> {
-    [&b"j"[..], &bucket_id.0.to_be_bytes(), &sequence.0.to_be_bytes()].concat()
+    [&[RowTag::FeedEntry as u8][..], &bucket_id.0.to_be_bytes(), &sequence.0.to_be_bytes()].concat()
 }
 
 /// The smallest key above that of the entry with `sequence`.

@@ -11,13 +11,13 @@
 //! | `f`, page index | the fences of 128 consecutive disk IDs |
 //! | `h`, elapsed time, location | the [`ReleasedChunk`]s of one log entry |
 //! | `i` | [`IndexId`] |
-//! | `j`, blob ID, chunk index | [`ChunkDamage`] |
 //! | `l`, blob ID, chunk index | the `ChunkOwner` of a chunk that was found unreadable |
 //! | `m` | [`RepairState`] |
 //! | `mj` | [`DamageCounts`] |
 //! | `ml` | the number of `l` rows |
 //! | `mm` | [`MissedReleases`] |
 //! | `ms` | empty; exists while a scrub is requested |
+//! | `z`, blob ID, chunk index | [`ChunkDamage`] |
 
 mod apply;
 mod blob_users;
@@ -39,20 +39,21 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, GroupId, Location, ObjectKey};
 pub(crate) use query::{find_chunk_row, run_query};
 use serde::{Deserialize, Serialize};
 
+use crate::keys::RowTag;
 use crate::rows::ShardSettings;
 
 const DISKS_PER_FENCE_PAGE: u32 = 128;
-const RELEASE_TAG: u8 = b'h';
+const RELEASE_TAG: u8 = RowTag::Release as u8;
 /// Starts a release row. In formats 1 and 2, a nonzero fragment count does.
 const RELEASE_ROW_VERSION: u8 = 0;
-const INDEX_ID_KEY: &[u8] = b"i";
-const DAMAGE_TAG: u8 = b'j';
-const UNREADABLE_TAG: u8 = b'l';
-const REPAIR_STATE_KEY: &[u8] = b"m";
-const DAMAGE_COUNTS_KEY: &[u8] = b"mj";
-const UNREADABLE_COUNT_KEY: &[u8] = b"ml";
-const MISSED_RELEASES_KEY: &[u8] = b"mm";
-const SCRUB_REQUEST_KEY: &[u8] = b"ms";
+const INDEX_ID_KEY: &[u8] = &[RowTag::IndexId as u8];
+const DAMAGE_TAG: u8 = RowTag::Damage as u8;
+const UNREADABLE_TAG: u8 = RowTag::Unreadable as u8;
+const REPAIR_STATE_KEY: &[u8] = &[RowTag::MaintenanceState as u8];
+const DAMAGE_COUNTS_KEY: &[u8] = &[RowTag::MaintenanceState as u8, b'j'];
+const UNREADABLE_COUNT_KEY: &[u8] = &[RowTag::MaintenanceState as u8, b'l'];
+const MISSED_RELEASES_KEY: &[u8] = &[RowTag::MaintenanceState as u8, b'm'];
+const SCRUB_REQUEST_KEY: &[u8] = &[RowTag::MaintenanceState as u8, b's'];
 
 /// Tells apart the indexes that were initialized with one cluster secret. A backup keeps it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +81,7 @@ fn encode_owner_key(tag: u8, owner: &ChunkOwner) -> Vec<u8> {
 
 /// Returns the key of the row that holds the disk's fence, and the fence's index in that row.
 fn locate_fence(disk_id: DiskId) -> ([u8; 5], usize) {
-    let mut key = [b'f'; 5];
+    let mut key = [RowTag::Fence as u8; 5];
     key[1..].copy_from_slice(&(disk_id.0 / DISKS_PER_FENCE_PAGE).to_be_bytes());
     (key, (disk_id.0 % DISKS_PER_FENCE_PAGE) as usize)
 }
