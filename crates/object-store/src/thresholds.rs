@@ -61,20 +61,20 @@ pub const OTHER_QUEUE_DELAYS: QueueDelays =
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
 
-// The capacity
+// Overload
 
-/// Demand and throughput are averaged over about this long.
-pub const RATE_TIME_CONSTANT: Duration = Duration::from_millis(500);
 /// The cluster's queues are full at this fraction of the normal target latency.
 pub const FULL_QUEUE_FRACTION: f64 = 0.75;
-/// A demand above this multiple of the highest recent throughput is an overload.
-pub const OVERLOAD_DEMAND_FACTOR: f64 = 1.05;
-/// Short queues make batches small. They may cost throughput down to this fraction of the capacity.
-pub const MIN_OVERLOAD_THROUGHPUT_FRACTION: f64 = 0.6;
-/// One burst can keep the average demand above the capacity for almost this long.
-pub const MAX_BURST_DURATION: Duration = Duration::from_secs(3);
-/// The highest throughput is remembered for about this long.
-pub const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(60);
+/// First attempts and completions are compared over at least this long.
+pub const OVERLOAD_PERIOD: Duration = Duration::from_millis(500);
+/// An overload begins when a saturated cluster has fallen behind by the demand of this long.
+pub const MAX_BACKLOG: Duration = Duration::from_millis(300);
+pub const MAX_BACKLOG_PER_WINDOW: Duration = Duration::from_millis(125);
+/// Full queues make larger batches, and so may serve this multiple of what short ones do.
+pub const FULL_QUEUE_GAIN: f64 = 1.25;
+/// An overload's target is unreachable if the latency stays above this multiple of it for this long.
+pub const UNREACHABLE_TARGET_FACTOR: f64 = 1.2;
+pub const DRAIN_DURATION: Duration = Duration::from_secs(1);
 
 // Shedding
 

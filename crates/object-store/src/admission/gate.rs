@@ -41,7 +41,7 @@ struct State {
     upload_credit: f64,
     /// Running uploads, and requests that may bypass the backlog. They are served first.
     priority_waiters: VecDeque<Waiter>,
-    /// New requests, oldest first. Empty while the demand exceeds the cluster's capacity.
+    /// New requests, oldest first. Empty during an overload.
     new_waiters: VecDeque<Waiter>,
 }
 
@@ -148,9 +148,9 @@ impl Gate {
             return Err(RefusalReason::ShardBusy);
         }
         state.history.arrival_count += 1;
-        state.limit.capacity.record_arrival(claim.is_retry, now);
+        state.limit.first_attempt_count += usize::from(!claim.is_retry);
         // Waiting would only delay the refusals, and the next arrival takes a free slot.
-        let is_overloaded = is_shedding && state.limit.capacity.is_exceeded();
+        let is_overloaded = state.limit.overload.is_overloaded();
         if is_overloaded {
             state.new_waiters.clear();
         }

@@ -8,16 +8,16 @@
 //!
 //! The queue delay is long while that may serve the whole demand, and short when nothing would.
 
-use std::mem::replace;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::capacity::{Capacity, CapacitySample};
+use super::overload::{OverloadDetector, RequestCounts, WindowOutcome};
 use crate::thresholds::{
     ADMISSION_TIMEOUT, BASE_WINDOW_COUNT, CONTINUATION_TIMEOUT, FULL_QUEUE_FRACTION, IDLE_LIMIT,
     MAX_TARGET_LATENCY, MIN_LIMIT, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT,
-    OVERLOAD_GROWTH_DURATION, QueueDelays, REQUEST_TIMEOUT, SPARE_SLOT_COUNT,
+    OVERLOAD_GROWTH_DURATION, OVERLOAD_PERIOD, QueueDelays, REQUEST_TIMEOUT, SPARE_SLOT_COUNT,
+    UNREACHABLE_TARGET_FACTOR,
 };
 
 /// One completed request or chunk.
@@ -63,10 +63,12 @@ pub struct AdaptiveLimit {
     /// `None` unless the cluster's queues were full in the last window.
     max_waiter_count: Option<usize>,
     queue_delays: QueueDelays,
-    pub capacity: Capacity,
+    pub overload: OverloadDetector,
+    /// In this window.
+    pub first_attempt_count: usize,
     base_latency: Duration,
-    /// The successes per second and the target of the last window.
-    success_rate: f64,
+    /// The highest successes per second of the last few windows.
+    max_success_rate: f64,
     target_latency: Duration,
     window_start: Instant,
     last_sample_time: Instant,
@@ -79,9 +81,10 @@ impl AdaptiveLimit {
             limit: IDLE_LIMIT,
             max_waiter_count: None,
             queue_delays,
-            capacity: Capacity::new(),
+            overload: OverloadDetector::default(),
+            first_attempt_count: 0,
             base_latency: Duration::ZERO,
-            success_rate: 0.0,
+            max_success_rate: 0.0,
             target_latency: queue_delays.normal,
             window_start: Instant::now(),
             last_sample_time: Instant::now(),
@@ -119,31 +122,29 @@ impl AdaptiveLimit {
             latency => (latency * (BASE_WINDOW_COUNT - 1) + load.base_latency) / BASE_WINDOW_COUNT,
         };
         let summary = self.summarize_samples(now);
-        let is_overloaded = load.is_shedding && self.capacity.is_exceeded();
-        let is_at_min_rate = self.update_limit(&summary, load.is_shedding, is_overloaded);
+        self.update_limit(&summary, load.is_shedding);
         let full_latency = self.compute_target(self.queue_delays.normal);
         let has_full_queues = summary.latency >= full_latency.mul_f64(FULL_QUEUE_FRACTION);
         let WindowSummary { success_count, duration, .. } = summary;
-        let sample = CapacitySample {
-            success_count,
-            duration,
-            has_full_queues,
-            is_at_min_rate,
-            is_shedding: load.is_shedding,
+        self.overload.record_window(&WindowOutcome {
+            counts: RequestCounts {
+                duration,
+                first_attempt_count: std::mem::take(&mut self.first_attempt_count),
+                completion_count: self.samples.len(),
+            },
+            is_saturated: has_full_queues || !summary.waits.slot.is_zero(),
+            has_min_limit: self.limit == MIN_LIMIT,
             latency: summary.latency,
-        };
-        self.capacity.record_window(sample);
+        });
         self.samples.clear();
         self.window_start = now;
 
-        // The window that ends a stall is the only one with a low rate.
+        // The window that ends a stall has a low rate, and so may any short one.
         let rate = success_count as f64 / duration.as_secs_f64();
-        let max_rate =
-            rate.max(replace(&mut self.success_rate, rate)).max(self.capacity.get_throughput());
-        self.max_waiter_count = has_full_queues.then(|| match self.capacity.has_lasting_excess() {
-            true => 0,
-            false => (max_rate * REQUEST_TIMEOUT.as_secs_f64()) as usize,
-        });
+        let decay = (-duration.min(OVERLOAD_PERIOD).div_duration_f64(OVERLOAD_PERIOD)).exp();
+        self.max_success_rate = rate.max(self.max_success_rate * decay);
+        self.max_waiter_count = has_full_queues
+            .then_some((self.max_success_rate * REQUEST_TIMEOUT.as_secs_f64()) as usize);
     }
 
     /// More waiters than this would not get a slot in time.
@@ -190,22 +191,28 @@ impl AdaptiveLimit {
         MAX_TARGET_LATENCY.min(self.base_latency + queue_delay.max(self.base_latency / 2))
     }
 
-    /// Returns whether the limit exceeds what its target allows, to keep the minimum rate.
-    fn update_limit(
-        &mut self,
-        summary: &WindowSummary,
-        is_shedding: bool,
-        is_overloaded: bool,
-    ) -> bool {
+    /// A target below the latency without queues would refuse requests without making any faster.
+    fn compute_overload_target(&self) -> Duration {
+        let queue_delay = self.queue_delays.overloaded;
+        let target = self.compute_target(queue_delay);
+        match self.overload.get_min_latency() {
+            Some(latency) if latency > target.mul_f64(UNREACHABLE_TARGET_FACTOR) => {
+                latency + queue_delay
+            }
+            _ => target,
+        }
+    }
+
+    fn update_limit(&mut self, summary: &WindowSummary, is_shedding: bool) {
         let normal_target = self.compute_target(self.queue_delays.normal);
-        let (target_latency, spare_count, min_rate) = if is_overloaded {
-            let delay = self.queue_delays.overloaded;
-            let target = self.compute_target(delay).max(self.capacity.residual_latency + delay);
-            (target.min(normal_target), 0.0, self.capacity.get_min_rate())
-        } else {
+        let (target_latency, spare_count, min_rate) = if self.overload.is_overloaded() {
+            (self.compute_overload_target().min(normal_target), 0.0, 0.0)
+        } else if summary.latency > 2 * normal_target {
             // The requests that a stall held have a long latency, but then complete at the full rate.
             let success_rate = summary.success_count as f64 / summary.duration.as_secs_f64();
-            (normal_target, SPARE_SLOT_COUNT, success_rate.min(self.capacity.peak_throughput))
+            (normal_target, SPARE_SLOT_COUNT, success_rate)
+        } else {
+            (normal_target, SPARE_SLOT_COUNT, 0.0)
         };
         self.target_latency = target_latency;
         let min_load =
@@ -228,6 +235,5 @@ impl AdaptiveLimit {
             weight * self.limit + (1.0 - weight) * desired_limit
         };
         self.limit = limit.max(MIN_LIMIT);
-        is_overloaded && min_load.max(MIN_LIMIT) > target_load
     }
 }

@@ -2,14 +2,14 @@
 //!
 //! Each class of requests has a `gate` with a number of slots. `limit` adapts that number to the
 //! cluster's latency. Requests beyond it wait, which absorbs a burst, a failover or a fixed number
-//! of clients. Once some must be refused, the newest go first and retries last. If the demand exceeds
-//! the measured `capacity`, nothing waits and the cluster's queues are kept short. A request holds a
+//! of clients. Once some must be refused, the newest go first and retries last. During an `overload`,
+//! nothing waits and the cluster's queues are kept short. A request holds a
 //! slot from its head to its response, except while it waits for its client (`scope`).
 
-mod capacity;
 mod gate;
 mod keys;
 mod limit;
+mod overload;
 mod policy;
 pub(crate) mod scope;
 #[cfg(test)]

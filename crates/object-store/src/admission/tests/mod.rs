@@ -335,3 +335,13 @@ async fn burst_after_an_overload_and_a_pause_is_not_refused() {
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!(cluster.run_closed_loop(1000, 3, Duration::from_secs(1)).await.refusal_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn overload_of_cycles_is_recognized_after_a_higher_rate_of_cheaper_uploads() {
+    let cluster = Cluster::with_costs(Costs { upload: 0.3, ..Costs::CYCLES });
+    cluster.run_load(Clients::new(3 * CAPACITY, 2)).await;
+    *cluster.costs.lock() = Costs::CYCLES;
+    let clients = Clients { retry_count: 2, ..Clients::new_cycles(3 * CAPACITY, 10) };
+    let summary = cluster.run_load(clients).await;
+    assert!(summary.timely_count > 10 * CAPACITY * 30 / 100, "{summary:?}");
+}
