@@ -25,7 +25,7 @@ use groupstore_consensus::{
     LogTime, RaftGroupId, RaftGroupMeta, Reader, RowCache, StateMachine, Transaction,
 };
 use groupstore_index::protocol::{Command, ListQuery, Mutation, Query};
-use groupstore_index::rows::{Attempt, Content};
+use groupstore_index::rows::{Attempt, Content, is_listed_row};
 use groupstore_index::{ShardStateMachine, get_raft_group_id};
 use groupstore_types::{BucketId, ObjectKey, ShardId, codec};
 use rand::rngs::SmallRng;
@@ -58,12 +58,15 @@ struct Options {
     /// Cycles of a PUT, its GET and the DELETE of a uniformly chosen object
     #[arg(long, default_value_t = 0)]
     cycle_count: u64,
-    /// Delete every object after the cycles
+    /// Delete every object after the cycles, and add a few, so that a LIST must scan the bucket
     #[arg(long)]
     delete_all: bool,
     /// LISTs of one key to time at the end
     #[arg(long, default_value_t = 0)]
     list_count: u32,
+    /// Run a node's background compactions for at least this long before the first LIST
+    #[arg(long, default_value_t = 0)]
+    idle_seconds: u64,
     /// Operations per line of output
     #[arg(long, default_value_t = 10_000_000)]
     report_interval: u64,
@@ -186,6 +189,7 @@ struct Load {
 impl Load {
     fn open(options: Options) -> io::Result<Self> {
         let store = RocksStore::open(&options.directory, options.memory_mebibytes << 20)?;
+        store.compact_bulk_deletions(is_listed_row);
         let metas = RaftGroupMeta::load_all(&store)?;
         let create_shard = |shard_id: ShardId| {
             let meta = metas.get(&get_raft_group_id(shard_id)).cloned();
@@ -250,8 +254,18 @@ impl Load {
         }
     }
 
-    /// Between LISTs, runs the compactions that a node runs in the background.
+    /// Runs the compactions that a node runs in the background.
+    fn run_compactions(&self) -> io::Result<()> {
+        self.store.plan_task(StoreTask::Compact)?.iter().try_for_each(|step| (step.run)())
+    }
+
     fn time_lists(&self) -> io::Result<()> {
+        let idle_start = Instant::now();
+        while idle_start.elapsed().as_secs() < self.options.idle_seconds {
+            std::thread::sleep(Duration::from_secs(1));
+            self.run_compactions()?;
+            println!("idle={:.2?}", idle_start.elapsed());
+        }
         let query = Query::ListObjects(ListQuery::new(BUCKET_ID, "", 1));
         for _ in 0..self.options.list_count {
             let start = Instant::now();
@@ -259,7 +273,7 @@ impl Load {
                 .iter()
                 .try_for_each(|shard| shard.run_query(&self.store, &query).map(drop))?;
             let list_duration = start.elapsed();
-            self.store.plan_task(StoreTask::Compact)?.iter().try_for_each(|step| (step.run)())?;
+            self.run_compactions()?;
             println!("list={list_duration:.2?} compaction={:.2?}", start.elapsed() - list_duration);
         }
         Ok(())
@@ -314,6 +328,9 @@ fn main() -> anyhow::Result<()> {
         load.run_phase("delete", object_count, |shard, store, _| {
             shard.apply_commands(store, 0, Shard::create_delete)
         });
+        for shard in &mut load.shards {
+            shard.apply_commands(&load.store, 0, Shard::create_put)?;
+        }
     }
     load.time_lists()?;
     let Load { options, store, .. } = load;

@@ -117,6 +117,14 @@ impl RowPrefix {
         [&self.0, key].concat()
     }
 
+    /// Returns the row key within the store's `key`, or `None` if that is not a row of any group.
+    pub fn decode_key(key: &[u8]) -> Option<&[u8]> {
+        match key {
+            [b'r', _, _, _, row_key @ ..] => Some(row_key),
+            _ => None,
+        }
+    }
+
     pub fn to_deletion(self) -> Mutation {
         let [tag, high, low, generation] = self.0;
         Mutation::DeleteRange(self.0.to_vec()..vec![tag, high, low, generation + 1])

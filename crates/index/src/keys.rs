@@ -98,6 +98,11 @@ pub enum Table {
     Versions,
 }
 
+/// Whether a client's listing scans the row with `row_key`.
+pub fn is_listed_row(row_key: &[u8]) -> bool {
+    matches!(row_key, [OBJECT_TAG | UPLOAD_TAG | VERSION_TAG, ..])
+}
+
 impl Table {
     /// The lowest row key of the object keys that are at least `name`.
     pub fn encode_bound(self, bucket_id: BucketId, name: &[u8]) -> Vec<u8> {

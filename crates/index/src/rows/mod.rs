@@ -11,6 +11,7 @@ mod versions;
 use std::fmt;
 use std::num::NonZeroU64;
 
+pub use crate::keys::is_listed_row;
 pub use groupstore_types::object::{
     BodyDigest, CannedAcl, Checksum, ChecksumAlgorithm, ChecksumScheme, ETag, Tags,
 };

@@ -4,10 +4,12 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use rocksdb::properties;
 use rocksdb::{BottommostLevelCompaction, CompactOptions};
 
+use super::reader::RocksReader;
 use super::{Database, convert_error, read_space};
 use crate::store::{Mutation, SpaceLevel, TaskStep, compute_space_reserve};
 
@@ -30,7 +32,22 @@ impl Database {
         }
     }
 
-    pub fn plan_compaction(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {
+    /// Requests the compaction of each long run of deleted rows that contains a due sample.
+    fn request_sampled_runs(&self, now: Instant) -> io::Result<()> {
+        let keys = self.deletion_samples.lock().take_due_keys(now);
+        let mut previous_end = Vec::new();
+        for key in keys {
+            if key >= previous_end
+                && let Some(run) = RocksReader::new_current(self).find_deleted_run(&key)?
+            {
+                previous_end.clone_from(&run.end);
+                self.request_compaction(run);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn plan_compaction(self: &Arc<Self>, now: Instant) -> io::Result<Vec<TaskStep>> {
         let space = read_space(self.rocks.path())?;
         if SpaceLevel::from_space(space.total_bytes, space.available_bytes) > SpaceLevel::Normal {
             let row_count = self.get_property(properties::ESTIMATE_NUM_KEYS)?;
@@ -38,6 +55,7 @@ impl Database {
                 return self.plan_full_compaction();
             }
         }
+        self.request_sampled_runs(now)?;
         let ranges = std::mem::take(&mut *self.requested_ranges.lock());
         let database = self.clone();
         let step = (!ranges.is_empty()).then_some(move || {

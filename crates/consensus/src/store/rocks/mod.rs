@@ -4,6 +4,7 @@
 //! which makes every flush a consistent prefix of the writes.
 
 mod compaction;
+mod deletion_samples;
 mod options;
 mod reader;
 #[cfg(test)]
@@ -15,7 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use groupstore_commit_log::DiskSpace;
@@ -23,6 +24,7 @@ use groupstore_runtime::warn_rate_limited;
 use parking_lot::Mutex;
 use rocksdb::{Cache, DB, ErrorKind, LiveFile, WriteBatch, WriteOptions};
 
+use self::deletion_samples::{DeletionSamples, RowFilter};
 use self::reader::RocksReader;
 use super::{
     Mutation, ReadLimit, RowVisitor, Store, StoreReader, StoreTask, TaskStep, compute_space_reserve,
@@ -40,6 +42,7 @@ struct Database {
     requested_ranges: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     /// Since the last full compaction.
     deletion_count: AtomicU64,
+    deletion_samples: Mutex<DeletionSamples>,
 }
 
 self_cell::self_cell! {
@@ -72,6 +75,7 @@ impl RocksStore {
             requested_ranges: Mutex::default(),
             // The deletions before a restart are unknown.
             deletion_count: RANGE_DELETION_ROW_COUNT.into(),
+            deletion_samples: Mutex::default(),
         };
         let current = OwnedReader::new(database.into(), |owner| RocksReader::new_current(owner));
         Ok(Self { current, cache })
@@ -80,6 +84,11 @@ impl RocksStore {
     /// Evicts blocks beyond `memory_bytes`. Memtables keep the size that [`Self::open`] gave them.
     pub fn set_memory_limit(&self, memory_bytes: usize) {
         self.cache.clone().set_capacity(memory_bytes);
+    }
+
+    /// Has bulk deletions of the rows that `filter` selects compacted before a scan meets them.
+    pub fn compact_bulk_deletions(&self, filter: RowFilter) {
+        self.database().deletion_samples.lock().filter = Some(filter);
     }
 
     fn database(&self) -> &Arc<Database> {
@@ -135,18 +144,21 @@ impl Database {
     fn write(&self, mutations: &[Mutation]) -> io::Result<()> {
         let mut byte_count = 0;
         let mut deletion_count = 0;
+        let mut samples = self.deletion_samples.lock();
         for mutation in mutations {
             match mutation {
                 Mutation::Put(key, value) => byte_count += key.len() + value.len(),
                 Mutation::Delete(key) => {
                     byte_count += key.len();
                     deletion_count += 1;
+                    samples.record_deletion(key);
                 }
                 Mutation::DeleteRange(_) => {
                     self.deletion_count.fetch_max(RANGE_DELETION_ROW_COUNT, Relaxed);
                 }
             }
         }
+        drop(samples);
         self.deletion_count.fetch_add(deletion_count, Relaxed);
         retry_while_full(|| {
             let mut batch = WriteBatch::with_capacity_bytes(byte_count + 16 * mutations.len());
@@ -213,7 +225,7 @@ impl Store for RocksStore {
         match task {
             StoreTask::Verify => database.plan_verification(),
             StoreTask::Erase => database.plan_erasure(),
-            StoreTask::Compact => database.plan_compaction(),
+            StoreTask::Compact => database.plan_compaction(Instant::now()),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! run of them has that run compacted, so only ranges that are scanned pay for extra compactions.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,6 +23,8 @@ const MAX_SHORT_STEP_COUNT: usize = 128;
 /// For all scans of one nonblocking snapshot.
 const MAX_NONBLOCKING_STEP_COUNT: usize = 1024;
 const SEEK_COST: usize = 8;
+/// Above every stored key.
+const END_KEY: &[u8] = &[0xff];
 
 pub struct RocksReader<'a> {
     database: &'a Database,
@@ -109,6 +112,23 @@ impl<'a> RocksReader<'a> {
             Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
             result => result.map(|()| true).map_err(convert_error),
         }
+    }
+
+    /// If a long run of deleted rows follows `key`, returns the range between the live rows around it.
+    pub fn find_deleted_run(&self, key: &[u8]) -> io::Result<Option<Range<Vec<u8>>>> {
+        let visit: &mut RowVisitor = &mut |_, _| Ok(ScanStep::Stop);
+        if self.try_scan(&mut key.to_vec(), END_KEY, COMPACTION_SKIP_COUNT, visit)? {
+            return Ok(None);
+        }
+        let mut options = self.create_options();
+        options.fill_cache(false);
+        let mut cursor = self.database.rocks.raw_iterator_opt(options);
+        cursor.seek_for_prev(key);
+        cursor.status().map_err(convert_error)?;
+        let start = cursor.key().unwrap_or_default().to_vec();
+        cursor.seek(key);
+        cursor.status().map_err(convert_error)?;
+        Ok(Some(start..cursor.key().unwrap_or(END_KEY).to_vec()))
     }
 }
 

@@ -5,8 +5,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
+use super::deletion_samples::PAUSE_DURATION;
 use super::*;
 use crate::store::ScanStep;
+use crate::{RaftGroupId, RowPrefix};
 
 const MEMORY_BYTES: usize = 64 << 20;
 
@@ -108,6 +110,33 @@ fn query_gives_up_on_a_million_deleted_rows_and_has_them_compacted() {
     for limit in [ReadLimit::Long, ReadLimit::NonBlocking] {
         assert_eq!(query(limit).unwrap(), generate_keys(ROW_COUNT).last());
     }
+}
+
+#[test]
+fn bulk_deletion_is_compacted_before_any_scan() {
+    const ROW_COUNT: u32 = 1_100_000;
+    let (_directory, store) = create_store();
+    store.compact_bulk_deletions(|_| true);
+    let prefix = RowPrefix::new(RaftGroupId(1), 0);
+    let keys = || generate_keys(ROW_COUNT).map(|key| prefix.encode_key(&key));
+    store.write(keys().map(|key| Mutation::Put(key, Vec::new())).collect()).unwrap();
+    store.flush().unwrap();
+    let kept_keys = Vec::from_iter(keys().skip(200_000).step_by(400_000));
+    let deleted_keys = keys().filter(|key| !kept_keys.contains(key));
+    store.write(deleted_keys.map(Mutation::Delete).collect()).unwrap();
+    // A short scan requests no compaction.
+    let list_keys = || {
+        let mut keys = Vec::new();
+        store.create_query_snapshot(ReadLimit::Short).scan(&[], &[0xff], &mut |key, _| {
+            keys.push(key.to_vec());
+            Ok(ScanStep::Next)
+        })?;
+        io::Result::Ok(keys)
+    };
+    assert_eq!(list_keys().unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+    let steps = store.database().plan_compaction(Instant::now() + PAUSE_DURATION).unwrap();
+    steps.iter().try_for_each(|step| (step.run)()).unwrap();
+    assert_eq!(list_keys().unwrap(), kept_keys);
 }
 
 #[test]
