@@ -1,5 +1,6 @@
 //! Compactions beyond RocksDB's own: for erasure, for scans and for a full disk.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -57,18 +58,41 @@ impl Database {
         }
         self.request_sampled_runs(now)?;
         let ranges = std::mem::take(&mut *self.requested_ranges.lock());
+        if ranges.is_empty() {
+            return Ok(Vec::new());
+        }
         let database = self.clone();
-        let step = (!ranges.is_empty()).then_some(move || {
+        Ok(vec![TaskStep::new(0, move || {
             // The last level has nothing to drop, unless it is where a file of tombstones moved.
             let mode = BottommostLevelCompaction::ForceOptimized;
-            for (start, end) in &ranges {
+            for Range { start, end } in database.merge_close_ranges(&ranges)? {
                 database.compact_range(Some(start), Some(end), mode);
             }
             // Scans that ran meanwhile asked for the same ranges.
             database.requested_ranges.lock().retain(|start, _| !ranges.contains_key(start));
             Ok(())
-        });
-        Ok(step.map(|step| TaskStep::new(0, step)).into_iter().collect())
+        })])
+    }
+
+    /// Merges the ranges whose gap is at most one file, which each of them would rewrite.
+    fn merge_close_ranges<'a>(
+        &self,
+        ranges: &'a BTreeMap<Vec<u8>, Vec<u8>>,
+    ) -> io::Result<Vec<Range<&'a Vec<u8>>>> {
+        let file_bytes = self.list_live_files()?.iter().map(|file| file.size).max().unwrap_or(0);
+        let is_short_gap = |start: &[u8], end: &[u8]| {
+            end <= start
+                || self.rocks.get_approximate_sizes(&[rocksdb::Range::new(start, end)])[0]
+                    <= file_bytes as u64
+        };
+        let mut merged: Vec<Range<&Vec<u8>>> = Vec::new();
+        for (start, end) in ranges {
+            match merged.last_mut() {
+                Some(last) if is_short_gap(last.end, start) => last.end = end.max(last.end),
+                _ => merged.push(start..end),
+            }
+        }
+        Ok(merged)
     }
 
     pub fn plan_erasure(self: &Arc<Self>) -> io::Result<Vec<TaskStep>> {

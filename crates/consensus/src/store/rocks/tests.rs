@@ -140,6 +140,23 @@ fn bulk_deletion_is_compacted_before_any_scan() {
 }
 
 #[test]
+fn many_requested_ranges_within_a_file_rewrite_it_as_often_as_one() {
+    let compact_ranges = |range_count: u32| {
+        let (directory, store) = create_store();
+        put_rows(&store, 10_000, b"value");
+        for start in (0..range_count).map(|index| index * 100) {
+            let [start, end] = [start, start + 50].map(|number| number.to_be_bytes().to_vec());
+            store.database().request_compaction(start..end);
+        }
+        run_task(&store, StoreTask::Compact).unwrap();
+        // Each new file gets the next number.
+        find_table_file(&directory).file_name().unwrap().to_owned()
+    };
+    assert_ne!(compact_ranges(1), compact_ranges(0));
+    assert_eq!(compact_ranges(100), compact_ranges(1));
+}
+
+#[test]
 fn blocks_of_compacted_files_leave_the_cache() {
     const ROW_COUNT: u32 = 50_000;
     const VALUE: [u8; 200] = [1; 200];
