@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "{{ $value }} chunks cannot be read. `groupstore admin fsck --read-data` lists their keys."
 
+      - alert: GroupstoreIndexArchiveLag
+        expr: max(groupstore_state{name="index_archive_lag_ms"}) > 5000
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A restore of the index would lose the last {{ $value }} ms, and reclamation waits. `groupstore status` names the cause."
+
       - alert: GroupstoreNodeProblem
         expr: groupstore_problems > 0
         for: 1m

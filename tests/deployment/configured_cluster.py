@@ -68,6 +68,10 @@ class ConfiguredCluster(contextlib.ExitStack):
 
     def start_nodes(self, *names, **extra_keys):
         """Returns once each node serves requests."""
+        self.spawn_nodes(*names, **extra_keys)
+        wait_until(lambda: all(map(self.is_serving, names)))
+
+    def spawn_nodes(self, *names, **extra_keys):
         for name in names:
             role = name.partition("-")[0]
             keys = {
@@ -91,7 +95,6 @@ class ConfiguredCluster(contextlib.ExitStack):
                 process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
             self.processes[name] = self.enter_context(process)
             self.callback(process.kill)
-        wait_until(lambda: all(map(self.is_serving, names)))
 
     def is_serving(self, name):
         assert self.processes[name].poll() is None, self.read_log(name)

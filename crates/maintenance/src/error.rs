@@ -2,6 +2,7 @@
 
 use std::io;
 
+use groupstore_archive::ArchiveError;
 use groupstore_blob::BlobError;
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::ControllerError;
@@ -20,6 +21,8 @@ pub enum MaintenanceError {
     Rejected(#[from] Rejection),
     #[error(transparent)]
     Controller(#[from] ControllerError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
     #[error(transparent)]
     Blob(#[from] BlobError),
     #[error(transparent)]

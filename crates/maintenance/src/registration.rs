@@ -6,9 +6,11 @@
 //! 2. Every answer of a shard carries that ID, which [`crate::MaintenanceIndex`] checks.
 //! 3. Between the answers and the freeing, the controller confirms the ID, the directory, the disk
 //!    and its incarnation, and that no recovery has put reclamation on hold.
+//! 4. The index archive holds the state that gave the answers, so no restore revives a reference.
 
 use std::io::ErrorKind;
 
+use groupstore_archive::{ArchiveGoal, wait_for_archive};
 use groupstore_commit_log::{Disk, list_file_ids, read_state_file, write_state_file};
 use groupstore_controller::protocol::{DirectoryRegistration, Query};
 use groupstore_controller::{ControllerClient, ControllerError, retry_until_available};
@@ -84,7 +86,10 @@ impl DiskRegistration {
     /// this linearizable read sees both. The cached map does not: it may have a higher version.
     pub async fn confirm(&self, context: &Context) -> Result {
         let Self { index_id, directory_id, disk_id, incarnation } = *self;
-        let known_version = context.get_map().version;
+        let map = context.get_map();
+        let groups = context.controller.raft_group_client();
+        wait_for_archive(groups, &map, ArchiveGoal::Durable, start_deadline()).await?;
+        let known_version = map.version;
         let current: DirectoryRegistration = (context.controller)
             .run_query(&Query::FindDirectory { directory_id }, start_deadline())
             .await?;

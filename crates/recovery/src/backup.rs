@@ -50,7 +50,7 @@ impl Manifest {
 }
 
 pub struct Backup {
-    disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
     pub manifest: Manifest,
 }
 
@@ -150,10 +150,22 @@ async fn export_group(
     let mut export =
         RaftGroupExport::start(controller.raft_group_client(), group_id, compute_deadline())
             .await?;
+    let read_rows = async || Ok(export.read_rows().await?);
+    let pages = write_pages(disk, group_id, read_rows, report_progress).await?;
+    Ok(GroupManifest { elapsed_ms: export.elapsed_ms, pages })
+}
+
+/// Creates the group's file, with each result of `read_rows` as a page.
+pub(crate) async fn write_pages(
+    disk: &dyn Disk,
+    group_id: RaftGroupId,
+    mut read_rows: impl AsyncFnMut() -> Result<Option<Rows>, Error>,
+    report_progress: ProgressCallback<'_>,
+) -> Result<Vec<Page>, Error> {
     let file = disk.create_file(&format_file_name(group_id)).await?;
     let mut pages = Vec::new();
     let mut offset = 0;
-    while let Some(rows) = export.read_rows().await? {
+    while let Some(rows) = read_rows().await? {
         let bytes = codec::encode(&rows);
         let page =
             Page { offset, length: bytes.len(), row_count: rows.len(), crc: compute_crc(&bytes) };
@@ -163,5 +175,5 @@ async fn export_group(
         report_progress(rows.len());
     }
     file.sync_data().await?;
-    Ok(GroupManifest { elapsed_ms: export.elapsed_ms, pages })
+    Ok(pages)
 }

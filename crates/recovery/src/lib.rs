@@ -4,6 +4,7 @@
 //! the older index answers a query, and moves the controller's counters past every ID that the
 //! lost state may have issued.
 
+mod archive;
 mod backup;
 mod id_ranges;
 mod quorum;
@@ -11,8 +12,8 @@ mod restore;
 
 use std::time::Duration;
 
+pub use archive::ArchiveCopy;
 pub use backup::{Backup, Manifest, check_key_backed_up};
-use groupstore_consensus::RaftGroupId;
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
@@ -49,6 +50,8 @@ pub enum Error {
     )]
     KeyNotBackedUp,
     #[error(transparent)]
+    Archive(#[from] groupstore_archive::ArchiveError),
+    #[error(transparent)]
     Group(#[from] groupstore_consensus::recovery::RecoveryError),
     #[error(transparent)]
     Bootstrap(#[from] BootstrapError),
@@ -60,11 +63,6 @@ pub enum Error {
     Rpc(#[from] RpcError),
     #[error(transparent)]
     Io(#[from] std::io::Error),
-}
-
-/// Names a group as operators know it.
-pub fn describe_group(group_id: RaftGroupId) -> String {
-    group_id.0.checked_sub(1).map_or("the controller".into(), |shard| format!("shard {shard}"))
 }
 
 fn compute_deadline() -> Instant {

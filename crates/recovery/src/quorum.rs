@@ -15,7 +15,7 @@ use groupstore_controller::{
 };
 use groupstore_rpc::Client;
 
-use crate::{Error, compute_deadline, describe_group};
+use crate::{Error, compute_deadline};
 
 /// The index nodes that the operator listed, and their replicas.
 pub struct Survivors {
@@ -126,6 +126,8 @@ impl Survivors {
         if missing.is_empty() {
             return Ok(());
         }
-        Err(Error::NoSurvivor(Vec::from_iter(missing.into_iter().map(describe_group)).join(", ")))
+        Err(Error::NoSurvivor(
+            Vec::from_iter(missing.into_iter().map(RaftGroupId::describe)).join(", "),
+        ))
     }
 }

@@ -95,6 +95,12 @@ impl Backup {
         Ok(import.finish(self.manifest.groups[0].elapsed_ms).await?)
     }
 
+    pub(crate) async fn read_map(&self) -> Result<ClusterMap, Error> {
+        let store = self.load_controller_rows().await?;
+        let map: Option<ClusterMap> = run_query(&store, Query::GetMap { known_version: 0 })?;
+        Ok(map.ok_or(Rejection::NotInitialized)?)
+    }
+
     pub async fn read_catalog(&self) -> Result<BackupCatalog, Error> {
         let store = self.load_controller_rows().await?;
         let summaries: Vec<BucketSummary> =

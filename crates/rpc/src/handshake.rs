@@ -27,7 +27,13 @@ pub struct ClusterSecret {
     /// Whether the restore that `restore_count` includes last has yet to run.
     #[serde(default)]
     pub is_restore_pending: bool,
+    /// The archive keys of the earlier values of `key`. The archive that a restore reads may predate a rotation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    old_archive_keys: Vec<ArchiveKey>,
 }
+
+#[derive(Clone, Serialize, Deserialize)]
+struct ArchiveKey(#[serde(with = "hex")] [u8; 32]);
 
 #[derive(Clone, Copy)]
 pub enum Side {
@@ -39,12 +45,37 @@ impl ClusterSecret {
     pub fn generate(environment: &Environment) -> Self {
         let cluster_id = environment.generate_bytes();
         let key = environment.generate_bytes();
-        Self { cluster_id, key, restore_count: 0, is_restore_pending: false }
+        Self {
+            cluster_id,
+            key,
+            restore_count: 0,
+            is_restore_pending: false,
+            old_archive_keys: Vec::new(),
+        }
     }
 
     /// Keeps the cluster ID, so that the existing data directories remain valid.
     pub fn rotate_key(&mut self, environment: &Environment) {
+        self.old_archive_keys.push(ArchiveKey(self.derive_archive_key()));
         self.key = environment.generate_bytes();
+    }
+
+    /// The new key excludes every process that still has the lost cluster's state.
+    pub fn prepare_restore(&mut self, environment: &Environment) {
+        self.rotate_key(environment);
+        self.restore_count += 1;
+        self.is_restore_pending = true;
+    }
+
+    /// Encrypts the new files of the index archive.
+    pub fn derive_archive_key(&self) -> [u8; 32] {
+        self.start_hmac(b"index archive").finalize().into_bytes().into()
+    }
+
+    /// Every key under which the index archive may have files, newest first.
+    pub fn list_archive_keys(&self) -> impl Iterator<Item = [u8; 32]> {
+        let old_keys = self.old_archive_keys.iter().rev().map(|key| key.0);
+        std::iter::once(self.derive_archive_key()).chain(old_keys)
     }
 
     /// The private key of the cluster's certificate authority.

@@ -14,6 +14,7 @@ use groupstore_types::{Payload, codec};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::batch::FramePayload;
@@ -201,8 +202,21 @@ impl Router {
         environment: Environment,
         secret: ClusterSecret,
     ) {
+        self.serve_listener(&*listener, &environment, &secret).await
+    }
+
+    /// Like [`Self::serve`]. Dropping the future closes its connections, and leaves `listener` to
+    /// another router.
+    pub async fn serve_listener(
+        self,
+        listener: &dyn Listener,
+        environment: &Environment,
+        secret: &ClusterSecret,
+    ) {
         let router = Arc::new(self);
+        let mut connections = JoinSet::new();
         loop {
+            while connections.try_join_next().is_some() {}
             let stream = match listener.accept().await {
                 Ok(stream) => stream,
                 Err(error) => {
@@ -214,7 +228,7 @@ impl Router {
             let router = router.clone();
             let environment = environment.clone();
             let secret = secret.clone();
-            tokio::spawn(async move {
+            connections.spawn(async move {
                 match router.serve_connection(stream, &environment, &secret).await {
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                         warn_rate_limited!(%error, "refused an RPC connection");

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use groupstore_archive::{ArchiveDisk, ArchiveStore};
 use groupstore_commit_log::{Disk, MonitoredDisk};
 use groupstore_controller::{
     ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskReport, NodeDescriptor,
@@ -150,6 +151,13 @@ pub async fn start_storage_node(
     let now_ms = controller.rpc_client().environment().system.get_unix_time_ms();
     let OpenedDisks { workers, failure_reports } =
         open_disks(&map, directories, recovery_id, volume_options, now_ms).await?;
+
+    let archive_disks = workers.iter().map(|(disk_id, worker)| ArchiveDisk {
+        directory_id: map.disks[disk_id].directory_id,
+        disk: worker.volume.disk(),
+        reserve_bytes: worker.volume.get_reserve_bytes(),
+    });
+    ArchiveStore::open(archive_disks).add_handlers(router);
 
     let reporters = workers.clone();
     let report_disks = move || {

@@ -76,15 +76,18 @@ impl PassState {
     }
 }
 
-/// Removes what else the node keeps of deleted objects. An error says why it cannot.
-pub type ErasureHook = Box<dyn Fn() -> BoxFuture<'static, io::Result<()>> + Send + Sync>;
+/// Extends a pass to what else holds the node's rows. For an erasure, it receives the log index up
+/// to which each local replica's deletions count. It is repeated after an error, which says why.
+pub type PassHook = Box<
+    dyn Fn(PassKind, Vec<(RaftGroupId, u64)>) -> BoxFuture<'static, io::Result<()>> + Send + Sync,
+>;
 
 pub struct StorePasses {
     node_id: NodeId,
     node: Arc<ConsensusNode>,
     store: Arc<dyn Store>,
     groups: RaftGroupClient,
-    erasure_hook: Option<ErasureHook>,
+    hooks: Vec<PassHook>,
     /// Indexed by [`PassKind`].
     states: [Mutex<PassState>; 2],
 }
@@ -96,7 +99,7 @@ impl StorePasses {
         node: Arc<ConsensusNode>,
         store: Arc<dyn Store>,
         groups: RaftGroupClient,
-        erasure_hook: Option<ErasureHook>,
+        hooks: Vec<PassHook>,
         router: &mut Router,
     ) -> io::Result<()> {
         let states: [Mutex<PassState>; 2] = Default::default();
@@ -105,7 +108,7 @@ impl StorePasses {
             states[kind as usize].lock().finished_start_unix_ms =
                 row.as_deref().map(codec::decode).transpose()?;
         }
-        let passes = Arc::new(Self { node_id, node, store, groups, erasure_hook, states });
+        let passes = Arc::new(Self { node_id, node, store, groups, hooks, states });
         for kind in KINDS {
             tokio::spawn(passes.clone().run_passes(kind));
         }
@@ -212,17 +215,17 @@ impl StorePasses {
                 };
                 tokio::select! {
                     biased;
-                    result = self.node.discard_log(read_indexes) => result?,
+                    result = self.node.discard_log(read_indexes.clone()) => result?,
                     never = report_delay => never,
                 }
                 self.set_blocker(kind, None);
                 self.run_task(StoreTask::Erase, Some(kind)).await?;
-                while let Some(hook) = &self.erasure_hook
-                    && let Err(error) = hook().await
-                {
-                    self.set_blocker(kind, Some(error.to_string()));
-                    sleep(MIN_RETRY_DELAY).await;
-                }
+            }
+        }
+        for hook in &self.hooks {
+            while let Err(error) = hook(kind, read_indexes.clone()).await {
+                self.set_blocker(kind, Some(error.to_string()));
+                sleep(MIN_RETRY_DELAY).await;
             }
         }
         let store = self.store.clone();

@@ -2,15 +2,16 @@
 //! and lose, and changes nothing without `--accept-data-loss`.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::Permissions;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use groupstore_commit_log::LocalDisk;
-use groupstore_recovery::{Backup, Survivors, describe_group};
-use groupstore_rpc::ClusterSecret;
+use groupstore_recovery::{ArchiveCopy, Backup, Survivors};
+use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -25,6 +26,9 @@ A restore undoes everything after the backup:
   - Objects that were deleted or overwritten since then return, but a GET of one fails if its old
     bytes were reclaimed.
   - A retry of a newer request is applied again.";
+const ARCHIVE_WARNING: &str = "\
+A restore undoes the changes that the archive lacks, normally those of the last seconds before the
+index failed. A retry of such a request is applied again.";
 const QUORUM_WARNING: &str = "\
 The surviving voters become the only voters. Acknowledged changes that only the other replicas
 held are lost: PUTs, DELETEs, buckets, access keys, and revocations of keys and policies. The other
@@ -54,9 +58,17 @@ pub enum Command {
         #[arg(long, value_name = "FILE", env = "GROUPSTORE_SECRET_FILE")]
         secret_file: PathBuf,
     },
-    /// Restore a backup onto empty index nodes, undoing every later change
+    /// Rebuild the index on empty index nodes, from the storage nodes' archive or from a backup
     Restore {
-        directory: PathBuf,
+        /// A backup to restore instead of the archive
+        #[arg(required_unless_present = "storage_nodes")]
+        directory: Option<PathBuf>,
+        /// The RPC addresses of all running storage nodes
+        #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "directory")]
+        storage_nodes: Vec<String>,
+        /// Where to keep an unencrypted copy of the archive meanwhile [default: $TMPDIR or /tmp]
+        #[arg(long = "temporary-dir", value_name = "DIR", conflicts_with = "directory")]
+        temporary_directory: Option<PathBuf>,
         #[command(flatten)]
         options: RecoveryOptions,
     },
@@ -84,7 +96,13 @@ impl Command {
             Self::Backup { cluster, directory } => create_backup(&cluster, &directory).await,
             Self::VerifyBackup { directory } => open_verified_backup(&directory).await.map(drop),
             Self::PrepareRestore { secret_file } => prepare_restore(&secret_file),
-            Self::Restore { directory, options } => options.restore_backup(&directory).await,
+            Self::Restore { directory: Some(directory), options, .. } => {
+                options.restore_backup(&directory).await
+            }
+            Self::Restore { directory: None, storage_nodes, temporary_directory, options } => {
+                let parent = temporary_directory.unwrap_or_else(std::env::temp_dir);
+                options.restore_archive(&storage_nodes, &parent).await
+            }
             Self::RecoverQuorum(options) => options.recover_quorums().await,
             Self::DeclareIntact(options) => options.declare_intact().await,
         }
@@ -138,13 +156,11 @@ async fn open_verified_backup(directory: &Path) -> anyhow::Result<Backup> {
 
 fn prepare_restore(secret_file: &Path) -> anyhow::Result<()> {
     let mut secret: ClusterSecret = read_secret_file(secret_file)?;
-    secret.rotate_key(&Environment::new_production());
-    secret.restore_count += 1;
-    secret.is_restore_pending = true;
+    secret.prepare_restore(&Environment::new_production());
     write_secret_file(secret_file, &secret)?;
     println!(
         "{} has a new key. Stop every node, copy the file to every machine, start the index nodes \
-         with empty directories, and run `groupstore admin restore`.",
+         with empty directories and the storage nodes, and run `groupstore admin restore`.",
         secret_file.display()
     );
     Ok(())
@@ -164,10 +180,46 @@ impl RecoveryOptions {
     async fn restore_backup(self, directory: &Path) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
         let backup = open_verified_backup(directory).await?;
+        self.import_backup(&client, &backup, RESTORE_WARNING).await
+    }
+
+    async fn restore_archive(self, storage_nodes: &[String], parent: &Path) -> anyhow::Result<()> {
+        let client = self.secret.create_client()?;
+        let directory = (tempfile::Builder::new().prefix("groupstore-restore-"))
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(parent)
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        let disk = Arc::new(LocalDisk::open(directory.path())?);
+        let ArchiveCopy { backup, missing_node_names } =
+            ArchiveCopy::create(&client, storage_nodes, disk, &create_row_counter("verified"))
+                .await
+                .context("nothing was changed: cannot read the index archive")?;
+        let archived_at = UNIX_EPOCH + Duration::from_millis(backup.manifest.started_unix_ms);
+        println!(
+            "The archive is complete: {} rows, last changed at {}.",
+            backup.manifest.count_rows(),
+            humantime::format_rfc3339_seconds(archived_at)
+        );
+        if !missing_node_names.is_empty() {
+            println!(
+                "These storage nodes do not answer: {}. If other nodes were down before the index \
+                 failed, these may hold newer changes; start and list them if you can.",
+                missing_node_names.join(", ")
+            );
+        }
+        self.import_backup(&client, &backup, ARCHIVE_WARNING).await
+    }
+
+    async fn import_backup(
+        &self,
+        client: &Client,
+        backup: &Backup,
+        warning: &str,
+    ) -> anyhow::Result<()> {
         print_restored_access(&backup.read_catalog().await?, client.environment());
-        self.require_confirmation(RESTORE_WARNING)?;
-        backup.restore_cluster(&client, &self.index_nodes, &create_row_counter("imported")).await?;
-        println!("Restored. Start the storage nodes and gateways.\n{HOLD_NOTICE}");
+        self.require_confirmation(warning)?;
+        backup.restore_cluster(client, &self.index_nodes, &create_row_counter("imported")).await?;
+        println!("Restored. Start the remaining storage nodes, and the gateways.\n{HOLD_NOTICE}");
         let mut secret = client.secret().clone();
         secret.is_restore_pending = false;
         write_secret_file(&self.secret.secret_file, &secret)
@@ -181,7 +233,7 @@ impl RecoveryOptions {
             "nothing was changed: every group on --index-nodes has a leader or a majority there"
         );
         for quorum in &quorums {
-            let name = describe_group(quorum.group_id);
+            let name = quorum.group_id.describe();
             let survivor_count = quorum.surviving_voters.len();
             println!("{name}: {survivor_count} of {} voters survive", quorum.voter_count);
         }

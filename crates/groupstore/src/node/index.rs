@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use groupstore_archive::Archiver;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
+use groupstore_consensus::store::passes::PassKind;
 use groupstore_consensus::{
-    ConsensusNode, CorruptionError, ErasureHook, NodeCondition, NodeOptions as ConsensusOptions,
-    NodeResources, RowCache, StorePasses,
+    ConsensusNode, CorruptionError, NodeCondition, NodeOptions as ConsensusOptions, NodeResources,
+    PassHook, RowCache, StorePasses,
 };
 use groupstore_controller::{
     ControllerClient, ControllerService, Role, ServiceOptions, add_space_handler,
@@ -140,16 +142,14 @@ impl Options {
 
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
-        let hook = create_quarantine_hook(directory.to_owned(), node.controller.clone());
+        let archiver =
+            Archiver::start(node.controller.clone(), consensus.clone(), store.clone(), &mut router);
+        let hooks = vec![
+            create_quarantine_hook(directory.to_owned(), node.controller.clone()),
+            archiver.create_pass_hook(),
+        ];
         let groups = node.controller.raft_group_client().clone();
-        StorePasses::start(
-            identity.node_id,
-            consensus.clone(),
-            store,
-            groups,
-            Some(hook),
-            &mut router,
-        )?;
+        StorePasses::start(identity.node_id, consensus.clone(), store, groups, hooks, &mut router)?;
         injector.consensus = Some(consensus.clone());
         injector.add_handler(&mut router);
         // A removed index node exits through `service` instead of registering again.
@@ -210,11 +210,14 @@ fn report_condition(condition: NodeCondition) {
     }
 }
 
-fn create_quarantine_hook(directory: PathBuf, controller: ControllerClient) -> ErasureHook {
-    Box::new(move || {
+fn create_quarantine_hook(directory: PathBuf, controller: ControllerClient) -> PassHook {
+    Box::new(move |kind, _| {
         let directory = directory.clone();
         let controller = controller.clone();
         Box::pin(async move {
+            if kind != PassKind::Erase {
+                return Ok(());
+            }
             let result = remove_quarantined_files(&directory, &controller).await;
             result.map_err(|error| std::io::Error::other(format!("{error:#}")))
         })

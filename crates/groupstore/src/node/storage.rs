@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use groupstore_archive::serve_until_restored;
 use groupstore_controller::Role;
 use groupstore_maintenance::MaintenanceOptions;
 use groupstore_rpc::Router;
@@ -122,12 +123,14 @@ impl Options {
             watch_disk(identity.directory_id, disk.clone());
             (identity.directory_id, disk)
         });
+        let disks = Vec::from_iter(disks);
+        serve_until_restored(&node.controller, &disks, &*listener).await;
         let mut router = Router::default();
         let storage = start_storage_node(
             &node.controller,
             node_id,
             node.descriptor.clone(),
-            disks.collect(),
+            disks,
             volume_options,
             maintenance_options,
             &mut router,

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use groupstore_archive::LAG_GAUGE_NAME;
 use groupstore_controller::ClusterMap;
 use groupstore_rpc::{Client, Lane, Method, Request, Router};
 use groupstore_runtime::Environment;
+use groupstore_runtime::metrics::get_state_gauge;
 use groupstore_runtime::problems::{list_problems, register_problem_metric};
 use groupstore_types::NodeId;
 use parking_lot::Mutex;
@@ -41,6 +43,8 @@ pub struct NodeHealth {
     pub metrics_address: Option<String>,
     /// The node's wall clock. [`fetch_node_health`] subtracts the caller's from it.
     pub clock_offset_ms: i64,
+    /// Of the Raft groups that the node leads.
+    pub archive_lag_ms: u64,
 }
 
 struct TimedSample {
@@ -64,6 +68,7 @@ pub fn add_health_handler(
             disks: list_disk_health(),
             metrics_address: metrics_address.clone(),
             clock_offset_ms: environment.system.get_unix_time_ms() as i64,
+            archive_lag_ms: get_state_gauge(LAG_GAUGE_NAME).get() as u64,
         })
     });
 }

@@ -117,6 +117,7 @@ impl ClusterReport {
         nodes: &BTreeMap<NodeId, NodeHealth>,
     ) {
         for (node_id, health) in nodes {
+            self.archive_lag_ms = self.archive_lag_ms.max(health.archive_lag_ms);
             for problem in &health.problems {
                 let name = &map.nodes[node_id].name;
                 self.add_problem(Health::Degraded, format!("{name}: {problem}"));

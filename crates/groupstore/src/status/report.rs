@@ -47,6 +47,8 @@ pub struct ClusterReport {
     pub tolerated_storage_failures: usize,
     /// How many more index nodes can fail before a group may lose its quorum.
     pub tolerated_index_failures: usize,
+    /// The age of the oldest change that the index archive may lack, among the nodes that answer.
+    pub archive_lag_ms: u64,
     /// Of the active storage disks that work. `None` without a map.
     #[serde(flatten)]
     pub space: Option<DiskSpace>,

@@ -37,6 +37,7 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
             groups.len(),
             groups.iter().map(|group| group.lag_entries).max().unwrap_or(0)
         ),
+        format!("Archive:   {:.1} s behind the index", report.archive_lag_ms as f64 / 1000.0),
     ]);
     let degraded_count = match report.maintenance.degraded_chunk_count {
         count if report.maintenance.is_count_complete => count.to_string(),

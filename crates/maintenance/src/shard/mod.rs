@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 pub use damage::MAX_CONCURRENT_CHUNKS;
 use futures::future::{join4, try_join, try_join_all};
+use groupstore_archive::{ArchiveGoal, wait_for_archive};
 use groupstore_controller::protocol::Command as ControllerCommand;
 use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
 use groupstore_index::maintenance::{
@@ -300,6 +301,8 @@ impl Worker<'_> {
         let shards = ShardProgress::fetch_all(&self.context.index).await?;
         for (&disk_id, disk) in disks {
             if shards.iter().all(|shard| shard.is_evacuated(disk_id, disk)) {
+                let groups = self.context.controller.raft_group_client();
+                wait_for_archive(groups, &map, ArchiveGoal::Redundant, start_deadline()).await?;
                 let command =
                     ControllerCommand::ReportEvacuated { disk_id, incarnation: disk.incarnation };
                 self.context.controller.run_command::<()>(&command, start_deadline()).await?;

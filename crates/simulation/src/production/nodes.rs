@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use groupstore_archive::Archiver;
 use groupstore_blob::create_damage_handler;
 use groupstore_commit_log::{read_state_file, write_state_file};
 use groupstore_consensus::protocol::Peer;
@@ -118,6 +119,7 @@ impl Node {
             retained_log_file_count: self.parameters.retained_log_file_count,
             disk_timeout: DISK_TIMEOUT,
             pool_bytes: self.parameters.pool_bytes,
+            max_change_log_bytes: self.parameters.pool_bytes / 2,
             max_unsent_bytes: self.parameters.max_unsent_bytes,
             ..NodeOptions::default()
         };
@@ -127,7 +129,10 @@ impl Node {
         let mut router = Router::default();
         let store = self.directory.store.clone();
         let groups = controller.raft_group_client().clone();
-        StorePasses::start(node_id, consensus.clone(), store, groups, None, &mut router)?;
+        let archiver =
+            Archiver::start(controller.clone(), consensus.clone(), store.clone(), &mut router);
+        let hooks = vec![archiver.create_pass_hook()];
+        StorePasses::start(node_id, consensus.clone(), store, groups, hooks, &mut router)?;
         let service =
             ControllerService::new(controller, consensus.clone(), node_id, descriptor, options);
         consensus.add_handlers(&mut router);

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use groupstore_archive::{Archiver, serve_until_restored};
 use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
@@ -100,7 +101,7 @@ pub struct Hosts {
     main_process: Mutex<Process>,
     pub fabric: Arc<Mutex<Fabric>>,
     system: Arc<SimulatedSystem>,
-    secret: OnceLock<ClusterSecret>,
+    secret: Mutex<Option<ClusterSecret>>,
     shutdown_signals: [Arc<Notify>; MAX_STORAGE_NODE_COUNT],
 }
 
@@ -121,12 +122,13 @@ async fn run_index_node(
         client: client.clone(),
         local: peer,
         log_disk: Arc::new(log_disk),
-        store,
+        store: store.clone(),
         select_state_machine,
     };
     let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
     let mut router = Router::default();
     consensus.add_handlers(&mut router);
+    Archiver::start(controller.clone(), consensus.clone(), store, &mut router);
     let down_timeout = Duration::from_secs(1);
     let options = ServiceOptions { down_timeout, repair_delay: TIMEOUT, replace_delay: TIMEOUT };
     let descriptor = NodeDescriptor::new(Role::Index, &address, &address);
@@ -152,7 +154,7 @@ impl Hosts {
             start_errors: Arc::default(),
             index_hosts: Mutex::default(),
             main_process: Mutex::new(Process::start(std::future::pending())),
-            secret: OnceLock::new(),
+            secret: Mutex::default(),
             shutdown_signals: Default::default(),
             fabric: Arc::new(Mutex::new(fabric)),
             system: Arc::new(SimulatedSystem { random, unix_time_ms: (1 << 40).into() }),
@@ -164,10 +166,24 @@ impl Hosts {
         let random = self.system.random.clone();
         let network = Arc::new(SimulatedNetwork { fabric, host_index, random });
         let environment = Environment { network, system: self.system.clone() };
-        let secret = self.secret.get_or_init(|| ClusterSecret::generate(&environment)).clone();
+        let secret =
+            self.secret.lock().get_or_insert_with(|| ClusterSecret::generate(&environment)).clone();
         let addresses =
             Vec::from_iter(self.list_index_peers().into_iter().map(|peer| peer.address));
         ControllerClient::new(Client::new(environment, secret), &addresses)
+    }
+
+    /// Gives the processes that start later a new secret, and returns a client that has it.
+    pub fn prepare_restore(&self) -> Client {
+        let create_client =
+            || self.create_controller_client(CLIENT_HOST_INDEX).rpc_client().clone();
+        self.run(async {
+            let old_client = create_client();
+            let mut secret = old_client.secret().clone();
+            secret.prepare_restore(old_client.environment());
+            *self.secret.lock() = Some(secret);
+            create_client()
+        })
     }
 
     pub fn get_random(&self) -> &Random {
@@ -239,6 +255,10 @@ impl Hosts {
         let shutdown_signal = self.shutdown_signals[index].clone();
         let start_errors = self.start_errors.clone();
         self.storage_processes.lock()[index] = Some(Process::start(async move {
+            if controller.rpc_client().secret().is_restore_pending {
+                let listener = controller.rpc_client().environment().network.listen(&name).await?;
+                serve_until_restored(&controller, &disks, &*listener).await;
+            }
             let node = NodeDescriptor::new(Role::Storage, &name, &name);
             let mut router = Router::default();
             let sizes = VolumeOptions { max_group_bytes: 128 << 10, ..Default::default() };

@@ -1,5 +1,6 @@
 //! Scripted races and faults in reclamation and repair.
 
+mod archive;
 mod disk_faults;
 mod foreign_index;
 mod harness;

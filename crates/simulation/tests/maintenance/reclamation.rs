@@ -74,7 +74,17 @@ fn slow_upload_commits_after_its_first_chunk_was_fenced_and_moved() {
 
 #[test]
 fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
-    let cluster = Cluster::start_replicated(4, 3);
+    // An overlap lasts about a millisecond, so not every seed has one.
+    assert_eq!(
+        BTreeSet::from_iter((4..14).flat_map(complete_uploads_during_collection)),
+        [(false, false), (false, true), (true, true)].into(),
+        "completions must precede, overlap and follow the relocations of their parts"
+    );
+}
+
+/// Returns for each upload whether its part had moved before its completion, and after it.
+fn complete_uploads_during_collection(seed: u64) -> Vec<(bool, bool)> {
+    let cluster = Cluster::start_replicated(seed, 3);
     // Records are relocated only from a group of which under a sixteenth is live.
     let batches = (0..10).flat_map(|_| cluster.write_bodies(300, 400));
     let bodies: Vec<_> = batches.step_by(30).collect();
@@ -109,14 +119,11 @@ fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
         cluster.mutate_object(body, Mutation::CompleteUpload(Box::new(completion))).await.unwrap();
         (was_relocated, is_relocated().await)
     });
-    assert_eq!(
-        BTreeSet::from_iter(cluster.hosts.run(join_all(commits))),
-        [(false, false), (false, true), (true, true)].into(),
-        "completions must precede, overlap and follow the relocations of their parts"
-    );
+    let relocations = cluster.hosts.run(join_all(commits));
     cluster.collect_all_groups();
     assert_ne!(cluster.hosts.run(cluster.find_chunk(&bodies[0].owner)), bodies[0].chunk);
     cluster.assert_intact(&bodies);
+    relocations
 }
 
 /// Each round deletes all but every `step`th of `count` objects, calls `start_collection`, and cuts
@@ -192,6 +199,28 @@ fn count_list_bytes(cluster: &Cluster) -> u64 {
     })
 }
 
+/// The usage of the first disk without the index archive, whose size does not depend on packing.
+struct ObjectUsage {
+    byte_count: u64,
+    file_count: u64,
+}
+
+fn measure_object_usage(cluster: &Cluster) -> ObjectUsage {
+    let disk = &cluster.hosts.disks[0];
+    cluster.hosts.run(async {
+        let mut usage = ObjectUsage { byte_count: 0, file_count: 0 };
+        for name in
+            disk.list_files().await.unwrap().iter().filter(|name| !name.ends_with("archive"))
+        {
+            if let Ok(file) = disk.open_file(name).await {
+                usage.byte_count += file.get_allocated_bytes().await.unwrap();
+                usage.file_count += 1;
+            }
+        }
+        usage
+    })
+}
+
 #[test]
 fn small_records_are_packed_repeatedly_without_changing_their_locations() {
     let cluster = Cluster::start_replicated(8, 3);
@@ -201,8 +230,7 @@ fn small_records_are_packed_repeatedly_without_changing_their_locations() {
         (live, deleted) = cluster.keep_every_nth(&live, 2);
         cluster.wait_until(|| !cluster.has_remains(&deleted));
         let live_bytes = (live.len() * COPIED_LENGTH) as u64;
-        let disk = &cluster.hosts.disks[0];
-        let used_bytes = disk.count_allocated_bytes() - count_list_bytes(&cluster);
+        let used_bytes = measure_object_usage(&cluster).byte_count - count_list_bytes(&cluster);
         assert!(used_bytes < live_bytes * 5 / 4, "used_bytes={used_bytes} live_bytes={live_bytes}");
 
         // A record list is rewritten after its group. Heads and lists take up to a fifth, and each
@@ -210,9 +238,8 @@ fn small_records_are_packed_repeatedly_without_changing_their_locations() {
         cluster.wait_until(|| !cluster.has_keys(&deleted));
         let fragment_bytes: u64 =
             live.iter().map(|body| u64::from(body.chunk.get_fragment_length())).sum();
-        let file_count = cluster.hosts.run(disk.list_files()).unwrap().len() as u64;
+        let ObjectUsage { byte_count: used_bytes, file_count } = measure_object_usage(&cluster);
         let max_bytes = fragment_bytes * 6 / 5 + file_count * 1024;
-        let used_bytes = disk.count_allocated_bytes();
         assert!(used_bytes < max_bytes, "used_bytes={used_bytes} max_bytes={max_bytes}");
     }
     for body in &live {
@@ -251,7 +278,7 @@ fn packed_file_with_a_corrupt_header_or_map_is_repaired() {
 fn nearly_full_disk_is_compacted_without_room_for_a_group() {
     let cluster = Cluster::start_replicated(5, 3);
     let bodies = cluster.put_objects(600, 200);
-    let used_bytes = cluster.hosts.disks[0].count_allocated_bytes();
+    let used_bytes = measure_object_usage(&cluster).byte_count;
     for index in 0..3 {
         cluster.hosts.set_capacity(
             index,
@@ -260,7 +287,7 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
     }
     let (live, deleted) = cluster.keep_every_nth(&bodies, 2);
     cluster.wait_until(|| !cluster.has_remains(&deleted));
-    cluster.wait_until(|| cluster.hosts.disks[0].count_allocated_bytes() < used_bytes * 2 / 3);
+    cluster.wait_until(|| measure_object_usage(&cluster).byte_count < used_bytes * 2 / 3);
     cluster.assert_intact(&live);
 }
 

@@ -4,6 +4,7 @@ use groupstore_index::maintenance::{MaintenanceState, Query};
 use groupstore_maintenance::{MaintenanceIndex, MaintenanceOptions};
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
+use groupstore_types::GroupId;
 
 use crate::harness::{Cluster, create_options};
 
@@ -39,8 +40,13 @@ fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
     cluster.hosts.cut_power(2);
     cluster.hosts.start_node(2);
     cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 2);
-    // A shard starts its scan once its worker has taken the suspects over.
+    cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
+    // A shard's first page does not wait, and a restart reports only the last group, which may not
+    // fill a second page. So all groups are reported.
     let index = MaintenanceIndex::for_operator(cluster.index.clone());
+    let groups = GroupId::default()..GroupId { incarnation: 2, sequence: 0 };
+    cluster.hosts.run(index.report_suspects(cluster.find_disk_id(2), groups)).unwrap();
+    // A shard starts its scan once its worker has taken the suspects over.
     for shard_id in cluster.index.list_shards() {
         cluster.wait_until(|| {
             let query = index.run_query::<MaintenanceState>(shard_id, Query::GetState);

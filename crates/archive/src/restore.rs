@@ -1,0 +1,209 @@
+//! Reads each group's latest rows from the archive: its snapshot, merged with the later changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use groupstore_consensus::recovery::Rows;
+use groupstore_consensus::{RaftGroupId, RowChange};
+use groupstore_controller::ClusterMap;
+use groupstore_rpc::Client;
+use groupstore_types::codec;
+use tokio::time::Instant;
+
+use crate::file::{ArchiveFile, FileKind};
+use crate::frame::{Frame, Position};
+use crate::protocol::Listing;
+use crate::reader::FileReader;
+use crate::{ArchiveError, Result};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+const PAGE_BYTES: usize = 512 << 10;
+
+/// The archive as the storage nodes hold it while no index runs.
+pub struct Archive {
+    client: Client,
+    listing: Listing,
+}
+
+impl Archive {
+    /// Ignores the nodes that do not answer. [`Self::list_missing_nodes`] checks for those.
+    pub async fn discover(client: &Client, storage_addresses: &[String]) -> Result<Self> {
+        let addresses = storage_addresses.iter().cloned().collect();
+        let listing =
+            Listing::fetch(client, &addresses, None, Instant::now() + REQUEST_TIMEOUT).await;
+        let index_ids = listing.files.keys().map(|name| name.file.lineage.index_id);
+        if BTreeSet::from_iter(index_ids).len() > 1 {
+            return Err(ArchiveError::SeveralIndexes);
+        }
+        Ok(Self { client: client.clone(), listing })
+    }
+
+    /// Returns the names of the nodes in the archived `map` with a disk that did not answer. Fails
+    /// if they could hold every copy of a file.
+    pub fn list_missing_nodes(&self, map: &ClusterMap) -> Result<Vec<String>> {
+        let disks = Vec::from_iter(map.disks.values().filter(|disk| {
+            disk.provides_redundancy() && !self.listing.directory_ids.contains(&disk.directory_id)
+        }));
+        let domains = BTreeSet::from_iter(disks.iter().map(|disk| map.get_failure_domain(disk)));
+        let names = BTreeSet::from_iter(disks.iter().map(|disk| &map.nodes[&disk.node_id].name));
+        let node_names = names.into_iter().cloned().collect();
+        let parity_count = map.settings.parity_count;
+        if domains.len() > parity_count.into() {
+            return Err(ArchiveError::TooManyMissingNodes { parity_count, node_names });
+        }
+        Ok(node_names)
+    }
+
+    fn open_file(&self, file: &ArchiveFile) -> Result<FileReader> {
+        FileReader::new(&self.client, file, self.listing.list_copies(file), REQUEST_TIMEOUT)
+    }
+
+    /// Reads the group's change files into memory. They are at most as large as its snapshot.
+    pub async fn open_group(&self, group_id: RaftGroupId) -> Result<ArchivedGroup> {
+        let snapshot =
+            self.listing.list_files(group_id).rfind(|file| file.kind == FileKind::Snapshot);
+        let snapshot = snapshot.ok_or(ArchiveError::Missing(group_id))?;
+        let mut group = ArchivedGroup {
+            group_id,
+            position: Position { index: snapshot.start_index, ..Position::default() },
+            changes: Changes::default(),
+            snapshot: Some(self.open_file(snapshot)?),
+            page: Rows::new().into_iter().peekable(),
+        };
+        let mut files = self.listing.list_changes(snapshot);
+        files.sort_by_key(|file| file.start_index);
+        for file in files {
+            if file.start_index > group.position.index {
+                // A leader lacked the earlier changes, and has not finished its snapshot.
+                if file.kind == (FileKind::Changes { previous: None }) {
+                    break;
+                }
+                return Err(group.describe_gap());
+            }
+            let mut reader = self.open_file(file)?;
+            while let Some(frame) = reader.read_frame().await? {
+                let Frame::Changes { first_index, end, transactions } = frame else {
+                    return Err(reader.describe_damage());
+                };
+                if first_index > group.position.index + 1 {
+                    return Err(group.describe_gap());
+                }
+                if end.index > group.position.index {
+                    transactions
+                        .iter()
+                        .try_for_each(|bytes| group.changes.add_transaction(bytes))?;
+                    group.position = end;
+                }
+            }
+        }
+        Ok(group)
+    }
+}
+
+/// The combined effect of transactions.
+#[derive(Default)]
+struct Changes {
+    deleted_ranges: Vec<Range<Bytes>>,
+    /// Newer than `deleted_ranges`. `None` is a deletion.
+    rows: BTreeMap<Bytes, Option<Bytes>>,
+}
+
+impl Changes {
+    fn add_transaction(&mut self, transaction: &[u8]) -> io::Result<()> {
+        let copy = Bytes::copy_from_slice;
+        for change in codec::decode::<Vec<RowChange>>(transaction)? {
+            match change {
+                RowChange::Put { key, value } => {
+                    drop(self.rows.insert(copy(key), Some(copy(value))))
+                }
+                RowChange::Delete { key } => drop(self.rows.insert(copy(key), None)),
+                RowChange::DeleteRange { start, end } if start < end => {
+                    let range = copy(start)..copy(end);
+                    self.rows.extract_if(range.clone(), |_, _| true).for_each(drop);
+                    self.deleted_ranges.push(range);
+                }
+                RowChange::DeleteRange { .. } => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+pub struct ArchivedGroup {
+    group_id: RaftGroupId,
+    position: Position,
+    /// Those that were not returned yet.
+    changes: Changes,
+    /// `None` after its end.
+    snapshot: Option<FileReader>,
+    page: std::iter::Peekable<std::vec::IntoIter<(Bytes, Bytes)>>,
+}
+
+impl ArchivedGroup {
+    /// The group's logged time. Valid after the last rows were read.
+    pub fn get_elapsed_ms(&self) -> u64 {
+        self.position.elapsed_ms
+    }
+
+    /// When the group's last change was archived. Valid after the last rows were read.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        self.position.unix_time_ms
+    }
+
+    fn describe_gap(&self) -> ArchiveError {
+        ArchiveError::Incomplete { group_id: self.group_id, last_index: self.position.index }
+    }
+
+    /// Returns the next rows in key order, or `None` after the last. The rows are consistent only
+    /// if no call fails.
+    pub async fn read_rows(&mut self) -> Result<Option<Rows>> {
+        let mut rows = Rows::new();
+        let mut byte_count = 0;
+        while byte_count < PAGE_BYTES {
+            self.fill_page().await?;
+            let changed_key = self.changes.rows.keys().next();
+            let (key, value) = if let Some((key, value)) =
+                self.page.next_if(|(key, _)| changed_key.is_none_or(|changed| key < changed))
+            {
+                let is_deleted =
+                    self.changes.deleted_ranges.iter().any(|range| range.contains(&key));
+                (key, (!is_deleted).then_some(value))
+            } else if let Some((key, value)) = self.changes.rows.pop_first() {
+                self.page.next_if(|(older_key, _)| *older_key == key);
+                (key, value)
+            } else {
+                break;
+            };
+            if let Some(value) = value {
+                byte_count += key.len() + value.len();
+                rows.push((key, value));
+            }
+        }
+        Ok((!rows.is_empty()).then_some(rows))
+    }
+
+    /// Leaves the page empty only at the end of the snapshot.
+    async fn fill_page(&mut self) -> Result {
+        while self.page.peek().is_none()
+            && let Some(reader) = &mut self.snapshot
+        {
+            match reader.read_frame().await? {
+                Some(Frame::Rows(rows)) => self.page = rows.into_iter().peekable(),
+                Some(Frame::SnapshotEnd(end)) if end.index > self.position.index => {
+                    return Err(self.describe_gap());
+                }
+                Some(Frame::SnapshotEnd(end)) => {
+                    if end.index == self.position.index {
+                        self.position = end;
+                    }
+                    self.snapshot = None;
+                }
+                _ => return Err(reader.describe_damage()),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,449 @@
+//! Writes one group's archive during one term of leadership.
+//!
+//! A deposed leader may continue for a while. It archives no entry of a later term, and removes
+//! only files that are older than its own, so it cannot undo what its successor has archived.
+
+mod audit;
+mod handle;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use groupstore_consensus::{RaftGroupId, compute_next_key, read_page};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, DiskState};
+use groupstore_runtime::metrics::get_event_counter;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use self::audit::{AvailableDisk, Inventory, list_available_disks};
+use self::handle::Progress;
+pub use self::handle::WriterHandle;
+use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
+use crate::frame::{Frame, Position, compute_current_key_id};
+use crate::placement::{OpenFile, Placement, WRITE_TIMEOUT};
+use crate::protocol::{ArchiveGoal, wait_for_group};
+use crate::service::Resources;
+use crate::{ArchiveError, Result};
+
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// A shard flushes early for a waiting caller this often on average, and in bursts of
+/// [`MAX_EARLY_FLUSH_BURST`]. Reclamation under load would otherwise multiply the archive's syncs.
+const EARLY_FLUSH_INTERVAL: Duration = Duration::from_secs(8);
+const MAX_EARLY_FLUSH_BURST: u32 = 24;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A shard waits this long for the controller's archive. A controller that is down changes nothing.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_FRAME_BYTES: usize = 1 << 20;
+/// Bounds what a new leader reads to find the archive's end.
+const MAX_CHANGE_FILE_BYTES: u64 = 8 << 20;
+/// A new snapshot is written once the changes exceed both this and the old snapshot. So snapshots
+/// add at most a constant factor to the changes' traffic.
+const MIN_CHANGE_BYTES: u64 = 1 << 20;
+
+/// A snapshot and the change files that continue it without a gap.
+struct Chain {
+    /// `None` until a snapshot is committed.
+    snapshot: Option<ArchiveFile>,
+    snapshot_bytes: u64,
+    change_files: Vec<ArchiveFile>,
+    change_bytes: u64,
+    last_index: u64,
+    has_lost_copy: bool,
+}
+
+impl Chain {
+    fn new(last_index: u64) -> Self {
+        Self {
+            snapshot: None,
+            snapshot_bytes: 0,
+            change_files: Vec::new(),
+            change_bytes: 0,
+            last_index,
+            has_lost_copy: false,
+        }
+    }
+
+    fn list_files(&self) -> impl Iterator<Item = &ArchiveFile> {
+        self.snapshot.iter().chain(&self.change_files)
+    }
+}
+
+struct NewSnapshot {
+    output: OpenFile,
+    /// `None` after the last page.
+    next_key: Option<Vec<u8>>,
+    /// The state from which the latest page was read.
+    end: Position,
+    earlier_change_bytes: u64,
+    _permit: OwnedSemaphorePermit,
+}
+
+pub struct Writer {
+    resources: Arc<Resources>,
+    handle: Arc<WriterHandle>,
+    group_id: RaftGroupId,
+    term: u64,
+    lineage: Lineage,
+    last_sequence: u64,
+    placement: Placement,
+    chain: Chain,
+    /// The last of the chain's change files, while it can be appended to.
+    output: Option<OpenFile>,
+    new_snapshot: Option<NewSnapshot>,
+    flush_at: Instant,
+    /// When a whole burst of early flushes is allowed again.
+    burst_restored_at: Instant,
+    /// The disks of the last complete audit. `None` while one is due.
+    audited_disks: Option<Vec<AvailableDisk>>,
+    audit_at: Instant,
+}
+
+impl Writer {
+    /// Never returns.
+    pub async fn run(
+        resources: Arc<Resources>,
+        handle: Arc<WriterHandle>,
+        group_id: RaftGroupId,
+        term: u64,
+    ) {
+        let mut writer = Self {
+            resources,
+            handle,
+            group_id,
+            term,
+            lineage: Lineage { index_id: 0, recovery_id: None },
+            last_sequence: 0,
+            placement: Placement::new(group_id),
+            chain: Chain::new(0),
+            output: None,
+            new_snapshot: None,
+            flush_at: Instant::now(),
+            burst_restored_at: Instant::now(),
+            audited_disks: None,
+            audit_at: Instant::now(),
+        };
+        let mut has_resumed = false;
+        loop {
+            let map = writer.resources.controller.get_cached_map();
+            let Some(map) = map.clone().filter(|map| !map.disks.is_empty()) else {
+                let map_version = map.map_or(0, |map| map.version);
+                let progress = Progress { has_no_disks: true, map_version, ..Progress::default() };
+                writer.handle.progress.send_replace(progress);
+                *writer.handle.current_at.lock() = Instant::now();
+                sleep(RETRY_DELAY).await;
+                continue;
+            };
+            let result = match has_resumed {
+                true => writer.run_step(&map).await,
+                false => writer.resume_archive(&map).await.map(|()| Instant::now()),
+            };
+            has_resumed = match &result {
+                Ok(_) => true,
+                Err(ArchiveError::Superseded) => false,
+                Err(_) => has_resumed,
+            };
+            writer.publish_progress(&map, has_resumed);
+            match result {
+                Ok(next_step_at) => {
+                    drop(timeout_at(next_step_at, writer.handle.wakeup.notified()).await)
+                }
+                Err(error) => {
+                    writer.record_error(&error);
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    fn record_error(&self, error: &ArchiveError) {
+        tracing::debug!(group_id = self.group_id.0, %error, "cannot write the index archive");
+        *self.handle.last_error.lock() = Some(error.to_string());
+    }
+
+    fn publish_progress(&self, map: &ClusterMap, has_resumed: bool) {
+        let snapshot = self.chain.snapshot.as_ref().filter(|_| has_resumed);
+        let is_audited = self.audited_disks == Some(list_available_disks(map));
+        let mut files = self.handle.files.lock();
+        if !files.iter().eq(snapshot.iter().flat_map(|_| self.chain.list_files())) {
+            *files = snapshot.iter().flat_map(|_| self.chain.list_files()).cloned().collect();
+        }
+        self.handle.progress.send_replace(Progress {
+            archived_index: snapshot.map(|_| self.chain.last_index),
+            erased_index: snapshot.filter(|_| is_audited).map(|file| file.start_index),
+            is_redundant: !self.needs_repair(map),
+            map_version: map.version,
+            is_out_of_space: self.placement.is_out_of_space(map),
+            has_no_disks: false,
+        });
+    }
+
+    /// Continues the archive that the storage nodes hold, or else starts a new one.
+    async fn resume_archive(&mut self, map: &ClusterMap) -> Result {
+        let groups = self.resources.controller.raft_group_client();
+        let leader = groups.confirm_leader(self.group_id, Instant::now() + WRITE_TIMEOUT).await?;
+        let Inventory { listing, lineage } =
+            Inventory::fetch(&self.resources, map, self.group_id).await?;
+        let applied_index = self.resources.consensus.change_log().get_last_index(self.group_id);
+        let has_successor = (listing.files.keys())
+            .any(|name| name.file.lineage == lineage && name.file.number.term > self.term);
+        if has_successor || applied_index < leader.read_index {
+            return Err(ArchiveError::Superseded);
+        }
+        self.lineage = lineage;
+        let chain =
+            self.find_chain(&listing).await.filter(|chain| chain.last_index <= applied_index);
+        self.start_chain(chain.unwrap_or(Chain::new(applied_index)));
+        self.audit_at = Instant::now() + FLUSH_INTERVAL;
+        let is_complete = self.audit_files(map, &listing).await;
+        self.audited_disks = is_complete.then(|| list_available_disks(map));
+        Ok(())
+    }
+
+    fn start_chain(&mut self, chain: Chain) {
+        self.chain = chain;
+        self.output = None;
+        self.abandon_snapshot();
+    }
+
+    fn abandon_snapshot(&mut self) {
+        if self.new_snapshot.take().is_some() {
+            self.audited_disks = None;
+        }
+    }
+
+    /// Returns the time of the next step.
+    async fn run_step(&mut self, map: &ClusterMap) -> Result<Instant> {
+        let snapshot_end_index = (self.new_snapshot.as_ref())
+            .filter(|snapshot| snapshot.next_key.is_none())
+            .map_or(0, |snapshot| snapshot.end.index);
+        let required_index = snapshot_end_index.max(self.handle.demands.lock().archived_index);
+        let mut flush_result = Ok(());
+        if Instant::now() >= self.flush_at
+            || snapshot_end_index > self.chain.last_index
+            || (required_index > self.chain.last_index && self.admit_early_flush())
+        {
+            flush_result = self.flush_changes(map).await;
+        }
+        // Removing files also helps a flush that lacks space.
+        if self.audited_disks != Some(list_available_disks(map)) && Instant::now() >= self.audit_at
+        {
+            self.run_audit(map).await?;
+        }
+        flush_result?;
+        if self.new_snapshot.is_none() && self.needs_snapshot(map) {
+            self.start_snapshot(map)?;
+        }
+        let start = Instant::now();
+        if self.new_snapshot.is_some() {
+            self.continue_snapshot(map).await.inspect_err(|_| self.abandon_snapshot())?;
+            // A snapshot takes at most half of the disks' time.
+            return Ok(self.flush_at.min(Instant::now() + start.elapsed().max(RETRY_DELAY / 100)));
+        }
+        let is_waiting = required_index > self.chain.last_index || self.needs_snapshot(map);
+        Ok(if is_waiting { self.flush_at.min(start + RETRY_DELAY) } else { self.flush_at })
+    }
+
+    /// The controller rarely changes, and the shards' flushes wait for it.
+    fn admit_early_flush(&mut self) -> bool {
+        let now = Instant::now();
+        let restored_at = self.burst_restored_at.max(now) + EARLY_FLUSH_INTERVAL;
+        let is_admitted = restored_at - now <= EARLY_FLUSH_INTERVAL * MAX_EARLY_FLUSH_BURST;
+        if is_admitted {
+            self.burst_restored_at = restored_at;
+        }
+        is_admitted || self.group_id == CONTROLLER_RAFT_GROUP_ID
+    }
+
+    async fn run_audit(&mut self, map: &ClusterMap) -> Result {
+        self.audited_disks = None;
+        let inventory = Inventory::fetch(&self.resources, map, self.group_id).await;
+        self.audit_at = Instant::now() + FLUSH_INTERVAL;
+        match inventory {
+            Ok(Inventory { lineage, .. }) if lineage != self.lineage => {
+                return Err(ArchiveError::Superseded);
+            }
+            Ok(Inventory { listing, .. }) => {
+                let is_complete = self.audit_files(map, &listing).await;
+                self.audited_disks = is_complete.then(|| list_available_disks(map));
+            }
+            Err(error) => self.record_error(&error),
+        }
+        Ok(())
+    }
+
+    fn create_file(&mut self, map: &ClusterMap, kind: FileKind) -> Result<OpenFile> {
+        let disk_ids = self.placement.choose_disks(map);
+        if disk_ids.is_empty() {
+            return Err(ArchiveError::NoDisk);
+        }
+        let client = self.resources.controller.rpc_client();
+        self.last_sequence += 1;
+        let file = ArchiveFile {
+            group_id: self.group_id,
+            lineage: self.lineage,
+            number: FileNumber { term: self.term, sequence: self.last_sequence },
+            kind,
+            start_index: self.chain.last_index,
+            key_id: compute_current_key_id(client.secret()),
+            disk_ids,
+        };
+        OpenFile::new(client, file)
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
+        self.resources.controller.rpc_client().environment().system.get_unix_time_ms()
+    }
+
+    /// Archives the changes that were applied before the call.
+    async fn flush_changes(&mut self, map: &ClusterMap) -> Result {
+        let start = Instant::now();
+        let resources = self.resources.clone();
+        let change_log = resources.consensus.change_log();
+        let applied_index = change_log.get_last_index(self.group_id);
+        if self.chain.last_index < applied_index && self.group_id != CONTROLLER_RAFT_GROUP_ID {
+            // The changes may name a new disk, bucket or data key.
+            let groups = resources.controller.raft_group_client();
+            let deadline = start + CONTROLLER_TIMEOUT;
+            drop(
+                wait_for_group(
+                    groups,
+                    CONTROLLER_RAFT_GROUP_ID,
+                    ArchiveGoal::Durable,
+                    None,
+                    0,
+                    deadline,
+                )
+                .await,
+            );
+        }
+        while self.chain.last_index < applied_index {
+            let indexes = self.chain.last_index + 1..=applied_index;
+            let Some(changes) = change_log.merge_changes(self.group_id, indexes, MAX_FRAME_BYTES)
+            else {
+                get_event_counter("index_archive_gap").inc();
+                self.start_chain(Chain::new(change_log.get_last_index(self.group_id)));
+                return Ok(());
+            };
+            if changes.last_entry.term > self.term {
+                return Err(ArchiveError::Superseded);
+            }
+            let index = changes.last_entry.index;
+            let end = Position {
+                index,
+                elapsed_ms: changes.elapsed_ms,
+                unix_time_ms: self.get_unix_time_ms(),
+            };
+            let first_index = changes.first_index;
+            let frame = Frame::Changes { first_index, end, transactions: changes.transactions };
+            self.append_changes(map, &frame).await?;
+            self.chain.last_index = index;
+            change_log.discard_changes(self.group_id, index);
+        }
+        self.flush_at = start + FLUSH_INTERVAL;
+        if self.chain.snapshot.is_some() {
+            *self.handle.current_at.lock() = start;
+            if self.audited_disks.is_some() {
+                *self.handle.last_error.lock() = None;
+            }
+        }
+        Ok(())
+    }
+
+    async fn append_changes(&mut self, map: &ClusterMap, frame: &Frame) -> Result {
+        let mut output = match self.output.take() {
+            Some(output) if output.length < MAX_CHANGE_FILE_BYTES => output,
+            _ => {
+                let previous = self.chain.list_files().last().map(|file| file.number);
+                self.create_file(map, FileKind::Changes { previous })?
+            }
+        };
+        let old_length = output.length;
+        output.append_frame(map, &mut self.placement, frame).await?;
+        if old_length == 0 {
+            self.chain.change_files.push(output.file.clone());
+        }
+        self.chain.change_bytes += output.length - old_length;
+        self.output = Some(output);
+        Ok(())
+    }
+
+    /// A disk that is only down keeps its files until the controller marks it as lost.
+    fn needs_repair(&self, map: &ClusterMap) -> bool {
+        let copy_count = self.placement.choose_disks(map).len();
+        let is_active = |id| map.disks.get(id).is_some_and(|disk| disk.state == DiskState::Active);
+        let damaged_snapshot = self.handle.demands.lock().damaged_snapshot;
+        self.chain.has_lost_copy
+            || self.chain.snapshot.as_ref().is_none_or(|file| Some(file.number) == damaged_snapshot)
+            || (self.chain.list_files()).any(|file| {
+                file.disk_ids.len() < copy_count || !file.disk_ids.iter().all(is_active)
+            })
+    }
+
+    fn needs_snapshot(&self, map: &ClusterMap) -> bool {
+        let Some(snapshot) = &self.chain.snapshot else { return true };
+        let erased_index = self.handle.demands.lock().erased_index;
+        let key_id = compute_current_key_id(self.resources.controller.rpc_client().secret());
+        self.chain.change_bytes > self.chain.snapshot_bytes.max(MIN_CHANGE_BYTES)
+            || (snapshot.start_index + 1..=self.chain.last_index).contains(&erased_index)
+            || snapshot.key_id != key_id
+            || self.needs_repair(map)
+    }
+
+    /// Does nothing while the node writes too many other snapshots.
+    fn start_snapshot(&mut self, map: &ClusterMap) -> Result {
+        let Ok(permit) = self.resources.snapshot_permits.clone().try_acquire_owned() else {
+            return Ok(());
+        };
+        self.new_snapshot = Some(NewSnapshot {
+            output: self.create_file(map, FileKind::Snapshot)?,
+            next_key: Some(Vec::new()),
+            end: Position::default(),
+            earlier_change_bytes: self.chain.change_bytes,
+            _permit: permit,
+        });
+        // The later changes go to a later file, so that all earlier files become obsolete.
+        self.output = None;
+        Ok(())
+    }
+
+    /// Writes one page, or commits the snapshot. Each page is read from the store's current state,
+    /// so no old state is pinned.
+    async fn continue_snapshot(&mut self, map: &ClusterMap) -> Result {
+        let unix_time_ms = self.get_unix_time_ms();
+        let snapshot = self.new_snapshot.as_mut().expect("a snapshot is being written");
+        if let Some(start_key) = snapshot.next_key.take() {
+            let store = self.resources.store.clone();
+            let group_id = self.group_id;
+            let read = move || read_page(&*store.create_snapshot(), group_id, &start_key);
+            let environment = self.resources.controller.rpc_client().environment();
+            let (meta, rows) = environment.run_blocking(read).await.inspect_err(|error| {
+                if let Some(corruption) = groupstore_consensus::CorruptionError::find_in(error) {
+                    self.resources.consensus.report_corruption(corruption.clone());
+                }
+            })?;
+            let index = meta.applied.index;
+            if index < snapshot.output.file.start_index.max(snapshot.end.index) {
+                return Err(ArchiveError::Superseded);
+            }
+            snapshot.end = Position { index, elapsed_ms: meta.elapsed_ms, unix_time_ms };
+            snapshot.next_key = compute_next_key(&rows);
+            let frame =
+                if rows.is_empty() { Frame::SnapshotEnd(snapshot.end) } else { Frame::Rows(rows) };
+            return snapshot.output.append_frame(map, &mut self.placement, &frame).await;
+        }
+        if self.chain.last_index < snapshot.end.index {
+            return Ok(());
+        }
+        snapshot.output.commit_snapshot(map, &mut self.placement).await?;
+        self.chain.change_files.retain(|file| file.number > snapshot.output.file.number);
+        self.chain.change_bytes -= snapshot.earlier_change_bytes;
+        self.chain.snapshot = Some(snapshot.output.file.clone());
+        self.chain.snapshot_bytes = snapshot.output.length;
+        self.chain.has_lost_copy = false;
+        self.new_snapshot = None;
+        self.audited_disks = None;
+        self.audit_at = Instant::now();
+        get_event_counter("index_archive_snapshot").inc();
+        Ok(())
+    }
+}

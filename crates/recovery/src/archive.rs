@@ -1,0 +1,64 @@
+//! Copies the index archive into a [`Backup`], from which it is then restored like any other.
+//!
+//! The copy reads and authenticates every frame, so a damaged archive fails before any index node changes.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_archive::Archive;
+use groupstore_commit_log::Disk;
+use groupstore_consensus::RaftGroupId;
+use groupstore_controller::CONTROLLER_RAFT_GROUP_ID;
+use groupstore_rpc::Client;
+
+use crate::backup::{GroupManifest, ProgressCallback, write_pages};
+use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Manifest};
+
+pub struct ArchiveCopy {
+    /// Its start time is when the latest change was archived.
+    pub backup: Backup,
+    /// The storage nodes of the archived map that did not answer.
+    pub missing_node_names: Vec<String>,
+}
+
+impl ArchiveCopy {
+    /// `disk` must be empty. The storage nodes must run with a secret that is prepared for a restore.
+    pub async fn create(
+        client: &Client,
+        storage_addresses: &[String],
+        disk: Arc<dyn Disk>,
+        report_progress: ProgressCallback<'_>,
+    ) -> Result<Self, Error> {
+        let secret = client.secret();
+        if !secret.is_restore_pending {
+            return Err(Error::SecretNotPrepared);
+        }
+        let archive = Archive::discover(client, storage_addresses).await?;
+        let copy_group = async |group_id| {
+            let mut group = archive.open_group(group_id).await?;
+            let read_rows = async || Ok(group.read_rows().await?);
+            let pages = write_pages(&*disk, group_id, read_rows, report_progress).await?;
+            let manifest = GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages };
+            Ok::<_, Error>((manifest, group.get_unix_time_ms()))
+        };
+        let (controller, started_unix_ms) = copy_group(CONTROLLER_RAFT_GROUP_ID).await?;
+        // The archived controller's ID floor shows the earlier restores.
+        let manifest = Manifest {
+            cluster_id: secret.cluster_id,
+            started_unix_ms,
+            restore_count: 0,
+            groups: vec![controller],
+        };
+        let mut backup = Backup { disk: disk.clone(), manifest };
+        let map = backup.read_map().await?;
+        let missing_node_names = archive.list_missing_nodes(&map)?;
+
+        let copies = stream::iter((1..=map.settings.shard_count).map(RaftGroupId).map(&copy_group));
+        let shards: Vec<_> = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
+        for (shard, unix_time_ms) in shards {
+            backup.manifest.started_unix_ms = backup.manifest.started_unix_ms.max(unix_time_ms);
+            backup.manifest.groups.push(shard);
+        }
+        Ok(Self { backup, missing_node_names })
+    }
+}

@@ -1,0 +1,214 @@
+"""The loss of every index directory, and the restore from the storage nodes' archive."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from urllib.request import urlopen
+
+import pytest
+from botocore.exceptions import BotoCoreError, ClientError
+from configured_cluster import ConfiguredCluster, run_command
+
+from local_cluster import wait_until
+from s3_clients import create_client, read_object
+
+BUCKET = "photos"
+MAX_LOSS_SECONDS = 5
+CLIENT_COUNT, KEYS_PER_CLIENT = 4, 40
+
+
+class ArchivedCluster(ConfiguredCluster):
+    def run_admin(self, *arguments):
+        return self.run_on_index("admin", *arguments, flag="--join")
+
+    def list_archive_files(self, pattern="*"):
+        return sorted(self.directory.glob(f"storage-*/index-{pattern}archive"))
+
+    def destroy_index(self):
+        """Leaves empty index nodes, and the storage nodes, which wait for the restore."""
+        self.storage_names = [name for name in self.processes if name.startswith("storage")]
+        self.kill_nodes(*self.processes)
+        for name in self.INDEX_NAMES:
+            shutil.rmtree(self.directory / name)
+        run_command("admin", "prepare-restore", "--secret-file", self.secret_file)
+        self.start_nodes(*self.INDEX_NAMES)
+        self.spawn_nodes(*self.storage_names)
+        for name in self.storage_names:
+            wait_until(lambda name=name: "waiting for a restore" in self.read_log(name))
+
+    def run_restore(self, *arguments, expected_status=0):
+        addresses = ",".join(map(self.get_address, self.storage_names))
+        command = "admin", "restore", "--storage-nodes", addresses, *arguments
+        return self.run_on_index(*command, expected_status=expected_status)
+
+    def restore_index(self):
+        self.run_restore("--accept-data-loss")
+        wait_until(lambda: all(map(self.is_serving, self.storage_names)))
+        self.start_nodes("gateway-0")
+        self.run_admin("fsck")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with ArchivedCluster(tmp_path) as cluster:
+        cluster.create_cluster()
+        cluster.client = create_client(cluster)
+        cluster.client.create_bucket(Bucket=BUCKET)
+        yield cluster
+
+
+@dataclass
+class Write:
+    # `None` deletes the key.
+    body: bytes | None
+    acknowledged_at: float | None = None
+
+
+def run_client(client, histories, stop_event):
+    """Sends one request at a time, so each key's history is in order."""
+    while not stop_event.is_set():
+        # Some keys stay unchanged for longer than a restore may lose.
+        key = random.choices(list(histories), [1 / rank for rank in range(1, len(histories) + 1)])[
+            0
+        ]
+        write = Write(random.choice([None, random.randbytes(900), random.randbytes(90_000)]))
+        histories[key].append(write)
+        with contextlib.suppress(BotoCoreError, ClientError):
+            if write.body is None:
+                client.delete_object(Bucket=BUCKET, Key=key)
+            else:
+                client.put_object(Bucket=BUCKET, Key=key, Body=write.body)
+            write.acknowledged_at = time.monotonic()
+        time.sleep(0.02)
+
+
+def list_allowed_bodies(history, recovery_point):
+    """The last write that was acknowledged before `recovery_point`, and all later ones."""
+    first_index = max(
+        index
+        for index, write in enumerate(history)
+        if write.acknowledged_at is not None and write.acknowledged_at < recovery_point
+    )
+    return [write.body for write in history[first_index:]]
+
+
+def read_bodies(client):
+    pages = client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET)
+    return {key: read_object(client, BUCKET, key) for key in pages.search("Contents[].Key") if key}
+
+
+def test_index_that_is_destroyed_under_load_is_rebuilt_from_the_storage_nodes(cluster):
+    cluster.start_nodes("storage-3", "storage-4")
+    key_names = [
+        [f"client-{client_index}/key-{index}" for index in range(KEYS_PER_CLIENT)]
+        for client_index in range(CLIENT_COUNT)
+    ]
+    histories = {key: [Write(None, 0)] for key in itertools.chain(*key_names)}
+    stop_event = threading.Event()
+    client = create_client(cluster, retries={"total_max_attempts": 1})
+    with ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        try:
+            futures = [
+                pool.submit(run_client, client, {key: histories[key] for key in keys}, stop_event)
+                for keys in key_names
+            ]
+            cluster.run_admin("reclaim")
+            cluster.kill_nodes("storage-0")
+            shutil.rmtree(cluster.directory / "storage-0")
+            wait_until(lambda: "nodes down: storage-0" in cluster.get_status()["problems"])
+            cluster.run_admin("drain", "--no-wait", "storage-0")
+            started_at = time.monotonic()
+            while time.monotonic() < started_at + 2 * MAX_LOSS_SECONDS:
+                cluster.run_admin("rotate-data-key")
+                cluster.run_admin("encrypt-objects", "--rekey")
+                cluster.run_admin("reclaim")
+            cluster.run_admin("drain", "--no-wait", "storage-1")
+            cluster.run_admin("rotate-data-key")
+            recovery_point = time.monotonic() - MAX_LOSS_SECONDS
+            cluster.kill_nodes(*cluster.INDEX_NAMES)
+        finally:
+            stop_event.set()
+        cluster.destroy_index()
+    for future in futures:
+        future.result()
+
+    assert "add --accept-data-loss" in cluster.run_restore(expected_status=1)
+    cluster.restore_index()
+    bodies = read_bodies(cluster.client)
+    assert len(bodies) > len(histories) / 4 and bodies.keys() <= histories.keys()
+    for key, history in histories.items():
+        assert bodies.get(key) in list_allowed_bodies(history, recovery_point), key
+    cluster.run_admin("release-reclamation")
+    cluster.run_admin("reclaim")
+    assert read_bodies(cluster.client) == bodies
+
+
+def invert_byte(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        (byte,) = file.read(1)
+        file.seek(offset)
+        file.write(bytes([byte ^ 0xFF]))
+
+
+def test_scrub_replaces_a_damaged_copy_and_a_restore_refuses_damage_in_all(cluster):
+    cluster.client.put_object(Bucket=BUCKET, Key="photo", Body=b"photo")
+    cluster.run_admin("reclaim")
+    damaged_path, *_ = cluster.list_archive_files("0000-snapshot-*.")
+    invert_byte(damaged_path, 30)
+    cluster.run_admin("scrub")
+    wait_until(lambda: not damaged_path.exists())
+    assert "replacing a damaged index archive" in "".join(
+        map(cluster.read_log, cluster.INDEX_NAMES)
+    )
+
+    cluster.destroy_index()
+    paths = cluster.list_archive_files("0002-snapshot-*.")
+    for path in paths:
+        invert_byte(path, 30)
+    refusal = cluster.run_restore("--accept-data-loss", expected_status=1)
+    assert "nothing was changed" in refusal and "archive of shard 1 is damaged" in refusal
+    for path in paths:
+        invert_byte(path, 30)
+    cluster.restore_index()
+    assert read_bodies(cluster.client) == {"photo": b"photo"}
+
+
+def test_erasure_removes_every_archive_file_that_had_the_name(cluster):
+    """The files are encrypted, so a search for the name would prove nothing."""
+    # So many that every shard has one.
+    erased_keys = [f"erased/{index}" for index in range(40)]
+    for key in *erased_keys, "kept":
+        cluster.client.put_object(Bucket=BUCKET, Key=key, Body=b"photo")
+    cluster.run_admin("reclaim")
+    old_paths = set(cluster.list_archive_files("000[1-4]-*"))
+    assert old_paths
+    assert not any(b"erased/" in path.read_bytes() for path in old_paths)
+    cluster.run_admin("erase", f"{BUCKET}/erased/")
+    assert not any(path.exists() for path in old_paths)
+    cluster.destroy_index()
+    cluster.restore_index()
+    assert read_bodies(cluster.client) == {"kept": b"photo"}
+
+
+def test_archive_that_no_storage_node_takes_is_a_problem_until_they_return(cluster):
+    def fetch_lag_ms(name):
+        with urlopen(f"http://{cluster.get_address(name, 'metrics')}/metrics") as response:
+            _, _, rest = response.read().decode().partition('{name="index_archive_lag_ms"} ')
+        return int(rest.split()[0])
+
+    def has_problem():
+        return "the index archive of" in str(cluster.get_status()["problems"])
+
+    cluster.kill_nodes(*cluster.STORAGE_NAMES)
+    cluster.client.create_bucket(Bucket="newer")
+    wait_until(has_problem)
+    assert cluster.get_status()["archive_lag_ms"] > 1000 * MAX_LOSS_SECONDS
+    assert max(map(fetch_lag_ms, cluster.INDEX_NAMES)) > 1000 * MAX_LOSS_SECONDS
+    cluster.start_nodes(*cluster.STORAGE_NAMES)
+    wait_until(lambda: not has_problem())
