@@ -8,7 +8,6 @@
 //! Only [`wait_for_next_poll`] sets an interval, and a simulation never calls it.
 
 use std::cell::RefCell;
-use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 const MAX_INTERVAL: Duration = Duration::from_millis(3);
@@ -66,11 +65,6 @@ pub fn record_commit(latency: Duration) {
     SCHEDULE.with_borrow_mut(|schedule| schedule.record_commit(latency));
 }
 
-/// Whether this thread polls at intervals, so that a timer would delay work by a whole interval.
-pub fn has_interval() -> bool {
-    SCHEDULE.with_borrow(|schedule| !schedule.interval.is_zero())
-}
-
 /// For `tokio::runtime::Builder::on_thread_park`. Blocks for a few milliseconds at most.
 pub fn wait_for_next_poll() {
     let delay = SCHEDULE.with_borrow_mut(|schedule| schedule.schedule_poll(Instant::now()));
@@ -78,26 +72,10 @@ pub fn wait_for_next_poll() {
         std::thread::park_timeout(delay);
         SCHEDULE.with_borrow_mut(|schedule| schedule.last_poll_time = Instant::now());
     }
-    if has_interval() {
+    if SCHEDULE.with_borrow(|schedule| !schedule.interval.is_zero()) {
         // If another thread woke a task meanwhile, Tokio runs it without polling the sockets, and
         // they would wait for a second interval. A task that yields forces the poll.
         tokio::spawn(tokio::task::yield_now());
-    }
-}
-
-/// Ends the current wait of the thread that created it, when dropped.
-pub struct PollRequest(Option<Thread>);
-
-impl PollRequest {
-    /// For work on another thread whose result should not wait for the interval.
-    pub fn for_current_thread() -> Self {
-        Self(has_interval().then(std::thread::current))
-    }
-}
-
-impl Drop for PollRequest {
-    fn drop(&mut self) {
-        self.0.iter().for_each(Thread::unpark);
     }
 }
 
