@@ -26,7 +26,7 @@ use client::Arrival;
 use futures::FutureExt;
 use groupstore_http1::{ClientListener, ConfigurationSelector};
 use groupstore_object_store::ObjectStore;
-use groupstore_runtime::warn_rate_limited;
+use groupstore_runtime::{Prefetched, warn_rate_limited};
 use handler::Handler;
 use limits::ConnectionLimits;
 pub use proxy::ProxySettings;
@@ -118,7 +118,10 @@ impl Server {
                 }
             };
             let connection = match self.limits.try_acquire_slot() {
-                Some(slot) => self.clone().serve_client(arrival, slot, Duration::ZERO).boxed(),
+                Some(slot) => {
+                    Prefetched::new(self.clone().serve_client(arrival, slot, Duration::ZERO))
+                        .boxed()
+                }
                 None => {
                     let permit = self.limits.acquire_overflow_permit().await;
                     self.clone().admit_or_refuse(arrival, permit).boxed()

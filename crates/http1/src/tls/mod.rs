@@ -13,6 +13,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use groupstore_runtime::prefetch_value;
 use groupstore_tls::ConfigurationSelector;
 use rustls::server::Acceptor;
 use rustls::{HandshakeKind, ServerConfig};
@@ -92,6 +93,7 @@ impl TlsStream {
         max_length: usize,
         mut consume: impl FnMut(&[u8]),
     ) -> Poll<io::Result<usize>> {
+        prefetch_value(self);
         let buffered_length = max_length.min(self.unread_plaintext.len());
         if buffered_length > 0 {
             consume(&self.unread_plaintext[..buffered_length]);
