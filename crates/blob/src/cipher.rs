@@ -60,13 +60,11 @@ pub fn seal_bytes(
     let key = inputs.derive_key(&salt);
     let sealed_length = ChunkSeal::compute_sealed_length(inputs.chunk_length) as usize;
     let mut sealed = PaddedBytes::allocate_buffer(sealed_length);
-    for (segment_index, start) in (0..plaintext.len()).step_by(SEGMENT_LENGTH).enumerate() {
-        let segment =
-            plaintext.slice(start..plaintext.len().min(start + SEGMENT_LENGTH)).to_bytes();
+    for (segment_index, segment) in plaintext.to_bytes().chunks(SEGMENT_LENGTH).enumerate() {
         key.seal_out_of_place_append(
             create_nonce(segment_index),
             Aad::empty(),
-            &segment,
+            segment,
             &[],
             &mut sealed,
         )

@@ -9,6 +9,18 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri,
 pub const MAX_HEAD_LENGTH: usize = 32 << 10;
 pub const MAX_HEADER_COUNT: usize = 100;
 
+/// The names in most S3 requests for which `http` would allocate.
+static COMMON_HEADER_NAMES: [HeaderName; 8] = [
+    HeaderName::from_static("amz-sdk-invocation-id"),
+    HeaderName::from_static("amz-sdk-request"),
+    HeaderName::from_static("x-amz-checksum-mode"),
+    HeaderName::from_static("x-amz-content-sha256"),
+    HeaderName::from_static("x-amz-date"),
+    HeaderName::from_static("x-amz-decoded-content-length"),
+    HeaderName::from_static("x-amz-sdk-checksum-algorithm"),
+    HeaderName::from_static("x-amz-trailer"),
+];
+
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HeadError {
     #[error("The request's head exceeds {MAX_HEAD_LENGTH} bytes or {MAX_HEADER_COUNT} headers.")]
@@ -104,9 +116,16 @@ fn convert_head(parser: &httparse::Request, input: &[u8]) -> http::Result<Parts>
     head.headers.reserve(parser.headers.len());
     for field in parser.headers.iter() {
         let value = HeaderValue::from_maybe_shared(share_slice(field.value))?;
-        head.headers.append(HeaderName::try_from(field.name)?, value);
+        head.headers.append(parse_header_name(field.name)?, value);
     }
     Ok(head)
+}
+
+fn parse_header_name(name: &str) -> http::Result<HeaderName> {
+    match COMMON_HEADER_NAMES.iter().find(|common| common.as_str().eq_ignore_ascii_case(name)) {
+        Some(common) => Ok(common.clone()),
+        None => Ok(name.try_into()?),
+    }
 }
 
 fn get_unique(headers: &HeaderMap, name: HeaderName) -> Result<Option<&[u8]>, HeadError> {

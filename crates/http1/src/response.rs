@@ -1,5 +1,6 @@
 //! Encodes and writes a response.
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice, Write};
 use std::task::{Context, Poll, ready};
@@ -10,6 +11,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use http::StatusCode;
 use httpdate::HttpDate;
+use smallvec::SmallVec;
 
 use super::input::Input;
 use super::socket::MAX_UNSENT_LENGTH;
@@ -54,6 +56,26 @@ pub struct ResponseFormat {
     pub is_last: bool,
 }
 
+/// Each thread formats the date once per second.
+fn append_date_line(head: &mut Vec<u8>) {
+    #[derive(Default)]
+    struct DateLine {
+        unix_seconds: u64,
+        text: String,
+    }
+    thread_local! {
+        static LATEST: RefCell<DateLine> = RefCell::default();
+    }
+    let now = SystemTime::now();
+    let unix_seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    LATEST.with_borrow_mut(|latest| {
+        if latest.unix_seconds != unix_seconds {
+            *latest = DateLine { unix_seconds, text: format!("date: {}\r\n", HttpDate::from(now)) };
+        }
+        head.extend_from_slice(latest.text.as_bytes());
+    });
+}
+
 /// Returns the head, and the body that follows it.
 pub fn encode_response(response: Response, format: ResponseFormat) -> (Vec<u8>, ResponseBody) {
     let mut head = Vec::with_capacity(512);
@@ -76,8 +98,9 @@ pub fn encode_response(response: Response, format: ResponseFormat) -> (Vec<u8>, 
         None if has_body && format.is_http_11 => write!(head, "transfer-encoding: chunked\r\n"),
         _ => Ok(()),
     }
-    .and_then(|()| write!(head, "date: {}\r\n\r\n", HttpDate::from(SystemTime::now())))
     .expect("a Vec accepts every write");
+    append_date_line(&mut head);
+    head.extend_from_slice(b"\r\n");
     let sends_body = has_body && !format.is_head_request;
     (head, if sends_body { response.into_body() } else { ResponseBody::default() })
 }
@@ -124,18 +147,19 @@ async fn write_chunk(input: &mut Input, data: &[u8]) -> io::Result<()> {
 
 async fn write_segments(
     input: &mut Input,
-    head: Vec<u8>,
+    mut head: Vec<u8>,
     mut remaining_length: u64,
     mut stream: BoxStream<'static, io::Result<Bytes>>,
     sent_length: &mut u64,
 ) -> io::Result<()> {
-    let mut segments = vec![Bytes::from(head)];
-    while remaining_length > 0 || !segments.is_empty() {
+    while remaining_length > 0 || !head.is_empty() {
+        let head = std::mem::take(&mut head);
+        let mut segments = SmallVec::<[Bytes; 1]>::new();
         let mut gathered_length = 0;
         while remaining_length > 0 && gathered_length < MAX_UNSENT_LENGTH {
             let segment = match futures::poll!(stream.next()) {
                 Poll::Ready(segment) => segment,
-                Poll::Pending if segments.is_empty() => stream.next().await,
+                Poll::Pending if head.is_empty() && segments.is_empty() => stream.next().await,
                 Poll::Pending => break,
             };
             let segment = segment.ok_or(io::ErrorKind::UnexpectedEof)??;
@@ -144,10 +168,10 @@ async fn write_segments(
             gathered_length += segment.len();
             segments.push(segment);
         }
-        let mut slices: Vec<_> = segments.iter().map(|segment| IoSlice::new(segment)).collect();
+        let mut slices = SmallVec::<[_; 2]>::from_slice(&[IoSlice::new(&head)]);
+        slices.extend(segments.iter().map(|segment| IoSlice::new(segment)));
         write_slices(input, &mut slices).await?;
         *sent_length += gathered_length as u64;
-        segments.clear();
     }
     Ok(())
 }

@@ -87,8 +87,11 @@ impl Outbox {
             })
             .await;
             let record_progress = |written_length| {
-                self.queue.lock().byte_count -= written_length;
-                self.drained.notify_one();
+                let mut queue = self.queue.lock();
+                if queue.byte_count >= MAX_QUEUED_BYTES {
+                    self.drained.notify_one();
+                }
+                queue.byte_count -= written_length;
             };
             socket.send_batch(&batch, record_progress).await?;
             batch.clear();

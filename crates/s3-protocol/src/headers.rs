@@ -1,5 +1,6 @@
 //! Reads and formats header values, and refuses the headers that an operation would ignore.
 
+use std::cell::RefCell;
 use std::fmt::Display;
 use std::io::Write;
 use std::str::FromStr;
@@ -64,9 +65,14 @@ pub fn insert_header(headers: &mut HeaderMap, name: &str, value: &[u8]) -> S3Res
 
 /// `value` must be printable.
 pub fn format_header_value(value: impl Display) -> HeaderValue {
-    let mut text = Vec::with_capacity(64);
-    write!(text, "{value}").expect("a Vec accepts every write");
-    HeaderValue::from_maybe_shared(bytes::Bytes::from(text)).expect("the value is printable")
+    thread_local! {
+        static TEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    }
+    TEXT.with_borrow_mut(|text| {
+        text.clear();
+        write!(text, "{value}").expect("a Vec accepts every write");
+        HeaderValue::from_bytes(text).expect("the value is printable")
+    })
 }
 
 /// Refuses a header that would change the meaning of `operation` if it were honored, and is not.

@@ -11,12 +11,14 @@ use groupstore_types::object::RequestSource;
 use groupstore_types::{CustomerKey, ObjectKey, RequestId, VersionId, codec};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
 
 use super::PartTarget;
 
 /// The first `N` bytes of the SHA-256 of the encoding of `value`.
 pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
-    *Sha256::digest(codec::encode(value)).first_chunk().expect("N is at most 32")
+    let encoding = codec::encode_after(SmallVec::<[u8; 256]>::new(), value);
+    *Sha256::digest(encoding).first_chunk().expect("N is at most 32")
 }
 
 /// How a client identifies a mutation.

@@ -260,6 +260,11 @@ impl<'a> SignatureV4<'a> {
             let mut separator = b':';
             for value in head.headers.get_all(*name) {
                 text.push(std::mem::replace(&mut separator, b','));
+                // These are the only whitespace that a header value can have.
+                if !value.as_bytes().contains(&b' ') && !value.as_bytes().contains(&b'\t') {
+                    text.extend_from_slice(value.as_bytes());
+                    continue;
+                }
                 let words = value.as_bytes().split(u8::is_ascii_whitespace);
                 for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {
                     text.extend((index > 0).then_some(b' '));
