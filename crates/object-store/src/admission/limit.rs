@@ -132,7 +132,7 @@ impl AdaptiveLimit {
                 first_attempt_count: std::mem::take(&mut self.first_attempt_count),
                 completion_count: self.samples.len(),
             },
-            is_saturated: has_full_queues || !summary.waits.slot.is_zero(),
+            is_saturated: has_full_queues || load.is_shedding || !summary.waits.slot.is_zero(),
             has_min_limit: self.limit == MIN_LIMIT,
             latency: summary.latency,
         });

@@ -38,7 +38,7 @@ pub struct WindowOutcome {
     pub counts: RequestCounts,
     /// The median.
     pub latency: Duration,
-    /// Whether the cluster's queues were full, or requests waited at the gate.
+    /// Whether the cluster's queues were full, or the gate delayed or refused requests.
     pub is_saturated: bool,
     pub has_min_limit: bool,
 }
@@ -88,8 +88,9 @@ impl OverloadDetector {
     }
 
     fn update_backlog(&mut self, window: &WindowOutcome) {
+        let unserved_fraction = 1.0 - window.counts.compute_served_fraction();
         let growth_rate =
-            if window.is_saturated { 1.0 - window.counts.compute_served_fraction() } else { -1.0 };
+            if window.is_saturated { unserved_fraction } else { unserved_fraction.min(0.0) };
         // A stall is one long window, which alone must not start an overload.
         let duration = window.counts.duration.min(MAX_BACKLOG_PER_WINDOW);
         self.backlog_seconds =
@@ -117,5 +118,34 @@ impl Overload {
         if let Some(span) = self.min_limit_span.take_if(|span| span.duration >= OVERLOAD_PERIOD) {
             self.min_latency = span.min_latency;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On saturated cores, requests complete in bursts, and some windows look idle.
+    fn detect_overload(completion_counts: [usize; 2]) -> bool {
+        let mut detector = OverloadDetector::default();
+        (0..200).any(|window_index| {
+            detector.record_window(&WindowOutcome {
+                counts: RequestCounts {
+                    duration: Duration::from_millis(50),
+                    first_attempt_count: 100,
+                    completion_count: completion_counts[window_index % 2],
+                },
+                latency: Duration::from_millis(200),
+                is_saturated: window_index % 3 != 0,
+                has_min_limit: false,
+            });
+            detector.is_overloaded()
+        })
+    }
+
+    #[test]
+    fn noisy_windows_neither_hide_an_overload_nor_start_one() {
+        assert!(detect_overload([20, 120]));
+        assert!(!detect_overload([20, 180]));
     }
 }
