@@ -16,7 +16,7 @@ is the one in use. The gates, lanes and shares are the same in both.
 
 ## Options, in a model
 
-`admission/tests.rs` runs the production code of several gateways before one queue with a delay of 25 ms. It has no CPU
+`admission/tests` runs the production code of several gateways before one queue with a delay of 25 ms. It has no CPU
 cost for refusals, so its figures are upper bounds.
 
 | Question | Tried | Result | Kept |
@@ -157,3 +157,49 @@ Reads and deletions now have the longest target, 800 ms, until they are themselv
 That load is far beyond three times the goodput of nine cores. The runs on the slow cores were not repeated.
 On 16 faster cores, with 19,500 cycles/s offered for 60 s, no read-back failed and the slowest took 0.8 s. 2,283 PUTs/s succeeded within 100 ms
 and 3,463 in all, which is 35% and 53% of 6,500. Refusals had a p99 of 137 ms, and the slowest answer took 1.3 s.
+
+## Recognizing an overload
+
+**Problem.** 0.3.0 lowered its target after a second of refusals, and kept it low while any request was refused. The low target
+itself causes refusals, so after a disk was slow for 15 s, 11% of a light load was refused for 18 s more. A timer ended the mode every
+30 s, which slowed one second in 30 of a real overload. The index client had a backpressure of its own, which refused before fairness.
+
+**What was removed.** The index client's backpressure: a failing shard is now an input to the gate, and gets 16 slots. The expiry
+timer. The bonus for waiting and the doubling of timeouts, because no test of the model failed without them. The model now has reads,
+deletions, the CPU of refusals, and batches that grow with the queue.
+
+Real clusters had four server cores, two gateways and overloads of 15 or 20 s, onset included, one run each. The figures are the shares of
+goodput within 100 ms and in all. Other cores of the host were busy, and the same build differed by up to a third between runs.
+
+| Policy | Assumed goodput | 1.5x | 3x, two retries | Slowest answer; failed read-backs | Kept |
+|---|--:|--:|--:|--:|---|
+| One target of 35 ms, newest waiter first | | Over 80% within 100 ms | | | No: it refuses loads that the cluster can serve slowly |
+| 0.3.0, on AMD family 26 | 1,200 | 66%; 120% | 47%; 81% | 1.6 s; none | |
+| Demand above the highest throughput measured (c645ed4) | 1,200 | 36%; 146% | 2-3%; 114-122% | 3.1 s; some | No |
+| A backlog that grows in consecutive windows with full queues | 1,200 | 88-102%; 150% | 7-8%; 140% | 2.9 s; some | No |
+| The same as a running sum, with a pause of 15 s if the target is unreachable, on Intel | 1,200 | 11%; 110% | 7%; 109% | 1.8 s; none | No |
+| An unreachable target is raised instead, and a window that looks idle shrinks the sum (64a29dd) | 950 | 33%; 143% | 6%; 126% | 1.8 s; none | No |
+| 0.3.0, on Intel | 1,100 | 56%; 119% | 50%; 91% | 1.2 s; none | |
+| Only requests that are served shrink the sum (aa25b21) | 1,100 | 150%; 150% | 49%; 95% | 1.1 s; none | Yes |
+
+The two rejected Intel rows were less optimized builds. The kept policy got 46% and 80% at 3x in such a build. Its figure at 1.5x only says that
+the cluster could serve that load: the next run, a minute later, also refused nothing, but had 50% within 100 ms.
+
+Every rejected policy with two targets passed the model, and each failed on real cores in the same way. **One gateway kept the long
+queue and starved the other.**
+
+- A preload of uploads alone set a peak throughput that cycles never reach, so the gateways disagreed.
+- On saturated cores, the medians of consecutive windows range from 35 to 1,200 ms. Any rule that one fast window resets
+  rarely fires. The first gateway to fire relieves the others, which then never do.
+- Just after the onset, a worker still has a backlog of refused bodies to read. For over a second its latency is high even at the
+  lowest limit, which looked like an unreachable target. A pause made that mistake last. Now the target becomes the lowest
+  latency achieved plus 30 ms, and the first fast window lowers it again.
+
+Damping the limit's decreases like its increases gave 41% and 75% at 3x, and failed a test of recovery.
+
+**What remains.** The gate still has two targets, so it is not free of modes. One target cannot both serve a load that needs long
+queues and keep an overload fast. Gateways do not tell each other of an overload, so one that serves its whole demand slowly can still keep the
+latency high for one that sheds. Sending that state through the storage nodes was not built, because one hot gateway would then make all others refuse.
+At 3x, reading refused bodies takes most of the gateways' CPU, and admitted requests wait behind them in their worker.
+
+Over HTTPS, a refused request with `Expect: 100-continue` and a short body now gets its 100, has its body discarded and keeps its connection.
