@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: "The p99 of {{ $labels.stage }} is {{ $value | humanizeDuration }}."
 
+      - alert: GroupstoreErasureOverdue
+        expr: max(groupstore_state{name="cluster_overdue_erasures"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} erasures are past their deadline. `groupstore status` says why."
+
       - alert: GroupstoreSlowDisk
         expr: max(groupstore_state{name="cluster_slow_disks"}) > 0
         for: 5m

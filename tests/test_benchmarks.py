@@ -109,6 +109,13 @@ def test_versions_times_both_keys(run_benchmark):
     assert lines[0] == "| Operation | 1 version | 20 versions |" and lines[-1].startswith("erase:")
 
 
+def test_erasure_marks_the_windows_beside_it(run_benchmark):
+    arguments = ("--rate=10", "--duration-seconds=2", "--window-seconds=1", "--account-count=3")
+    lines = run_benchmark("erasure", *arguments, *CYCLES, has_packages=True)
+    assert [window["is_erasing"] for window in parse_fields(lines, "seconds")] == ["False", "True"]
+    assert lines[-1].startswith("erasure account_count=3 version_count=30 ")
+
+
 def test_slow_clients_reports_both_access_keys(run_benchmark):
     arguments = ("--loads=flood", "--client-fraction=0.001", "--seconds=1", "--warm-gibibytes=0")
     result = json.loads(run_benchmark("slow-clients", *arguments)[0])

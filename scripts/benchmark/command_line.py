@@ -10,6 +10,7 @@ import benchmark
 from benchmark import (
     aging,
     comparison,
+    erasure,
     goodput,
     lifecycle,
     maintenance,
@@ -41,6 +42,7 @@ SUBCOMMANDS: dict[str, Subcommand] = {
     "saturation": saturation,
     "operations": operations,
     "versions": versions,
+    "erasure": erasure,
     "maintenance": maintenance,
     "scaling": scaling,
     "age": aging,

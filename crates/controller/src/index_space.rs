@@ -113,6 +113,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
             BucketChange::SetLifecycleRules(_) => SpaceLevel::Low,
             _ => SpaceLevel::Normal,
         },
+        Command::Erasure(crate::erasures::Command::Request(_)) => SpaceLevel::Critical,
         _ => SpaceLevel::Exhausted,
     }
 }

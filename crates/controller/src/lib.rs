@@ -7,6 +7,7 @@ mod bootstrap;
 pub mod catalog;
 mod client;
 mod disk_locations;
+pub mod erasures;
 mod heartbeat;
 mod heartbeat_loop;
 mod index_space;

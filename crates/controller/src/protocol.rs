@@ -55,6 +55,7 @@ pub enum Command {
     },
     /// Returns `()`.
     RecordBackup(BackupRecord),
+    Erasure(crate::erasures::Command),
 }
 
 /// Describes the latest complete backup.
@@ -83,6 +84,7 @@ pub enum Query {
     },
     /// Returns `Option<BackupRecord>`.
     GetLatestBackup,
+    Erasure(crate::erasures::Query),
 }
 
 /// What the controller knows about one storage directory, read from one snapshot.

@@ -10,6 +10,7 @@
 //! | `q`, node ID | [`crate::DiskLocations`] |
 //! | `r` | the ID of the latest recovery, which is the map version that it produced |
 //! | `s` | [`BackupRecord`] |
+//! | `t` to `w` | the [`erasures`] |
 //! | `x` | [`IndexId`] |
 
 use std::io;
@@ -25,7 +26,7 @@ use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::placement::{describe_peer, set_index_nodes};
 use crate::protocol::{BackupRecord, Command, DirectoryRegistration, Query, Rejection};
 use crate::rejection::{encode_rejection, encode_success};
-use crate::{ClusterMap, Registration, Role};
+use crate::{ClusterMap, Registration, Role, erasures};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
@@ -65,6 +66,7 @@ impl StateMachine for ControllerStateMachine {
             }
             Query::GetMap { .. } => encode_success(reader.get::<ClusterMap>(MAP_KEY)?),
             Query::Catalog(query) => catalog::run_query(reader, query)?,
+            Query::Erasure(query) => erasures::run_query(reader, query)?,
             Query::GetDiskLocations { node_ids } => read_locations(reader, node_ids)?,
             Query::GetLatestBackup => {
                 encode_success(reader.get::<BackupRecord>(LATEST_BACKUP_KEY)?)
@@ -153,6 +155,7 @@ fn apply_command(
         {
             encode_rejection(Rejection::StorageNotStarted)
         }
+        Command::Erasure(command) => erasures::apply_command(transaction, time, command)?,
         Command::Catalog(command) => catalog::apply_command(transaction, time, command)?,
     };
     transaction.put(COUNTERS_KEY.to_vec(), &counters);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use groupstore_consensus::ExecuteError;
+use groupstore_index::erasure::PrefixSet;
 use groupstore_index::feed::{
     Action, FindErasedEntries, GetCheckpoint, ReadFeed, SavedConsumer, Sequence,
 };
@@ -23,25 +24,25 @@ struct ShardErasure<'a> {
     client: &'a Subscriptions,
     shard_id: ShardId,
     bucket_id: BucketId,
-    prefix: &'a str,
+    prefixes: &'a PrefixSet,
     subscriptions: &'a [Subscription],
 }
 
 impl Subscriptions {
-    /// Removes the entries and dead letters of the keys under `prefix` that no longer exist. It first
+    /// Removes the entries and dead letters of the keys under `prefixes` that no longer exist. It first
     /// gives the consumers `max_wait` to deliver them, and returns the targets that have not. Those
     /// are told of the erasure, and so is a watcher that is behind.
     pub async fn erase_changes(
         &self,
         bucket_id: BucketId,
-        prefix: &str,
+        prefixes: &PrefixSet,
         max_wait: Duration,
     ) -> Result<BTreeSet<String>, SubscriptionError> {
         let settings = self.fetch_settings().await?;
         let subscriptions = &Vec::from_iter(settings.list_subscriptions(bucket_id).cloned());
         let wait_deadline = Instant::now() + max_wait;
         let erasures = self.index.list_shards().map(|shard_id| {
-            ShardErasure { client: self, shard_id, bucket_id, prefix, subscriptions }
+            ShardErasure { client: self, shard_id, bucket_id, prefixes, subscriptions }
                 .run(wait_deadline)
         });
         Ok(try_join_all(erasures).await?.into_iter().flatten().collect())
@@ -55,11 +56,10 @@ impl ShardErasure<'_> {
         let head =
             client.index.query(shard_id, query, client.compute_deadline()).await?.next_position;
         let mut last_sequence = Sequence(0);
-        let remember_last = async |sequences: Vec<Sequence>| {
+        let mut position = Some(Sequence(0));
+        while let Some(sequences) = self.read_erased_entries(&mut position, head).await? {
             last_sequence = sequences.into_iter().fold(last_sequence, Sequence::max);
-            Ok(())
-        };
-        self.visit_erased_entries(head, remember_last).await?;
+        }
         if last_sequence > Sequence(0) {
             sleep(WATCHER_DELAY).await;
         }
@@ -68,9 +68,10 @@ impl ShardErasure<'_> {
             sleep(PROGRESS_INTERVAL).await;
             late_targets = self.list_late_targets(last_sequence, head).await?;
         }
-        let erase_entries =
-            async |sequences| self.run_action(Action::EraseEntries { sequences }).await.map(drop);
-        self.visit_erased_entries(last_sequence, erase_entries).await?;
+        let mut position = Some(Sequence(0));
+        while let Some(sequences) = self.read_erased_entries(&mut position, last_sequence).await? {
+            _ = self.run_action(Action::EraseEntries { sequences }).await?;
+        }
         // Only now can no consumer turn one of those entries into a dead letter.
         for subscription in self.subscriptions {
             if self.erase_dead_letters(subscription).await? {
@@ -85,22 +86,22 @@ impl ShardErasure<'_> {
         run_action(&client.index, shard_id, bucket_id, action, client.compute_deadline()).await
     }
 
-    async fn visit_erased_entries(
+    /// Returns the next nonempty page, and advances `position`.
+    async fn read_erased_entries(
         &self,
+        position: &mut Option<Sequence>,
         through: Sequence,
-        mut visit_page: impl AsyncFnMut(Vec<Sequence>) -> Result<(), ExecuteError>,
-    ) -> Result<(), ExecuteError> {
-        let Self { client, shard_id, bucket_id, prefix, .. } = *self;
-        let mut position = Some(Sequence(0));
-        while let Some(after) = position {
-            let query = FindErasedEntries { bucket_id, prefix: prefix.into(), after, through };
+    ) -> Result<Option<Vec<Sequence>>, ExecuteError> {
+        let Self { client, shard_id, bucket_id, prefixes, .. } = *self;
+        while let Some(after) = *position {
+            let query = FindErasedEntries { bucket_id, prefixes: prefixes.clone(), after, through };
             let page = client.index.query(shard_id, query, client.compute_deadline()).await?;
+            *position = page.next_position;
             if !page.sequences.is_empty() {
-                visit_page(page.sequences).await?;
+                return Ok(Some(page.sequences));
             }
-            position = page.next_position;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The targets that have not read `last_sequence`, or are still copying a change up to `head`.
@@ -125,13 +126,17 @@ impl ShardErasure<'_> {
         Ok(late_targets)
     }
 
-    /// Returns whether `subscription` had dead letters under the prefix.
+    /// Returns whether `subscription` had dead letters under the prefixes.
     async fn erase_dead_letters(&self, subscription: &Subscription) -> Result<bool, ExecuteError> {
-        let mut reader = self.client.read_dead_letters(subscription, self.shard_id, self.prefix);
+        let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
         let mut has_letters = false;
         while let Some(page) = reader.read_page().await? {
+            let mut ids = Vec::from_iter(page.into_iter().map(|letter| letter.id));
+            ids.retain(|id| self.prefixes.find_prefix(&id.key).is_some());
+            if ids.is_empty() {
+                continue;
+            }
             has_letters = true;
-            let ids = page.into_iter().map(|letter| letter.id).collect();
             // A rejection means that the subscription is removed, and its dead letters with it.
             _ = self
                 .run_action(Action::EraseDeadLetters { consumer_id: subscription.id, ids })

@@ -1,34 +1,69 @@
-//! What each erasure has removed from a shard, so that a repeated one reports the whole.
+//! A shard's part in an erasure: what it finds, what it has removed, and whether it is finished.
 //!
 //! Invariant: a record changes in the same command as the rows that it counts, so each is counted
-//! once, however often a command is repeated. No record holds a key or a prefix.
+//! once, however often a command is repeated. No record holds a key or a prefix. A closed erasure
+//! removes nothing, so a delayed worker cannot remove what is written after the erasure.
 
+use std::io;
 use std::ops::AddAssign;
 
-use groupstore_types::BucketId;
+use groupstore_consensus::Reader;
+use groupstore_consensus::store::ScanStep;
+use groupstore_types::{BlobId, BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::RowTag;
-use crate::protocol::{KeyVersion, Query};
+use crate::keys::{CLEANUP_TAG, RowTag, Table, decode_cleanup_key, encode_blob_key};
+pub use crate::prefix_set::{MAX_PREFIX_LENGTH, PrefixSet, PrefixSetError};
+use crate::protocol::{self, KeyVersion};
 use crate::queries::ShardQuery;
-use crate::rows::CleanupKey;
+use crate::rows::{BlobRow, CleanupKey, CleanupTask};
+use crate::scan::{ScanPage, scan_prefix};
 
-/// A keyed hash of the bucket ID and the prefix.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Identifies one request to erase some prefixes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ErasureId(pub [u8; 16]);
 
 impl ErasureId {
+    /// The row exists once the erasure is closed.
+    pub(crate) fn encode_key(self) -> Vec<u8> {
+        [&[RowTag::FeedState as u8, 5][..], &self.0].concat()
+    }
+}
+
+impl std::fmt::Display for ErasureId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl std::str::FromStr for ErasureId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = u128::from_str_radix(text, 16).ok().map(|number| Self(number.to_be_bytes()));
+        id.filter(|id| id.to_string() == text).ok_or("an erasure ID has 32 hexadecimal digits")
+    }
+}
+
+/// A keyed hash of a bucket ID and a prefix.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixDigest(pub [u8; 16]);
+
+impl PrefixDigest {
     pub(crate) fn encode_key(self) -> Vec<u8> {
         [&[RowTag::FeedState as u8, 4][..], &self.0].concat()
     }
 }
 
+/// A step counts what it removes in the [`PrefixRow`] of `digest`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ErasureStep {
     /// Removes those of `versions` that exist.
-    RemoveVersions { bucket_id: BucketId, versions: Vec<KeyVersion> },
+    RemoveVersions { digest: PrefixDigest, bucket_id: BucketId, versions: Vec<KeyVersion> },
     /// Does a bounded amount of these tasks, at any age. Answers `Done` once all are finished.
-    FinishTasks(Vec<CleanupKey>),
+    FinishTasks { digest: PrefixDigest, keys: Vec<CleanupKey> },
+    /// Every later step of this erasure does nothing.
+    Close,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,12 +95,131 @@ impl AddAssign for ErasureRecord {
     }
 }
 
-pub struct GetErasure(pub ErasureId);
+/// What all erasures of exactly one prefix have removed from a shard.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct PrefixRow {
+    pub removed: ErasureRecord,
+    /// The latest erasure that removed something.
+    pub erasure_id: ErasureId,
+}
 
-impl ShardQuery for GetErasure {
-    type Response = Option<ErasureRecord>;
+/// The indexes of those of `prefixes` that have a version or a delete marker.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindUsedPrefixes {
+    pub bucket_id: BucketId,
+    pub prefixes: Vec<String>,
+}
 
-    fn into_query(self) -> Query {
-        Query::GetErasure(self.0)
+/// The cleanup tasks that must run before no row names a key with one of `prefixes`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListPrefixTasks {
+    pub bucket_id: BucketId,
+    pub prefixes: PrefixSet,
+    /// Empty for the first page.
+    pub cursor: Vec<u8>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct PrefixTask {
+    pub prefix_index: usize,
+    pub key: CleanupKey,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetPrefixRows(pub Vec<PrefixDigest>);
+
+/// Those of the erasures that the shard has not closed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindOpenErasures(pub Vec<ErasureId>);
+
+macro_rules! define_queries {
+    ($($name:ident -> $response:ty,)+) => {
+        #[derive(Debug, Clone, Serialize, Deserialize)]
+        pub enum Query {
+            $($name($name),)+
+        }
+
+        $(impl ShardQuery for $name {
+            type Response = $response;
+
+            fn into_query(self) -> protocol::Query {
+                protocol::Query::Erasure(Query::$name(self))
+            }
+        })+
+
+        pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
+            match query {
+                $(Query::$name(query) => {
+                    let response: $response = query.run(reader)?;
+                    Ok(codec::encode(&response))
+                })+
+            }
+        }
+    };
+}
+
+define_queries! {
+    FindUsedPrefixes -> Vec<usize>,
+    ListPrefixTasks -> ScanPage<PrefixTask>,
+    GetPrefixRows -> Vec<Option<PrefixRow>>,
+    FindOpenErasures -> Vec<ErasureId>,
+}
+
+impl FindUsedPrefixes {
+    fn run(self, reader: &Reader) -> io::Result<Vec<usize>> {
+        let mut indexes = Vec::new();
+        for (index, prefix) in self.prefixes.iter().enumerate() {
+            for table in [Table::Objects, Table::Versions] {
+                let range = table.encode_range(self.bucket_id, prefix);
+                reader.scan(&range.start, &range.end, &mut |_, _| {
+                    indexes.push(index);
+                    Ok(ScanStep::Stop)
+                })?;
+            }
+        }
+        indexes.dedup();
+        Ok(indexes)
+    }
+}
+
+impl ListPrefixTasks {
+    fn run(self, reader: &Reader) -> io::Result<ScanPage<PrefixTask>> {
+        let Self { bucket_id, prefixes, cursor } = self;
+        let find_prefix = |object: &ObjectKey| {
+            prefixes.find_prefix(&object.key).filter(|_| object.bucket_id == bucket_id)
+        };
+        let range = vec![CLEANUP_TAG]..vec![CLEANUP_TAG + 1];
+        scan_prefix(reader, range, cursor, |row_key, value, found| {
+            let key = decode_cleanup_key(row_key)?;
+            let prefix_index = match codec::decode(value)? {
+                CleanupTask::AbortUpload(object) => find_prefix(&object),
+                // The blobs of one task belong to one key, and the first is removed last.
+                CleanupTask::AbortBlob | CleanupTask::RemoveBlobs(_) => {
+                    let blob: Option<BlobRow> = reader.get(&encode_blob_key(BlobId(key.id)))?;
+                    blob.and_then(|blob| find_prefix(&blob.object))
+                }
+                // It does not name its key. Running it early only schedules other tasks, and
+                // counts nothing.
+                CleanupTask::RemoveParts { .. } => Some(0),
+            };
+            found.extend(prefix_index.map(|prefix_index| PrefixTask { prefix_index, key }));
+            Ok(ScanStep::Next)
+        })
+    }
+}
+
+impl GetPrefixRows {
+    fn run(self, reader: &Reader) -> io::Result<Vec<Option<PrefixRow>>> {
+        self.0.into_iter().map(|digest| reader.get(&digest.encode_key())).collect()
+    }
+}
+
+impl FindOpenErasures {
+    fn run(self, reader: &Reader) -> io::Result<Vec<ErasureId>> {
+        let mut open_ids = Vec::new();
+        for id in self.0 {
+            open_ids.extend(reader.get::<()>(&id.encode_key())?.is_none().then_some(id));
+        }
+        Ok(open_ids)
     }
 }

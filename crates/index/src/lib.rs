@@ -19,6 +19,7 @@ mod keys;
 mod listing;
 pub mod maintenance;
 mod outcome;
+mod prefix_set;
 mod preflight;
 pub mod protocol;
 pub mod queries;

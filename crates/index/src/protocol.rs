@@ -192,12 +192,10 @@ pub enum Query {
     GetUsage,
     /// Returns `ScanPage<KeyVersion>`: the objects that were current at `at_unix_ms`, and are not now.
     ListRestorable { scan: PrefixScan, at_unix_ms: u64 },
-    /// Returns `ScanPage<CleanupKey>`: the tasks whose rows may name a key with the prefix.
-    ListPrefixTasks(PrefixScan),
     /// Returns what the inner query documents.
     Feed(crate::feed::Query),
-    /// Returns `Option<ErasureRecord>`.
-    GetErasure(ErasureId),
+    /// Returns what the inner query documents.
+    Erasure(crate::erasure::Query),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

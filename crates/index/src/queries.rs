@@ -185,15 +185,3 @@ impl ShardQuery for ListRestorable {
         Query::ListRestorable { scan: self.scan, at_unix_ms: self.at_unix_ms }
     }
 }
-
-/// The cleanup tasks that must run before no row names a key with the prefix.
-#[derive(Clone)]
-pub struct ListPrefixTasks(pub PrefixScan);
-
-impl ShardQuery for ListPrefixTasks {
-    type Response = ScanPage<CleanupKey>;
-
-    fn into_query(self) -> Query {
-        Query::ListPrefixTasks(self.0)
-    }
-}

@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use crate::bucket_fences::list_bucket_fences;
 use crate::buckets::list_usage;
 use crate::duplicates::{RequestHistory, find_history};
-use crate::erasure::ErasureRecord;
 use crate::expiry::list_expired;
 use crate::keys::{
     decode_chunk_index, decode_cleanup_key, encode_bucket_key, encode_chunk_key,
@@ -26,7 +25,7 @@ use crate::requests::RequestTable;
 use crate::rows::{
     BucketRow, BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectRow, VersionRow,
 };
-use crate::scan::{list_prefix_tasks, list_restorable};
+use crate::scan::list_restorable;
 use crate::versions::RowSource;
 
 const MAX_CLEANUP_KEYS: usize = 256;
@@ -35,7 +34,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::Maintenance(query) => crate::maintenance::run_query(reader, query)?,
         Query::Feed(query) => crate::feed::run_query(reader, query)?,
-        Query::GetErasure(id) => codec::encode(&reader.get::<ErasureRecord>(&id.encode_key())?),
+        Query::Erasure(query) => crate::erasure::run_query(reader, query)?,
         Query::GetObject(object) => match reader.get_bytes(&encode_object_key(&object))? {
             // `Ok(row)` encodes as `Ok(())` followed by the row.
             Some(row) => [codec::encode(&Ok::<(), Rejection>(())), row].concat(),
@@ -83,7 +82,6 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::ListRestorable { scan, at_unix_ms } => {
             codec::encode(&list_restorable(reader, scan, at_unix_ms)?)
         }
-        Query::ListPrefixTasks(scan) => codec::encode(&list_prefix_tasks(reader, scan)?),
     })
 }
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, BucketId, ObjectKey, codec};
+use groupstore_types::{BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{CLEANUP_TAG, Table, decode_cleanup_key, encode_blob_key, encode_versions_end};
-use crate::rows::{BlobRow, CleanupKey, CleanupTask, KeyVersion, VersionRow};
+use crate::keys::{Table, encode_versions_end};
+use crate::rows::{KeyVersion, VersionRow};
 use crate::versions::RowSource;
 
 const MAX_VISITED_ROW_COUNT: usize = 2048;
@@ -75,35 +75,4 @@ pub(crate) fn list_restorable(
         }
         Ok(ScanStep::Seek(next_key))
     })
-}
-
-/// Finds the cleanup tasks that must run before no row names a key with the prefix.
-pub(crate) fn list_prefix_tasks(
-    reader: &Reader,
-    PrefixScan { bucket_id, prefix, cursor }: PrefixScan,
-) -> io::Result<ScanPage<CleanupKey>> {
-    let has_prefix =
-        |object: &ObjectKey| object.bucket_id == bucket_id && object.key.starts_with(&prefix);
-    let is_blob_selected = |blob_id| {
-        let blob: Option<BlobRow> = reader.get(&encode_blob_key(blob_id))?;
-        io::Result::Ok(blob.is_some_and(|blob| has_prefix(&blob.object)))
-    };
-    scan_prefix(
-        reader,
-        vec![CLEANUP_TAG]..vec![CLEANUP_TAG + 1],
-        cursor,
-        |row_key, value, found| {
-            let key = decode_cleanup_key(row_key)?;
-            let is_selected = match codec::decode(value)? {
-                CleanupTask::AbortBlob => is_blob_selected(BlobId(key.id))?,
-                CleanupTask::AbortUpload(object) => has_prefix(&object),
-                // The blobs of one task belong to one key, and the first is removed last.
-                CleanupTask::RemoveBlobs(_) => is_blob_selected(BlobId(key.id))?,
-                // It does not name its key. Running it early only schedules other tasks.
-                CleanupTask::RemoveParts { .. } => true,
-            };
-            found.extend(is_selected.then_some(key));
-            Ok(ScanStep::Next)
-        },
-    )
 }

@@ -18,6 +18,7 @@ mod rebuild;
 mod registration;
 mod relink;
 pub mod removal;
+mod requested_erasure;
 mod service;
 mod shard;
 mod status;
@@ -29,6 +30,7 @@ pub use index::MaintenanceIndex;
 pub use index_passes::{StorePassProgress, run_store_passes};
 pub use options::MaintenanceOptions;
 pub use registration::{DiskRegistration, bind_directory, fetch_recovery_id};
+pub use requested_erasure::{ReleaseBarrier, erase_dead_records, list_unreached_nodes};
 pub use service::{DiskWorkers, start_maintenance};
 pub use status::{
     MaintenanceProblem, MaintenanceStatus, PassTracker, Progress, fetch_status, request_pass,

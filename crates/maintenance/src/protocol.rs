@@ -1,6 +1,6 @@
 //! The maintenance requests that a storage node serves, besides [`groupstore_blob::ReportDamage`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use groupstore_rpc::{Lane, Method};
@@ -69,6 +69,29 @@ impl Method for RequestPass {
     const ID: u16 = 0x0503;
     const LANE: Lane = Lane::Control;
     type Response = ();
+}
+
+/// Erases the records whose releases arrived before the first request with `request_id`, and those
+/// of failed PUTs. It is repeated until the disks have finished. A restarted node begins again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EraseDeadRecords {
+    pub request_id: u64,
+    /// The disks that have missed releases, and so must look up all their records.
+    pub gap_disks: BTreeSet<DiskId>,
+}
+
+impl Method for EraseDeadRecords {
+    const ID: u16 = 0x0520;
+    const LANE: Lane = Lane::Control;
+    type Response = ErasureProgress;
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct ErasureProgress {
+    pub finished_disks: Vec<DiskId>,
+    pub unfinished_disks: Vec<DiskId>,
+    /// Why disks cannot finish.
+    pub errors: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

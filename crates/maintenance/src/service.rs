@@ -18,7 +18,10 @@ use crate::disk::DiskWorker;
 use crate::fsck::CheckChunks;
 use crate::index_passes::request_periodic_passes;
 use crate::outbox::deliver_releases;
-use crate::protocol::{GetProgress, NodeProgress, RecoveryPhase, ReportReleases, RequestPass};
+use crate::protocol::{
+    EraseDeadRecords, ErasureProgress, GetProgress, NodeProgress, RecoveryPhase, ReportReleases,
+    RequestPass,
+};
 use crate::removal::RemoveUnreadable;
 use crate::shard::supervise_shard;
 use crate::{MaintenanceOptions, fetch_status};
@@ -105,6 +108,21 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
             for worker in workers.values() {
                 worker.request_pass(&context, request.message.0).await;
             }
+        },
+    );
+    router.add_async_handler(
+        state,
+        |(context, workers), request: Request<EraseDeadRecords>| async move {
+            let mut progress = ErasureProgress::default();
+            for (disk_id, worker) in workers.iter() {
+                if worker.erase_dead_records(&context, &request.message).await {
+                    progress.finished_disks.push(*disk_id);
+                } else if !worker.volume.has_failed() {
+                    progress.unfinished_disks.push(*disk_id);
+                    progress.errors.extend(worker.lock_table(&context).find_error());
+                }
+            }
+            progress
         },
     );
     router.add_async_handler(state, |(context, workers), _: Request<GetProgress>| async move {

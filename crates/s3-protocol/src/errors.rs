@@ -52,7 +52,7 @@ define_error_codes! {
         XAmzContentSHA256Mismatch,
     FORBIDDEN: AccessDenied InvalidAccessKeyId QuotaExceeded RequestTimeTooSkewed
         SignatureDoesNotMatch,
-    NOT_FOUND: NoSuchBucket NoSuchBucketPolicy NoSuchCORSConfiguration NoSuchKey
+    NOT_FOUND: NoSuchBucket NoSuchBucketPolicy NoSuchCORSConfiguration NoSuchErasure NoSuchKey
         NoSuchLifecycleConfiguration NoSuchPublicAccessBlockConfiguration NoSuchTagSet NoSuchUpload
         NoSuchVersion,
     METHOD_NOT_ALLOWED: MethodNotAllowed,

@@ -13,6 +13,7 @@ use groupstore_commit_log::{Disk, MonitoredDisk};
 use groupstore_controller::{
     ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskReport, NodeDescriptor,
 };
+use groupstore_erasure::run_erasure_worker;
 use groupstore_index::maintenance::IndexId;
 use groupstore_maintenance::{
     DiskRegistration, DiskWorker, DiskWorkers, MaintenanceError, MaintenanceOptions,
@@ -165,6 +166,7 @@ pub async fn start_storage_node(
         reports.chain(failure_reports.clone()).collect()
     };
     let maps = controller.start_heartbeats(node_id, map, report_disks);
+    tokio::spawn(run_erasure_worker(controller.clone(), maps.clone(), node_id));
     start_maintenance(controller, maps, node_id, index_id, workers.clone(), options, router);
     add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
     Ok(StorageNode { workers })

@@ -37,6 +37,14 @@ pub enum Permission {
     /// Both of the above, and writing on behalf of another site. Such a write is not replicated
     /// back to that site.
     Replicate,
+    /// Erase and undelete all versions under a prefix. No other permission includes it.
+    Erase,
+}
+
+impl Permission {
+    fn includes(self, other: Self) -> bool {
+        self == other || (self == Self::Replicate && matches!(other, Self::Read | Self::Write))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,10 +73,14 @@ impl AccessKey {
     /// Whether `permission` covers every object key that starts with `prefix`.
     pub fn is_permitted(&self, permission: Permission, bucket: &str, prefix: &str) -> bool {
         let is_covered = |grant: &Grant| {
-            [permission, Permission::Replicate].contains(&grant.permission)
-                && prefix.starts_with(&grant.prefix)
+            grant.permission.includes(permission) && prefix.starts_with(&grant.prefix)
         };
         self.is_admin || self.list_grants(bucket).any(is_covered)
+    }
+
+    /// Whether `permission` covers any prefix.
+    pub fn has_permission_in_bucket(&self, permission: Permission, bucket: &str) -> bool {
+        self.is_admin || self.list_grants(bucket).any(|grant| grant.permission.includes(permission))
     }
 
     pub fn is_bucket_visible(&self, bucket: &str) -> bool {

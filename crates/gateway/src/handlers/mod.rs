@@ -5,12 +5,15 @@
 
 mod acl;
 mod buckets;
+mod erasure;
 mod listing;
 mod objects;
 mod origin;
+mod undelete;
 
 use futures::future::BoxFuture;
 use groupstore_http1::Response;
+use groupstore_runtime::Prefetched;
 use groupstore_s3_protocol::Operation::*;
 
 use self::buckets::{cors, lifecycle, policy, settings, versioning};
@@ -25,7 +28,7 @@ pub fn dispatch_request<'a>(
     macro_rules! dispatch {
         ($($operation:pat => $handler:path,)+) => {
             match request.operation {
-                $($operation => Box::pin($handler(service, request)),)+
+                $($operation => Box::pin(Prefetched::new($handler(service, request))),)+
             }
         };
     }
@@ -36,6 +39,9 @@ pub fn dispatch_request<'a>(
         CopyObject => copy::copy_object,
         DeleteObject => delete::delete_object,
         DeleteObjects => delete::delete_objects,
+        EraseObjects => erasure::erase_objects,
+        GetErasure => erasure::get_erasure,
+        UndeleteObjects => undelete::undelete_objects,
         GetObjectAttributes => attributes::get_object_attributes,
         GetObjectAcl => acl::get_object_acl,
         PutObjectAcl => acl::put_object_acl,

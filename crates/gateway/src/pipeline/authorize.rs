@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use groupstore_controller::catalog::Bucket;
+use groupstore_controller::catalog::{Bucket, Permission};
 use groupstore_s3_protocol::Operation::{self, *};
 use groupstore_s3_protocol::versions::find_version_id;
 use groupstore_s3_protocol::{S3Error, S3Result, s3_error};
@@ -49,6 +49,9 @@ impl Request<'_> {
         object_key: &str,
     ) -> RequestResult<bool> {
         let Some(key) = self.caller.key.as_deref() else { return Ok(false) };
+        if matches!(operation, EraseObjects | UndeleteObjects) {
+            return Ok(key.has_permission_in_bucket(Permission::Erase, bucket_name));
+        }
         let scope = get_scope(operation, &self.head.query, object_key)?;
         Ok(is_granted(key, operation, bucket_name, scope))
     }
@@ -151,6 +154,21 @@ impl Service {
             _ => request.has_grant(operation, &bucket.name, object_key)?,
         };
         Ok(has_grant.then_some(Authority::Grant).or(is_allowed.then_some(Authority::Policy)))
+    }
+
+    /// Decides whether the caller may run its operation on all keys under `prefix`.
+    pub(crate) fn check_prefix_access(
+        &self,
+        request: &Request,
+        bucket: &Arc<Bucket>,
+        prefix: &str,
+    ) -> RequestResult {
+        let key = request.caller.key.as_deref().ok_or_else(create_denial)?;
+        let is_allowed = self.policies.evaluate_prefix(request.get_requester(), bucket, prefix)?;
+        if !is_allowed && !is_granted(key, request.operation, &bucket.name, prefix) {
+            Err(s3_error!(AccessDenied, "No erase grant or policy covers prefix={prefix:?}."))?;
+        }
+        Ok(())
     }
 
     /// Decides whether the caller of `request` may run `operation`, which may be a part of it.

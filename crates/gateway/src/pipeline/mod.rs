@@ -48,6 +48,8 @@ pub struct Settings {
     /// and leaves new buckets without a public access block. Off by default, because any key that
     /// can write could then publish its objects. See `journal/s3-protocol.md`.
     pub allows_public_acls: bool,
+    /// The deadline of an erasure that names none, and the earliest that an erase grant permits.
+    pub erasure_deadline: std::time::Duration,
 }
 
 pub struct Service {

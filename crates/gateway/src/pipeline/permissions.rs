@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use groupstore_controller::catalog::{AccessKey, Bucket, Permission};
 use groupstore_s3_protocol::operation::RequiredGrant;
-use groupstore_s3_protocol::policy::{Effect, Identity, Policy, Requester};
+use groupstore_s3_protocol::policy::{Effect, Identity, Policy, Requester, Resource};
 use groupstore_s3_protocol::{Operation, Query, s3_error};
 use parking_lot::RwLock;
 
@@ -37,6 +37,7 @@ pub(super) fn is_granted(
         RequiredGrant::AnyInBucket => key.is_bucket_visible(bucket_name),
         RequiredGrant::Read => key.is_permitted(Permission::Read, bucket_name, scope),
         RequiredGrant::Write => key.is_permitted(Permission::Write, bucket_name, scope),
+        RequiredGrant::Erase => key.is_permitted(Permission::Erase, bucket_name, scope),
         RequiredGrant::Admin => key.is_admin,
     }
 }
@@ -80,14 +81,44 @@ impl PolicyCache {
         bucket: &Arc<Bucket>,
         object_key: Option<&str>,
     ) -> RequestResult<bool> {
-        let Some(policy) = self.find_policy(bucket)? else { return Ok(false) };
-        let resource = object_key.map(|object_key| match object_key {
+        if bucket.settings.policy.is_none() {
+            return Ok(false);
+        }
+        let name = object_key.map(|object_key| match object_key {
             "" => bucket.name.clone(),
             _ => format!("{}/{object_key}", bucket.name),
         });
+        let resource = name.as_deref().map_or(Resource::Any, Resource::Exact);
+        self.evaluate_resource(requester, action, bucket, resource)
+    }
+
+    /// Like [`Self::evaluate_operation`], for an operation on all keys under `prefix`.
+    pub(super) fn evaluate_prefix(
+        &self,
+        requester: Requester,
+        bucket: &Arc<Bucket>,
+        prefix: &str,
+    ) -> RequestResult<bool> {
+        let name = format!("{}/{prefix}", bucket.name);
+        let evaluate =
+            |action| self.evaluate_resource(requester, action, bucket, Resource::Prefix(&name));
+        for action in requester.operation.list_restricting_actions(false) {
+            evaluate(action)?;
+        }
+        requester.operation.get_policy_action().map_or(Ok(false), evaluate)
+    }
+
+    fn evaluate_resource(
+        &self,
+        requester: Requester,
+        action: &str,
+        bucket: &Arc<Bucket>,
+        resource: Resource,
+    ) -> RequestResult<bool> {
+        let Some(policy) = self.find_policy(bucket)? else { return Ok(false) };
         let block = bucket.settings.public_access.get_block();
         let is_restricted = block.is_some_and(|block| block.restricts_public_buckets);
-        match policy.evaluate(requester, action, resource.as_deref(), is_restricted) {
+        match policy.evaluate(requester, action, resource, is_restricted) {
             Some(Effect::Deny) => {
                 Err(s3_error!(AccessDenied, "The bucket's policy denies {action}.").into())
             }
@@ -109,6 +140,10 @@ impl PolicyCache {
         // Each of its keys is then checked as a DeleteObject.
         if operation == Operation::DeleteObjects {
             return Ok(evaluate(action, None)? || evaluate("s3:DeleteObjectVersion", None)?);
+        }
+        // Each of its prefixes is then checked. No policy permits it without an access key.
+        if operation.get_required_grant() == RequiredGrant::Erase {
+            return Ok(requester.identity.is_some() && evaluate(action, None)?);
         }
         for action in operation.list_restricting_actions(has_version_id) {
             evaluate(action, Some(object_key))?;

@@ -29,6 +29,8 @@ use crate::server::RequestRecord;
 
 /// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
 const MAX_DOCUMENT_SIZE: usize = 8 << 20;
+/// A parsed document takes up to ten times its size, outside the memory budget.
+const MAX_JSON_SIZE: usize = 1 << 20;
 
 pub struct Request<'a> {
     pub head: Head<'a>,
@@ -261,6 +263,15 @@ impl<'a> Request<'a> {
             Err(s3_error!(InvalidRequest, "{} takes no body.", self.operation))?;
         }
         Ok(document)
+    }
+
+    pub fn parse_json<T: serde::de::DeserializeOwned>(&self) -> RequestResult<T> {
+        let document = self.get_document();
+        if document.len() > MAX_JSON_SIZE {
+            Err(s3_error!(MaxMessageLengthExceeded, "The limit is {MAX_JSON_SIZE} bytes."))?;
+        }
+        let value = serde_json::from_slice(document);
+        Ok(value.map_err(|error| s3_error!(InvalidRequest, "The JSON is invalid: {error}."))?)
     }
 
     pub fn get_document(&self) -> &[u8] {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use groupstore_http1::{Response, ResponseBody};
 use groupstore_object_store::{get_deadline, take_scope};
 use groupstore_runtime::TraceId;
@@ -84,17 +84,27 @@ pub async fn answer_with_keep_alive(
             error.create_document(request_id)
         }
     });
-    let operation = Box::pin(TraceId::enter_scope(Some(request_id), take_scope(operation)));
-    let remainder = stream::unfold(Some(operation), |operation| async move {
-        let mut operation = operation?;
-        Some(match timeout(KEEP_ALIVE_INTERVAL, &mut operation).await {
-            Ok(document) => (document.into_root_element(), None),
-            Err(_) => (Bytes::from_static(b" "), Some(operation)),
-        })
-    });
+    let operation = TraceId::enter_scope(Some(request_id), take_scope(operation));
+    let remainder = stream_whitespace(operation.map(Document::into_root_element));
     let chunks = stream::iter([Bytes::from_static(DECLARATION.as_bytes())]).chain(remainder);
     *response.body_mut() = ResponseBody::Chunked(chunks.map(Ok).boxed());
     Ok(response)
+}
+
+/// Yields whitespace until `document` is ready, and then the document.
+pub fn stream_whitespace(document: impl Future<Output = Bytes>) -> impl Stream<Item = Bytes> {
+    stream::unfold(Some(Box::pin(document)), |document| async move {
+        let mut document = document?;
+        Some(match timeout(KEEP_ALIVE_INTERVAL, &mut document).await {
+            Ok(bytes) => (bytes, None),
+            Err(_) => (Bytes::from_static(b" "), Some(document)),
+        })
+    })
+}
+
+pub fn create_json_response(value: &impl serde::Serialize) -> Response {
+    let text = serde_json::to_string(value).expect("the keys are strings") + "\n";
+    create_typed_response("application/json", ResponseBody::Whole(text.into()))
 }
 
 pub fn insert_etag(headers: &mut HeaderMap, etag: ETag) {

@@ -35,8 +35,12 @@ pub enum Command {
         #[arg(long, value_name = "BUCKET[/PREFIX]", group = "scope")]
         #[arg(value_parser = |scope: &str| parse_grant(Permission::Replicate, scope))]
         replicate: Vec<Grant>,
+        /// Permit erasing and undeleting all versions under a prefix; repeatable, and BUCKET may be *
+        #[arg(long, value_name = "BUCKET[/PREFIX]", group = "scope")]
+        #[arg(value_parser = |scope: &str| parse_grant(Permission::Erase, scope))]
+        erase: Vec<Grant>,
         /// Permit everything, including creating, configuring and deleting buckets
-        #[arg(long, group = "scope", conflicts_with_all = ["read", "write", "replicate"])]
+        #[arg(long, group = "scope", conflicts_with_all = ["read", "write", "replicate", "erase"])]
         admin: bool,
         /// Import the access_key and secret_key in this JSON file instead of generating them
         #[arg(long, value_name = "FILE")]
@@ -156,9 +160,10 @@ impl Command {
         | Self::RevokeKey { cluster, .. }) = &self;
         let client = KeyClient(cluster.connect().await?.0);
         match self {
-            Self::CreateKey { name, read, write, replicate, admin, import, .. } => {
+            Self::CreateKey { name, read, write, replicate, erase, admin, import, .. } => {
                 let imported = import.as_deref().map(read_credential).transpose()?;
-                client.create_key(name, admin, [read, write, replicate].concat(), imported).await?;
+                let grants = [read, write, replicate, erase].concat();
+                client.create_key(name, admin, grants, imported).await?;
             }
             Self::ListKeys(_) => {
                 let keys: Vec<AccessKey> = client.run_query(catalog::Query::ListKeys).await?;

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
-use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
+use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, MaintenanceStatus, PassTracker, StorePassProgress,
-    fetch_status, request_pass, run_store_passes,
+    fetch_status, list_unreached_nodes, request_pass, run_store_passes,
 };
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -212,13 +212,9 @@ impl Pass {
         &self,
         status: &MaintenanceStatus,
     ) -> anyhow::Result<ErasureRemains> {
-        let map = self.get_map();
-        let disks = map.disks.iter().filter(|(disk_id, _)| !status.disks.contains_key(disk_id));
-        let storage_nodes = disks.map(|(_, disk)| &map.nodes[&disk.node_id]);
-        let index_nodes = map.list_nodes(Role::Index).map(|(_, node)| node);
-        let nodes = storage_nodes.chain(index_nodes.filter(|node| !node.is_up));
+        let is_erased = |disk_id: &_| status.disks.contains_key(disk_id);
         Ok(ErasureRemains {
-            unreachable_node_names: nodes.map(|node| node.name.clone()).collect(),
+            unreachable_node_names: list_unreached_nodes(&self.get_map(), is_erased),
             open_upload_count: self.index.count_open_uploads().await?,
         })
     }

@@ -1,7 +1,9 @@
 //! `groupstore admin`.
 
+mod access;
 mod buckets;
 mod data_keys;
+mod erasure;
 mod faults;
 mod feed;
 mod fsck;
@@ -13,6 +15,7 @@ mod restored_access;
 mod target;
 mod unreadable;
 
+pub use erasure::parse_deadline;
 pub use target::ClusterOptions;
 
 #[derive(clap::Subcommand)]
@@ -23,6 +26,8 @@ pub enum Command {
     DataKeys(data_keys::Command),
     #[command(flatten)]
     Buckets(buckets::Command),
+    #[command(flatten)]
+    Erasure(erasure::Command),
     #[command(flatten)]
     Feed(feed::Command),
     #[command(flatten)]
@@ -41,6 +46,7 @@ impl Command {
             Self::Keys(command) => command.run().await,
             Self::DataKeys(command) => command.run().await,
             Self::Buckets(command) => command.run().await,
+            Self::Erasure(command) => command.run().await,
             Self::Feed(command) => command.run().await,
             Self::Membership(command) => command.run().await,
             Self::Maintenance(command) => command.run().await,

@@ -44,6 +44,9 @@ pub struct Options {
     /// How long a running download can outlast the deletion of its large object
     #[arg(long, value_name = "DURATION", default_value = "10m", env = "GROUPSTORE_DOWNLOAD_GRACE")]
     download_grace: humantime::Duration,
+    /// When the receipt of an erasure is due; only an admin key may ask for an earlier one
+    #[arg(long, value_name = "DURATION", default_value = "7d", env = "GROUPSTORE_ERASURE_DEADLINE", value_parser = crate::admin::parse_deadline)]
+    erasure_deadline: Duration,
     /// Accept ACLs such as public-read, and serve the anonymous requests that they permit
     #[arg(long, env = "GROUPSTORE_ALLOW_PUBLIC_ACLS")]
     allow_public_acls: bool,
@@ -172,6 +175,7 @@ impl Options {
             region,
             domains: self.s3_domain,
             allows_public_acls: self.allow_public_acls,
+            erasure_deadline: self.erasure_deadline,
         };
         let service = Service::new(objects.clone(), catalog, settings);
         let options = ServerOptions {

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::disk_locations::fetch_disk_locations;
 use super::disk_report::DiskAnswers;
+use super::erasures::fetch_erasures;
 use super::feeds::fetch_feeds;
 use super::groups::{GroupReport, describe_groups};
 use super::node_health::{NodeHealth, fetch_node_health};
@@ -42,7 +43,8 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
             fetch_disk_locations(controller, map, deadline),
         )
     }));
-    let (index, details) = tokio::join!(fetch_groups(controller, map), details);
+    let erasures = OptionFuture::from(map.map(|_| fetch_erasures(controller, deadline)));
+    let (index, details, erasures) = tokio::join!(fetch_groups(controller, map), details, erasures);
     let IndexState { statuses, groups } = index?;
 
     let mut report = ClusterReport::default();
@@ -68,6 +70,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     report.add_slow_disks();
     report.add_feeds(feeds);
     report.add_buckets(buckets);
+    report.add_erasures(erasures.flatten());
     report.add_stop_risks(map, &index_spaces);
     Ok(report)
 }

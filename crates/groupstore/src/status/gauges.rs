@@ -20,6 +20,11 @@ pub fn publish_health(report: Option<&ClusterReport>) {
     publish_count("cluster_failing_operations", |report| report.failing_operation_count);
     publish_count("cluster_full_disks", |report| count_disks(report, DiskCondition::Full));
     publish_count("cluster_slow_disks", |report| count_disks(report, DiskCondition::Slow));
+    let erasures = report.and_then(|report| report.erasures.as_ref());
+    get_state_gauge("cluster_pending_erasures")
+        .set(erasures.map_or(-1, |status| status.summary.pending_count as i64));
+    get_state_gauge("cluster_overdue_erasures")
+        .set(erasures.map_or(-1, |status| status.overdue_count as i64));
     publish_feeds(report.map_or(&[], |report| &report.feeds));
     publish_usage(report.and_then(|report| report.buckets.as_deref()).unwrap_or_default());
 }

@@ -5,6 +5,7 @@ mod disk_latency;
 mod disk_locations;
 mod disk_report;
 mod disks;
+mod erasures;
 mod feeds;
 mod gauges;
 mod groups;

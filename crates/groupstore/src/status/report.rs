@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use groupstore_controller::{ClusterMap, DiskSpace, DiskState};
+use groupstore_erasure::QueueStatus;
 use groupstore_feed::SubscriptionStatus;
 use groupstore_maintenance::MaintenanceStatus;
 use groupstore_types::NodeId;
@@ -57,6 +58,8 @@ pub struct ClusterReport {
     pub feeds: Vec<SubscriptionStatus>,
     /// `None` if the usage is unknown.
     pub buckets: Option<Vec<BucketReport>>,
+    /// `None` if the controller does not answer.
+    pub erasures: Option<QueueStatus>,
     pub nodes: Vec<NodeReport>,
     pub groups: Vec<GroupReport>,
     #[serde(skip)]

@@ -46,6 +46,7 @@ pub fn format_report(report: &ClusterReport, lists_all: bool) -> String {
     };
     lines.push(format!("Objects:   {degraded_count} chunks below full redundancy"));
     lines.extend(report.describe_repair().map(|repair| format!("Repair:    {repair}")));
+    lines.extend(report.describe_erasures().map(|erasures| format!("Erasures:  {erasures}")));
     let tables = [
         build_operation_table(&report.operations),
         build_failure_table(&report.failures, lists_all),

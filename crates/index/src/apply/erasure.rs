@@ -4,7 +4,7 @@ use std::io;
 
 use super::Applier;
 use super::cleanup::TaskProgress;
-use crate::erasure::{ErasureId, ErasureRecord, ErasureStep};
+use crate::erasure::{ErasureId, ErasureRecord, ErasureStep, PrefixRow};
 use crate::keys::encode_cleanup_key;
 use crate::protocol::Receipt;
 use crate::rows::{CleanupKey, CleanupKind, CleanupTask};
@@ -16,24 +16,35 @@ impl Applier<'_, '_> {
         step: ErasureStep,
     ) -> io::Result<Receipt> {
         let mut receipt = Receipt::Done;
+        if self.transaction.get::<()>(&erasure_id.encode_key())?.is_some() {
+            return Ok(receipt);
+        }
         let mut removed = ErasureRecord::default();
-        match step {
-            ErasureStep::RemoveVersions { bucket_id, versions } => {
+        let digest = match step {
+            ErasureStep::RemoveVersions { digest, bucket_id, versions } => {
                 removed = self.erase_versions(bucket_id, versions)?;
+                digest
             }
-            ErasureStep::FinishTasks(keys) => {
+            ErasureStep::FinishTasks { digest, keys } => {
                 let initial_count = self.count_open_uploads(&keys)?;
                 if self.run_tasks(&keys, 0)? == TaskProgress::ReachedStepLimit {
                     receipt = Receipt::CleanupPending;
                 }
                 removed.upload_count = initial_count - self.count_open_uploads(&keys)?;
+                digest
             }
-        }
+            ErasureStep::Close => {
+                self.transaction.put(erasure_id.encode_key(), &());
+                return Ok(receipt);
+            }
+        };
         if removed.count_items() > 0 {
             removed.first_removal_unix_ms = Some(self.time.unix_time_ms);
-            let row_key = erasure_id.encode_key();
-            removed += self.transaction.get(&row_key)?.unwrap_or_default();
-            self.transaction.put(row_key, &removed);
+            let row_key = digest.encode_key();
+            if let Some(row) = self.transaction.get::<PrefixRow>(&row_key)? {
+                removed += row.removed;
+            }
+            self.transaction.put(row_key, &PrefixRow { removed, erasure_id });
         }
         Ok(receipt)
     }

@@ -8,16 +8,17 @@ use groupstore_types::{BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{ConsumerRequest, Entry, EntryContent, Sequence, encode_entry_successor};
+use crate::erasure::PrefixSet;
 use crate::versions::RowSource;
 
 const MAX_VISITED_ENTRY_COUNT: usize = 8192;
 const MAX_FOUND_ENTRY_COUNT: usize = 512;
 
-/// The entries in `after..=through`, without `after`, whose keys start with `prefix` and are erased.
+/// The entries in `after..=through`, without `after`, whose keys have one of `prefixes` and are erased.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FindErasedEntries {
     pub bucket_id: BucketId,
-    pub prefix: String,
+    pub prefixes: PrefixSet,
     pub after: Sequence,
     pub through: Sequence,
 }
@@ -60,7 +61,9 @@ impl FindErasedEntries {
                 } => Some(key),
                 EntryContent::Request { .. } | EntryContent::Erased => None,
             };
-            candidates.extend(key.filter(|key| key.starts_with(&self.prefix)).zip(Some(sequence)));
+            candidates.extend(
+                key.filter(|key| self.prefixes.find_prefix(key).is_some()).zip(Some(sequence)),
+            );
             visited_count += 1;
             if visited_count < MAX_VISITED_ENTRY_COUNT && candidates.len() < MAX_FOUND_ENTRY_COUNT {
                 return Ok(ScanStep::Next);

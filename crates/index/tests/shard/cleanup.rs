@@ -1,8 +1,10 @@
+use groupstore_index::erasure::{ListPrefixTasks, PrefixSet, PrefixTask};
 use groupstore_index::protocol::{
     Command, Completion, IndexedChunk, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
 };
+use groupstore_index::queries::ShardQuery;
 use groupstore_index::rows::{BlobExtent, CleanupKind, Content, ObjectValue, UploadId};
-use groupstore_index::scan::{PrefixScan, ScanPage};
+use groupstore_index::scan::ScanPage;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
 
 use crate::versioned_shard::get_version_id;
@@ -196,9 +198,10 @@ fn finishing_the_tasks_of_a_prefix_removes_its_uploads_and_blobs_at_any_age() {
     let row_count = shard.count_rows(BLOB_ROW_TAGS);
     for (prefix, expected_row_count) in [("other", row_count), ("pho", 0)] {
         for _ in 0..3 {
-            let scan = PrefixScan { bucket_id: BUCKET_ID, prefix: prefix.into(), cursor: vec![] };
-            let page: ScanPage<_> = shard.run_query(Query::ListPrefixTasks(scan));
-            let command = Command::FinishTasks(page.items);
+            let prefixes = PrefixSet::new(vec![prefix.into()]).unwrap();
+            let query = ListPrefixTasks { bucket_id: BUCKET_ID, prefixes, cursor: vec![] };
+            let page: ScanPage<PrefixTask> = shard.run_query(query.into_query());
+            let command = Command::FinishTasks(page.items.iter().map(|task| task.key).collect());
             while shard.run_command(command.clone()) == Ok(Receipt::CleanupPending) {}
         }
         assert_eq!(shard.count_rows(BLOB_ROW_TAGS), expected_row_count, "prefix={prefix}");

@@ -1,12 +1,15 @@
 //! The change feed: its entries, cursors, trimming and gaps.
 
-use groupstore_index::erasure::{ErasureId, ErasureRecord, ErasureStep};
+use groupstore_index::erasure::{
+    ErasureId, ErasureStep, FindOpenErasures, GetPrefixRows, PrefixDigest, PrefixRow, PrefixSet,
+};
 use groupstore_index::feed::{
     self, Action, Checkpoint, ConsumerId, Cursor, DeadLetter, DeadLetterChange, DeadLetterId,
     DeadLetterQueue, EntryContent, FeedPage, FindErasedEntries, ListDeadLetters, ReadFeed,
     Sequence,
 };
 use groupstore_index::protocol::{KeyVersion, Receipt};
+use groupstore_index::queries::ShardQuery;
 use groupstore_types::VersionId;
 
 use super::*;
@@ -190,8 +193,8 @@ impl Shard {
 
     fn find_erased_entries(&self, prefix: &str) -> Vec<Sequence> {
         let (after, through) = (Sequence(0), self.get_head());
-        let query =
-            FindErasedEntries { bucket_id: BUCKET_ID, prefix: prefix.into(), after, through };
+        let prefixes = PrefixSet::new(vec![prefix.into()]).unwrap();
+        let query = FindErasedEntries { bucket_id: BUCKET_ID, prefixes, after, through };
         let found: feed::ErasedEntries =
             self.run_query(Query::Feed(feed::Query::FindErasedEntries(query)));
         found.sequences
@@ -237,11 +240,13 @@ fn erasure_spares_a_key_that_exists_and_fences_an_owner_that_read_an_erased_entr
     // The second command finds nothing, as after a lost response.
     let erasure_id = ErasureId([1; 16]);
     let versions = vec![KeyVersion { key: "photo".into(), version_id: VersionId::Null }];
-    let step = ErasureStep::RemoveVersions { bucket_id: BUCKET_ID, versions };
+    let digest = PrefixDigest([2; 16]);
+    let step = ErasureStep::RemoveVersions { digest, bucket_id: BUCKET_ID, versions };
     for _ in 0..2 {
         shard.run_command(Command::Erase { erasure_id, step: step.clone() }).unwrap();
     }
-    let record: Option<ErasureRecord> = shard.run_query(Query::GetErasure(erasure_id));
+    let rows: Vec<Option<PrefixRow>> = shard.run_query(GetPrefixRows(vec![digest]).into_query());
+    let record = rows[0].map(|row| row.removed);
     assert_eq!(record.map(|record| (record.version_count, record.byte_count)), Some((1, 1)));
 
     assert_eq!(shard.find_erased_entries("other"), []);
@@ -256,4 +261,25 @@ fn erasure_spares_a_key_that_exists_and_fences_an_owner_that_read_an_erased_entr
     let expected =
         [EntryContent::Erased, EntryContent::Request { consumer_id: QUEUE.consumer_id, request }];
     assert!(!page.has_gap && page.entries.iter().map(|entry| &entry.content).eq(&expected));
+}
+
+#[test]
+fn delayed_step_of_a_closed_erasure_keeps_a_later_object() {
+    let mut shard = Shard::default();
+    let [closed_id, open_id] = [1, 2].map(|byte| ErasureId([byte; 16]));
+    shard.run_command(Command::Erase { erasure_id: closed_id, step: ErasureStep::Close }).unwrap();
+    let open_ids: Vec<ErasureId> =
+        shard.run_query(FindOpenErasures(vec![closed_id, open_id]).into_query());
+    assert_eq!(open_ids, [open_id]);
+    shard.put_sizes([1]);
+    let versions = vec![KeyVersion { key: "photo".into(), version_id: VersionId::Null }];
+    let step = ErasureStep::RemoveVersions {
+        digest: PrefixDigest([0; 16]),
+        bucket_id: BUCKET_ID,
+        versions,
+    };
+    for (erasure_id, expected_row_count) in [(closed_id, 1), (open_id, 0)] {
+        shard.run_command(Command::Erase { erasure_id, step: step.clone() }).unwrap();
+        assert_eq!(shard.count_rows(b"o"), expected_row_count);
+    }
 }

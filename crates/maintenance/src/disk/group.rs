@@ -64,6 +64,10 @@ pub struct Group {
     pub confirmed_at: Option<Instant>,
     /// While a collection is requested, the number of the oldest request that it has yet to satisfy.
     pub open_request_number: u64,
+    /// Whether a release has arrived since the start of the last job that erased all dead records.
+    pub has_unerased_release: bool,
+    /// The number of the request for which such a job must start.
+    pub erasure_request_number: Option<u64>,
     pub retry_at: Option<Instant>,
     pub failure_count: u32,
     /// Present while its collection keeps failing.
@@ -90,6 +94,8 @@ pub enum Queue {
     Requested,
     /// Also the requested groups that are not idle, by their oldest open request.
     OpenRequest,
+    /// The groups with an `erasure_request_number`. The idle ones are first.
+    RequestedErasure,
     Uncollected,
     AwaitingVerification,
     Retry,
@@ -97,7 +103,7 @@ pub enum Queue {
 }
 
 impl Queue {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Punch,
         Self::Copy,
         Self::MostlyDead,
@@ -107,6 +113,7 @@ impl Queue {
         Self::Scrub,
         Self::Requested,
         Self::OpenRequest,
+        Self::RequestedErasure,
         Self::Uncollected,
         Self::AwaitingVerification,
         Self::Retry,
@@ -164,6 +171,8 @@ impl Group {
             Queue::Retry => self.retry_at.map(rank_instant),
             Queue::Failing => self.error.as_ref().map(|_| 0),
             Queue::OpenRequest => saved.requested_mode.map(|_| self.open_request_number),
+            Queue::RequestedErasure => (self.erasure_request_number)
+                .map(|_| u64::from(!self.is_idle() || self.awaits_verification)),
             _ if !self.is_idle() => None,
             Queue::Erasure => Some(saved.collected_unix_ms),
             Queue::AwaitingVerification => self.awaits_verification.then_some(0),

@@ -35,6 +35,11 @@ impl Purpose {
         matches!(self, Self::Pack | Self::Scan)
     }
 
+    /// Whether nothing remains of the records that were released before its start.
+    pub fn erases_all_dead_records(self) -> bool {
+        self.has_lookups() || self == Self::Erase
+    }
+
     /// Whether it also finds the dead records that are not listed.
     pub fn has_lookups(self) -> bool {
         matches!(self, Self::Scan | Self::Audit(_) | Self::Rebalance)

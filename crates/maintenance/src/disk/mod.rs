@@ -37,7 +37,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::protocol::{DiskReleases, GroupReleases, RecoveryPhase};
+use crate::protocol::{DiskReleases, EraseDeadRecords, GroupReleases, RecoveryPhase};
 use crate::registration::DiskRegistration;
 use crate::shard::compute_proof_delay;
 
@@ -70,6 +70,8 @@ pub struct DiskWorker {
     copied_bytes: IntCounter,
     /// An erasure syncs twice, and PUTs wait behind those syncs, so only one runs at a time.
     erasure_lock: tokio::sync::Mutex<()>,
+    /// The ID of the latest [`EraseDeadRecords`]. Locked while its groups are selected.
+    erasure_request_id: tokio::sync::Mutex<Option<u64>>,
     /// The damaged ranges of each group that the index was asked to verify.
     reported_damage: Mutex<BTreeMap<GroupId, Vec<Range<u64>>>>,
 }
@@ -122,6 +124,7 @@ impl DiskWorker {
             save_at: Mutex::new(Instant::now()),
             space: Mutex::default(),
             erasure_lock: Default::default(),
+            erasure_request_id: Default::default(),
             copied_bytes: get_event_counter("compaction_copied_bytes"),
             reported_damage: Mutex::default(),
         };
@@ -294,6 +297,23 @@ impl DiskWorker {
         self.lock_table(context).start_pass();
         self.visit_groups(|table, group_id| table.request_collection(group_id, mode)).await;
         self.schedule_save();
+    }
+
+    /// Starts `request` unless it is the latest one, and returns whether it is finished.
+    pub(crate) async fn erase_dead_records(
+        &self,
+        context: &Context,
+        request: &EraseDeadRecords,
+    ) -> bool {
+        let mut request_id = self.erasure_request_id.lock().await;
+        if *request_id != Some(request.request_id) {
+            let has_gap = request.gap_disks.contains(&self.volume.disk_id());
+            self.lock_table(context).gap_count += u64::from(has_gap);
+            self.lock_table(context).start_pass();
+            self.visit_groups(GroupTable::request_erasure).await;
+            *request_id = Some(request.request_id);
+        }
+        !self.table.lock().has_requested_erasure()
     }
 
     fn schedule_save(&self) {

@@ -216,15 +216,17 @@ impl GroupTable {
         };
         let (group_id, group) = find_due(Queue::Erasure, &needs_erasure)
             .or_else(|| find_first(Queue::Uncollected).filter(|_| state.is_nearly_full))
+            .or_else(|| {
+                find_first(Queue::RequestedErasure)
+                    .filter(|(_, group)| group.is_idle() && !group.awaits_verification)
+            })
             .or_else(|| find_first(Queue::Requested))
             .or_else(|| find_due(Queue::Scrub, &needs_scrub))
             .or_else(|| find_first(Queue::AwaitingVerification))?;
-        let is_listed =
-            group.looked_up_gap_count == Some(self.gap_count) && group.saved.was_collected;
         let purpose = match group.saved.requested_mode {
             _ if needs_scrub(group) => Purpose::Audit(ScanMode::Payloads),
             Some(mode) => Purpose::Audit(mode),
-            None if is_listed => Purpose::Erase,
+            None if self.are_dead_records_listed(group) => Purpose::Erase,
             None => Purpose::Audit(ScanMode::Headers),
         };
         Some((group_id, purpose))

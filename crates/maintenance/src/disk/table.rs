@@ -157,6 +157,7 @@ impl GroupTable {
                 group.confirmed_at = Some(Instant::now());
             }
             group.saved.unlisted_bytes = unlisted_bytes;
+            group.has_unerased_release = true;
             group.released_at = Some(Instant::now());
             group.first_released_at = group.first_released_at.or(group.released_at);
         });
@@ -180,6 +181,26 @@ impl GroupTable {
                 group.saved.requested_mode = Some(mode);
             }
         });
+    }
+
+    /// Like [`Self::request_collection`], but omits a group that is known to have no dead record, and
+    /// needs no lookups where all dead records are listed.
+    pub fn request_erasure(&mut self, group_id: GroupId) {
+        let group = &self.groups.get_all()[&group_id];
+        if group.has_unerased_release || !group.is_idle() || !self.are_dead_records_listed(group) {
+            self.groups.update_group(group_id, |group| {
+                group.erasure_request_number = Some(self.request_count);
+                group.retry_at = None;
+            });
+        }
+    }
+
+    pub fn has_requested_erasure(&self) -> bool {
+        self.groups.iter_queue(Queue::RequestedErasure).next().is_some()
+    }
+
+    pub fn are_dead_records_listed(&self, group: &Group) -> bool {
+        group.looked_up_gap_count == Some(self.gap_count) && group.saved.was_collected
     }
 
     pub fn get_progress(&self, options: &MaintenanceOptions) -> DiskProgress {
@@ -226,6 +247,7 @@ impl GroupTable {
                     take(&mut group.small_records)
                 }
             };
+            group.has_unerased_release &= !purpose.erases_all_dead_records();
             let mut unlisted_bytes = 0;
             if purpose.has_lookups() {
                 unlisted_bytes = take(&mut group.saved.unlisted_bytes);
@@ -266,7 +288,8 @@ impl GroupTable {
                 group.sealed_at.get_or_insert_with(Instant::now);
             }
             let saved = &mut group.saved;
-            if job.purpose.has_lookups() || job.purpose == Purpose::Erase {
+            if job.purpose.erases_all_dead_records() {
+                group.erasure_request_number.take_if(|number| *number <= job.request_count);
                 saved.collected_unix_ms = job.start_unix_ms;
             }
             if job.purpose.has_lookups() {

@@ -24,7 +24,7 @@ pub use read::{ConditionFailure, ReadConditions};
 use request::RequestScope;
 pub use request::{BatchEntry, RequestToken, WriteRequest, compute_digest};
 use tokio::time::Instant;
-pub use versions::{EraseProgress, UndeleteProgress, UndeleteRequest};
+pub use versions::{UndeleteError, UndeleteProgress, UndeleteReport, UndeleteRequest};
 pub use write::BodySource;
 
 use crate::admission::scope::record_work;

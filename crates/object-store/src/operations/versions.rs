@@ -1,19 +1,16 @@
-//! An operator's operations on all versions under a prefix, and the buckets' counts.
-//!
-//! Each can be interrupted and repeated.
+//! The undelete of a prefix, which can be interrupted and repeated, and the buckets' counts.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_index::erasure::{ErasureId, ErasureRecord, ErasureStep, GetErasure};
-use groupstore_index::protocol::{
-    Command, KeyVersion, ListPage, ListQuery, Mutation, Query, Receipt, Rejection,
-};
-use groupstore_index::queries::{ListPrefixTasks, ListRestorable};
-use groupstore_index::rows::{Usage, VersionSummary};
+use groupstore_controller::catalog::Bucket;
+use groupstore_index::erasure::MAX_PREFIX_LENGTH;
+use groupstore_index::protocol::{KeyVersion, Mutation, Rejection};
+use groupstore_index::queries::ListRestorable;
+use groupstore_index::rows::Usage;
 use groupstore_index::scan::PrefixScan;
-use groupstore_types::{BucketId, ObjectKey, RequestId, ShardId};
+use groupstore_types::{BucketId, ObjectKey, RequestId, ShardId, Versioning};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -25,17 +22,65 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARDS: usize = 8;
 const MAX_CONCURRENT_RESTORES_PER_SHARD: usize = 32;
-const MAX_VERSIONS_PER_COMMAND: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum UndeleteError {
+    #[error("at={} is in the future; give it in UTC", humantime::format_rfc3339(*.0))]
+    FutureTime(SystemTime),
+    #[error("bucket={0:?} has no older versions, because versioning was never enabled")]
+    Unversioned(String),
+    #[error("the prefix exceeds {MAX_PREFIX_LENGTH} bytes")]
+    PrefixTooLong,
+    #[error("the prefix is matched literally; omit the final *")]
+    Wildcard,
+}
 
 #[derive(Debug, Clone)]
 pub struct UndeleteRequest {
-    pub bucket_id: BucketId,
-    pub prefix: String,
-    pub at_unix_ms: u64,
-    pub is_dry_run: bool,
+    bucket_id: BucketId,
+    bucket_name: String,
+    prefix: String,
+    at_unix_ms: u64,
+    is_dry_run: bool,
 }
 
-#[derive(Debug, Default, Clone, Serialize)]
+impl UndeleteRequest {
+    pub fn new(
+        bucket: &Bucket,
+        prefix: String,
+        at: SystemTime,
+        now: SystemTime,
+        is_dry_run: bool,
+    ) -> Result<Self, UndeleteError> {
+        let bucket_name = bucket.name.clone();
+        let [at_unix_ms, now_unix_ms] = [at, now]
+            .map(|time| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64);
+        if at_unix_ms > now_unix_ms {
+            Err(UndeleteError::FutureTime(at))
+        } else if bucket.settings.versioning == Versioning::Unversioned {
+            Err(UndeleteError::Unversioned(bucket_name))
+        } else if prefix.len() > MAX_PREFIX_LENGTH {
+            Err(UndeleteError::PrefixTooLong)
+        } else if prefix.ends_with('*') {
+            Err(UndeleteError::Wildcard)
+        } else {
+            Ok(Self { bucket_id: bucket.id, bucket_name, prefix, at_unix_ms, is_dry_run })
+        }
+    }
+}
+
+/// The JSON document of a finished undelete.
+#[derive(Serialize)]
+pub struct UndeleteReport {
+    bucket: String,
+    prefix: String,
+    at: String,
+    is_dry_run: bool,
+    restored_count: u64,
+    missing_count: u64,
+}
+
+#[derive(Debug, Default, Clone)]
 pub struct UndeleteProgress {
     pub finished_shard_count: usize,
     /// In a dry run, the objects that would be restored.
@@ -43,15 +88,7 @@ pub struct UndeleteProgress {
     /// The versions that were removed for good while the undelete ran.
     pub missing_count: u64,
     /// The versions that the latest step restored.
-    #[serde(skip)]
     pub last_restored: Vec<KeyVersion>,
-}
-
-#[derive(Debug, Default, Clone, Serialize)]
-pub struct EraseProgress {
-    pub finished_shard_count: usize,
-    /// The versions and delete markers that this run has found.
-    pub version_count: u64,
 }
 
 /// Progress that the scans of several shards share.
@@ -86,57 +123,14 @@ impl ObjectStore {
         &self,
         request: UndeleteRequest,
         on_progress: impl FnMut(&UndeleteProgress),
-    ) -> Result<UndeleteProgress, GatewayError> {
+    ) -> Result<UndeleteReport, GatewayError> {
         let reporter = ProgressReporter::new(on_progress);
         self.scan_shards(|shard_id| self.undelete_shard(shard_id, &request, &reporter)).await?;
-        Ok(reporter.get_progress())
-    }
-
-    fn compute_erasure_id(&self, bucket_id: BucketId, prefix: &str) -> ErasureId {
-        let scope = [&bucket_id.0.to_be_bytes(), prefix.as_bytes()].concat();
-        let digest = self.index().groups().rpc_client().secret().derive_erasure_id(&scope);
-        ErasureId(*digest.first_chunk().expect("the digest is longer than an ID"))
-    }
-
-    /// What all the runs of [`Self::erase_prefix`] for exactly this prefix have removed.
-    pub async fn fetch_erasure_record(
-        &self,
-        bucket_id: BucketId,
-        prefix: &str,
-    ) -> Result<ErasureRecord, GatewayError> {
-        let erasure_id = self.compute_erasure_id(bucket_id, prefix);
-        let total = &Mutex::new(ErasureRecord::default());
-        self.scan_shards(|shard_id| async move {
-            let record = retry_refusals(|| async {
-                Ok(self.index().query(shard_id, GetErasure(erasure_id), get_deadline()).await?)
-            })
-            .await?;
-            *total.lock() += record.unwrap_or_default();
-            Ok(())
-        })
-        .await?;
-        Ok(*total.lock())
-    }
-
-    /// Removes every version, delete marker and upload under `prefix` from the index, without a
-    /// download grace. The nodes' next erasure passes then remove the bytes from the disks.
-    pub async fn erase_prefix(
-        &self,
-        bucket_id: BucketId,
-        prefix: &str,
-        on_progress: impl FnMut(&EraseProgress),
-    ) -> Result<(), GatewayError> {
-        let reporter = &ProgressReporter::new(on_progress);
-        let scan = &PrefixScan { bucket_id, prefix: prefix.into(), cursor: Vec::new() };
-        self.scan_shards(|shard_id| async move {
-            // Removing the latest version first would make a deleted one readable again.
-            self.erase_versions(shard_id, scan, |summary| !summary.is_latest, reporter).await?;
-            self.erase_versions(shard_id, scan, |_| true, reporter).await?;
-            self.run_prefix_tasks(shard_id, scan).await?;
-            reporter.update_progress(|progress| progress.finished_shard_count += 1);
-            Ok(())
-        })
-        .await
+        let UndeleteProgress { restored_count, missing_count, .. } = reporter.get_progress();
+        let UndeleteRequest { bucket_name: bucket, prefix, at_unix_ms, is_dry_run, .. } = request;
+        let at = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at_unix_ms))
+            .to_string();
+        Ok(UndeleteReport { bucket, prefix, at, is_dry_run, restored_count, missing_count })
     }
 
     async fn scan_shards<F: Future<Output = Result<(), GatewayError>>>(
@@ -153,7 +147,7 @@ impl ObjectStore {
         request: &UndeleteRequest,
         reporter: &ProgressReporter<UndeleteProgress, impl FnMut(&UndeleteProgress)>,
     ) -> Result<(), GatewayError> {
-        let &UndeleteRequest { bucket_id, ref prefix, at_unix_ms, is_dry_run } = request;
+        let &UndeleteRequest { bucket_id, ref prefix, at_unix_ms, is_dry_run, .. } = request;
         let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
             let scan = PrefixScan { bucket_id, prefix: prefix.clone(), cursor };
@@ -202,70 +196,6 @@ impl ObjectStore {
             }
             result => result.map(|_| true),
         }
-    }
-
-    async fn erase_versions(
-        &self,
-        shard_id: ShardId,
-        &PrefixScan { bucket_id, ref prefix, .. }: &PrefixScan,
-        is_selected: impl Fn(&VersionSummary) -> bool,
-        reporter: &ProgressReporter<EraseProgress, impl FnMut(&EraseProgress)>,
-    ) -> Result<(), GatewayError> {
-        let erasure_id = self.compute_erasure_id(bucket_id, prefix);
-        let mut list_query = ListQuery::new(bucket_id, prefix, MAX_VERSIONS_PER_COMMAND);
-        loop {
-            let query = &Query::ListVersions(list_query.clone());
-            let page: ListPage<VersionSummary> = retry_refusals(|| async {
-                let page: Result<_, Rejection> =
-                    self.index().run_query(shard_id, query, get_deadline()).await?;
-                Ok(page?)
-            })
-            .await?;
-            let Some(last) = page.items.last() else { return Ok(()) };
-            list_query.start = last.get_successor();
-            let versions = Vec::from_iter(page.items.into_iter().filter_map(|item| {
-                let version_id = item.summary.filter(&is_selected)?.version.id;
-                Some(KeyVersion { key: item.name, version_id })
-            }));
-            if versions.is_empty() {
-                continue;
-            }
-            let version_count = versions.len() as u64;
-            let step = ErasureStep::RemoveVersions { bucket_id, versions };
-            let command = Command::Erase { erasure_id, step };
-            retry_refusals(|| self.commit_command(shard_id, &command, get_deadline())).await?;
-            reporter.update_progress(|progress| progress.version_count += version_count);
-        }
-    }
-
-    /// Aborts the uploads under the prefix, and removes their parts and all unreferenced blobs.
-    async fn run_prefix_tasks(
-        &self,
-        shard_id: ShardId,
-        scan: &PrefixScan,
-    ) -> Result<(), GatewayError> {
-        // An aborted upload leaves a task for its parts, which leaves tasks for their blobs.
-        const PASS_COUNT: usize = 3;
-        let erasure_id = self.compute_erasure_id(scan.bucket_id, &scan.prefix);
-        for _ in 0..PASS_COUNT {
-            let mut next_cursor = Some(Vec::new());
-            while let Some(cursor) = next_cursor {
-                let query = &ListPrefixTasks(PrefixScan { cursor, ..scan.clone() });
-                let page = retry_refusals(|| async {
-                    Ok(self.index().query(shard_id, query.clone(), get_deadline()).await?)
-                })
-                .await?;
-                next_cursor = page.next_cursor;
-                if page.items.is_empty() {
-                    continue;
-                }
-                let command =
-                    Command::Erase { erasure_id, step: ErasureStep::FinishTasks(page.items) };
-                let run_step = || self.commit_command(shard_id, &command, get_deadline());
-                while retry_refusals(run_step).await? == Receipt::CleanupPending {}
-            }
-        }
-        Ok(())
     }
 }
 

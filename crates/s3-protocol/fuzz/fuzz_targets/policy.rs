@@ -6,7 +6,7 @@
 #[path = "../../tests/protocol/support.rs"]
 mod support;
 
-use groupstore_s3_protocol::policy::{Effect, Policy, Requester};
+use groupstore_s3_protocol::policy::{Effect, Policy, Requester, Resource};
 use groupstore_s3_protocol::{Head, Operation};
 
 libfuzzer_sys::fuzz_target!(|input: &str| {
@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
             };
             let mut effects = ["s3:GetObject", "s3:ListBucket"]
                 .into_iter()
-                .map(|action| policy.evaluate(requester, action, Some("photos/a"), false));
+                .map(|action| policy.evaluate(requester, action, Resource::Exact("photos/a"), false));
             effects.any(|effect| effect == Some(Effect::Allow))
         });
         assert!(!is_open || policy.is_public());

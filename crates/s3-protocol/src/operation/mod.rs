@@ -11,7 +11,8 @@ pub use routing::route_request;
 
 macro_rules! define_operations {
     ($($name:ident)+) => {
-        /// Named as in the S3 API reference, or in MinIO's for `ListenBucketNotification`.
+        /// Named as in the S3 API reference, or in MinIO's for `ListenBucketNotification`. Erasure
+        /// and undelete are groupstore's own.
         #[derive(Debug, Clone, Copy, PartialEq, Eq)]
         pub enum Operation {
             $($name,)+
@@ -47,6 +48,7 @@ define_operations! {
     CreateMultipartUpload UploadPart UploadPartCopy ListParts
     CompleteMultipartUpload AbortMultipartUpload
     PreflightRequest
+    EraseObjects GetErasure UndeleteObjects
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -97,6 +99,8 @@ impl Operation {
             | PutObjectTagging
             | PutBucketVersioning
             | PutBucketNotificationConfiguration
+            | EraseObjects
+            | UndeleteObjects
             | CompleteMultipartUpload => BodyKind::Document,
             CopyObject | UploadPartCopy | CreateMultipartUpload => BodyKind::Empty,
             ListBuckets
@@ -133,6 +137,7 @@ impl Operation {
             | AbortMultipartUpload
             | GetBucketNotificationConfiguration
             | ListenBucketNotification
+            | GetErasure
             | PreflightRequest => BodyKind::Ignored,
         }
     }
@@ -166,6 +171,7 @@ impl Operation {
             | ListParts
             | GetBucketNotificationConfiguration
             | ListenBucketNotification
+            | GetErasure
             | PreflightRequest => AdmissionClass::Read,
             CreateBucket
             | DeleteBucket
@@ -191,6 +197,8 @@ impl Operation {
             | CompleteMultipartUpload
             | PutBucketVersioning
             | PutBucketNotificationConfiguration
+            | EraseObjects
+            | UndeleteObjects
             | AbortMultipartUpload => AdmissionClass::Mutation,
         }
     }
@@ -212,6 +220,9 @@ impl Operation {
             | GetPublicAccessBlock
             | PutPublicAccessBlock
             | ListenBucketNotification
+            | EraseObjects
+            | GetErasure
+            | UndeleteObjects
             | DeletePublicAccessBlock => false,
             CreateBucket
             | HeadBucket

@@ -12,13 +12,16 @@ pub enum RequiredGrant {
     /// A read grant that covers the key, or the prefix of a listing.
     Read,
     Write,
+    /// An erase grant on the bucket. The handler then checks each prefix of the document.
+    Erase,
     Admin,
 }
 
 impl Operation {
     pub fn get_required_grant(self) -> RequiredGrant {
         match self {
-            ListBuckets | PreflightRequest => RequiredGrant::None,
+            ListBuckets | PreflightRequest | GetErasure => RequiredGrant::None,
+            EraseObjects | UndeleteObjects => RequiredGrant::Erase,
             // Tools create their destination before writing to it, which changes nothing if it
             // exists. DeleteObjects checks each of its keys as a DeleteObject.
             CreateBucket | DeleteObjects | HeadBucket | GetBucketLocation | GetBucketVersioning => {
@@ -78,7 +81,9 @@ impl Operation {
     /// The action that names the operation in a bucket policy. `None` if no policy applies.
     pub fn get_policy_action(self) -> Option<&'static str> {
         Some(match self {
-            ListBuckets | CreateBucket | PreflightRequest => return None,
+            ListBuckets | CreateBucket | PreflightRequest | GetErasure => return None,
+            EraseObjects => "s3:EraseObjects",
+            UndeleteObjects => "s3:UndeleteObjects",
             HeadBucket | ListObjects | ListObjectsV2 => "s3:ListBucket",
             ListObjectVersions => "s3:ListBucketVersions",
             ListMultipartUploads => "s3:ListBucketMultipartUploads",
@@ -150,6 +155,11 @@ impl Operation {
             }
             // Events name keys, as a listing does.
             (ListenBucketNotification, _) => &["s3:ListBucket"],
+            (EraseObjects, _) => {
+                &["s3:DeleteObject", "s3:DeleteObjectVersion", "s3:AbortMultipartUpload"]
+            }
+            // It makes older versions readable, as a copy of each would.
+            (UndeleteObjects, _) => &["s3:PutObject", "s3:GetObjectVersion"],
             _ => &[],
         }
     }

@@ -21,7 +21,7 @@ const OBJECT_READ_SUBRESOURCES: &[&str] = &[
 #[rustfmt::skip]
 const BUCKET_READ_SUBRESOURCES: &[&str] = &[
     "abac", "accelerate", "acl", "analytics", "cors", "default-storage-class", "encryption",
-    "events", "intelligent-tiering", "inventory", "lifecycle", "location", "logging",
+    "erasure", "events", "intelligent-tiering", "inventory", "lifecycle", "location", "logging",
     "metadataAnnotationTable", "metadataConfiguration", "metadataInventoryTable",
     "metadataJournalTable", "metadataTable", "metrics", "notification", "object-lock",
     "ownershipControls", "policy", "policyStatus", "publicAccessBlock", "replication",
@@ -35,7 +35,11 @@ pub fn route_request(head: &Head) -> S3Result<Operation> {
     }
     let subresources = list_subresources(head);
     let operation = if head.bucket.is_empty() {
-        (method == "GET" && subresources.is_empty()).then_some(ListBuckets)
+        match (method, &subresources[..]) {
+            ("GET", []) => Some(ListBuckets),
+            ("GET", ["erasure"]) => Some(GetErasure),
+            _ => None,
+        }
     } else if head.key.is_empty() {
         route_bucket_request(head, &subresources)?
     } else {
@@ -127,6 +131,8 @@ fn route_bucket_request(head: &Head, subresources: &[&str]) -> S3Result<Option<O
         ("PUT", ["tagging"]) => PutBucketTagging,
         ("PUT", ["versioning"]) => PutBucketVersioning,
         ("POST", ["delete"]) => DeleteObjects,
+        ("POST", ["erase"]) => EraseObjects,
+        ("POST", ["undelete"]) => UndeleteObjects,
         // The page that holds a form may add any parameter to its URL.
         ("POST", _) if is_form(head) => PostObject,
         ("DELETE", []) => DeleteBucket,

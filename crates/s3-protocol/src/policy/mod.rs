@@ -80,6 +80,18 @@ pub struct Requester<'a> {
     pub is_payload_header_signed: bool,
 }
 
+/// What a policy is asked about.
+#[derive(Clone, Copy)]
+pub enum Resource<'a> {
+    /// The answer is `Allow` if that is possible for any resource.
+    Any,
+    /// `BUCKET` or `BUCKET/KEY`.
+    Exact(&'a str),
+    /// All keys under `BUCKET/PREFIX`. A `Deny` needs to match only one of the possible keys, and an
+    /// `Allow` must match all.
+    Prefix(&'a str),
+}
+
 impl Principal {
     fn matches(&self, identity: Option<Identity>) -> bool {
         match (self, identity) {
@@ -112,6 +124,21 @@ impl Statement {
                 .all(|condition| condition.is_met(requester, action, self.effect))
     }
 
+    fn covers_resource(&self, resource: Resource) -> bool {
+        let is_allow = self.effect == Effect::Allow;
+        match resource {
+            Resource::Any => is_allow,
+            Resource::Exact(name) => {
+                self.resources.is_selected(|pattern| matches_pattern(pattern, name))
+            }
+            Resource::Prefix(prefix) if is_allow == self.resources.is_complement => {
+                self.resources.is_selected(|pattern| matches_some_extension(pattern, prefix))
+            }
+            Resource::Prefix(prefix) => (self.resources)
+                .is_selected(|pattern| pattern.ends_with('*') && matches_pattern(pattern, prefix)),
+        }
+    }
+
     /// Whether it allows anyone, from more than a fixed range of addresses.
     fn is_public(&self) -> bool {
         self.effect == Effect::Allow
@@ -125,25 +152,17 @@ impl Policy {
         self.statements.iter().any(Statement::is_public)
     }
 
-    /// Decides `action` on `resource`, which is `BUCKET` or `BUCKET/KEY`. A `Deny` prevails.
-    ///
-    /// Without a `resource`, returns `Allow` if that is possible for any resource.
+    /// Decides `action` on `resource`. A `Deny` prevails.
     pub fn evaluate(
         &self,
         requester: Requester,
         action: &str,
-        resource: Option<&str>,
+        resource: Resource,
         ignores_public_statements: bool,
     ) -> Option<Effect> {
         let mut effect = None;
         for statement in &self.statements {
-            let covers_resource = match resource {
-                Some(resource) => {
-                    statement.resources.is_selected(|pattern| matches_pattern(pattern, resource))
-                }
-                None => statement.effect == Effect::Allow,
-            };
-            if covers_resource
+            if statement.covers_resource(resource)
                 && statement.is_applicable(requester, action)
                 && !(ignores_public_statements && statement.is_public())
             {
@@ -155,6 +174,19 @@ impl Policy {
         }
         effect
     }
+}
+
+/// Whether `pattern` matches any text that starts with `prefix`.
+fn matches_some_extension(pattern: &str, prefix: &str) -> bool {
+    let mut pattern = pattern.chars();
+    for actual in prefix.chars() {
+        match pattern.next() {
+            Some('*') => break,
+            Some(expected) if expected == actual || expected == '?' => {}
+            _ => return false,
+        }
+    }
+    true
 }
 
 /// In `pattern`, `*` matches any text and `?` any one character.

@@ -1,4 +1,4 @@
-use groupstore_s3_protocol::policy::{Effect, Policy, Requester};
+use groupstore_s3_protocol::policy::{Effect, Policy, Requester, Resource};
 use groupstore_s3_protocol::{ErrorCode, Head, Operation};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -15,6 +15,10 @@ fn parse_statement(members: &str) -> Result<Policy, ErrorCode> {
 }
 
 fn is_read_allowed(policy: &Policy, key: &str, address: &str) -> bool {
+    evaluate_read(policy, Resource::Exact(&format!("photos/{key}")), address) == Some(Effect::Allow)
+}
+
+fn evaluate_read(policy: &Policy, resource: Resource, address: &str) -> Option<Effect> {
     let mut parts = create_parts("GET", "/photos/key", &[]);
     let head = Head::parse(&mut parts, &create_domains()).unwrap();
     let address = address.parse().unwrap();
@@ -27,8 +31,37 @@ fn is_read_allowed(policy: &Policy, key: &str, address: &str) -> bool {
         headers: &head.headers,
         is_payload_header_signed: false,
     };
-    let effect = policy.evaluate(requester, "s3:GetObject", Some(&format!("photos/{key}")), false);
-    effect == Some(Effect::Allow)
+    policy.evaluate(requester, "s3:GetObject", resource, false)
+}
+
+#[test]
+fn prefix_is_allowed_if_all_its_keys_are_and_denied_if_any_is() {
+    // The pattern, and whether it matches some and all of the keys under `a/b`.
+    for (pattern, matches_some, matches_all) in [
+        ("*", true, true),
+        ("?/b*", true, true),
+        ("a/b", true, false),
+        ("a/b?*", true, false),
+        ("a/bc/*", true, false),
+        ("*.jpg", true, false),
+        ("a/", false, false),
+        ("a/c*", false, false),
+    ] {
+        for (effect, element, is_expected) in [
+            ("Allow", "Resource", matches_all),
+            ("Deny", "Resource", matches_some),
+            ("Allow", "NotResource", !matches_some),
+            ("Deny", "NotResource", !matches_all),
+        ] {
+            let members = format!(
+                r#""Effect": "{effect}", "Principal": "*", "Action": "s3:GetObject",
+                   "{element}": "arn:aws:s3:::photos/{pattern}""#
+            );
+            let policy = parse_statement(&members).unwrap();
+            let result = evaluate_read(&policy, Resource::Prefix("photos/a/b"), "127.0.0.1");
+            assert_eq!(result.is_some(), is_expected, "{members}");
+        }
+    }
 }
 
 fn matches_by_definition(pattern: &[char], text: &[char]) -> bool {

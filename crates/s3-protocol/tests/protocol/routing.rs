@@ -80,7 +80,14 @@ fn every_operation_of_the_model_runs_as_itself_or_not_at_all() {
     }
     assert_eq!(
         unreached,
-        [Operation::ListenBucketNotification, Operation::PostObject, Operation::PreflightRequest]
+        [
+            Operation::ListenBucketNotification,
+            Operation::PostObject,
+            Operation::PreflightRequest,
+            Operation::EraseObjects,
+            Operation::GetErasure,
+            Operation::UndeleteObjects
+        ]
     );
 }
 

@@ -13,7 +13,7 @@ use groupstore_blob::{BlobClient, ClusterKeys};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::MemoryStore;
-use groupstore_consensus::{ConsensusNode, NodeResources};
+use groupstore_consensus::{ConsensusNode, NodeResources, StorePasses};
 use groupstore_controller::catalog::Credential;
 use groupstore_controller::{
     ClusterMap, ClusterSettings, ControllerClient, ControllerService, MapChange, NodeDescriptor,
@@ -128,7 +128,11 @@ async fn run_index_node(
     let (consensus, _) = ConsensusNode::start(resources, Default::default()).await?;
     let mut router = Router::default();
     consensus.add_handlers(&mut router);
-    Archiver::start(controller.clone(), consensus.clone(), store, &mut router);
+    let archiver =
+        Archiver::start(controller.clone(), consensus.clone(), store.clone(), &mut router);
+    let groups = controller.raft_group_client().clone();
+    let hooks = vec![archiver.create_pass_hook()];
+    StorePasses::start(node_id, consensus.clone(), store, groups, hooks, &mut router)?;
     let down_timeout = Duration::from_secs(1);
     let options = ServiceOptions { down_timeout, repair_delay: TIMEOUT, replace_delay: TIMEOUT };
     let descriptor = NodeDescriptor::new(Role::Index, &address, &address);

@@ -2,6 +2,7 @@
 
 mod archive;
 mod disk_faults;
+mod erasure;
 mod foreign_index;
 mod harness;
 mod reclamation;

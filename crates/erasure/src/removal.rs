@@ -1,0 +1,161 @@
+//! Removes every version, upload and feed entry under an erasure's prefixes from the index.
+//!
+//! Invariant: it may be interrupted, repeated, or run by two workers at once. Each shard stops
+//! removing once any of them has closed the erasure there.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_controller::erasures::{PrefixResult, Removal, RemovalResult};
+use groupstore_feed::{SubscriptionKind, Subscriptions};
+use groupstore_index::IndexClient;
+use groupstore_index::erasure::{
+    ErasureId, ErasureStep, FindOpenErasures, FindUsedPrefixes, GetPrefixRows, ListPrefixTasks,
+    PrefixDigest, PrefixRow, PrefixSet,
+};
+use groupstore_index::protocol::{
+    Command, KeyVersion, ListPage, ListQuery, Query, Receipt, Rejection,
+};
+use groupstore_index::queries::ShardQuery;
+use groupstore_index::rows::VersionSummary;
+use groupstore_types::{BucketId, ShardId};
+
+use crate::error::Result;
+use crate::worker::start_deadline;
+
+const MAX_CONCURRENT_SHARDS: usize = 8;
+const MAX_VERSIONS_PER_COMMAND: usize = 256;
+/// Each takes two seeks, on a thread that also answers GETs.
+const MAX_PREFIXES_PER_QUERY: usize = 32;
+
+pub async fn remove_prefixes(
+    subscriptions: &Subscriptions,
+    erasure_id: ErasureId,
+    Removal { bucket_id, prefixes, delivery_timeout }: Removal,
+) -> Result<RemovalResult> {
+    let index = &subscriptions.index;
+    let secret = index.groups().rpc_client().secret();
+    let digests = &Vec::from_iter(prefixes.as_slice().iter().map(|prefix| {
+        let scope = [&bucket_id.0.to_be_bytes(), prefix.as_bytes()].concat();
+        PrefixDigest(*secret.derive_erasure_id(&scope).first_chunk().expect("it has 32 bytes"))
+    }));
+    let prefixes = &prefixes;
+    let mut results = vec![PrefixResult::default(); digests.len()];
+    let mut shards = stream::iter(index.list_shards())
+        .map(|shard_id| {
+            ShardRemoval { index, shard_id, erasure_id, bucket_id, prefixes, digests }.run()
+        })
+        .buffer_unordered(MAX_CONCURRENT_SHARDS);
+    while let Some(rows) = shards.try_next().await? {
+        for (result, row) in results.iter_mut().zip(rows) {
+            let Some(row) = row else { continue };
+            result.removed += row.removed;
+            result.has_own_removals |= row.erasure_id == erasure_id;
+        }
+    }
+    let site_names = (subscriptions.fetch_settings().await?.list_subscriptions(bucket_id))
+        .filter(|subscription| matches!(subscription.kind, SubscriptionKind::Replication(_)))
+        .map(|subscription| subscription.target_name.clone())
+        .collect();
+    let late_target_names =
+        subscriptions.erase_changes(bucket_id, prefixes, delivery_timeout).await?;
+    Ok(RemovalResult { prefixes: results, site_names, late_target_names })
+}
+
+struct ShardRemoval<'a> {
+    index: &'a IndexClient,
+    shard_id: ShardId,
+    erasure_id: ErasureId,
+    bucket_id: BucketId,
+    prefixes: &'a PrefixSet,
+    /// One for each prefix.
+    digests: &'a [PrefixDigest],
+}
+
+impl ShardRemoval<'_> {
+    /// Returns the shard's row of each prefix.
+    async fn run(self) -> Result<Vec<Option<PrefixRow>>> {
+        if !self.run_query(FindOpenErasures(vec![self.erasure_id])).await?.is_empty() {
+            self.remove_all_versions().await?;
+            self.finish_tasks().await?;
+            self.run_step(ErasureStep::Close).await?;
+        }
+        let mut rows = Vec::new();
+        for digests in self.digests.chunks(MAX_PREFIXES_PER_QUERY) {
+            rows.extend(self.run_query(GetPrefixRows(digests.into())).await?);
+        }
+        Ok(rows)
+    }
+
+    async fn run_query<Q: ShardQuery>(&self, query: Q) -> Result<Q::Response> {
+        Ok(self.index.query(self.shard_id, query, start_deadline()).await?)
+    }
+
+    async fn run_step(&self, step: ErasureStep) -> Result<Receipt> {
+        let command = Command::Erase { erasure_id: self.erasure_id, step };
+        Ok(self.index.run_command(self.shard_id, &command, start_deadline()).await??)
+    }
+
+    async fn remove_all_versions(&self) -> Result {
+        let batches = self.prefixes.as_slice().chunks(MAX_PREFIXES_PER_QUERY);
+        for (prefixes, digests) in batches.zip(self.digests.chunks(MAX_PREFIXES_PER_QUERY)) {
+            let query = FindUsedPrefixes { bucket_id: self.bucket_id, prefixes: prefixes.into() };
+            for index in self.run_query(query).await? {
+                self.remove_versions(&prefixes[index], digests[index]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes a key's latest version last. Otherwise a deleted one would become readable again.
+    async fn remove_versions(&self, prefix: &str, digest: PrefixDigest) -> Result {
+        let bucket_id = self.bucket_id;
+        let mut list_query = ListQuery::new(bucket_id, prefix, MAX_VERSIONS_PER_COMMAND);
+        let mut latest_versions = Vec::<KeyVersion>::new();
+        loop {
+            let query = Query::ListVersions(list_query.clone());
+            let page: std::result::Result<ListPage<VersionSummary>, Rejection> =
+                self.index.run_query(self.shard_id, &query, start_deadline()).await?;
+            let ListPage { items, is_truncated } = page?;
+            let last_item = items.last().filter(|_| is_truncated);
+            let unfinished_key = last_item.map(|item| item.name.clone());
+            let next_start = last_item.map(|item| item.get_successor());
+            let mut versions = Vec::new();
+            for item in items {
+                let Some(summary) = item.summary else { continue };
+                let list = if summary.is_latest { &mut latest_versions } else { &mut versions };
+                list.push(KeyVersion { key: item.name, version_id: summary.version.id });
+            }
+            versions.extend(
+                latest_versions
+                    .extract_if(.., |latest| Some(&latest.key) != unfinished_key.as_ref()),
+            );
+            self.run_step(ErasureStep::RemoveVersions { digest, bucket_id, versions }).await?;
+            let Some(start) = next_start else { return Ok(()) };
+            list_query.start = start;
+        }
+    }
+
+    /// Aborts the uploads, and removes their parts and all unreferenced blobs without a download grace.
+    async fn finish_tasks(&self) -> Result {
+        // An aborted upload leaves a task for its parts, which leaves tasks for their blobs.
+        const SCAN_COUNT: usize = 3;
+        let bucket_id = self.bucket_id;
+        for _ in 0..SCAN_COUNT {
+            let mut next_cursor = Some(Vec::new());
+            while let Some(cursor) = next_cursor {
+                let query = ListPrefixTasks { bucket_id, prefixes: self.prefixes.clone(), cursor };
+                let mut page = self.run_query(query).await?;
+                next_cursor = page.next_cursor;
+                page.items.sort_by_key(|task| task.prefix_index);
+                let groups = page.items.chunk_by(|a, b| a.prefix_index == b.prefix_index);
+                let steps = Vec::from_iter(groups.map(|tasks| ErasureStep::FinishTasks {
+                    digest: self.digests[tasks[0].prefix_index],
+                    keys: tasks.iter().map(|task| task.key).collect(),
+                }));
+                for step in steps {
+                    while self.run_step(step.clone()).await? == Receipt::CleanupPending {}
+                }
+            }
+        }
+        Ok(())
+    }
+}

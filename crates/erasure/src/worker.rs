@@ -1,0 +1,220 @@
+//! Takes the erasures in the controller's queues through their removal and their pass.
+//!
+//! Invariant: a worker keeps nothing that it cannot compute again, so any number of workers may run,
+//! pause or stop at any point. Clocks decide only when a pass starts, never what a receipt says.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join3;
+use futures::stream::FuturesUnordered;
+use groupstore_controller::erasures::{Blockers, Command, PassOutcome, Query, Queue, Summary};
+use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
+use groupstore_feed::Subscriptions;
+use groupstore_index::erasure::{ErasureId, FindOpenErasures};
+use groupstore_maintenance::MaintenanceIndex;
+use groupstore_runtime::warn_rate_limited;
+use groupstore_types::NodeId;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::ErasureClient;
+use crate::error::Result;
+use crate::pass::Pass;
+use crate::removal::remove_prefixes;
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A large removal, or one that waits for a webhook, must not delay all others.
+const MAX_CONCURRENT_REMOVALS: usize = 8;
+/// A command rewrites the row of each erasure, which has up to 30 KB.
+const MAX_ERASURES_PER_COMMAND: usize = 128;
+
+pub fn start_deadline() -> Instant {
+    Instant::now() + REQUEST_TIMEOUT
+}
+
+/// Works while `node_id` is the live storage node with the lowest ID.
+pub async fn run_erasure_worker(controller: ControllerClient, mut maps: MapWatch, node_id: NodeId) {
+    let is_first = |map: &Arc<ClusterMap>| {
+        let first = map.list_nodes(Role::Storage).find(|(_, node)| node.is_up);
+        first.is_some_and(|(first_id, _)| first_id == node_id)
+    };
+    while maps.wait_for(is_first).await.is_ok() {
+        let worker = Worker::new(&controller, maps.clone());
+        tokio::select! {
+            biased;
+            result = maps.wait_for(|map| !is_first(map)) => if result.is_err() { return },
+            _ = join3(worker.track_summary(), worker.run_removals(), worker.run_passes()) => {}
+        }
+    }
+}
+
+struct Worker {
+    client: ErasureClient,
+    subscriptions: Subscriptions,
+    index: MaintenanceIndex,
+    maps: MapWatch,
+    /// As the controller had it at the last poll.
+    summary: Mutex<Summary>,
+    /// The running removals, each with its last error.
+    removals: Mutex<BTreeMap<ErasureId, Option<Failure>>>,
+    pass_blocker: Mutex<Option<String>>,
+}
+
+struct Failure {
+    time: Instant,
+    message: String,
+}
+
+impl Worker {
+    fn new(controller: &ControllerClient, maps: MapWatch) -> Self {
+        let index = controller.create_index_client(&maps.borrow());
+        let controller = controller.clone();
+        Self {
+            client: ErasureClient { controller: controller.clone(), get_deadline: start_deadline },
+            index: MaintenanceIndex::for_operator(index.clone()),
+            subscriptions: Subscriptions { controller, index, timeout: REQUEST_TIMEOUT },
+            maps,
+            summary: Mutex::default(),
+            removals: Mutex::default(),
+            pass_blocker: Mutex::default(),
+        }
+    }
+
+    /// The only task that calls the controller while no erasure is pending.
+    async fn track_summary(&self) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if let Err(error) = self.refresh_summary().await {
+                warn_rate_limited!(%error, "cannot read the queue of erasures");
+            }
+        }
+    }
+
+    async fn refresh_summary(&self) -> Result {
+        let summary = self.client.fetch_summary().await?;
+        // An attempt that has run for longer than one call's timeout is making progress.
+        let removal = (self.removals.lock().values().flatten())
+            .find(|failure| failure.time.elapsed() < REQUEST_TIMEOUT + 2 * POLL_INTERVAL)
+            .map(|failure| failure.message.clone());
+        let blockers = Blockers { removal, pass: self.pass_blocker.lock().clone() };
+        let is_changed = blockers != summary.blockers;
+        *self.summary.lock() = summary;
+        if is_changed {
+            self.client.run_command::<()>(Command::SetBlockers(blockers)).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_removals(&self) {
+        let mut tasks = FuturesUnordered::new();
+        loop {
+            let next_id = self.find_next_removal();
+            let run_tasks = async {
+                while tasks.next().await.is_some() {}
+                std::future::pending().await
+            };
+            let id = tokio::select! {
+                biased;
+                id = next_id => id,
+                never = run_tasks => never,
+            };
+            self.removals.lock().insert(id, None);
+            tasks.push(self.retry_removal(id));
+        }
+    }
+
+    /// Waits for a free slot, and for a removal that is not running.
+    async fn find_next_removal(&self) -> ErasureId {
+        loop {
+            let running_count = self.removals.lock().len();
+            let removing_count = self.summary.lock().removing_count as usize;
+            if running_count < removing_count.min(MAX_CONCURRENT_REMOVALS) {
+                match self.client.list_queue(Queue::Removal, u64::MAX).await {
+                    Ok(ids) => {
+                        let removals = self.removals.lock();
+                        if let Some(id) = ids.into_iter().find(|id| !removals.contains_key(id)) {
+                            return id;
+                        }
+                    }
+                    Err(error) => warn_rate_limited!(%error, "cannot list the erasures"),
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn retry_removal(&self, id: ErasureId) {
+        while let Err(error) = self.run_removal(id).await {
+            warn_rate_limited!(%id, %error, "the removal of an erasure will be retried");
+            let failure = Failure { time: Instant::now(), message: error.to_string() };
+            self.removals.lock().insert(id, Some(failure));
+            sleep(POLL_INTERVAL).await;
+        }
+        self.removals.lock().remove(&id);
+    }
+
+    async fn run_removal(&self, id: ErasureId) -> Result {
+        let Some(removal) = self.client.run_query(Query::GetRemoval(id)).await? else {
+            return Ok(());
+        };
+        let result = remove_prefixes(&self.subscriptions, id, removal).await?;
+        Ok(self.client.run_command(Command::FinishRemoval { id, result }).await?)
+    }
+
+    async fn run_passes(&self) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let error = self.run_pass_if_due().await.err();
+            if let Some(error) = &error {
+                warn_rate_limited!(%error, "the pass of the erasures will be retried");
+            }
+            *self.pass_blocker.lock() = error.map(|error| error.to_string());
+        }
+    }
+
+    /// One due erasure starts a pass, and every removed one shares it.
+    async fn run_pass_if_due(&self) -> Result {
+        let Summary { pending_count, removing_count, .. } = *self.summary.lock();
+        let client = &self.client;
+        if pending_count == removing_count
+            || client.list_queue(Queue::Pass, client.get_unix_time_ms()).await?.is_empty()
+        {
+            return Ok(());
+        }
+        let ids = client.list_queue(Queue::Pass, u64::MAX).await?;
+        let set_blocker = &|blocker| *self.pass_blocker.lock() = blocker;
+        let Self { index, maps, .. } = self;
+        let pass = Pass { controller: &client.controller, index, maps, set_blocker };
+        let outcome = PassOutcome::Erased { unreachable_node_names: pass.run().await? };
+        for ids in ids.chunks(MAX_ERASURES_PER_COMMAND) {
+            // Returning the error would repeat the whole pass.
+            while let Err(error) = self.finish_erasures(ids, &outcome).await {
+                set_blocker(Some(error.to_string()));
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// A shard closes an erasure after its last step, so one that is open again has lost steps.
+    async fn finish_erasures(&self, ids: &[ErasureId], outcome: &PassOutcome) -> Result {
+        let index = &self.index.client;
+        let mut open_ids = BTreeSet::new();
+        for shard_id in index.list_shards() {
+            let query = FindOpenErasures(ids.into());
+            open_ids.extend(index.query(shard_id, query, start_deadline()).await?);
+        }
+        let (rolled_back, erased) = ids.iter().partition::<Vec<_>, _>(|id| open_ids.contains(id));
+        for (ids, outcome) in [(rolled_back, &PassOutcome::RolledBack), (erased, outcome)] {
+            if !ids.is_empty() {
+                let command = Command::FinishPass { ids, outcome: outcome.clone() };
+                self.client.run_command::<()>(command).await?;
+            }
+        }
+        Ok(())
+    }
+}
