@@ -109,6 +109,7 @@ impl Options {
         let mut injector = FaultInjector::new(self.faults);
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
         let store = Arc::new(RocksStore::open(&directory.join("store"), budget.store_bytes)?);
+        store.compact_bulk_deletions(groupstore_index::rows::is_listed_row);
         tokio::spawn(budget.limit_store_memory(store.clone()));
         RowCache::set_filter_memory_limit(budget.filter_bytes);
         let log_disk = injector.wrap_disk(node.client().environment(), disk);
