@@ -29,6 +29,7 @@ def is_listening(address):
 
 
 class ConfiguredCluster(contextlib.ExitStack):
+    INIT_ARGUMENTS = ("--shards=4",)
     INDEX_NAMES = ("index-0", "index-1", "index-2")
     STORAGE_NAMES = ("storage-0", "storage-1", "storage-2")
 
@@ -57,7 +58,9 @@ class ConfiguredCluster(contextlib.ExitStack):
         credential_file = self.directory / "root.json"
         run_command("cluster", "create-secret", "--secret-file", self.secret_file)
         self.start_nodes(*self.INDEX_NAMES)
-        self.run_on_index("cluster", "init", "--shards=4", "--credential-file", credential_file)
+        self.run_on_index(
+            "cluster", "init", *self.INIT_ARGUMENTS, "--credential-file", credential_file
+        )
         scheme = "https" if gateway_keys else "http"
         self.manifest = json.loads(credential_file.read_text()) | {
             "region": "us-east-1",

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import re
 import shutil
 import threading
 import time
@@ -37,6 +38,9 @@ class ArchivedCluster(ConfiguredCluster):
             shutil.rmtree(self.directory / name)
         run_command("admin", "prepare-restore", "--secret-file", self.secret_file)
         self.start_nodes(*self.INDEX_NAMES)
+        self.start_waiting_storage_nodes()
+
+    def start_waiting_storage_nodes(self):
         self.spawn_nodes(*self.storage_names)
         for name in self.storage_names:
             wait_until(lambda name=name: "waiting for a restore" in self.read_log(name))
@@ -47,10 +51,15 @@ class ArchivedCluster(ConfiguredCluster):
         return self.run_on_index(*command, expected_status=expected_status)
 
     def restore_index(self):
-        self.run_restore("--accept-data-loss")
+        self.restore_output = self.run_restore("--accept-data-loss")
         wait_until(lambda: all(map(self.is_serving, self.storage_names)))
         self.start_nodes("gateway-0")
         self.run_admin("fsck")
+
+    def list_lost_keys(self):
+        """Runs the command that the restore has printed."""
+        arguments = re.search("list-lost-writes[^`]*", self.restore_output)[0].split()
+        return set(re.findall(f'bucket={BUCKET} key="(.*)"', self.run_admin(*arguments)))
 
 
 @pytest.fixture
@@ -212,3 +221,89 @@ def test_archive_that_no_storage_node_takes_is_a_problem_until_they_return(clust
     assert max(map(fetch_lag_ms, cluster.INDEX_NAMES)) > 1000 * MAX_LOSS_SECONDS
     cluster.start_nodes(*cluster.STORAGE_NAMES)
     wait_until(lambda: not has_problem())
+
+
+def test_keys_of_the_puts_after_the_end_of_the_archive_are_listed(cluster):
+    for key in "kept", "overwritten":
+        cluster.client.put_object(Bucket=BUCKET, Key=key, Body=b"old")
+    cluster.run_admin("reclaim")
+    old_files = {path: path.read_bytes() for path in cluster.list_archive_files()}
+    for key in "new", "overwritten":
+        cluster.client.put_object(Bucket=BUCKET, Key=key, Body=b"new")
+    cluster.destroy_index()
+    cluster.kill_nodes(*cluster.storage_names)
+    for path in cluster.list_archive_files():
+        path.unlink()
+    for path, contents in old_files.items():
+        path.write_bytes(contents)
+    cluster.start_waiting_storage_nodes()
+    cluster.restore_index()
+    assert read_bodies(cluster.client) == {"kept": b"old", "overwritten": b"old"}
+    assert cluster.list_lost_keys() == {"new", "overwritten"}
+
+
+def test_shard_without_any_replica_is_restored_while_the_others_serve(tmp_path):
+    with ArchivedCluster(tmp_path) as cluster:
+        cluster.INIT_ARGUMENTS = ("--shards=4", "--index-replicas=1")
+        cluster.create_cluster()
+        client = create_client(cluster)
+        client.create_bucket(Bucket=BUCKET)
+        bodies = {f"key-{index}": random.randbytes(900) for index in range(40)}
+        for key, body in bodies.items():
+            client.put_object(Bucket=BUCKET, Key=key, Body=body)
+        for key in list(bodies)[::4]:
+            client.delete_object(Bucket=BUCKET, Key=key)
+            del bodies[key]
+        time.sleep(MAX_LOSS_SECONDS)
+        command = "admin", "restore-shards", "--accept-data-loss"
+        assert "every shard has a voter" in cluster.run_on_index(*command, expected_status=1)
+
+        controller, *shards = cluster.get_status()["groups"]
+        shard = next(shard for shard in shards if shard["voters"] != controller["voters"])
+        (lost_name,) = shard["voters"]
+        # The node still runs, but is omitted from --index-nodes.
+        process = cluster.processes.pop(lost_name)
+        assert f"{lost_name} is up" in cluster.run_on_index(*command, expected_status=1)
+        process.kill()
+        process.wait()
+        shutil.rmtree(cluster.directory / lost_name)
+        wait_until(lambda: "add --accept" in cluster.run_on_index(*command[:-1], expected_status=1))
+
+        paths = cluster.list_archive_files(f"{int(shard['name']) + 1:04}-snapshot-*.")
+        for path in paths:
+            invert_byte(path, 30)
+        refusal = cluster.run_on_index(*command, expected_status=1)
+        assert "nothing was changed" in refusal and "is damaged" in refusal
+        for path in paths:
+            invert_byte(path, 30)
+
+        single_attempt_client = create_client(cluster, retries={"total_max_attempts": 1})
+
+        def is_served(key):
+            with contextlib.suppress(ClientError):
+                return bool(single_attempt_client.head_object(Bucket=BUCKET, Key=key))
+            return False
+
+        with ThreadPoolExecutor(len(bodies)) as pool:
+            served_keys = list(itertools.compress(bodies, pool.map(is_served, bodies)))
+            assert 0 < len(served_keys) < len(bodies)
+            restore = pool.submit(cluster.run_on_index, *command)
+            while not restore.done():
+                assert all(map(is_served, served_keys))
+        cluster.restore_output = restore.result()
+        wait_until(lambda: all(map(is_served, bodies)))
+        cluster.run_admin("fsck")
+        assert read_bodies(client) == bodies
+        # The records of the deleted keys may be listed.
+        assert cluster.list_lost_keys().isdisjoint(bodies)
+
+        # The restored shards are archived again.
+        cluster.run_admin("release-reclamation")
+        for key in bodies:
+            bodies[key] = random.randbytes(900)
+            client.put_object(Bucket=BUCKET, Key=key, Body=bodies[key])
+        cluster.start_nodes(lost_name)
+        time.sleep(MAX_LOSS_SECONDS)
+        cluster.destroy_index()
+        cluster.restore_index()
+        assert read_bodies(client) == bodies

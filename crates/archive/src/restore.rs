@@ -68,6 +68,7 @@ impl Archive {
         let snapshot = snapshot.ok_or(ArchiveError::Missing(group_id))?;
         let mut group = ArchivedGroup {
             group_id,
+            term: snapshot.number.term,
             position: Position { index: snapshot.start_index, ..Position::default() },
             changes: Changes::default(),
             snapshot: Some(self.open_file(snapshot)?),
@@ -96,6 +97,7 @@ impl Archive {
                         .iter()
                         .try_for_each(|bytes| group.changes.add_transaction(bytes))?;
                     group.position = end;
+                    group.term = group.term.max(file.number.term);
                 }
             }
         }
@@ -134,6 +136,7 @@ impl Changes {
 
 pub struct ArchivedGroup {
     group_id: RaftGroupId,
+    term: u64,
     position: Position,
     /// Those that were not returned yet.
     changes: Changes,
@@ -143,6 +146,16 @@ pub struct ArchivedGroup {
 }
 
 impl ArchivedGroup {
+    /// The term of the last leader that archived a change.
+    pub fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    /// The log index of the last archived change.
+    pub fn get_last_index(&self) -> u64 {
+        self.position.index
+    }
+
     /// The group's logged time. Valid after the last rows were read.
     pub fn get_elapsed_ms(&self) -> u64 {
         self.position.elapsed_ms

@@ -14,6 +14,33 @@ use groupstore_rpc::Client;
 use crate::backup::{GroupManifest, ProgressCallback, write_pages};
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Manifest};
 
+/// One group's rows, as its last archived change left them.
+pub struct GroupCopy {
+    pub group_id: RaftGroupId,
+    pub archived_unix_ms: u64,
+    pub(crate) term: u64,
+    pub(crate) last_index: u64,
+    pub(crate) manifest: GroupManifest,
+}
+
+pub(crate) async fn copy_group(
+    archive: &Archive,
+    group_id: RaftGroupId,
+    disk: &dyn Disk,
+    report_progress: ProgressCallback<'_>,
+) -> Result<GroupCopy, Error> {
+    let mut group = archive.open_group(group_id).await?;
+    let read_rows = async || Ok(group.read_rows().await?);
+    let pages = write_pages(disk, group_id, read_rows, report_progress).await?;
+    Ok(GroupCopy {
+        group_id,
+        archived_unix_ms: group.get_unix_time_ms(),
+        term: group.get_term(),
+        last_index: group.get_last_index(),
+        manifest: GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages },
+    })
+}
+
 pub struct ArchiveCopy {
     /// Its start time is when the latest change was archived.
     pub backup: Backup,
@@ -34,20 +61,14 @@ impl ArchiveCopy {
             return Err(Error::SecretNotPrepared);
         }
         let archive = Archive::discover(client, storage_addresses).await?;
-        let copy_group = async |group_id| {
-            let mut group = archive.open_group(group_id).await?;
-            let read_rows = async || Ok(group.read_rows().await?);
-            let pages = write_pages(&*disk, group_id, read_rows, report_progress).await?;
-            let manifest = GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages };
-            Ok::<_, Error>((manifest, group.get_unix_time_ms()))
-        };
-        let (controller, started_unix_ms) = copy_group(CONTROLLER_RAFT_GROUP_ID).await?;
+        let copy_group = |group_id| copy_group(&archive, group_id, &*disk, report_progress);
+        let controller = copy_group(CONTROLLER_RAFT_GROUP_ID).await?;
         // The archived controller's ID floor shows the earlier restores.
         let manifest = Manifest {
             cluster_id: secret.cluster_id,
-            started_unix_ms,
+            started_unix_ms: controller.archived_unix_ms,
             restore_count: 0,
-            groups: vec![controller],
+            groups: vec![controller.manifest],
         };
         let mut backup = Backup { disk: disk.clone(), manifest };
         let map = backup.read_map().await?;
@@ -55,9 +76,10 @@ impl ArchiveCopy {
 
         let copies = stream::iter((1..=map.settings.shard_count).map(RaftGroupId).map(&copy_group));
         let shards: Vec<_> = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
-        for (shard, unix_time_ms) in shards {
-            backup.manifest.started_unix_ms = backup.manifest.started_unix_ms.max(unix_time_ms);
-            backup.manifest.groups.push(shard);
+        for shard in shards {
+            backup.manifest.started_unix_ms =
+                backup.manifest.started_unix_ms.max(shard.archived_unix_ms);
+            backup.manifest.groups.push(shard.manifest);
         }
         Ok(Self { backup, missing_node_names })
     }

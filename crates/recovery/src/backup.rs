@@ -100,29 +100,29 @@ impl Backup {
     pub async fn verify_pages(&self, report_progress: ProgressCallback<'_>) -> Result<(), Error> {
         for (group_id, group) in (0..).map(RaftGroupId).zip(&self.manifest.groups) {
             for page in &group.pages {
-                report_progress(self.read_page(group_id, page).await?.len());
+                report_progress(read_page(&*self.disk, group_id, page).await?.len());
             }
         }
         Ok(())
     }
+}
 
-    pub(crate) async fn read_page(
-        &self,
-        group_id: RaftGroupId,
-        page: &Page,
-    ) -> Result<Rows, Error> {
-        let file_name = format_file_name(group_id);
-        let offset = page.offset;
-        let read = async {
-            let bytes = self.disk.open_file(&file_name).await?.read_at(offset, page.length).await?;
-            if compute_crc(&bytes) != page.crc {
-                return Err(io::Error::other("the page is truncated or fails its CRC"));
-            }
-            Ok(codec::decode(&bytes)?)
-        };
-        let result = read.await;
-        result.map_err(|error| Error::Damaged { file_name, offset, reason: error.to_string() })
-    }
+pub(crate) async fn read_page(
+    disk: &dyn Disk,
+    group_id: RaftGroupId,
+    page: &Page,
+) -> Result<Rows, Error> {
+    let file_name = format_file_name(group_id);
+    let offset = page.offset;
+    let read = async {
+        let bytes = disk.open_file(&file_name).await?.read_at(offset, page.length).await?;
+        if compute_crc(&bytes) != page.crc {
+            return Err(io::Error::other("the page is truncated or fails its CRC"));
+        }
+        Ok(codec::decode(&bytes)?)
+    };
+    let result = read.await;
+    result.map_err(|error| Error::Damaged { file_name, offset, reason: error.to_string() })
 }
 
 /// Fails if the cluster has been backed up, but its latest backup lacks `current_key_id`. Objects

@@ -7,17 +7,19 @@
 mod archive;
 mod backup;
 mod id_ranges;
+mod lost_shards;
 mod quorum;
 mod restore;
 
 use std::time::Duration;
 
-pub use archive::ArchiveCopy;
+pub use archive::{ArchiveCopy, GroupCopy};
 pub use backup::{Backup, Manifest, check_key_backed_up};
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
 pub use id_ranges::skip_used_ids;
+pub use lost_shards::LostShards;
 pub use quorum::{LostQuorum, Survivors};
 pub use restore::BackupCatalog;
 use tokio::time::Instant;
@@ -42,13 +44,22 @@ pub enum Error {
     TooManyRestores(u32),
     #[error("the index node at address={0} holds replicas; restart it with an empty --data-dir")]
     NodeNotEmpty(String),
-    #[error("no surviving node is a voter of {0}; list its nodes, or restore a backup")]
+    #[error("no surviving node is a voter of {0}; list its nodes, or run `admin restore-shards`")]
     NoSurvivor(String),
     #[error(
         "the latest backup lacks the current data key, so a restore could not read the rewritten \
          objects; run `groupstore admin backup` first"
     )]
     KeyNotBackedUp,
+    #[error("every shard has a voter on --index-nodes")]
+    NoLostShard,
+    #[error(
+        "index node {0} is up, but not in --index-nodes; list it, or wait until `groupstore \
+         status` shows it as down"
+    )]
+    NodeNotListed(String),
+    #[error("every index node refused {0}, as a former holder does; add an empty index node")]
+    NoImportTarget(String),
     #[error(transparent)]
     Archive(#[from] groupstore_archive::ArchiveError),
     #[error(transparent)]

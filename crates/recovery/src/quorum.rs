@@ -19,7 +19,7 @@ use crate::{Error, compute_deadline};
 
 /// The index nodes that the operator listed, and their replicas.
 pub struct Survivors {
-    controller: ControllerClient,
+    pub(crate) controller: ControllerClient,
     pub(crate) nodes: Vec<(Peer, Vec<ReplicaStatus>)>,
 }
 
@@ -93,6 +93,16 @@ impl Survivors {
         groups.into_iter().filter_map(assess_group).collect()
     }
 
+    pub(crate) fn list_groups_without_voter(&self, map: &ClusterMap) -> BTreeSet<RaftGroupId> {
+        let mut missing = BTreeSet::from_iter((0..).map(RaftGroupId).take(map.groups.len()));
+        for (peer, replica) in self.list_replicas() {
+            if replica.voters.contains(&peer.node_id) {
+                missing.remove(&replica.group_id);
+            }
+        }
+        missing
+    }
+
     /// Makes the surviving voters of each lost quorum its only voters. Can be repeated after an
     /// interruption.
     pub async fn recover_quorums(&self) -> Result<(), Error> {
@@ -117,12 +127,7 @@ impl Survivors {
             force(quorum).await?;
         }
 
-        let mut missing = BTreeSet::from_iter((0..).map(RaftGroupId).take(map.groups.len()));
-        for (peer, replica) in self.list_replicas() {
-            if replica.voters.contains(&peer.node_id) {
-                missing.remove(&replica.group_id);
-            }
-        }
+        let missing = self.list_groups_without_voter(&map);
         if missing.is_empty() {
             return Ok(());
         }

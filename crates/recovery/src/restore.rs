@@ -5,6 +5,7 @@
 //! before their import, so no node ever sees them without the reclamation hold.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{RaftGroupImport, Rows};
 use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
@@ -18,7 +19,7 @@ use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_types::codec;
 use serde::de::DeserializeOwned;
 
-use crate::backup::ProgressCallback;
+use crate::backup::{GroupManifest, ProgressCallback, read_page};
 use crate::id_ranges::{IDS_PER_RESTORE, find_next_range};
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
 
@@ -33,6 +34,22 @@ fn run_query<T: DeserializeOwned>(store: &MemoryStore, query: Query) -> Result<T
     let reader = Reader::new(store, CONTROLLER_RAFT_GROUP_ID, 0);
     let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
     decode_response(&state_machine.query(&reader, &codec::encode(&query))?)
+}
+
+pub(crate) async fn import_pages(
+    disk: &dyn Disk,
+    group_id: RaftGroupId,
+    group: &GroupManifest,
+    mut import: RaftGroupImport,
+    report_progress: ProgressCallback<'_>,
+) -> Result<(), Error> {
+    for page in &group.pages {
+        let rows = read_page(disk, group_id, page).await?;
+        let row_count = rows.len();
+        import.write_rows(rows).await?;
+        report_progress(row_count);
+    }
+    Ok(import.finish(group.elapsed_ms).await?)
 }
 
 /// The buckets and keys that a backup holds.
@@ -79,13 +96,8 @@ impl Backup {
         stream::iter((0..).map(RaftGroupId).zip(&self.manifest.groups).skip(1))
             .map(Ok::<_, Error>)
             .try_for_each_concurrent(MAX_CONCURRENT_GROUPS, async |(group_id, group)| {
-                let mut import = start_import(group_id);
-                for page in &group.pages {
-                    let rows = self.read_page(group_id, page).await?;
-                    report_progress(rows.len());
-                    import.write_rows(rows).await?;
-                }
-                Ok(import.finish(group.elapsed_ms).await?)
+                import_pages(&*self.disk, group_id, group, start_import(group_id), report_progress)
+                    .await
             })
             .await?;
         let mut import = start_import(CONTROLLER_RAFT_GROUP_ID);
@@ -121,7 +133,7 @@ impl Backup {
         let group = &self.manifest.groups[0];
         let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
         for page in &group.pages {
-            let rows = self.read_page(CONTROLLER_RAFT_GROUP_ID, page).await?.into_iter();
+            let rows = read_page(&*self.disk, CONTROLLER_RAFT_GROUP_ID, page).await?.into_iter();
             let puts =
                 rows.map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
             store.write(puts.collect())?;

@@ -12,6 +12,7 @@ pub mod protocol;
 mod rate_limit;
 mod recent;
 mod record_list;
+pub mod record_search;
 mod scanner;
 mod service;
 mod space;

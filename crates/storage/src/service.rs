@@ -13,6 +13,7 @@ use crate::protocol::{
     AppendFragment, AppendReceipt, Background, MAX_VERIFY_COUNT, ReadFragment, StorageError,
     VerifyFragments,
 };
+use crate::record_search::ListRecentRecords;
 use crate::{AppendPurpose, Fragment, Volume};
 
 /// What a read is charged besides its payload, which also bounds the number of small reads.
@@ -42,6 +43,11 @@ pub fn add_storage_handlers(router: &mut Router, volumes: Vec<Arc<Volume>>) {
     service.add_handler(router, Service::handle_read);
     service.add_handler(router, Service::handle_background_read);
     router.add_async_handler(&service, Service::handle_verify);
+    router.add_async_handler(&service, |service, request: Request<ListRecentRecords>| async move {
+        let disk_id = request.message.start.disk_id;
+        let served = service.find_volume(disk_id).map_err(|error| error.to_string())?;
+        served.volume.list_recent_records(request.message).await.map_err(|error| error.to_string())
+    });
 }
 
 async fn read_and_respond(

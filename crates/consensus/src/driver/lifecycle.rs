@@ -16,7 +16,7 @@ use crate::replica_log::ReplicaLog;
 use crate::shared_log::reconcile_with_store;
 use crate::snapshot::{ChunkId, stage_rows};
 use crate::store::Store;
-use crate::wire::{EntryId, Membership};
+use crate::wire::Membership;
 use crate::{MAX_RAFT_GROUP_COUNT, RaftGroupId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,14 +89,13 @@ impl Driver {
         if !chunk_id.is_expected(next_chunk) || usize::from(group_id.0) >= MAX_RAFT_GROUP_COUNT {
             return;
         }
-        // The initial membership is in no log entry. Starting after index 1 makes a replica that
-        // is added later receive it in a snapshot.
-        let meta = initial_state.map(|InitialState { voters, elapsed_ms }| RaftGroupMeta {
-            applied: EntryId { index: 1, term: 1 },
-            membership: Membership { index: 1, voters, learners: Vec::new() },
-            elapsed_ms,
-            ..self.create_empty_meta()
-        });
+        let meta =
+            initial_state.map(|InitialState { voters, elapsed_ms, applied }| RaftGroupMeta {
+                applied,
+                membership: Membership { index: applied.index, voters, learners: Vec::new() },
+                elapsed_ms,
+                ..self.create_empty_meta()
+            });
         if meta.as_ref().is_some_and(|meta| !meta.membership.is_valid()) {
             return;
         }

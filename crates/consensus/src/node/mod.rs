@@ -341,7 +341,11 @@ impl ConsensusNode {
                 group_id,
                 chunk_id: ChunkId::generate(self.client.environment()),
                 rows: Vec::new(),
-                initial_state: Some(InitialState { voters, elapsed_ms: 0 }),
+                initial_state: Some(InitialState {
+                    voters,
+                    elapsed_ms: 0,
+                    applied: InitialState::FIRST_ENTRY,
+                }),
             })
         };
         join_all(request.groups.into_iter().map(create_replica)).await;

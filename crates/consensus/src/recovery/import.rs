@@ -10,6 +10,11 @@ use super::{CALL_TIMEOUT, RecoveryError, Rows};
 use crate::RaftGroupId;
 use crate::protocol::{CreateReplicas, Peer};
 use crate::snapshot::ChunkId;
+use crate::wire::EntryId;
+
+/// More terms, and more log entries, than a group has after its last archived entry.
+const TERM_MARGIN: u64 = 1 << 20;
+const INDEX_MARGIN: u64 = 1 << 32;
 
 /// The response says whether the node accepted the chunk.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +30,14 @@ pub struct ImportRows {
 pub struct InitialState {
     pub voters: Vec<NodeId>,
     pub elapsed_ms: u64,
+    /// The log starts after this entry.
+    pub applied: EntryId,
+}
+
+impl InitialState {
+    /// The initial membership is in no log entry. Starting after index 1 makes a replica that is
+    /// added later receive it in a snapshot.
+    pub const FIRST_ENTRY: EntryId = EntryId { index: 1, term: 1 };
 }
 
 impl Method for ImportRows {
@@ -39,11 +52,19 @@ pub struct RaftGroupImport {
     group_id: RaftGroupId,
     voters: Vec<Peer>,
     next_chunk: ChunkId,
+    applied: EntryId,
 }
 
 impl RaftGroupImport {
     pub fn new(client: Client, group_id: RaftGroupId, voters: Vec<Peer>) -> Self {
-        Self { next_chunk: ChunkId::generate(client.environment()), client, group_id, voters }
+        let next_chunk = ChunkId::generate(client.environment());
+        Self { client, group_id, voters, next_chunk, applied: InitialState::FIRST_ENTRY }
+    }
+
+    /// Starts the log far after a lost one that reached `term` and `index`. Clients and the
+    /// controller follow the highest term, so they prefer this group to what remains of that one.
+    pub fn supersede_log(&mut self, term: u64, index: u64) {
+        self.applied = EntryId { term: term + TERM_MARGIN, index: index + INDEX_MARGIN };
     }
 
     pub async fn write_rows(&mut self, rows: Rows) -> Result<(), RecoveryError> {
@@ -57,7 +78,11 @@ impl RaftGroupImport {
             self.client.call(&peer.address, &announce, Instant::now() + CALL_TIMEOUT).await?;
         }
         let voters = self.voters.iter().map(|peer| peer.node_id).collect();
-        self.send_chunk(Rows::new(), Some(InitialState { voters, elapsed_ms })).await
+        self.send_chunk(
+            Rows::new(),
+            Some(InitialState { voters, elapsed_ms, applied: self.applied }),
+        )
+        .await
     }
 
     async fn send_chunk(

@@ -1,6 +1,8 @@
 //! Backs up and recovers the index. A command that can lose data first states what it would do
 //! and lose, and changes nothing without `--accept-data-loss`.
 
+mod lost_writes;
+
 use std::collections::BTreeMap;
 use std::fs::Permissions;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -10,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use groupstore_commit_log::LocalDisk;
-use groupstore_recovery::{ArchiveCopy, Backup, Survivors};
+use groupstore_recovery::{ArchiveCopy, Backup, LostShards, Survivors};
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -29,6 +31,9 @@ A restore undoes everything after the backup:
 const ARCHIVE_WARNING: &str = "\
 A restore undoes the changes that the archive lacks, normally those of the last seconds before the
 index failed. A retry of such a request is applied again.";
+const SHARDS_WARNING: &str = "\
+The index nodes that held these shards must never start again with their old directories. If any can
+be started, do that instead. The storage nodes restart once.";
 const QUORUM_WARNING: &str = "\
 The surviving voters become the only voters. Acknowledged changes that only the other replicas
 held are lost: PUTs, DELETEs, buckets, access keys, and revocations of keys and policies. The other
@@ -37,6 +42,8 @@ const INTACT_WARNING: &str = "\
 These replicas will vote without confirmation from their unreachable peers. Nothing is lost if their
 disks hold everything that they ever synced. If a disk was restored from a snapshot or a copy,
 acknowledged writes can be lost.";
+/// A lost write may have stored its bytes this long before the last archived change.
+const LOST_WRITE_MARGIN_MS: u64 = 5000;
 const HOLD_NOTICE: &str = "\
 Reclamation is on hold, so no bytes are freed. Once all storage nodes run, they link the fragments
 that have moved. Run `groupstore admin fsck`, and then `groupstore admin release-reclamation`.";
@@ -72,6 +79,16 @@ pub enum Command {
         #[command(flatten)]
         options: RecoveryOptions,
     },
+    /// Rebuild the shards that lost every replica from the archive, while the others serve
+    RestoreShards {
+        /// Where to keep an unencrypted copy of those shards meanwhile [default: $TMPDIR or /tmp]
+        #[arg(long = "temporary-dir", value_name = "DIR")]
+        temporary_directory: Option<PathBuf>,
+        #[command(flatten)]
+        options: RecoveryOptions,
+    },
+    /// After a recovery, list the keys of earlier writes that the disks hold and the index lacks
+    ListLostWrites(lost_writes::Options),
     /// Reconfigure the shards, and the controller, that permanently lost a majority of replicas
     RecoverQuorum(RecoveryOptions),
     /// Let restarted index nodes vote although a peer is unreachable
@@ -100,9 +117,14 @@ impl Command {
                 options.restore_backup(&directory).await
             }
             Self::Restore { directory: None, storage_nodes, temporary_directory, options } => {
-                let parent = temporary_directory.unwrap_or_else(std::env::temp_dir);
-                options.restore_archive(&storage_nodes, &parent).await
+                let directory = create_private_directory(temporary_directory)?;
+                options.restore_archive(&storage_nodes, directory.path()).await
             }
+            Self::RestoreShards { temporary_directory, options } => {
+                let directory = create_private_directory(temporary_directory)?;
+                options.restore_shards(directory.path()).await
+            }
+            Self::ListLostWrites(options) => options.run().await,
             Self::RecoverQuorum(options) => options.recover_quorums().await,
             Self::DeclareIntact(options) => options.declare_intact().await,
         }
@@ -116,14 +138,43 @@ fn create_row_counter(verb: &'static str) -> impl Fn(usize) {
     move |row_count| bar.inc(row_count as u64)
 }
 
+fn format_unix_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
+}
+
+fn create_private_directory(parent: Option<PathBuf>) -> anyhow::Result<tempfile::TempDir> {
+    let parent = parent.unwrap_or_else(std::env::temp_dir);
+    (tempfile::Builder::new().prefix("groupstore-restore-"))
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(&parent)
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))
+}
+
+fn print_listing_hint(archived_unix_ms: u64, flags: &str) {
+    let since = format_unix_time(archived_unix_ms.saturating_sub(LOST_WRITE_MARGIN_MS));
+    println!(
+        "Until then, `groupstore admin list-lost-writes --since {since}{flags}` lists the keys \
+         of the lost PUTs."
+    );
+}
+
+fn print_missing_nodes(node_names: &[String]) {
+    if !node_names.is_empty() {
+        println!(
+            "These storage nodes do not answer: {}. If other nodes were down before the index \
+             failed, these may hold newer changes; start and list them if you can.",
+            node_names.join(", ")
+        );
+    }
+}
+
 fn print_summary(backup: &Backup, directory: &Path) {
-    let started_at = UNIX_EPOCH + Duration::from_millis(backup.manifest.started_unix_ms);
     println!(
         "{} is a complete backup of cluster_id={}: {} rows, with every write acknowledged before {}.",
         directory.display(),
         hex::encode(backup.manifest.cluster_id),
         backup.manifest.count_rows(),
-        humantime::format_rfc3339_seconds(started_at)
+        format_unix_time(backup.manifest.started_unix_ms)
     );
 }
 
@@ -183,31 +234,59 @@ impl RecoveryOptions {
         self.import_backup(&client, &backup, RESTORE_WARNING).await
     }
 
-    async fn restore_archive(self, storage_nodes: &[String], parent: &Path) -> anyhow::Result<()> {
+    async fn restore_archive(
+        self,
+        storage_nodes: &[String],
+        directory: &Path,
+    ) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
-        let directory = (tempfile::Builder::new().prefix("groupstore-restore-"))
-            .permissions(Permissions::from_mode(0o700))
-            .tempdir_in(parent)
-            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
-        let disk = Arc::new(LocalDisk::open(directory.path())?);
+        let disk = Arc::new(LocalDisk::open(directory)?);
         let ArchiveCopy { backup, missing_node_names } =
             ArchiveCopy::create(&client, storage_nodes, disk, &create_row_counter("verified"))
                 .await
                 .context("nothing was changed: cannot read the index archive")?;
-        let archived_at = UNIX_EPOCH + Duration::from_millis(backup.manifest.started_unix_ms);
         println!(
             "The archive is complete: {} rows, last changed at {}.",
             backup.manifest.count_rows(),
-            humantime::format_rfc3339_seconds(archived_at)
+            format_unix_time(backup.manifest.started_unix_ms)
         );
-        if !missing_node_names.is_empty() {
+        print_missing_nodes(&missing_node_names);
+        self.import_backup(&client, &backup, ARCHIVE_WARNING).await?;
+        print_listing_hint(backup.manifest.started_unix_ms, "");
+        Ok(())
+    }
+
+    async fn restore_shards(self, directory: &Path) -> anyhow::Result<()> {
+        let survivors = self.fetch_survivors().await?;
+        ensure!(
+            survivors.list_lost_quorums().is_empty(),
+            "nothing was changed: some groups lack a majority; run `groupstore admin \
+             recover-quorum` first"
+        );
+        let disk = Arc::new(LocalDisk::open(directory)?);
+        let shards =
+            LostShards::copy_from_archive(survivors, disk, &create_row_counter("verified"))
+                .await
+                .context("nothing was changed")?;
+        for copy in &shards.copies {
+            let archived_at = format_unix_time(copy.archived_unix_ms);
             println!(
-                "These storage nodes do not answer: {}. If other nodes were down before the index \
-                 failed, these may hold newer changes; start and list them if you can.",
-                missing_node_names.join(", ")
+                "{}: no voter survives; last archived at {archived_at}",
+                copy.group_id.describe()
             );
         }
-        self.import_backup(&client, &backup, ARCHIVE_WARNING).await
+        print_missing_nodes(&shards.missing_node_names);
+        self.require_confirmation(&format!("{ARCHIVE_WARNING}\n{SHARDS_WARNING}"))?;
+        shards.restore_shards(&create_row_counter("imported")).await?;
+        println!("Restored {} shards.\n{HOLD_NOTICE}", shards.copies.len());
+        let archived_unix_ms = shards.copies.iter().map(|copy| copy.archived_unix_ms).min();
+        let numbers =
+            Vec::from_iter(shards.copies.iter().map(|copy| (copy.group_id.0 - 1).to_string()));
+        print_listing_hint(
+            archived_unix_ms.unwrap_or(0),
+            &format!(" --shards {}", numbers.join(",")),
+        );
+        Ok(())
     }
 
     async fn import_backup(
