@@ -254,6 +254,8 @@ def test_policy_allows_whole_prefixes_and_any_deny_below_refuses(cluster, client
         create_statement("Deny", "*", "s3:DeleteObjectVersion", "users/1/evidence/*"),
         create_statement("Deny", "*", "s3:PutObject", "users/2/frozen"),
     ]
+    statements.append(create_statement("Allow", "*", "s3:Delete*", "users/3/*"))
+    statements[-1]["NotAction"] = statements[-1].pop("Action")
     client.delete_public_access_block(Bucket=bucket)
     client.put_bucket_policy(Bucket=bucket, Policy=json.dumps({"Statement": statements}))
     wait_until(lambda: get_status(guest, "guests/1/") == 202)

@@ -18,7 +18,7 @@ use groupstore_types::DiskId;
 use tokio::time::sleep;
 
 use crate::error::Result;
-use crate::worker::POLL_INTERVAL;
+use crate::worker::{POLL_INTERVAL, start_deadline};
 
 pub struct Pass<'a> {
     pub controller: &'a ControllerClient,
@@ -107,7 +107,12 @@ impl Pass<'_> {
         loop {
             let map = self.get_map();
             let progress = run_store_passes(self.controller.rpc_client(), &map, request).await;
-            let disks = list_required_disks(&self.get_map());
+            // An index node may have omitted a disk by a newer map than this node's.
+            let Ok(map) = self.controller.refresh_map(start_deadline()).await else {
+                self.wait_for_next_poll(progress.blockers).await;
+                continue;
+            };
+            let disks = list_required_disks(&map);
             if !initial_disks
                 .iter()
                 .all(|(id, state)| state.is_some() && disks.get(id) == Some(state))

@@ -59,13 +59,14 @@ struct Worker {
     maps: MapWatch,
     /// As the controller had it at the last poll.
     summary: Mutex<Summary>,
-    /// The running removals, each with its last error.
+    /// The running removals, each with its last error if it has failed repeatedly.
     removals: Mutex<BTreeMap<ErasureId, Option<Failure>>>,
     pass_blocker: Mutex<Option<String>>,
 }
 
 struct Failure {
-    time: Instant,
+    /// An attempt that is still running then has outlasted the cause.
+    expires_at: Instant,
     message: String,
 }
 
@@ -96,9 +97,8 @@ impl Worker {
 
     async fn refresh_summary(&self) -> Result {
         let summary = self.client.fetch_summary().await?;
-        // An attempt that has run for longer than one call's timeout is making progress.
         let removal = (self.removals.lock().values().flatten())
-            .find(|failure| failure.time.elapsed() < REQUEST_TIMEOUT + 2 * POLL_INTERVAL)
+            .find(|failure| Instant::now() < failure.expires_at)
             .map(|failure| failure.message.clone());
         let blockers = Blockers { removal, pass: self.pass_blocker.lock().clone() };
         let is_changed = blockers != summary.blockers;
@@ -148,10 +148,14 @@ impl Worker {
     }
 
     async fn retry_removal(&self, id: ErasureId) {
-        while let Err(error) = self.run_removal(id).await {
+        for attempt_index in 0_u64.. {
+            let start = Instant::now();
+            let Err(error) = self.run_removal(id).await else { break };
             warn_rate_limited!(%id, %error, "the removal of an erasure will be retried");
-            let failure = Failure { time: Instant::now(), message: error.to_string() };
-            self.removals.lock().insert(id, Some(failure));
+            let expires_at =
+                Instant::now() + start.elapsed().min(REQUEST_TIMEOUT) + 4 * POLL_INTERVAL;
+            let failure = Failure { expires_at, message: error.to_string() };
+            self.removals.lock().insert(id, (attempt_index > 0).then_some(failure));
             sleep(POLL_INTERVAL).await;
         }
         self.removals.lock().remove(&id);

@@ -111,6 +111,11 @@ impl<T> Selector<T> {
 
 impl Statement {
     fn has_action(&self, action: &str) -> bool {
+        // A policy that allows everything but deletions must not allow an erasure.
+        let is_implicit_allow = self.effect == Effect::Allow && self.actions.is_complement;
+        if is_implicit_allow && matches!(action, "s3:EraseObjects" | "s3:UndeleteObjects") {
+            return false;
+        }
         self.actions.is_selected(|pattern| pattern.actions.contains(&action))
     }
 
