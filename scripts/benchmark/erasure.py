@@ -13,7 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from benchmark import lifecycle
-from benchmark.load_generator import BUCKET, run_bench, start_generator
+from benchmark.load_generator import BUCKET, compute_cores, run_bench, start_generator
 from benchmark.output import Fields, format_fields
 from benchmark.systems import RunningSystem, create_setup
 
@@ -61,21 +61,32 @@ def read_counters(system: RunningSystem) -> dict[str, float]:
     }
 
 
+def run_admin(system: RunningSystem, *arguments: str) -> Fields:
+    document: Fields = json.loads(system.run_command("admin", *arguments))
+    return document
+
+
 def erase_accounts(
     system: RunningSystem, options: argparse.Namespace, prefixes: list[str]
 ) -> Fields:
     scopes = [f"{BUCKET}/{prefix}" for prefix in prefixes]
     start = read_counters(system)
-    version_count = sum(
-        json.loads(system.run_command("admin", "erase", *batch))["version_count"]
-        for batch in ([[scope] for scope in scopes] if options.one_by_one else [scopes])
-    )
+    times = {}
+    if options.one_by_one:
+        version_count = sum(run_admin(system, "erase", scope)["version_count"] for scope in scopes)
+    else:
+        erasure_id = run_admin(system, "erase", *scopes, "--no-wait", "--deadline=0s")["id"]
+        times["request_seconds"] = round(time.monotonic() - start["seconds"], 2)
+        while run_admin(system, "get-erasure", erasure_id)["state"] == "removing":
+            time.sleep(1)
+        times["removal_seconds"] = round(time.monotonic() - start["seconds"])
+        version_count = run_admin(system, "get-erasure", erasure_id, "--wait")["version_count"]
     end = read_counters(system)
     listing = system.create_client().list_objects_v2(Bucket=BUCKET, Prefix="users/")
     if listing["KeyCount"] or version_count != len(prefixes) * options.objects_per_account:
         raise RuntimeError(f"version_count={version_count}, and {listing['KeyCount']} keys remain")
     differences = {name: round(end[name] - start[name], 1) for name in start}
-    return {"account_count": len(prefixes), "version_count": version_count, **differences}
+    return {"account_count": len(prefixes), "version_count": version_count} | times | differences
 
 
 def erase_beside_load(running: lifecycle.Lifecycle, prefixes: list[str]) -> Fields:
@@ -85,9 +96,11 @@ def erase_beside_load(running: lifecycle.Lifecycle, prefixes: list[str]) -> Fiel
         f"--rate={options.rate}", f"--connections={connection_count}"
     )
     erasures: list[Future[Fields]] = []
+    samples = []
     with ThreadPoolExecutor() as executor, start_generator(system, arguments) as generator:
 
         def handle_second(second: int) -> None:
+            samples.append(generator.take_sample())
             if second == options.window_seconds:
                 erasures.append(executor.submit(erase_accounts, system, options, prefixes))
 
@@ -95,10 +108,12 @@ def erase_beside_load(running: lifecycle.Lifecycle, prefixes: list[str]) -> Fiel
     fields = erasures[0].result()
     for window in report["windows"]:
         summaries = {name: window[name] for name in ("put", "get", "delete") if name in window}
+        cores = compute_cores(samples[window["start_second"]], samples[window["end_second"]])
         line = {
             "seconds": f"{window['start_second']}-{window['end_second']}",
             "is_erasing": 0 <= window["start_second"] - options.window_seconds < fields["seconds"],
             "p99_ms": {name: round(summary["p99_ms"], 1) for name, summary in summaries.items()},
+            "cores": {role: round(count, 2) for role, count in cores.items()},
         }
         for name in "refused_count", "error_count", "wrong_answer_count":
             line[name] = sum(summary[name] for summary in summaries.values())

@@ -1,0 +1,64 @@
+# Erasing many accounts
+
+In 0.3.0 each `admin erase` had every disk look up every record, and every index node rewrite its store. It needed the cluster secret and a
+process that stayed alive. A photo service erases accounts all day.
+
+## Where the work goes
+
+| Option | Result |
+|---|---|
+| Compact only the prefix's key ranges | Not built. Names are also values of release, blob, cleanup and feed rows, and are in the Raft log and the archive. A prefix has a range in every shard, so a thousand accounts touch every file anyway |
+| Encrypt names with a key per account, and destroy it | Not built. The store does not know where accounts begin, and LIST needs ordered names |
+| Wait for the periodic passes, and compare their start times with the removal's | Not built. It adds no work, but a receipt would depend on the clocks of all nodes |
+| **Queue the requests, remove at once, and share one pass until the earliest deadline** | Below |
+
+A requested pass resets the index's periodic one, which is due after half of the period. Starting at two fifths therefore replaces it, and
+steady erasures cost a quarter more index passes than none.
+
+The storage nodes' part could not be that of `admin reclaim`: at 4 billion objects its lookups would be 99,000 per second, around the clock. A disk
+now visits only the groups with a release since their last erasure, and looks up only those that were never audited or have missed a release.
+That is true only after the releases have arrived, so the pass first waits until each shard has forwarded the rows that it had at the start.
+
+The removal scanned each shard's cleanup tasks and feed once per prefix. Those scans now take the whole set, and one query finds which of 32
+prefixes have rows. Prefixes may not cover each other, so a key's prefix is a binary search and each version is counted once.
+
+## Keeping the receipt true
+
+| Hazard | Answer |
+|---|---|
+| The queue holds the prefixes, which are names | They are deleted when the removal ends, before the pass. A receipt lists results by index |
+| A paused worker resumes after the receipt, and removes new objects | Each shard closes the erasure, and ignores its later steps |
+| A client's retry removes new objects | The ID is derived from its request ID |
+| A storage node restarts before it has saved a request | It saves none. The worker repeats its request ID, and a node that does not know it begins again |
+| A disk is down while the archive is rewritten, and keeps old files | The pass starts again if any disk's incarnation or availability changed meanwhile |
+| A shard is restored to before the removal | Its closing row is missing after the pass, and the state is `rolled_back` |
+| `Allow` with `NotAction` of the deletions, written for 0.3.0, would allow erasing | Such a statement does not cover the new actions |
+
+The worker runs on a storage node, because `admin erase` has never needed a gateway. An undelete is not queued: its caller waits for the objects.
+
+## Bytes written
+
+`scripts/benchmark erasure --rate=0 --load=small --other-objects=300000`, on a disk: 310,000 objects, accounts of ten 8 KiB objects. One run each,
+on shared cores, so the times are rough.
+
+| Per account | Index nodes | Storage nodes | Index CPU | Time |
+|---|--:|--:|--:|--:|
+| 0.3.0, mean of 3 | 208 MiB | 37 MiB | 10.6 s | 12 s |
+| One pass for each, mean of 3 | 210 MiB | 239 MiB | 3.4 s | 4.9 s |
+| **1,000 in one request** | 0.24 MiB | 1.6 MiB | 0.017 s | 0.033 s |
+
+The second row is the gain of omitting lookups by itself; it made none. It writes more than 0.3.0, probably because a pass now also writes three copies of
+new archive snapshots. The third row's storage writes are probably packed groups of small objects. Neither was split by cause.
+
+## Beside the lifecycle load
+
+1,000 accounts of ten photos, with the pass at once, on 6 cores of a busy host. No request failed or was refused.
+
+| Cycles per second | PUT p99 before; worst window; after | GET p99 before; worst window; after | Removed; erased |
+|---|--:|--:|--:|
+| 500 | 62; 80; 64 ms | 13; 40; 12 ms | 19; 28 s |
+| 500 | 62; 70; 63 ms | 12; 21; 13 ms | 16; 27 s |
+| 500 | 64; 73; 65 ms | 12; 27; 12 ms | 17; 28 s |
+| 1,000, with three times the index | 77; 179; 99 ms | 31; 104; 59 ms | 37 s in all |
+
+The aim was an unchanged p99, so this is a miss. The erasure adds about 0.6 cores while it runs.
