@@ -160,8 +160,11 @@ fn many_requested_ranges_within_a_file_rewrite_it_as_often_as_one() {
 fn blocks_of_compacted_files_leave_the_cache() {
     const ROW_COUNT: u32 = 50_000;
     const VALUE: [u8; 200] = [1; 200];
-    let (_directory, store) = create_store();
+    let (directory, store) = create_store();
     put_rows(&store, ROW_COUNT, &VALUE);
+    // A flushed memtable may still be charged to the cache, which would inflate `initial_bytes`.
+    drop(store);
+    let store = RocksStore::open(directory.path(), MEMORY_BYTES).unwrap();
     let initial_bytes = store.cache.get_usage();
     generate_keys(ROW_COUNT).for_each(|key| drop(store.get(&key).unwrap()));
     let block_bytes = store.cache.get_usage() - initial_bytes;
