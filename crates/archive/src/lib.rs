@@ -15,6 +15,7 @@
 //! A new snapshot is the only maintenance: it bounds the change files, repairs, drains, erases and
 //! changes the key. `journal/index-archive.md` has the alternatives.
 
+mod barrier;
 mod file;
 mod frame;
 mod placement;
@@ -25,6 +26,7 @@ mod service;
 mod store;
 mod writer;
 
+pub use barrier::ArchiveBarrier;
 use groupstore_consensus::{ExecuteError, RaftGroupId};
 use groupstore_controller::ControllerError;
 use groupstore_rpc::RpcError;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use groupstore_archive::ArchiveBarrier;
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ClusterMap, ControllerClient, DiskEntry, MapWatch, Role};
 use groupstore_index::maintenance::{GroupRanges, IndexId};
@@ -30,6 +31,7 @@ pub struct Context {
     pub index: MaintenanceIndex,
     pub blobs: BlobClient,
     pub options: MaintenanceOptions,
+    pub archive_barrier: ArchiveBarrier,
     pub repair_pacer: Pacer,
     pub verify_pacer: Pacer,
     /// For the whole chunks that the scrubs of this node's shards read.
@@ -61,6 +63,7 @@ impl Context {
             controller: controller.clone(),
             maps,
             options,
+            archive_barrier: ArchiveBarrier::default(),
             repair_pacer: Pacer::new(options.repair_bytes_per_second),
             verify_pacer: Pacer::new(options.repair_bytes_per_second),
             rebuild_memory: Semaphore::new(MAX_REBUILD_BYTES_IN_PROGRESS as usize),

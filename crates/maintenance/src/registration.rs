@@ -10,7 +10,6 @@
 
 use std::io::ErrorKind;
 
-use groupstore_archive::{ArchiveGoal, wait_for_archive};
 use groupstore_commit_log::{Disk, list_file_ids, read_state_file, write_state_file};
 use groupstore_controller::protocol::{DirectoryRegistration, Query};
 use groupstore_controller::{ControllerClient, ControllerError, retry_until_available};
@@ -88,7 +87,7 @@ impl DiskRegistration {
         let Self { index_id, directory_id, disk_id, incarnation } = *self;
         let map = context.get_map();
         let groups = context.controller.raft_group_client();
-        wait_for_archive(groups, &map, ArchiveGoal::Durable, start_deadline()).await?;
+        context.archive_barrier.wait_until_durable(groups, &map, start_deadline()).await?;
         let known_version = map.version;
         let current: DirectoryRegistration = (context.controller)
             .run_query(&Query::FindDirectory { directory_id }, start_deadline())

@@ -23,6 +23,7 @@ use super::scan_result::{
     Extent, GroupScanResult, MIN_REMAINDER_DIVISOR, ReclaimMethod, is_punching_faster,
     merge_overlapping,
 };
+use super::scheduler::JobSlot;
 use super::table::compute_fence;
 use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
@@ -36,6 +37,7 @@ pub async fn collect_group(
     context: &Context,
     worker: &DiskWorker,
     job: &Job,
+    slot: &JobSlot,
 ) -> Result<Option<GroupStatus>> {
     let Job { group_id, purpose, .. } = *job;
     let volume = &worker.volume;
@@ -63,6 +65,7 @@ pub async fn collect_group(
     let collection = Collection {
         context,
         worker,
+        slot,
         disk_id: volume.disk_id(),
         group_id,
         purpose,
@@ -103,6 +106,7 @@ pub struct Collection<'a> {
     pub purpose: Purpose,
     /// Ascending. Releases have proven these records dead.
     pub dead_offsets: Vec<u64>,
+    slot: &'a JobSlot,
     is_retry: bool,
     scan_cause: LookupCause,
     pacer: Option<Pacer>,
@@ -114,7 +118,7 @@ impl Collection<'_> {
         let volume = &self.worker.volume;
         let extents = volume.find_extents(self.group_id, &self.dead_offsets).await?;
         if self.purpose == Purpose::Punch {
-            self.worker.confirm_registration(self.context, job.listed_at).await?;
+            self.confirm_evidence(job.listed_at).await?;
             return Ok(volume.free_records(self.group_id, &extents).await?);
         }
         let dead_bytes = extents.iter().map(|extent| extent.end - extent.start).sum();
@@ -175,7 +179,12 @@ impl Collection<'_> {
     }
 
     async fn confirm_registration(&self) -> Result {
-        self.worker.confirm_registration(self.context, Instant::now()).await
+        self.confirm_evidence(Instant::now()).await
+    }
+
+    /// Under load this waits a second or two for the index archive, so other jobs run meanwhile.
+    async fn confirm_evidence(&self, evidence_at: Instant) -> Result {
+        self.slot.release_during(self.worker.confirm_registration(self.context, evidence_at)).await
     }
 
     async fn pack_group(&self, dead_extents: &[Extent], live_bytes: u64) -> Result {
@@ -196,10 +205,10 @@ impl Collection<'_> {
 
     /// Durably erases `extents` and the group's earlier holes, and removes them from its record list.
     pub async fn erase_extents(&self, extents: &[Extent]) -> Result {
-        let _guard = self.worker.erasure_lock.lock().await;
         if !extents.is_empty() {
             self.confirm_registration().await?;
         }
+        let _guard = self.worker.erasure_lock.lock().await;
         Ok(self.worker.volume.erase_records(self.group_id, extents).await?)
     }
 

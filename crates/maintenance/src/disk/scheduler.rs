@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::GroupStatus;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -19,6 +21,49 @@ const MAX_RECLAIM_JOBS: usize = 4;
 /// Until a copy has replaced its group, both take space.
 const MAX_COPY_JOBS: usize = 2;
 
+/// Also counts those that wait for their confirmation, and so hold no [`JobSlot`].
+const MAX_STARTED_RECLAIM_JOBS: usize = 64;
+
+/// The permits of one disk's reclamations.
+struct SlotPool {
+    reclaim_permits: Arc<Semaphore>,
+    copy_permits: Arc<Semaphore>,
+    slot_released: Notify,
+}
+
+impl SlotPool {
+    /// In the order in which a job acquires them.
+    fn list_semaphores(&self, purpose: Purpose) -> impl Iterator<Item = Arc<Semaphore>> + use<> {
+        let copy = purpose.is_copy().then(|| self.copy_permits.clone());
+        copy.into_iter().chain(purpose.is_reclamation().then(|| self.reclaim_permits.clone()))
+    }
+}
+
+/// One job's share of [`MAX_RECLAIM_JOBS`] and [`MAX_COPY_JOBS`].
+pub struct JobSlot {
+    pool: Arc<SlotPool>,
+    purpose: Purpose,
+    permits: Mutex<Vec<OwnedSemaphorePermit>>,
+}
+
+impl JobSlot {
+    /// The job must hold no lock that another job can wait for.
+    pub async fn release_during(&self, wait: impl Future<Output = Result>) -> Result {
+        self.permits.lock().clear();
+        self.pool.slot_released.notify_one();
+        wait.await?;
+        self.acquire_permits().await;
+        Ok(())
+    }
+
+    async fn acquire_permits(&self) {
+        for semaphore in self.pool.list_semaphores(self.purpose) {
+            let permit = semaphore.acquire_owned().await.expect("the semaphore is never closed");
+            self.permits.lock().push(permit);
+        }
+    }
+}
+
 struct FinishedJob {
     job: Job,
     result: Result<Option<GroupStatus>>,
@@ -30,6 +75,7 @@ pub struct Scheduler {
     context: Arc<Context>,
     jobs: JoinSet<FinishedJob>,
     running_purposes: Vec<Purpose>,
+    slots: Arc<SlotPool>,
     rebalance_at: Instant,
 }
 
@@ -40,6 +86,11 @@ impl Scheduler {
             context,
             jobs: JoinSet::new(),
             running_purposes: Vec::new(),
+            slots: Arc::new(SlotPool {
+                reclaim_permits: Arc::new(Semaphore::new(MAX_RECLAIM_JOBS)),
+                copy_permits: Arc::new(Semaphore::new(MAX_COPY_JOBS)),
+                slot_released: Notify::new(),
+            }),
             rebalance_at: Instant::now(),
         }
     }
@@ -49,9 +100,14 @@ impl Scheduler {
         loop {
             match &self.context.get_map().reclamation_hold {
                 Some(reason) => warn_rate_limited!(reason, "reclamation is on hold"),
-                None => while self.start_next_job() {},
+                None => while self.start_next_job().await {},
             }
-            let FinishedJob { job, result } = match timeout_at(end, self.jobs.join_next()).await {
+            let output = tokio::select! {
+                biased;
+                output = timeout_at(end, self.jobs.join_next()) => output,
+                () = self.slots.slot_released.notified() => continue,
+            };
+            let FinishedJob { job, result } = match output {
                 Ok(Some(Ok(output))) => output,
                 Ok(Some(Err(error))) if error.is_panic() => {
                     std::panic::resume_unwind(error.into_panic())
@@ -70,23 +126,40 @@ impl Scheduler {
     }
 
     /// Returns whether a job was started.
-    fn start_next_job(&mut self) -> bool {
+    async fn start_next_job(&mut self) -> bool {
+        let Some(job) = self.select_next_job() else { return false };
+        let slot =
+            JobSlot { pool: self.slots.clone(), purpose: job.purpose, permits: Mutex::default() };
+        // This waits only if a confirmed job has just taken the free permit.
+        slot.acquire_permits().await;
+        self.running_purposes.push(job.purpose);
         let worker = self.worker.clone();
         let context = self.context.clone();
+        self.jobs.spawn(async move {
+            let result = collect::collect_group(&context, &worker, &job, &slot).await;
+            FinishedJob { job, result }
+        });
+        true
+    }
+
+    /// Marks the job's group as being collected.
+    fn select_next_job(&self) -> Option<Job> {
+        let Self { worker, context, slots, .. } = self;
         let space = *worker.space.lock();
         let state = SchedulingState {
             options: &context.options,
             max_group_bytes: worker.max_group_bytes,
             proof_delay: compute_proof_delay(&context.get_map(), &context.options),
             is_nearly_full: worker.table.lock().is_nearly_full(space, worker.max_group_bytes),
-            can_start_copy: self.count_jobs(Purpose::is_copy) < MAX_COPY_JOBS,
+            can_start_copy: slots.copy_permits.available_permits() > 0,
             unix_time_ms: context.get_unix_time_ms(),
         };
         let mut table = worker.table.lock();
         table.end_retry_delays();
         let reclaim_count = self.count_jobs(Purpose::is_reclamation);
-        let mut next =
-            (reclaim_count < MAX_RECLAIM_JOBS).then(|| table.find_reclaimable(&state)).flatten();
+        let can_reclaim = reclaim_count < MAX_STARTED_RECLAIM_JOBS
+            && slots.reclaim_permits.available_permits() > 0;
+        let mut next = can_reclaim.then(|| table.find_reclaimable(&state)).flatten();
         if next.is_none() && reclaim_count == self.jobs.len() {
             next = table.find_audit(&state);
         }
@@ -97,15 +170,8 @@ impl Scheduler {
         {
             next = table.find_oldest_sealed().zip(Some(Purpose::Rebalance));
         }
-        let Some((group_id, purpose)) = next else { return false };
-        let job = table.start_job(group_id, purpose, state.unix_time_ms);
-        drop(table);
-        self.running_purposes.push(purpose);
-        self.jobs.spawn(async move {
-            let result = collect::collect_group(&context, &worker, &job).await;
-            FinishedJob { job, result }
-        });
-        true
+        let (group_id, purpose) = next?;
+        Some(table.start_job(group_id, purpose, state.unix_time_ms))
     }
 
     /// Returns whether the next job may start at once.
