@@ -62,3 +62,6 @@ is the likely cause, and was not proven. No leader changed meanwhile.
 The limit is not a hard one. A shrinking cache stops growth, but returns little memory, and RPC connections
 and the controller's state are only allowed for. `tests/faults/test_index_memory.py` checks the smallest
 budget, 384 MiB, with a paused follower, a slow one, stalled disks and a saturating load.
+
+On 32 index nodes with a budget of 8 GiB and 120,000 cycles/s, the largest resident size was 485, 824, 1,044, 1,219 and 1,478 MiB in successive minutes, and stayed at
+1,550 MiB once the load fell. That build drops the blocks of removed files, and has the index archive. So levelling off below the budget's feedback was not shown.

@@ -114,3 +114,14 @@ the 37% may be the compactions that the generator left behind, which took 62% of
 | A write-back cache above RocksDB | Queries need snapshots of it, and its gain would come from objects that live for seconds |
 | `MultiGet` for a batch's rows | The state machine would decode each command twice, and write sets remove two thirds of the lookups anyway |
 | Fewer Raft groups than shards | A format change. It is the only way to give 256 shards the batches of 32 at a low rate |
+
+## Version 0.4.0
+
+**The index's CPU was not halved.** Three nodes took 1.1 cores at 1,000 small-object cycles/s, and 1.65 at 5,000. A profile at the higher rate, with call graphs, had
+the driver at 26%, apply at 26%, reading requests at 12% and flushes at 9%. Across those, RocksDB's writes took 11%, its lookups 10%, system calls 14% and `malloc` 5%.
+No local change could remove half of that, and none was tried. At the lower rate a Raft entry holds 1.1 commands, so fewer Raft groups than shards remains the option.
+
+**200 million rows** (`docs/scaling.md`, at e223ceb) cost 1,043, 859 and 917 us of index CPU per cycle, against 407, 412 and 350 when new. The target of 15% is missed.
+Compaction took 35% of two later profiles. The guess that the generator had left a backlog was not confirmed: a store that was then opened without load was idle after three minutes.
+Every run was within a minute of a start, with cold caches, so the steady state may be cheaper. A longer run with the index archive was stopped while the first snapshot
+was still being written, at about 27 MB/s per node, because its copies filled the host's memory.

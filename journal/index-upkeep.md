@@ -58,3 +58,26 @@ These were single runs, on 20 cores with a load average of 50 to 70.
 |--:|---|--:|--:|--:|---|
 | 8 million | `store_load --delete-all --list-count 3`, 32 shards in turn | 3.4 s | 46 s | 0.5-0.8 ms | |
 | 2 million | The S3 API, one index node | 504 ms | 7 s | 4-6 ms | p50 2.9 ms, maximum 27 ms |
+
+### Compacting before the first scan
+
+The first LIST on each replica stayed slow, however long after the deletions it came.
+
+| Option | Result |
+|---|---|
+| A full compaction at some share of tombstones | Not built: 8 million deletions are 4% of a large store. |
+| Remembering empty ranges in memory | Not built: a mistake would hide live rows. |
+| Sampling the deletions of all tables | Not built: the release queue always has long runs, which its cursor never visits. |
+| **Sampling one in 4,093 deletions of listed rows** | After a million deletions and a pause, or 4 million without one, a seek at each sample finds the long runs. Uniform deletions leave none. |
+
+The benchmark now leaves 512 objects among the deleted ones, because the counts answer for an empty bucket. That exposed a fault: each of the
+544 runs rewrote a whole file. Ranges whose gap is at most one file are now merged. These are single runs of
+`store_load --object-count 8000000 --delete-all`, on a busy host.
+
+| | Compaction | First LIST after it was idle |
+|---|--:|--:|
+| Only scans request compactions | 608 s, after that LIST | 168 ms |
+| With samples | 543 s | 2.7 ms |
+| **With merged ranges too** | 42 s | 1.8 ms |
+
+A LIST during those 42 s still misses the target of 10 ms, as may the first one after fewer than a million deletions.

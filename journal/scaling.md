@@ -196,3 +196,58 @@ fenced. The cause is not established. Storage nodes take 0.63 ms per cycle at 40
 errors are not counted as the store's.
 
 The simulation passed seeds 300,000 to 309,999 at 7e6f8b9, with versions, events and replication.
+
+## Version 0.4.0: packets and CPU steal
+
+**Problem.** The p99 at 120,000 small cycles/s was blamed on the tunnel's queue at 100,000 packets per second. These runs counted packets at the
+tunnel's interface, and timed bare TCP round trips from every machine. The kernel's TCP counters include the tunnel's own segments, and show up to three
+times as many. The generator was patched to start at an agreed time. Both clusters had 60 machines of 3 cores and 115 of 4.
+
+### Layouts and switches
+
+These are single runs of 15 s at e46e7c4 plus 6b34e63, before the index archive. **They flatter the tail:** the 1 to 10 slowest generators had not
+reported when a run ended. The last four rows left out the 19 machines with the most steal, and their control run was lost to a late start.
+
+| Index nodes; gateways | Change | PUT p50; p99, ms | Within 100 ms | Round trip to the index p50; p99 | Packets/s per index node | CPU, us: gateway; storage; index |
+|---|---|--:|--:|--:|--:|--:|
+| 16; 64 | | 97; 266 | 55% | 14; 75 | 41,000 | 391; 182; 163 |
+| 16; 99 | | 99; 389 | 49% | 13; 87 | 43,000 | 419; 176; 162 |
+| **32; 83** | | 70; 137 | 88% | 7.6; 55 | 29,000 | 409; 177; 207 |
+| 32; 83 | One thread each, so one connection per pair | 70; 193 | 82% | 6.6; 56 | 25,000 | 364; 170; 183 |
+| 32; 64 | Gateways poll every 1 ms instead of 3 | 79; 159 | 73% | 11; 52 | 28,000 | 410; 173; 202 |
+| 32; 64 | Every 6 ms | 83; 165 | 70% | 11; 53 | 26,000 | 381; 174; 200 |
+| 32; 64 | Index rounds of at most 3 ms instead of 6 | 81; 212 | 69% | 12; 64 | 28,000 | 399; 176; 209 |
+| 32; 64 | Release 0.3.0 | 92; 189 | 60% | 12; 70 | 25,000 | 389; 241; 226 |
+
+Only the layout mattered. One connection per pair cut 14% of the index's packets and 10% of the CPU, and no latency. No switch was kept.
+
+**The tail follows CPU steal.** The same few machines lost 2 to 2.5 of their 4 cores in run after run, and their bare round trips had a p90 of 63-78 ms, against 6-7 ms on
+the best ones. Leaving them out did not help: others then lost as much. Even idle, the round trip's p99 was 10-18 ms. Three round trips at the
+median are 23-30 ms of a PUT, and one at its p99 is 50-75 ms, so this network cannot show a p99 of 100 ms at this rate.
+
+**Not built:** moving leadership away from a node with slow round trips. A leader is judged only by its syncs and applies. Storage nodes with high steal did
+get about half the traffic of others.
+
+### The final runs
+
+`docs/scaling.md` has them. They used 50b079a, on older processors than the table above, without AVX-512. With all 83 gateways and no choice of machines, 20 s
+gave a p50 of 77 ms, a p99 of 299 ms and 75% within 100 ms, so choosing machines gained nothing here either.
+
+| Target | Result | Bottleneck |
+|---|---|---|
+| p99 <= 100 ms at 120,000/s | **Missed:** 209 ms, and 77% within the limit | A bare round trip's p99 is 75 ms |
+| Within 10% of 16 storage machines | **Missed** for the median (13%) and p99 (112%); met for CPU (5%) | The same |
+| 0.6 ms of CPU per cycle | **Missed:** 0.89 ms | Flat profiles; kernel time is 35% on gateways, 51% on storage nodes and 32% on index nodes |
+| Disk use of 1.4x, and flat | **Missed:** 2.47x. Before the archive it was 1.34-1.39x for 75 s | See below |
+| Photos at p99 <= 100 ms | **Missed:** the median generator's p99 is 100 ms, but 92% of all PUTs are within it. The network's limit was not measured again | A round trip's p99 is 69 ms |
+| 256 shards within 10% of 32 | Met for total CPU (6%); **missed** for the median (22%) and p99 (15%). Five replicas cost 12% more CPU | A storage node's sync takes 11 ms instead of 8, probably because the archive appends 3.5 times as often |
+| 400 ms after an index node is killed at the peak | **Missed:** 819 ms | Not separable: the slowest PUT of the second before took 885 ms |
+
+**Reclamation fell behind with the archive.** Disks packed 18 KB per cycle instead of 44, and freed 23.4 KB of the 25.3 that they wrote. The probable cause is that a collection waits for
+every shard's archive, for about a second, while it occupies one of the disk's few jobs. That was found by reading, and the two clusters differed. No later commit was run at this scale.
+
+**Unfinished checks.** `admin fsck` was stopped by the script's timeout after the five-minute run (25 s) and after the power losses (16 s, with `--read-data`), and was not repeated.
+After the kills, it found 102 of 410,492 chunks with a copy on the dead node, and nothing missing.
+
+**Overload.** With capped disks, the admission of 64a29dd served 1,200 photos/s before the kills, at a median of 207-252 ms. That of aa25b21 served 1,076/s at 124-135 ms. Neither kept
+requests within 100 ms, but the median is already 87 ms at 1,000/s on such disks. With saturated gateway threads, nothing was refused, and requests queued for a median of 174 ms.
