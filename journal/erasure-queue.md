@@ -47,7 +47,7 @@ on shared cores, so the times are rough.
 | One pass for each, mean of 3 | 210 MiB | 239 MiB | 3.4 s | 4.9 s |
 | **1,000 in one request** | 0.24 MiB | 1.6 MiB | 0.017 s | 0.033 s |
 
-The second row is the gain of omitting lookups by itself; it made none. It writes more than 0.3.0, probably because a pass now also writes three copies of
+The second row shows the omitted lookups by themselves, beside the other changes since 0.3.0: a third of the index CPU. It writes more than 0.3.0, probably because a pass now also writes three copies of
 new archive snapshots. The third row's storage writes are probably packed groups of small objects. Neither was split by cause.
 
 ## Beside the lifecycle load
@@ -62,3 +62,13 @@ new archive snapshots. The third row's storage writes are probably packed groups
 | 1,000, with three times the index | 77; 179; 99 ms | 31; 104; 59 ms | 37 s in all |
 
 The aim was an unchanged p99, so this is a miss. The erasure adds about 0.6 cores while it runs.
+
+Removing from 2 shards at a time instead of 8 (`MAX_CONCURRENT_SHARDS`) was tried afterward, at 500 cycles per second. The removal then took 57-65 s.
+
+| PUT p99 before | Worst window of the first 50 s, all removal | Worst later window, with the pass | After |
+|--:|--:|--:|--:|
+| 61 ms | 66 ms | 66 ms | 60-65 ms |
+| 62 ms | 65 ms | 111 ms | 65-68 ms |
+| 65 ms | 72 ms | 100 ms | 86 ms |
+
+It seems to halve the removal's effect, but other work on the host varied, and the runs did not alternate. It is not adopted until a quiet host confirms it.
