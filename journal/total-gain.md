@@ -1,5 +1,108 @@
 # Total gain
 
+## Version 0.4.0 against 0.3.0
+
+**ff08a1f has 0.8 times the photo goodput of 51176d8 (0.3.0); the target was 1.35.** Medians fell, the plain build's CPU per cycle did not,
+and the tail grew. Four machines of CPU family 25, A to D, ran the [reference setup](../docs/performance.md#setup). Compare only within a
+machine. CPU is in microseconds per cycle, as gateway, storage, index. Steal is stated above 0.5%.
+
+### Runs of 120 s
+
+Machine D, in this order, with 5 s of warm-up. ff08a1f is the profile-guided build. Its third run was cut off by a time limit.
+
+| Build | Rate | Median PUT, GET, ms | p99 by window, ms | CPU | Disk use |
+|---|--:|---|---|---|--:|
+| 51176d8 | 5,500 | 56, 20 | 81, 113, 86, 86 | 1,369, 825, 361 | 1.23 |
+| ff08a1f | 3,880 | 39, 10 | 75, 89, 100, 94 | 1,250, 835, 442 | 1.63 |
+| 51176d8 | 4,840 | 48, 18 | 62, 74, 68, 68 | 1,325, 809, 372 | 1.22 |
+| ff08a1f | 4,190 | 40, 11 | 83, 95, 103, 111 | 1,268, 836, 426 | 1.66 |
+| 51176d8 | 5,160 | 51, 19 | 71, 101, 73, 75 | 1,383, 818, 360 | 1.22 |
+
+3,880/s meets the latency limit, but not the limit of 1.4 on disk use. The profile saves about 9% of the CPU: 2,530 here, against 2,771
+for the plain build in one step of 8 s at 4,040/s.
+
+### Searches
+
+Plain builds, alternating. A new cluster's first verification and erasure pass starts after about a minute and raises the index's CPU
+time. It usually fell into the third or fourth step of both builds, so a search may understate goodput.
+
+| Machine, step | Load | Build | Rate: p99 in ms | Goodput |
+|---|---|---|---|--:|
+| A, 15 s | Photos | 51176d8 | 5,500: 70; 6,320: 111; 5,900: 133; 5,700: 82 | 5,700 |
+| | | e46e7c4 | 6,500: 100; 7,470: 257; 6,970: 422; 6,730: 184 | 6,500 |
+| | | 51176d8 | 5,500: 68; 6,320: 98; 7,270: 237; 6,780: 110; 6,550: 110 | 6,320 |
+| | | e46e7c4 | 6,500: 185; 5,650: 93; 6,060: 129; 5,850: 94 | 5,850 |
+| | | 51176d8 | 5,500: 63; 6,320: 90; 7,270: 244; 6,780: 179; 6,550: 179 | 6,320 |
+| | | e46e7c4 | 6,500: 127; 5,650: 83; 6,060: 170; cut off | 5,650 |
+| A, 10 s | Small | 51176d8 | 16,000: 67; 20,000: 102; 17,900: 75; 18,900: 74 | 18,900 |
+| | | e46e7c4 | 22,000: 123; 17,600: 68; 19,700: 113; 18,600: 61 | 18,600 |
+| | | 51176d8 | 16,000: 63; 20,000: 74; 25,000: 122; 22,400: 76; 23,700: 82 | 23,700 |
+| | | e46e7c4 | 22,000: 127; 17,600: 74; 19,700: 117; 18,600: 69 | 18,600 |
+| | | 51176d8 | 16,000: 65; 20,000: 105; 17,900: 68; 18,900: 84 | 18,900 |
+| B, 12 s | 8,000 live photos | e46e7c4 | 5,800: 165; 5,270: 119; 4,790: 79; 0.6-2.7% steal | 4,790 |
+| C, 10 s | Photos | 693ff04 | 5,800: 975, with 8% steal; 5,180: 134; 4,620: 110 | None |
+| D, 8 s | Photos | 51176d8 | 5,600: 67; 6,380: 106; 5,980: 84; 6,180: 255 | 5,980 |
+| | | ff08a1f | 6,000: 115; 5,260: 122; 4,610: 115; 4,040: 86 | 4,040 |
+| | Small | 51176d8 | 20,000: 91; 24,000: 145; 21,900: 241; 20,900: 83 | 20,900 |
+| | | ff08a1f | 22,000: 167, with 3% steal; 18,300: 82; 20,100: 219; 19,200: 81 | 19,200 |
+
+On D, a compiler shared one of the generator's cores during the searches and the overloads.
+
+**The tail appeared after e46e7c4**, whose p99 at 4,500/s was 54 ms (B, 15,000 live photos). It barely depends on the rate. The suspect is the
+index archive: frees wait for it, and may then run in bursts. That was not confirmed. On C, the commits before and with the archive alternated
+at 5,500/s for 14 s, with 20,000 live photos. Both were above their goodput, so this shows only equal CPU and higher disk use:
+
+| Build | p99, ms | Total CPU | Disk use | Steal |
+|---|---|---|---|---|
+| e223ceb | 251; 758; 166 | 2,646; 2,615; 2,636 | 1.42; 1.45; 1.39 | 6%; 9%; 0% |
+| 693ff04 | 279; 159; 164 | 2,613; 2,575; 2,638 | 2.11; 1.97; 1.92 | 7%; 0%; 0% |
+
+### Speed targets
+
+| Target | Build | Result |
+|---|---|---|
+| 1.35x photos; 1.6x small objects | ff08a1f | Missed: 0.80x; 0.92x |
+| 4x the best peer | ff08a1f | Missed: 2.7x SeaweedFS 4.18, which held 1,490/s on D. On B, with 16-19% steal, it missed even 819/s |
+| 1.05x the [model's](cpu-floor.md) gateway and storage CPU | e46e7c4 | Missed: 1.36x, or 1,872 against 1,375 at about 7,400/s |
+| One index core at goodput | ff08a1f | Missed: 1.7 |
+| Median PUT of 30 ms; GET of 5 ms, at 2,750/s | e46e7c4 | Missed: 35, 35, 36; 9.7, 9.5, 9.9. 0.3.0 had 42, 41, 40; 14.4, 13.6, 13.2 |
+| 70% of goodput with a connection per PUT | 693ff04 | Met in one step of 10 s: 4,000/s |
+| ext4 and XFS: 75% of the fresh rate, 1.4x disk use | e46e7c4 | Missed: 59% and 49%, with peaks of 1.65 and 1.56. No PUT failed |
+| CPU of a DELETE 1x; of a short LIST 3x a 4 KiB PUT | e46e7c4 | Met: 0.63x. Missed: 5.9x, because it asks every shard |
+
+### Overload
+
+Shares of the assumed goodput: within 100 ms; in all. 693ff04 ran for 60 s on C, before the last change to admission (aa25b21).
+ff08a1f ran for 30 s on D. Its assumed goodput is far below its saturated rate of 5,800/s, so its first two rows do not overload it, and
+all its shares are easier to reach.
+
+| Load | Target | 693ff04, of 5,500/s | ff08a1f, of 3,720/s |
+|---|---|---|---|
+| 1.15x | None refused | 57%; 111%; 13,480 refused | 114%; 115%; none refused |
+| 1.5x | 80%; 95% | 31%; 100% | 133%; 150% |
+| 3x, no retries | 80%; 90% | 81%; 92% | **9%**; 157% |
+| 3x | 55%; 60% | 32%; 46% | **34%**; 72%, with 6% steal |
+| 3x, unmarked | 55%; 60% | 27%; 43% | Not measured |
+| 3x, `Expect` | 45%; 55% | 24%; 38% | 55%; 90% |
+| Slowest answer; read-back; recovery | 2 s; 1 s; 2 s | 1.2; 1.1; 2 s | 1.6; 1.5; 2 s. Without the run with 6% steal, 1.2; 0.9; 2 s |
+| A quiet key's p99; none was refused | 100 ms | 565 ms | **336 ms** |
+
+Without retries, ff08a1f served its full capacity, but at a median of 448 ms. The cause was not investigated.
+
+Only 693ff04 was measured in two more cases. With syncs of 30-100 ms, it served 3,300/s of both 6,325/s and 8,250/s, with a third or more of the
+CPU idle. Beside 13,000 full TLS handshakes per second, it served all of 4,000 cycles/s, and 61% of the PUTs within 100 ms in the worst 5 s.
+
+**Not measured:** a run longer than 120 s, slow clients, overload on 4 cores, and small objects with the profile-guided build.
+
+### Against the baseline
+
+Closed-loop plaintext PUTs per second on B, in alternating runs of 3 s, each build with its own generator.
+
+| Load | 88f0ef1 | e46e7c4 | Ratio of medians |
+|---|---|---|--:|
+| 200 KiB, 1,000 connections | 8,609; 9,640; 9,911 | 15,250; 16,632; 15,951 | 1.65 |
+| 4 KiB, 6,000 connections | 78,353; 84,388; 82,490 | 105,690; 110,657; 104,366 | 1.28 |
+
 ## Version 0.3.0 against 0.2.0
 
 a4dd123 and 780b24a (0.2.0) on one machine of CPU family 25, with `scripts/measure_release.py --baseline-binary`. The runs
