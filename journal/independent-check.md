@@ -314,3 +314,61 @@ so the late successes may be stalls of the recorder. The last had six cores of a
 **Changed tests.** Three had become weaker, partly on this check's own advice about stalls, and were restored: the 2 s limit at
 the descriptor limit, the first client at the connection limit, and the small XML document beside stalled ones. The other replaced
 tests that were compared lost no assertion. Test clusters now run on tmpfs, so only those that use `disk_directory` cover a real file system.
+
+## Check of 0.4.0
+
+Made by a model that wrote none of the product, with a new recorder and checker that are not in the repository. The run on
+21a5b42 was an earlier independent check, with its own recorder and checker.
+
+**Load.** 40 clients with their own SigV4, of which 24 were slow, sent PUT, DELETE, GET, HEAD and LIST to 60 Zipf keys and to new keys,
+in an unversioned and a versioned bucket. Bodies had 100 bytes to 9 MiB. Mutations were retried with their request ID, and replayed
+later. A webhook refused 3% of requests. Another client erased prefixes through the gateways, with an `--erase` key. The cluster had
+7 storage nodes, 3 index nodes, 2 gateways, 5 shards, and 8 MiB groups reclaimed at 1% dead bytes, on ext4.
+
+**Faults**, during reclamation: SIGKILL, SIGTERM and SIGSTOP of 1 to 12 nodes, and wipes and rollbacks of one index node with two
+storage nodes. Each started once `status` reported full fault tolerance.
+
+| Promise | Check |
+|---|---|
+| Durability | Every key and version is read at the end, with two storage nodes and an index node dead; `fsck --read-data --strict` |
+| Consistency | An exhaustive search for a linearization of each key |
+| Atomicity | Every body and ETag belongs to one write; a refused PUT never follows one that started after the refusal |
+| At most once | Each of 16,276 replays has the first outcome; an acknowledged PUT has exactly one version |
+| Overload | The only failure is `SlowDown` with `Retry-After`, within 2 s of sending a body of up to 1 MiB. Answers are not timed during a gateway's fault |
+| Events | An acknowledged PUT has exactly one, in real-time order; none lacks a write; a key's last one is its final state |
+| Erasure | Each of 94 has the exact count, one ID when resent, an empty listing and a receipt. No data directory holds its prefix, while kept names are found |
+
+| Commit | Faults | Requests | Acknowledged writes | Slowest refusal, ms | Violations | Falsified histories detected |
+|---|--:|--:|--:|--:|--:|--:|
+| 21a5b42 | 13 | 42,516 | | 1,546 | 0 | 16 of 16 |
+| 53e83f7 | 22 | 85,916 | 28,605 | 1,506 | 0 | 12 of 12 |
+| 53e83f7 | 37 | 142,933 | 45,406 | 1,511 | 0 | 12 of 12 |
+| **5ebd5b7**, built before its rebase from the same product code | 33 | 101,133 | 33,325 | 1,509 | 0 | 12 of 12 |
+
+**Restore.** All index nodes were killed under load and their directories deleted. The steps of `docs/disaster-recovery.md` worked as
+written. After the hold was released and a reclamation had run, every key was read, and fsck was clean.
+
+| Commit | Acknowledged writes | Lost | Age of the oldest lost write, s | Unreadable or wrong keys |
+|---|--:|--:|--:|--:|
+| 53e83f7 | 12,529 | 89 | 0.88 | 0 of 4,035 |
+| 5ebd5b7 | 11,485 | 221 | 0.92 | 0 of 3,708 |
+
+The README's upload and read-back worked on 53e83f7, with `cluster up` on other ports.
+
+**Verdict.** No wrong answer was found, and no lost write beyond the archive's documented lag. No run needed `declare-intact`.
+The load did not saturate the cluster, so this says little about admission. Partitions, power losses, TLS, multipart uploads, copies,
+conditional writes, replication and the restore of single shards were not covered. One SIGTERM of all 12 nodes took 34 s until full
+fault tolerance, because a gateway ran on for about 30 s. That is within `shutdown_timeout`, and its cause was not found.
+
+**Changed tests**, judged by reading.
+
+| Test | Verdict |
+|---|---|
+| Reclamation during a verification | The same assertions. The verification now starts from a report of all groups, so one that a restart starts no longer races with reclamation |
+| Completion during a collection | Stricter for integrity: ten seeds, including the old one. The overlap is required of any seed, and no longer of seed 4 |
+| Packing of small records, nearly full disk | The same limits for objects. They exclude the archive's files, so neither bounds the whole disk |
+| Admission, against 0.3.0 | No limit is weaker. Goodput is 99% again, and a stall of 1.2 s must cause no refusal. The convergence test starts with a queue of 300 ms, and the case of 100 ms is gone |
+| Admission, against 780b24a | 99% within 80 ms, and 1,000 clients at a latency of 1 s, are restored. Still weaker: refusals may last 2 s after an overload, and had to end at once |
+| Short scans during evictions | The same assertions, with 50,000 keys instead of 10,000 |
+| Blocks of compacted files | As strict: only its baseline is measured after a reopening |
+| Index cleanup and feed, policies, routing, format fixture | The same assertions, adapted to the new interfaces and format |
