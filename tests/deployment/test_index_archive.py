@@ -44,6 +44,8 @@ class ArchivedCluster(ConfiguredCluster):
         self.spawn_nodes(*self.storage_names)
         for name in self.storage_names:
             wait_until(lambda name=name: "waiting for a restore" in self.read_log(name))
+            # Applying the journal would undo a test's later changes to the files.
+            wait_until(lambda name=name: not any((self.directory / name).glob("journal-*")))
 
     def run_restore(self, *arguments, expected_status=0):
         addresses = ",".join(map(self.get_address, self.storage_names))

@@ -37,3 +37,14 @@ def test_slow_syncs_need_no_setting(tmp_path):
         arguments = "--rate=3500", "--connections=4000", "--size=4KiB", "--threads=2"
         summary = cluster.run_bench(*arguments, "--warmup-seconds=4", "--duration-seconds=4")["put"]
     assert (summary["success_count"], summary["refused_count"]) == (14_000, 0)
+
+
+def test_archive_of_many_shards_stays_current_on_slow_disks(tmp_path):
+    """Each disk gets 96 appends per second, and has time for 20 syncs."""
+    arguments = "--gateways=1", "--shards=256", "--sync-latency-ms=50"
+    with LocalCluster(tmp_path, *arguments) as cluster:
+        snapshot_metric = 'groupstore_events_total{event="index_archive_snapshot"}'
+        wait_until(lambda: cluster.sum_metrics("index")[snapshot_metric] > 256)
+        summary = cluster.run_bench("--rate=1000", "--size=4KiB", "--duration-seconds=10")["put"]
+        assert cluster.get_status()["archive_lag_ms"] < 5000
+    assert (summary["success_count"], summary["refused_count"]) == (10_000, 0)

@@ -18,6 +18,7 @@
 mod barrier;
 mod file;
 mod frame;
+mod journal;
 mod placement;
 mod protocol;
 mod reader;

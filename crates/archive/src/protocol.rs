@@ -43,11 +43,12 @@ impl Method for ListFiles {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum FileOperation {
-    /// Durably writes the payload at the file's end. Offset 0 creates the file.
+    /// Writes the payload at the file's end, durably unless the file is a partial snapshot. Offset 0
+    /// creates the file.
     Append {
         offset: u64,
     },
-    /// Renames a partial snapshot.
+    /// Syncs and renames a partial snapshot.
     Commit,
     Remove,
 }

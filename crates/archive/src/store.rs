@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use groupstore_commit_log::Disk;
+use groupstore_commit_log::{Disk, DiskFile};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{ControllerClient, retry_until_available};
 use groupstore_rpc::{Method, Request, Responder, Router};
@@ -16,13 +16,11 @@ use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file::FileName;
+use crate::journal::{Change, Entry, Journal, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
 use crate::protocol::{ChangeFile, FileError, FileOperation, ListFiles, ReadFile};
 
-/// Per disk. It bounds the syncs that a PUT's sync can queue behind, and those that a slow disk collects.
-const MAX_CONCURRENT_CHANGES: usize = 2;
-
-/// The synced length of each file.
-type FileLengths = Mutex<BTreeMap<FileName, u64>>;
+/// A partial snapshot is synced only this often, which bounds the duration of each sync.
+const SNAPSHOT_SYNC_BYTES: u64 = 4 << 20;
 
 pub struct ArchiveDisk {
     pub directory_id: u64,
@@ -34,8 +32,20 @@ pub struct ArchiveDisk {
 struct Directory {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
-    lengths: OnceCell<FileLengths>,
+    contents: OnceCell<Contents>,
+    /// Bounds the changes that a slow disk collects.
     change_permits: Semaphore,
+    /// Syncs outside the journal wait here, so that the journal's own queues behind at most one.
+    file_sync_lock: tokio::sync::Mutex<()>,
+    /// The partial snapshots that this process has written without an error. Only they can be
+    /// continued, because any other may have lost unsynced bytes.
+    snapshot_files: Mutex<BTreeMap<FileName, Arc<dyn DiskFile>>>,
+}
+
+struct Contents {
+    journal: Journal,
+    /// The acknowledged length of each file.
+    lengths: Mutex<BTreeMap<FileName, u64>>,
 }
 
 impl From<io::Error> for FileError {
@@ -47,21 +57,45 @@ impl From<io::Error> for FileError {
 }
 
 impl Directory {
-    async fn load_lengths(&self) -> io::Result<&FileLengths> {
+    fn new(disk: Arc<dyn Disk>, reserve_bytes: u64) -> Self {
+        Self {
+            disk,
+            reserve_bytes,
+            contents: OnceCell::new(),
+            change_permits: Semaphore::new(MAX_QUEUED_CHANGES),
+            file_sync_lock: Default::default(),
+            snapshot_files: Mutex::default(),
+        }
+    }
+
+    async fn load_contents(&self) -> io::Result<&Contents> {
         let load = async || {
+            let file_names = self.disk.list_files().await?;
+            let journal = Journal::open(self.disk.clone(), &file_names).await?;
             let mut lengths = BTreeMap::new();
-            for text in self.disk.list_files().await? {
+            for text in file_names {
                 if let Some(name) = FileName::parse(&text) {
                     lengths.insert(name, self.disk.open_file(&text).await?.get_length().await?);
                 }
             }
-            Ok(Mutex::new(lengths))
+            Ok(Contents { journal, lengths: Mutex::new(lengths) })
         };
-        self.lengths.get_or_try_init(load).await
+        self.contents.get_or_try_init(load).await
     }
 
-    async fn append_bytes(&self, name: FileName, offset: u64, bytes: Bytes) -> io::Result<()> {
-        let lengths = self.load_lengths().await?;
+    async fn sync_file(&self, file: &dyn DiskFile, deadline: Instant) -> io::Result<()> {
+        let _guard = timeout_at(deadline, self.file_sync_lock.lock()).await?;
+        self.load_contents().await?.journal.sync_file(file).await
+    }
+
+    async fn append_bytes(
+        &self,
+        name: FileName,
+        offset: u64,
+        bytes: Bytes,
+        deadline: Instant,
+    ) -> io::Result<()> {
+        let Contents { journal, lengths } = self.load_contents().await?;
         let length = lengths.lock().get(&name).copied().unwrap_or(0);
         if offset != length {
             return Err(io::Error::other(format!("offset={offset} differs from length={length}")));
@@ -73,36 +107,71 @@ impl Directory {
             let file = self.disk.create_file(&name.to_string()).await?;
             lengths.lock().insert(name.clone(), 0);
             file
+        } else if name.is_partial {
+            self.take_snapshot_file(&name)?
         } else {
             self.disk.open_file(&name.to_string()).await?
         };
         let end_offset = offset + bytes.len() as u64;
-        file.write_at(offset, vec![bytes]).await?;
-        file.sync_data().await?;
-        if offset == 0 && !name.is_partial {
-            self.disk.sync_directory().await?;
+        file.write_at(offset, vec![bytes.clone()]).await?;
+        if name.is_partial {
+            if offset / SNAPSHOT_SYNC_BYTES != end_offset / SNAPSHOT_SYNC_BYTES {
+                self.sync_file(&*file, deadline).await?;
+            }
+            self.snapshot_files.lock().insert(name.clone(), file);
+        } else if bytes.len() <= MAX_ENTRY_BYTES {
+            journal
+                .commit_change(Change::Append(Entry { name: name.clone(), offset, bytes }))
+                .await?;
+        } else {
+            self.sync_file(&*file, deadline).await?;
+            if offset == 0 {
+                journal.commit_change(Change::Link).await?;
+            }
         }
         lengths.lock().entry(name).and_modify(|length| *length = end_offset);
         Ok(())
     }
 
-    async fn commit_snapshot(&self, name: FileName) -> io::Result<()> {
-        let lengths = self.load_lengths().await?;
+    fn take_snapshot_file(&self, name: &FileName) -> io::Result<Arc<dyn DiskFile>> {
+        let describe = || io::Error::other("a restart or an error has interrupted the snapshot");
+        self.snapshot_files.lock().remove(name).ok_or_else(describe)
+    }
+
+    async fn commit_snapshot(&self, name: FileName, deadline: Instant) -> io::Result<()> {
+        let Contents { journal, lengths } = self.load_contents().await?;
+        let file = self.take_snapshot_file(&name)?;
         let committed = FileName { is_partial: false, ..name.clone() };
+        let length = file.get_length().await?;
+        if length as usize <= MAX_ENTRY_BYTES {
+            let bytes = file.read_at(0, length as usize).await?;
+            let entry = Entry { name: committed.clone(), offset: 0, bytes };
+            journal.commit_change(Change::Append(entry)).await?;
+        } else {
+            self.sync_file(&*file, deadline).await?;
+        }
         self.disk.rename_file(&name.to_string(), &committed.to_string()).await?;
         let length = lengths.lock().remove(&name).unwrap_or(0);
         lengths.lock().insert(committed, length);
-        self.disk.sync_directory().await
+        journal.commit_change(Change::Link).await
     }
 
     async fn remove_file(&self, name: FileName) -> io::Result<()> {
-        let lengths = self.load_lengths().await?;
+        let Contents { journal, lengths } = self.load_contents().await?;
+        self.snapshot_files.lock().remove(&name);
         match self.disk.remove_file(&name.to_string()).await {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => self.disk.sync_directory().await?,
+            _ => journal.commit_change(Change::Remove(name.clone())).await?,
         }
         lengths.lock().remove(&name);
         Ok(())
+    }
+
+    async fn read_file(&self, name: &FileName, offset: u64, length: u32) -> io::Result<Bytes> {
+        self.load_contents().await?;
+        let file = self.disk.open_file(&name.to_string()).await?;
+        let available_length = file.get_length().await?.saturating_sub(offset);
+        file.read_at(offset, available_length.min(length.into()) as usize).await
     }
 }
 
@@ -113,15 +182,7 @@ pub struct ArchiveStore {
 impl ArchiveStore {
     pub fn open(disks: impl IntoIterator<Item = ArchiveDisk>) -> Arc<Self> {
         let create_entry = |ArchiveDisk { directory_id, disk, reserve_bytes }| {
-            (
-                directory_id,
-                Directory {
-                    disk,
-                    reserve_bytes,
-                    lengths: OnceCell::new(),
-                    change_permits: Semaphore::new(MAX_CONCURRENT_CHANGES),
-                },
-            )
+            (directory_id, Directory::new(disk, reserve_bytes))
         };
         Arc::new(Self { directories: disks.into_iter().map(create_entry).collect() })
     }
@@ -135,9 +196,9 @@ impl ArchiveStore {
             let _permit = permit.map_err(io::Error::from)?;
             Ok(match operation {
                 FileOperation::Append { offset } => {
-                    directory.append_bytes(name, offset, request.payload).await
+                    directory.append_bytes(name, offset, request.payload, request.deadline).await
                 }
-                FileOperation::Commit => directory.commit_snapshot(name).await,
+                FileOperation::Commit => directory.commit_snapshot(name, request.deadline).await,
                 FileOperation::Remove => directory.remove_file(name).await,
             }?)
         });
@@ -150,7 +211,7 @@ impl ArchiveStore {
             let store = self.clone();
             // Unlike a request, this has no deadline. After a failure, each request tries again.
             tokio::spawn(
-                async move { drop(store.directories[&directory_id].load_lengths().await) },
+                async move { drop(store.directories[&directory_id].load_contents().await) },
             );
         }
         router.add_async_handler(self, move |store, request: Request<ListFiles>| async move {
@@ -184,7 +245,8 @@ impl ArchiveStore {
         // A hung disk must leave the time to answer for the others.
         let disk_timeout = deadline.saturating_duration_since(Instant::now()) / 2;
         let listings = self.directories.iter().map(|(&directory_id, directory)| async move {
-            let lengths = timeout(disk_timeout, directory.load_lengths()).await.ok()?.ok()?.lock();
+            let contents = timeout(disk_timeout, directory.load_contents()).await.ok()?.ok()?;
+            let lengths = contents.lengths.lock();
             let selected = lengths
                 .iter()
                 .filter(|(name, _)| group_id.is_none_or(|id| id == name.file.group_id));
@@ -194,10 +256,8 @@ impl ArchiveStore {
     }
 
     async fn read_file(&self, request: ReadFile) -> io::Result<Bytes> {
-        let disk = &self.find_directory(request.directory_id)?.disk;
-        let file = disk.open_file(&request.name.to_string()).await?;
-        let available_length = file.get_length().await?.saturating_sub(request.offset);
-        file.read_at(request.offset, available_length.min(request.length.into()) as usize).await
+        let ReadFile { directory_id, name, offset, length } = request;
+        self.find_directory(directory_id)?.read_file(&name, offset, length).await
     }
 }
 

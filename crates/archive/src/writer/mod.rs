@@ -297,6 +297,8 @@ impl Writer {
     /// Archives the changes that were applied before the call.
     async fn flush_changes(&mut self, map: &ClusterMap) -> Result {
         let start = Instant::now();
+        // All shards flush at the same times, so that their appends to a disk share a sync.
+        let phase_ms = self.get_unix_time_ms() % FLUSH_INTERVAL.as_millis() as u64;
         let resources = self.resources.clone();
         let change_log = resources.consensus.change_log();
         let applied_index = change_log.get_last_index(self.group_id);
@@ -339,7 +341,7 @@ impl Writer {
             self.chain.last_index = index;
             change_log.discard_changes(self.group_id, index);
         }
-        self.flush_at = start + FLUSH_INTERVAL;
+        self.flush_at = start + FLUSH_INTERVAL - Duration::from_millis(phase_ms);
         if self.chain.snapshot.is_some() {
             *self.handle.current_at.lock() = start;
             if self.audited_disks.is_some() {

@@ -1,0 +1,299 @@
+//! Shares one sync among the short appends to all of a disk's archive files.
+//!
+//! Each shard appends once per second, so a sync per append could take all of a disk's time from
+//! the PUTs. An append is instead written to its file without a sync, and repeated in a *segment*
+//! of the journal. A *checkpoint* writes a closed segment's entries to their files again, syncs
+//! those, and removes the segment. That is also the recovery after a power loss.
+//!
+//! An entry is its body's length, its body's CRC, and the body: an encoded [`Entry`]. An erased
+//! entry has a body of zeros.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use groupstore_commit_log::{Disk, DiskFile, is_media_error, read_with_retries};
+use groupstore_types::{codec, compute_crc};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use crate::file::FileName;
+
+/// A longer append gains little from a shared sync, and would be written three times.
+pub const MAX_ENTRY_BYTES: usize = 256 << 10;
+/// A segment is closed at this length, or once half of it is erased.
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// With this many closed segments, changes wait for a checkpoint, and fail if it does.
+const MAX_CLOSED_SEGMENT_COUNT: usize = 4;
+pub const MAX_QUEUED_CHANGES: usize = 256;
+/// A batch is followed by a pause of this multiple of its duration, which leaves most of a slow
+/// disk's syncs to the PUTs. The maximum keeps the archive current.
+const PAUSE_FACTOR: u32 = 3;
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+const HEADER_LENGTH: u64 = 2 * size_of::<u32>() as u64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub name: FileName,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+/// What was done to the archive's files, and is not yet durable.
+pub enum Change {
+    Append(Entry),
+    /// A file was created or renamed.
+    Link,
+    Remove(FileName),
+}
+
+struct QueuedChange {
+    change: Change,
+    result_sender: oneshot::Sender<io::Result<()>>,
+}
+
+fn format_segment_name(number: u64) -> String {
+    format!("journal-{number:010}.archive")
+}
+
+fn parse_segment_name(name: &str) -> Option<u64> {
+    name.strip_prefix("journal-")?.strip_suffix(".archive")?.parse().ok()
+}
+
+/// Skips the entries that are erased or damaged.
+fn parse_entries(mut contents: Bytes) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    while let (Ok(length), Ok(crc)) = (contents.try_get_u32_le(), contents.try_get_u32_le()) {
+        let body = contents.split_to(contents.len().min(length as usize));
+        if compute_crc(&body) == crc {
+            entries.extend(codec::decode::<Entry>(&body).ok());
+        }
+    }
+    entries
+}
+
+/// Runs one sync at a time, so that a PUT's sync queues behind at most one of the archive's.
+struct JournalDisk {
+    inner: Arc<dyn Disk>,
+    sync_lock: tokio::sync::Mutex<()>,
+}
+
+impl JournalDisk {
+    async fn sync_file(&self, file: &dyn DiskFile) -> io::Result<()> {
+        let _guard = self.sync_lock.lock().await;
+        file.sync_data().await
+    }
+
+    async fn sync_directory(&self) -> io::Result<()> {
+        let _guard = self.sync_lock.lock().await;
+        self.inner.sync_directory().await
+    }
+
+    async fn open_existing_file(&self, name: &str) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        match self.inner.open_file(name).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}
+
+/// The segments that take no more entries.
+struct ClosedSegments {
+    disk: JournalDisk,
+    /// The files that each segment has entries of, by its number.
+    files: Mutex<BTreeMap<u64, BTreeSet<FileName>>>,
+    checkpoint_lock: tokio::sync::Mutex<()>,
+}
+
+impl ClosedSegments {
+    async fn run_checkpoint(&self) -> io::Result<()> {
+        let _guard = self.checkpoint_lock.lock().await;
+        let numbers = Vec::from_iter(self.files.lock().keys().copied());
+        for number in numbers {
+            self.apply_segment(&format_segment_name(number)).await?;
+            self.disk.sync_directory().await?;
+            self.files.lock().remove(&number);
+        }
+        Ok(())
+    }
+
+    /// Writing the entries again, rather than only syncing their files, is also right after a failed
+    /// sync, which may have discarded them.
+    async fn apply_segment(&self, name: &str) -> io::Result<()> {
+        let Some(segment) = self.disk.open_existing_file(name).await? else { return Ok(()) };
+        let length = segment.get_length().await? as usize;
+        let contents = match read_with_retries(&*segment, 0, length).await {
+            Err(error) if is_media_error(&error) => {
+                // The files have other copies, and a scrub replaces those that lack an append.
+                tracing::warn!(name, %error, "cannot read a segment of the archive's journal");
+                Bytes::new()
+            }
+            result => result?,
+        };
+        let mut entries = parse_entries(contents);
+        entries.sort_by(|left, right| left.name.cmp(&right.name));
+        for entries in entries.chunk_by(|left, right| left.name == right.name) {
+            let file_name = entries[0].name.to_string();
+            let Some(file) = self.disk.open_existing_file(&file_name).await? else { continue };
+            for Entry { offset, bytes, .. } in entries {
+                file.write_at(*offset, vec![bytes.clone()]).await?;
+            }
+            self.disk.sync_file(&*file).await?;
+        }
+        self.disk.inner.remove_file(name).await
+    }
+}
+
+/// The segment that takes new entries.
+#[derive(Default)]
+struct OpenSegment {
+    number: u64,
+    /// `None` until the first entry.
+    file: Option<Arc<dyn DiskFile>>,
+    length: u64,
+    erased_bytes: u64,
+    /// The bodies of each file's entries that are not known to be erased.
+    bodies: BTreeMap<FileName, Vec<Range<u64>>>,
+}
+
+impl OpenSegment {
+    /// Makes all `changes` durable, with at most one sync of the segment and one of the directory.
+    async fn commit_changes(&mut self, disk: &JournalDisk, changes: &[Change]) -> io::Result<()> {
+        let old_length = self.length;
+        let mut buffer = Vec::new();
+        let mut erased_bodies = Vec::new();
+        let mut needs_directory_sync = false;
+        for change in changes {
+            needs_directory_sync |= match change {
+                Change::Append(entry) => {
+                    self.add_entry(entry, &mut buffer);
+                    entry.offset == 0
+                }
+                Change::Link => true,
+                Change::Remove(name) => {
+                    erased_bodies.extend(self.bodies.get(name).into_iter().flatten().cloned());
+                    true
+                }
+            };
+        }
+        if self.file.is_none() && !buffer.is_empty() {
+            self.file = Some(disk.inner.create_file(&format_segment_name(self.number)).await?);
+            needs_directory_sync = true;
+        }
+        if let Some(file) = &self.file
+            && !(buffer.is_empty() && erased_bodies.is_empty())
+        {
+            if !buffer.is_empty() {
+                file.write_at(old_length, vec![buffer.into()]).await?;
+            }
+            for Range { start, end } in erased_bodies {
+                file.write_at(start, vec![vec![0; (end - start) as usize].into()]).await?;
+                self.erased_bytes += HEADER_LENGTH + end - start;
+            }
+            disk.sync_file(&**file).await?;
+        }
+        for change in changes {
+            if let Change::Remove(name) = change {
+                self.bodies.remove(name);
+            }
+        }
+        if needs_directory_sync { disk.sync_directory().await } else { Ok(()) }
+    }
+
+    fn add_entry(&mut self, entry: &Entry, buffer: &mut Vec<u8>) {
+        let body = codec::encode(entry);
+        buffer.extend((body.len() as u32).to_le_bytes());
+        buffer.extend(compute_crc(&body).to_le_bytes());
+        buffer.extend_from_slice(&body);
+        let start = self.length + HEADER_LENGTH;
+        self.length = start + body.len() as u64;
+        self.bodies.entry(entry.name.clone()).or_default().push(start..self.length);
+    }
+
+    fn is_full(&self) -> bool {
+        self.length >= MAX_SEGMENT_BYTES || self.erased_bytes > self.length / 2
+    }
+}
+
+async fn commit_batches(
+    mut queue: mpsc::Receiver<QueuedChange>,
+    closed: Arc<ClosedSegments>,
+    first_number: u64,
+) {
+    let mut segment = OpenSegment { number: first_number, ..OpenSegment::default() };
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
+        let (changes, result_senders): (Vec<_>, Vec<_>) =
+            batch.drain(..).map(|queued| (queued.change, queued.result_sender)).unzip();
+        let start = Instant::now();
+        let result = segment.commit_changes(&closed.disk, &changes).await;
+        // After an error, the end of the segment is unknown.
+        if segment.is_full() || (result.is_err() && segment.length > 0) {
+            let next = OpenSegment { number: segment.number + 1, ..OpenSegment::default() };
+            let OpenSegment { number, bodies, .. } = std::mem::replace(&mut segment, next);
+            closed.files.lock().insert(number, bodies.into_keys().collect());
+            let closed = closed.clone();
+            tokio::spawn(async move {
+                if let Err(error) = closed.run_checkpoint().await {
+                    tracing::warn!(%error, "a checkpoint of the archive's journal failed");
+                }
+            });
+        }
+        for result_sender in result_senders {
+            let copy_error = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
+            drop(result_sender.send(result.as_ref().copied().map_err(copy_error)));
+        }
+        sleep(MAX_PAUSE.min(PAUSE_FACTOR * start.elapsed())).await;
+    }
+}
+
+pub struct Journal {
+    queue: mpsc::Sender<QueuedChange>,
+    closed: Arc<ClosedSegments>,
+}
+
+impl Journal {
+    /// Applies the segments among `file_names`. Afterwards each file has all its acknowledged appends.
+    pub async fn open(disk: Arc<dyn Disk>, file_names: &[String]) -> io::Result<Self> {
+        let numbers = file_names.iter().filter_map(|name| parse_segment_name(name));
+        let next_number = numbers.clone().max().map_or(0, |number| number + 1);
+        let files = Mutex::new(numbers.map(|number| (number, BTreeSet::new())).collect());
+        let disk = JournalDisk { inner: disk, sync_lock: Default::default() };
+        let closed = Arc::new(ClosedSegments { disk, files, checkpoint_lock: Default::default() });
+        closed.run_checkpoint().await?;
+        let (queue, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
+        tokio::spawn(commit_batches(receiver, closed.clone(), next_number));
+        Ok(Self { queue, closed })
+    }
+
+    /// For bytes that are not in the journal.
+    pub async fn sync_file(&self, file: &dyn DiskFile) -> io::Result<()> {
+        self.closed.disk.sync_file(file).await
+    }
+
+    /// Returns once `change` is durable. After a removal, no segment holds bytes of the file.
+    pub async fn commit_change(&self, change: Change) -> io::Result<()> {
+        let removed_name =
+            if let Change::Remove(name) = &change { Some(name.clone()) } else { None };
+        if self.closed.files.lock().len() >= MAX_CLOSED_SEGMENT_COUNT {
+            self.closed.run_checkpoint().await?;
+        }
+        let (result_sender, result) = oneshot::channel();
+        self.queue.send(QueuedChange { change, result_sender }).await.map_err(io::Error::other)?;
+        result.await.map_err(io::Error::other)??;
+        if let Some(name) = removed_name
+            && self.closed.files.lock().values().any(|names| names.contains(&name))
+        {
+            self.closed.run_checkpoint().await?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;
