@@ -41,21 +41,20 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
             fetch_feeds(controller, map, deadline),
             fetch_buckets(controller, map, deadline),
             fetch_disk_locations(controller, map, deadline),
+            fetch_erasures(controller, deadline),
         )
     }));
-    let erasures = OptionFuture::from(map.map(|_| fetch_erasures(controller, deadline)));
-    let (index, details, erasures) = tokio::join!(fetch_groups(controller, map), details, erasures);
+    let (index, details) = tokio::join!(fetch_groups(controller, map), details);
     let IndexState { statuses, groups } = index?;
 
     let mut report = ClusterReport::default();
-    let (Some(map), Some((maintenance, index_spaces, nodes, feeds, buckets, locations))) =
-        (map, details)
-    else {
+    let (Some(map), Some(details)) = (map, details) else {
         report.add_groups(groups);
         let description = "no index node has read the cluster map since its start";
         report.add_problem(Health::Unavailable, description.into());
         return Ok(report);
     };
+    let (maintenance, index_spaces, nodes, feeds, buckets, locations, erasures) = details;
     // What clients get is listed before its causes.
     let activity = sum_activity(&nodes);
     report.add_requests(&activity.total);
@@ -70,7 +69,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     report.add_slow_disks();
     report.add_feeds(feeds);
     report.add_buckets(buckets);
-    report.add_erasures(erasures.flatten());
+    report.add_erasures(erasures);
     report.add_stop_risks(map, &index_spaces);
     Ok(report)
 }
