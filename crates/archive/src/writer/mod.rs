@@ -236,6 +236,10 @@ impl Writer {
         let start = Instant::now();
         if self.new_snapshot.is_some() {
             self.continue_snapshot(map).await.inspect_err(|_| self.abandon_snapshot())?;
+            if self.chain.snapshot.is_none() {
+                // The first snapshot progresses, so no earlier error explains the lag.
+                *self.handle.last_error.lock() = None;
+            }
             // A snapshot takes at most half of the disks' time.
             return Ok(self.flush_at.min(Instant::now() + start.elapsed().max(RETRY_DELAY / 100)));
         }
