@@ -1,7 +1,6 @@
 """`admin erase` beside webhooks and watchers, and the receipts of repeated erasures."""
 
 import pytest
-from feed_cluster import FeedCluster
 from watch_command import start_watch
 from webhook_receiver import WebhookReceiver, get_key, set_rules
 
@@ -11,22 +10,6 @@ from s3_clients import set_versioning
 
 EVENTS = "s3:ObjectCreated:*", "s3:ObjectRemoved:*"
 COUNT_NAMES = "version_count", "delete_marker_count", "upload_count", "byte_count"
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("erasure")) as running:
-        yield running
-
-
-@pytest.fixture
-def client(cluster):
-    return cluster.create_client()
-
-
-@pytest.fixture
-def bucket(cluster):
-    return cluster.create_bucket()
 
 
 @pytest.fixture

@@ -21,22 +21,6 @@ PASS_METRIC = 'groupstore_events_total{event="requested_erasure_pass"}'
 LOOKUP_METRIC = 'groupstore_events_total{event="audit_lookups"}'
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("erasure-queue")) as running:
-        yield running
-
-
-@pytest.fixture
-def client(cluster):
-    return cluster.create_client()
-
-
-@pytest.fixture
-def bucket(cluster):
-    return cluster.create_bucket()
-
-
 @pytest.fixture
 def key(cluster, bucket):
     return create_key(cluster, f"eraser-{bucket}", f"--erase={bucket}/users/")

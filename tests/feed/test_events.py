@@ -24,22 +24,6 @@ from s3_clients import expect_error, list_keys, read_object, set_versioning
 CREATED, REMOVED = "s3:ObjectCreated:*", "s3:ObjectRemoved:*"
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("events")) as running:
-        yield running
-
-
-@pytest.fixture
-def client(cluster):
-    return cluster.create_client()
-
-
-@pytest.fixture
-def bucket(cluster):
-    return cluster.create_bucket()
-
-
 @pytest.fixture
 def receiver(cluster):
     with WebhookReceiver() as running:

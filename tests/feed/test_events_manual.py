@@ -32,11 +32,6 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
-def client(cluster):
-    return cluster.create_client()
-
-
-@pytest.fixture
 def environment(cluster, tmp_path):
     """Points `groupstore` and `aws` at the cluster, and at nothing else."""
     (tmp_path / "groupstore").symlink_to(BINARY)

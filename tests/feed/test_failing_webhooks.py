@@ -5,19 +5,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from feed_cluster import FeedCluster
 from webhook_receiver import WebhookReceiver, get_key, set_rules
 
 from local_cluster import wait_until
 
 CREATED = "s3:ObjectCreated:*"
 MAX_REQUESTS_PER_GATEWAY = 32
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("failing-webhooks")) as running:
-        yield running
 
 
 class Subscription:

@@ -3,19 +3,12 @@
 import random
 
 import pytest
-from feed_cluster import FeedCluster
 from minio_server import MinioServer
 from replicated_bucket import Replication, check_stable_replicas, post_fields, put_raw_headers
 
 from s3_clients import read_object, set_versioning
 
 SCREENSHOT_NAME = "Screenshot 2027-01-08 at 9.41.00\u202fAM.png"
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with FeedCluster(tmp_path_factory.mktemp("groupstore")) as running:
-        yield running
 
 
 @pytest.fixture(scope="module")
