@@ -257,6 +257,39 @@ fn bytes_are_freed_only_once_the_archive_has_their_deletion() {
     }
 }
 
+/// Includes the journal.
+fn count_archive_bytes(cluster: &Cluster) -> u64 {
+    let disk = &cluster.hosts.disks[0];
+    cluster.hosts.run(async {
+        let mut byte_count = 0;
+        for name in disk.list_files().await.unwrap() {
+            if name.ends_with("archive")
+                && let Ok(file) = disk.open_file(&name).await
+            {
+                byte_count += file.get_length().await.unwrap();
+            }
+        }
+        byte_count
+    })
+}
+
+#[test]
+fn space_of_the_archive_does_not_grow_with_the_number_of_changes() {
+    // Each of the two shards has about 1 MiB of changes, which the journal holds up to twice.
+    const MAX_BYTES: u64 = 7 << 20;
+    let cluster = Cluster::start_replicated(0, 3);
+    let mut total_growth = 0;
+    let mut previous_bytes = 0;
+    while total_growth < 2 * MAX_BYTES {
+        cluster.delete_objects(&cluster.put_objects(500, 10));
+        wait_for_goal(&cluster, ArchiveGoal::Durable);
+        let byte_count = count_archive_bytes(&cluster);
+        assert!(byte_count < MAX_BYTES, "byte_count={byte_count}");
+        total_growth += byte_count.saturating_sub(previous_bytes);
+        previous_bytes = byte_count;
+    }
+}
+
 #[test]
 fn second_restore_uses_the_archive_of_the_first_one() {
     let cluster = Cluster::start_with_index_nodes(0, 3, 3, 1, create_options());

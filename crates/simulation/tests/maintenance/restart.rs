@@ -31,21 +31,37 @@ fn rolled_back_disk_is_repaired_before_a_running_scrub_ends() {
     assert_eq!(cluster.fetch_status().verifying_shard_count, 2);
 }
 
+/// A shard's first page does not wait, and a restart reports only the last group, which fills a
+/// second page only with some seeds.
 #[test]
 fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
+    let overlap_count = (1..9).filter(|&seed| reclaim_during_verification(seed, |_| {})).count();
+    assert!(overlap_count > 0, "every verification ended before its collection");
+}
+
+#[test]
+fn fragments_reclaimed_during_a_verification_of_all_groups_do_not_count_as_degraded() {
+    let has_overlap = reclaim_during_verification(1, |cluster| {
+        cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
+        let index = MaintenanceIndex::for_operator(cluster.index.clone());
+        let groups = GroupId::default()..GroupId { incarnation: 2, sequence: 0 };
+        cluster.hosts.run(index.report_suspects(cluster.find_disk_id(2), groups)).unwrap();
+    });
+    assert!(has_overlap, "the verification ended before the collection");
+}
+
+/// Calls `after_restart` once both shards verify the restarted disk. Returns whether the collection
+/// ended before the verification.
+fn reclaim_during_verification(seed: u64, after_restart: impl FnOnce(&Cluster)) -> bool {
     // At this rate a page waits for seconds between its scan and its verification.
     let options = MaintenanceOptions { repair_bytes_per_second: 8 << 20, ..create_options() };
-    let cluster = Cluster::start(1, 3, 1, options);
+    let cluster = Cluster::start(seed, 3, 1, options);
     let bodies = cluster.put_objects(700, 200);
     cluster.hosts.cut_power(2);
     cluster.hosts.start_node(2);
     cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 2);
-    cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
-    // A shard's first page does not wait, and a restart reports only the last group, which may not
-    // fill a second page. So all groups are reported.
+    after_restart(&cluster);
     let index = MaintenanceIndex::for_operator(cluster.index.clone());
-    let groups = GroupId::default()..GroupId { incarnation: 2, sequence: 0 };
-    cluster.hosts.run(index.report_suspects(cluster.find_disk_id(2), groups)).unwrap();
     // A shard starts its scan once its worker has taken the suspects over.
     for shard_id in cluster.index.list_shards() {
         cluster.wait_until(|| {
@@ -61,8 +77,9 @@ fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
         assert_eq!(status.degraded_chunk_count, 0);
         status.verifying_shard_count == 0
     });
-    assert!(!cluster.has_remains(&deleted), "the verification ended before the collection");
+    let has_overlap = !cluster.has_remains(&deleted);
     cluster.assert_intact(&live);
+    has_overlap
 }
 
 #[test]

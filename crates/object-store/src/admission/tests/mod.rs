@@ -39,6 +39,15 @@ async fn established_overload_answers_every_request_within_80_ms() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refusals_end_at_once_with_an_overload_that_leaves_no_retries() {
+    let cluster = Cluster::new(25);
+    drop(cluster.start_load(Clients::new(3 * CAPACITY, 4)).await);
+    // Every slot is taken when the overload ends, so each gateway may refuse its next requests.
+    let summary = cluster.run_load(Clients::new(CAPACITY * 8 / 10, 1)).await;
+    assert!(summary.refusal_count <= 5, "{summary:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn threefold_spike_within_capacity_is_neither_refused_nor_delayed() {
     let cluster = Cluster::new(25);
     cluster.run_load(Clients::new(3 * CAPACITY, 3)).await;
@@ -62,11 +71,13 @@ async fn slow_disks_reach_their_capacity_also_after_a_change_under_load() {
 
 #[tokio::test(start_paused = true)]
 async fn overload_without_an_unloaded_sample_converges_to_the_target() {
-    let cluster = Cluster::new(25);
-    *cluster.queue_end.lock() += convert_ms(300);
-    drop(cluster.start_load(Clients::new(2 * CAPACITY, 25)).await);
-    let summary = cluster.run_load(Clients::new(2 * CAPACITY, 4)).await;
-    assert!(summary.timely_count > 4 * CAPACITY * 8 / 10, "{summary:?}");
+    for backlog_ms in [100, 300] {
+        let cluster = Cluster::new(25);
+        *cluster.queue_end.lock() += convert_ms(backlog_ms);
+        drop(cluster.start_load(Clients::new(2 * CAPACITY, 25)).await);
+        let summary = cluster.run_load(Clients::new(2 * CAPACITY, 4)).await;
+        assert!(summary.timely_count > 4 * CAPACITY * 8 / 10, "{backlog_ms} ms: {summary:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
