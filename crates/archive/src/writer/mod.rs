@@ -25,7 +25,7 @@ use crate::protocol::{ArchiveGoal, wait_for_group};
 use crate::service::Resources;
 use crate::{ArchiveError, Result};
 
-const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+pub const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// A shard flushes early for a waiting caller this often on average, and in bursts of
 /// [`MAX_EARLY_FLUSH_BURST`]. Reclamation under load would otherwise multiply the archive's syncs.
 const EARLY_FLUSH_INTERVAL: Duration = Duration::from_secs(8);
