@@ -62,6 +62,21 @@ impl FileName {
         let name = Self { file: codec::decode(&hex::decode(encoded).ok()?).ok()?, is_partial };
         (name.to_string() == text).then_some(name)
     }
+
+    /// The name with which a file is created.
+    #[cfg(test)]
+    pub fn create_example(group_number: u16, kind: FileKind) -> Self {
+        let file = ArchiveFile {
+            group_id: RaftGroupId(group_number),
+            lineage: Lineage { index_id: 1, recovery_id: None },
+            number: FileNumber { term: 1, sequence: 1 },
+            kind,
+            start_index: 0,
+            key_id: [0; 4],
+            disk_ids: Vec::new(),
+        };
+        Self { file, is_partial: kind == FileKind::Snapshot }
+    }
 }
 
 impl std::fmt::Display for FileName {

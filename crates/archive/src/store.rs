@@ -1,6 +1,6 @@
 //! A storage node's part of the archive: append-only files whose contents it does not interpret.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::file::FileName;
+use crate::file::{ArchiveFile, FileName};
 use crate::journal::{Change, Entry, Journal, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
 use crate::protocol::{ChangeFile, FileError, FileOperation, ListFiles, ReadFile};
 
@@ -35,6 +35,8 @@ struct Directory {
     contents: OnceCell<Contents>,
     /// Bounds the changes that a slow disk collects.
     change_permits: Semaphore,
+    /// The files that are being changed.
+    changing_files: Mutex<BTreeSet<ArchiveFile>>,
     /// Syncs outside the journal wait here, so that the journal's own queues behind at most one.
     file_sync_lock: tokio::sync::Mutex<()>,
     /// The partial snapshots that this process has written without an error. Only they can be
@@ -63,6 +65,7 @@ impl Directory {
             reserve_bytes,
             contents: OnceCell::new(),
             change_permits: Semaphore::new(MAX_QUEUED_CHANGES),
+            changing_files: Mutex::default(),
             file_sync_lock: Default::default(),
             snapshot_files: Mutex::default(),
         }
@@ -81,6 +84,31 @@ impl Directory {
             Ok(Contents { journal, lengths: Mutex::new(lengths) })
         };
         self.contents.get_or_try_init(load).await
+    }
+
+    /// A change can outlast its caller's timeout. A removal that overtook it would leave its bytes in
+    /// the journal, so each file has one change at a time.
+    async fn change_file(
+        &self,
+        name: FileName,
+        operation: FileOperation,
+        payload: Bytes,
+        deadline: Instant,
+    ) -> io::Result<()> {
+        let _permit = timeout_at(deadline, self.change_permits.acquire()).await?;
+        let file = name.file.clone();
+        if !self.changing_files.lock().insert(file.clone()) {
+            return Err(io::Error::other("an earlier change of the file is still running"));
+        }
+        let result = match operation {
+            FileOperation::Append { offset } => {
+                self.append_bytes(name, offset, payload, deadline).await
+            }
+            FileOperation::Commit => self.commit_snapshot(name, deadline).await,
+            FileOperation::Remove => self.remove_file(name).await,
+        };
+        self.changing_files.lock().remove(&file);
+        result
     }
 
     async fn sync_file(&self, file: &dyn DiskFile, deadline: Instant) -> io::Result<()> {
@@ -113,17 +141,19 @@ impl Directory {
             self.disk.open_file(&name.to_string()).await?
         };
         let end_offset = offset + bytes.len() as u64;
-        file.write_at(offset, vec![bytes.clone()]).await?;
         if name.is_partial {
+            file.write_at(offset, vec![bytes]).await?;
             if offset / SNAPSHOT_SYNC_BYTES != end_offset / SNAPSHOT_SYNC_BYTES {
                 self.sync_file(&*file, deadline).await?;
             }
             self.snapshot_files.lock().insert(name.clone(), file);
         } else if bytes.len() <= MAX_ENTRY_BYTES {
-            journal
-                .commit_change(Change::Append(Entry { name: name.clone(), offset, bytes }))
-                .await?;
+            // In this order, a restarted node finds only durable bytes in the file.
+            let entry = Entry { file: name.file.clone(), offset, bytes: bytes.clone() };
+            journal.commit_change(Change::Append(entry)).await?;
+            file.write_at(offset, vec![bytes]).await?;
         } else {
+            file.write_at(offset, vec![bytes]).await?;
             self.sync_file(&*file, deadline).await?;
             if offset == 0 {
                 journal.commit_change(Change::Link).await?;
@@ -141,15 +171,15 @@ impl Directory {
     async fn commit_snapshot(&self, name: FileName, deadline: Instant) -> io::Result<()> {
         let Contents { journal, lengths } = self.load_contents().await?;
         let file = self.take_snapshot_file(&name)?;
-        let committed = FileName { is_partial: false, ..name.clone() };
-        let length = file.get_length().await?;
-        if length as usize <= MAX_ENTRY_BYTES {
-            let bytes = file.read_at(0, length as usize).await?;
-            let entry = Entry { name: committed.clone(), offset: 0, bytes };
+        let length = file.get_length().await? as usize;
+        if length <= MAX_ENTRY_BYTES {
+            let bytes = file.read_at(0, length).await?;
+            let entry = Entry { file: name.file.clone(), offset: 0, bytes };
             journal.commit_change(Change::Append(entry)).await?;
         } else {
             self.sync_file(&*file, deadline).await?;
         }
+        let committed = FileName { is_partial: false, ..name.clone() };
         self.disk.rename_file(&name.to_string(), &committed.to_string()).await?;
         let length = lengths.lock().remove(&name).unwrap_or(0);
         lengths.lock().insert(committed, length);
@@ -158,10 +188,14 @@ impl Directory {
 
     async fn remove_file(&self, name: FileName) -> io::Result<()> {
         let Contents { journal, lengths } = self.load_contents().await?;
+        // A snapshot may have been committed since it was listed, and then needs its journal entry.
+        if !lengths.lock().contains_key(&name) {
+            return Ok(());
+        }
         self.snapshot_files.lock().remove(&name);
         match self.disk.remove_file(&name.to_string()).await {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => journal.commit_change(Change::Remove(name.clone())).await?,
+            _ => journal.commit_change(Change::Remove(name.file.clone())).await?,
         }
         lengths.lock().remove(&name);
         Ok(())
@@ -192,15 +226,7 @@ impl ArchiveStore {
         router.add_async_handler(self, |store, request: Request<ChangeFile>| async move {
             let ChangeFile { directory_id, name, operation } = request.message;
             let directory = store.find_directory(directory_id)?;
-            let permit = timeout_at(request.deadline, directory.change_permits.acquire()).await;
-            let _permit = permit.map_err(io::Error::from)?;
-            Ok(match operation {
-                FileOperation::Append { offset } => {
-                    directory.append_bytes(name, offset, request.payload, request.deadline).await
-                }
-                FileOperation::Commit => directory.commit_snapshot(name, request.deadline).await,
-                FileOperation::Remove => directory.remove_file(name).await,
-            }?)
+            Ok(directory.change_file(name, operation, request.payload, request.deadline).await?)
         });
     }
 
@@ -282,5 +308,90 @@ pub async fn serve_until_restored(
         biased;
         _ = retry_until_available(|deadline| controller.fetch_map(deadline)) => {}
         () = server => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::poll;
+    use groupstore_commit_log::LocalDisk;
+
+    use super::*;
+    use crate::file::FileKind;
+
+    const BYTES: &[u8] = b"rows of an erased key";
+
+    async fn run_change(
+        directory: &Directory,
+        name: &FileName,
+        operation: FileOperation,
+    ) -> io::Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        directory.change_file(name.clone(), operation, BYTES.into(), deadline).await
+    }
+
+    #[tokio::test]
+    async fn removal_never_overtakes_a_running_change_and_then_leaves_no_bytes() {
+        let append = FileOperation::Append { offset: BYTES.len() as u64 };
+        for (kind, operation) in [
+            (FileKind::Changes { previous: None }, append),
+            (FileKind::Snapshot, append),
+            (FileKind::Snapshot, FileOperation::Commit),
+        ] {
+            let path = tempfile::tempdir().unwrap();
+            let directory = Directory::new(Arc::new(LocalDisk::open(path.path()).unwrap()), 0);
+            let name = FileName::create_example(1, kind);
+            run_change(&directory, &name, FileOperation::Append { offset: 0 }).await.unwrap();
+            let mut change = Box::pin(run_change(&directory, &name, operation));
+            assert!(poll!(&mut change).is_pending());
+            run_change(&directory, &name, FileOperation::Remove).await.unwrap_err();
+            change.await.unwrap();
+
+            let lengths = directory.load_contents().await.unwrap().lengths.lock().clone();
+            assert_eq!(lengths.len(), 1);
+            for name in lengths.keys() {
+                run_change(&directory, name, FileOperation::Remove).await.unwrap();
+            }
+            assert!(directory.snapshot_files.lock().is_empty());
+            for entry in std::fs::read_dir(path.path()).unwrap() {
+                // A checkpoint may remove the segment meanwhile.
+                let contents = std::fs::read(entry.unwrap().path()).unwrap_or_default();
+                assert!(memchr::memmem::find(&contents, BYTES).is_none());
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn committed_snapshot_survives_a_power_loss_after_the_removal_of_its_partial_name() {
+        let path = tempfile::tempdir().unwrap();
+        let disk = Arc::new(LocalDisk::open(path.path()).unwrap());
+        let name = FileName::create_example(1, FileKind::Snapshot);
+        let directory = Directory::new(disk.clone(), 0);
+        for operation in
+            [FileOperation::Append { offset: 0 }, FileOperation::Commit, FileOperation::Remove]
+        {
+            run_change(&directory, &name, operation).await.unwrap();
+        }
+        let committed = FileName { is_partial: false, ..name };
+        std::fs::write(path.path().join(committed.to_string()), b"").unwrap();
+        assert_eq!(Directory::new(disk, 0).read_file(&committed, 0, 100).await.unwrap(), BYTES);
+    }
+
+    #[tokio::test]
+    async fn snapshot_cannot_be_continued_after_a_restart() {
+        let path = tempfile::tempdir().unwrap();
+        let disk = Arc::new(LocalDisk::open(path.path()).unwrap());
+        let name = FileName::create_example(1, FileKind::Snapshot);
+        let directory = Directory::new(disk.clone(), 0);
+        run_change(&directory, &name, FileOperation::Append { offset: 0 }).await.unwrap();
+        let directory = Directory::new(disk, 0);
+        for operation in
+            [FileOperation::Append { offset: BYTES.len() as u64 }, FileOperation::Commit]
+        {
+            let error = run_change(&directory, &name, operation).await.unwrap_err();
+            assert!(error.to_string().contains("interrupted the snapshot"), "{error}");
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! Shares one sync among the short appends to all of a disk's archive files.
 //!
 //! Each shard appends once per second, so a sync per append could take all of a disk's time from
-//! the PUTs. An append is instead written to its file without a sync, and repeated in a *segment*
-//! of the journal. A *checkpoint* writes a closed segment's entries to their files again, syncs
+//! the PUTs. An append is instead synced in a *segment* of the journal, and then written to its file
+//! without a sync. A *checkpoint* writes a closed segment's entries to their files again, syncs
 //! those, and removes the segment. That is also the recovery after a power loss.
 //!
 //! An entry is its body's length, its body's CRC, and the body: an encoded [`Entry`]. An erased
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::file::FileName;
+use crate::file::{ArchiveFile, FileName};
 
 /// A longer append gains little from a shared sync, and would be written three times.
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
@@ -39,17 +39,17 @@ const HEADER_LENGTH: u64 = 2 * size_of::<u32>() as u64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
-    pub name: FileName,
+    pub file: ArchiveFile,
     pub offset: u64,
     pub bytes: Bytes,
 }
 
-/// What was done to the archive's files, and is not yet durable.
+/// A change of the archive's files that must become durable.
 pub enum Change {
     Append(Entry),
     /// A file was created or renamed.
     Link,
-    Remove(FileName),
+    Remove(ArchiveFile),
 }
 
 struct QueuedChange {
@@ -100,22 +100,31 @@ impl JournalDisk {
             result => result.map(Some),
         }
     }
+
+    /// Tries the partial name first, so that it finds a snapshot that is committed meanwhile.
+    async fn open_archive_file(&self, file: ArchiveFile) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        let format_name = |is_partial| FileName { file: file.clone(), is_partial }.to_string();
+        match self.open_existing_file(&format_name(true)).await? {
+            None => self.open_existing_file(&format_name(false)).await,
+            partial_file => Ok(partial_file),
+        }
+    }
 }
 
 /// The segments that take no more entries.
 struct ClosedSegments {
     disk: JournalDisk,
     /// The files that each segment has entries of, by its number.
-    files: Mutex<BTreeMap<u64, BTreeSet<FileName>>>,
+    files: Mutex<BTreeMap<u64, BTreeSet<ArchiveFile>>>,
     checkpoint_lock: tokio::sync::Mutex<()>,
 }
 
 impl ClosedSegments {
     async fn run_checkpoint(&self) -> io::Result<()> {
         let _guard = self.checkpoint_lock.lock().await;
-        let numbers = Vec::from_iter(self.files.lock().keys().copied());
-        for number in numbers {
-            self.apply_segment(&format_segment_name(number)).await?;
+        let segments = self.files.lock().clone();
+        for (number, files) in segments {
+            self.apply_segment(&format_segment_name(number), files).await?;
             self.disk.sync_directory().await?;
             self.files.lock().remove(&number);
         }
@@ -123,8 +132,12 @@ impl ClosedSegments {
     }
 
     /// Writing the entries again, rather than only syncing their files, is also right after a failed
-    /// sync, which may have discarded them.
-    async fn apply_segment(&self, name: &str) -> io::Result<()> {
+    /// sync, which may have discarded them. `known_files` are synced even if their entries are damaged.
+    async fn apply_segment(
+        &self,
+        name: &str,
+        known_files: BTreeSet<ArchiveFile>,
+    ) -> io::Result<()> {
         let Some(segment) = self.disk.open_existing_file(name).await? else { return Ok(()) };
         let length = segment.get_length().await? as usize;
         let contents = match read_with_retries(&*segment, 0, length).await {
@@ -135,13 +148,14 @@ impl ClosedSegments {
             }
             result => result?,
         };
-        let mut entries = parse_entries(contents);
-        entries.sort_by(|left, right| left.name.cmp(&right.name));
-        for entries in entries.chunk_by(|left, right| left.name == right.name) {
-            let file_name = entries[0].name.to_string();
-            let Some(file) = self.disk.open_existing_file(&file_name).await? else { continue };
+        let mut files = BTreeMap::from_iter(known_files.into_iter().map(|file| (file, Vec::new())));
+        for entry in parse_entries(contents) {
+            files.entry(entry.file.clone()).or_default().push(entry);
+        }
+        for (file, entries) in files {
+            let Some(file) = self.disk.open_archive_file(file).await? else { continue };
             for Entry { offset, bytes, .. } in entries {
-                file.write_at(*offset, vec![bytes.clone()]).await?;
+                file.write_at(offset, vec![bytes]).await?;
             }
             self.disk.sync_file(&*file).await?;
         }
@@ -158,7 +172,7 @@ struct OpenSegment {
     length: u64,
     erased_bytes: u64,
     /// The bodies of each file's entries that are not known to be erased.
-    bodies: BTreeMap<FileName, Vec<Range<u64>>>,
+    bodies: BTreeMap<ArchiveFile, Vec<Range<u64>>>,
 }
 
 impl OpenSegment {
@@ -175,8 +189,8 @@ impl OpenSegment {
                     entry.offset == 0
                 }
                 Change::Link => true,
-                Change::Remove(name) => {
-                    erased_bodies.extend(self.bodies.get(name).into_iter().flatten().cloned());
+                Change::Remove(file) => {
+                    erased_bodies.extend(self.bodies.get(file).into_iter().flatten().cloned());
                     true
                 }
             };
@@ -198,8 +212,8 @@ impl OpenSegment {
             disk.sync_file(&**file).await?;
         }
         for change in changes {
-            if let Change::Remove(name) = change {
-                self.bodies.remove(name);
+            if let Change::Remove(file) = change {
+                self.bodies.remove(file);
             }
         }
         if needs_directory_sync { disk.sync_directory().await } else { Ok(()) }
@@ -212,7 +226,7 @@ impl OpenSegment {
         buffer.extend_from_slice(&body);
         let start = self.length + HEADER_LENGTH;
         self.length = start + body.len() as u64;
-        self.bodies.entry(entry.name.clone()).or_default().push(start..self.length);
+        self.bodies.entry(entry.file.clone()).or_default().push(start..self.length);
     }
 
     fn is_full(&self) -> bool {
@@ -278,16 +292,16 @@ impl Journal {
 
     /// Returns once `change` is durable. After a removal, no segment holds bytes of the file.
     pub async fn commit_change(&self, change: Change) -> io::Result<()> {
-        let removed_name =
-            if let Change::Remove(name) = &change { Some(name.clone()) } else { None };
+        let removed_file =
+            if let Change::Remove(file) = &change { Some(file.clone()) } else { None };
         if self.closed.files.lock().len() >= MAX_CLOSED_SEGMENT_COUNT {
             self.closed.run_checkpoint().await?;
         }
         let (result_sender, result) = oneshot::channel();
         self.queue.send(QueuedChange { change, result_sender }).await.map_err(io::Error::other)?;
         result.await.map_err(io::Error::other)??;
-        if let Some(name) = removed_name
-            && self.closed.files.lock().values().any(|names| names.contains(&name))
+        if let Some(file) = removed_file
+            && self.closed.files.lock().values().any(|files| files.contains(&file))
         {
             self.closed.run_checkpoint().await?;
         }

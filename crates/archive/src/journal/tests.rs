@@ -3,11 +3,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use groupstore_commit_log::LocalDisk;
-use groupstore_consensus::RaftGroupId;
 use tempfile::TempDir;
 
 use super::*;
-use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
+use crate::file::FileKind;
 
 struct Fixture {
     directory: TempDir,
@@ -16,16 +15,7 @@ struct Fixture {
 }
 
 fn create_name(group_number: u16) -> FileName {
-    let file = ArchiveFile {
-        group_id: RaftGroupId(group_number),
-        lineage: Lineage { index_id: 1, recovery_id: None },
-        number: FileNumber { term: 1, sequence: 1 },
-        kind: FileKind::Changes { previous: None },
-        start_index: 0,
-        key_id: [0; 4],
-        disk_ids: Vec::new(),
-    };
-    FileName { file, is_partial: false }
+    FileName::create_example(group_number, FileKind::Changes { previous: None })
 }
 
 fn contains_bytes(path: &Path, bytes: &[u8]) -> bool {
@@ -60,13 +50,13 @@ impl Fixture {
         if offset == 0 {
             std::fs::write(self.get_path(name), b"").unwrap();
         }
-        let entry = Entry { name: name.clone(), offset, bytes: bytes.to_vec().into() };
+        let entry = Entry { file: name.file.clone(), offset, bytes: bytes.to_vec().into() };
         self.journal.commit_change(Change::Append(entry)).await
     }
 
     async fn remove_file(&self, name: &FileName) {
         std::fs::remove_file(self.get_path(name)).unwrap();
-        self.journal.commit_change(Change::Remove(name.clone())).await.unwrap();
+        self.journal.commit_change(Change::Remove(name.file.clone())).await.unwrap();
     }
 
     async fn reopen_journal(&mut self) {
@@ -87,6 +77,15 @@ async fn reopening_restores_the_appends_that_the_files_lost() {
     fixture.reopen_journal().await;
     assert_eq!(names.map(|name| fixture.read_file(&name)), [b"first second"; 2]);
     assert!(fixture.list_segments().is_empty());
+}
+
+#[tokio::test]
+async fn checkpoint_writes_a_snapshot_that_is_not_renamed_yet() {
+    let mut fixture = Fixture::create().await;
+    let name = FileName::create_example(1, FileKind::Snapshot);
+    fixture.append_bytes(&name, 0, b"rows").await.unwrap();
+    fixture.reopen_journal().await;
+    assert_eq!(fixture.read_file(&name), b"rows");
 }
 
 #[tokio::test]
