@@ -49,7 +49,57 @@ Counterexamples that shaped the files' order:
   in 22 s, where the periodic flushes need 726. Each shard now flushes early in bursts of 24, and then once in 8 s: 1,455 appends,
   of which up to 792 are the first burst.
 - Appends first had no limit per disk. A disk with 10 s syncs collected one abandoned sync per shard and retry, and the test of a slow disk
-  failed. A disk now runs two at a time, and drops those whose deadline has passed.
+  failed. A limit of two at a time fixed that test, but not [the number of syncs](#one-sync-per-disk).
+
+## One sync per disk
+
+Each shard first synced its own file on three disks every second. With 32 shards on 8 disks that is 12 syncs per disk and second,
+and with 256 shards 96. The test of slow syncs (80-120 ms) found it: the disks did little else, and a third to two thirds of 3,500 PUT/s were refused.
+
+Rejected without a trial: a longer flush interval weakens the 5 s bound, and still grows with the shards. `syncfs` would wait for every other
+file's dirty pages. One file per index node needs another format, and a shard's files could no longer be removed alone.
+
+3,500 PUT/s of 4 KiB through one gateway, on tmpfs without TLS. Each row adds to the one above. One run each unless stated.
+
+| Design, with syncs of 80-120 ms | Median PUT, ms: steady; during snapshots | Refusals after a cold start end in second |
+|---|---|---|
+| 0.3.0, without an archive | 355 | 2-3 |
+| A sync per append | 684 during the first snapshots | Not within 8 |
+| A journal per disk; all shards flush on the second | 410; 520-680 | 3 |
+| One archive sync at a time | 410; 490-600 | 4 |
+| A snapshot is synced every 4 MiB and at its commit, not after each page | 410; 490-700 | 5 |
+| A pause after each batch; short snapshots in the journal | 420; 420-560 | 2-4, in 25 runs |
+| The same, but short snapshots synced directly; not kept | 450-530 during the first snapshots | 3-5, in 6 runs |
+
+The two rows without a gain of their own bound what a PUT's sync can queue behind, and the syncs of a large snapshot.
+While all shards write snapshots on such disks, the archive lags by about 5 s. The remaining refusals are those of a gateway's limit,
+which starts at 512 and takes about 2 s to reach the 1,600 requests that are in flight.
+
+| 256 shards with syncs of 2-10 ms, for 30 s | Median PUT; p99, ms | The archive's lag at the end |
+|---|---|---|
+| 0.3.0 | 31; 42 | |
+| A sync per append | 51; 67 | About 30 s: 224 of the 257 first snapshots were written |
+| A journal per disk, and one sync at a time | 30; 49 | Under 1 s |
+
+The first version of the journal had a fault, which the [independent check](independent-check.md#check-of-040) found. It entered a short snapshot under its
+committed name before the rename. If the writer timed out and removed the partial file meanwhile, the entry outlived an erasure. Entries now name the
+file without its state, and each file has one change at a time.
+
+## Frees in bursts
+
+The archive cost a fifth of the goodput, with a tail that barely depended on the rate. One flush ends the waits of all storage nodes, so all of
+them punched a second's holes at once. 4,500 photo cycles/s over HTTPS on 12 cores, in windows of 10 s, one run each. Other cores were loaded.
+
+| Build | p99 by window, ms | CPU per cycle, us: gateway, storage, index | Disk use |
+|---|---|---|--:|
+| 0.3.0 | 58, 61, 57 | 852, 695, 338 | 1.22 |
+| A sync per append | 123, 145, 157, with up to 2% steal | 976, 854, 421 | 1.34 |
+| The journal | 123, 248, 255 | 954, 874, 407 | 1.30 |
+| The journal, and frees that do not wait (unsafe) | 62, 55, 87 | 866, 762, 384 | 1.23 |
+| The journal, and a random delay of up to 1 s after the wait | 62, 56, 73 | 878, 774, 394 | 1.35 |
+
+The delay is kept, and is at most twice the wait, so an idle cluster frees at once. The bursts also cost 100 us of storage CPU per cycle.
+Not tried: a release is usually archived before it reaches its disk, so a log index in each release could remove most waits, and the extra disk use.
 
 ## Measurements
 
@@ -63,13 +113,11 @@ One run each, on a shared 32-core machine under heavy other load, with all nodes
 | The whole `restore`, onto three index nodes | 2.7 s, or 120,000 objects per second |
 | Traffic with 600 PUTs and DELETEs per second | 490 bytes per pair and copy, including snapshots |
 
-At that rate 100 million objects would take 14 minutes, and 4 billion 9 hours, through one machine. Neither was run, and the cost in
-goodput was not measured.
+At that rate 100 million objects would take 14 minutes, and 4 billion 9 hours, through one machine. Neither was run.
 
 ## What remains
 
-- A restore replaces all shards. The surviving ones lose nothing that they archived, but they stop meanwhile.
-- The restore does not list the keys of later records, and there is no directory or S3 target.
+- There is no directory or S3 target.
 - A new leader needs the controller once, for the recovery ID. A shard without a leader holds back all reclamation.
 - While fewer than `parity + 1` failure domains work, changes get fewer copies. A restore warns of missing nodes, and refuses if
   more than `parity` domains are missing.
