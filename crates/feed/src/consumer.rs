@@ -110,6 +110,10 @@ impl Consumer {
         })
     }
 
+    pub fn get_saved_token(&self) -> u64 {
+        self.saved.token
+    }
+
     /// Empty before the first checkpoint.
     pub fn get_saved_state(&self) -> &[u8] {
         &self.saved.state

@@ -213,7 +213,7 @@ impl<'a> Notifier<'a> {
                 selected.push(entry);
             }
         }
-        let found = self.find_dead_letters(&selected).await;
+        let found = self.find_dead_letters(&selected).await?;
         batch.is_queue_full = found.total_count >= MAX_DEAD_LETTER_COUNT;
         batch.deferred = selected.extract_if(.., |x| found.keys.contains(get_key(x))).collect();
         if !selected.is_empty() {
@@ -222,14 +222,19 @@ impl<'a> Notifier<'a> {
         Ok(batch)
     }
 
-    async fn find_dead_letters(&self, entries: &[Entry]) -> FoundDeadLetters {
+    async fn find_dead_letters(
+        &self,
+        entries: &[Entry],
+    ) -> Result<FoundDeadLetters, OwnershipLost> {
         let Consumer { objects, shard_id, dead_letters, .. } = &self.consumer;
         if !dead_letters.may_exist {
-            return FoundDeadLetters::default();
+            return Ok(FoundDeadLetters::default());
         }
         let keys = entries.iter().map(|entry| get_key(entry).into()).collect();
-        let query = FindDeadLetters { queue: dead_letters.queue, keys };
-        retry_index_call(|deadline| objects.index().query(*shard_id, query.clone(), deadline)).await
+        let expected_token = self.consumer.get_saved_token();
+        let query = FindDeadLetters { queue: dead_letters.queue, keys, expected_token };
+        let attempt = |deadline| objects.index().query(*shard_id, query.clone(), deadline);
+        retry_index_call(attempt).await.ok_or(OwnershipLost)
     }
 
     /// The permit is `None` only for a batch without a message. A consumer holds no entries while it

@@ -70,11 +70,13 @@ pub struct ListDeadLetters {
     pub max_count: usize,
 }
 
-/// Which of `keys` have a dead letter.
+/// Which of `keys` have a dead letter. The answer is `None` unless the consumer's checkpoint has
+/// `expected_token`: a shard that lacks it may also lack the dead letters that were saved with it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FindDeadLetters {
     pub queue: DeadLetterQueue,
     pub keys: BTreeSet<String>,
+    pub expected_token: u64,
 }
 
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]

@@ -64,7 +64,7 @@ define_queries! {
     ReadFeed -> FeedPage,
     GetCheckpoint -> Option<SavedConsumer>,
     ListDeadLetters -> Vec<DeadLetter>,
-    FindDeadLetters -> FoundDeadLetters,
+    FindDeadLetters -> Option<FoundDeadLetters>,
     FindErasedEntries -> ErasedEntries
 }
 
@@ -88,7 +88,13 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         }
         Query::ListDeadLetters(query) => codec::encode(&query.run(reader)?),
         Query::FindErasedEntries(query) => codec::encode(&query.run(reader)?),
-        Query::FindDeadLetters(query) => codec::encode(&query.run(reader)?),
+        Query::FindDeadLetters(query) => {
+            let DeadLetterQueue { bucket_id, consumer_id } = query.queue;
+            let checkpoint: Checkpoint =
+                reader.get(&encode_checkpoint_key(bucket_id, consumer_id))?.unwrap_or_default();
+            let is_owner = checkpoint.token == query.expected_token;
+            codec::encode(&is_owner.then(|| query.run(reader)).transpose()?)
+        }
     })
 }
 

@@ -5,8 +5,8 @@ use groupstore_index::erasure::{
 };
 use groupstore_index::feed::{
     self, Action, Checkpoint, ConsumerId, Cursor, DeadLetter, DeadLetterChange, DeadLetterId,
-    DeadLetterQueue, EntryContent, FeedPage, FindErasedEntries, ListDeadLetters, ReadFeed,
-    Sequence,
+    DeadLetterQueue, EntryContent, FeedPage, FindDeadLetters, FindErasedEntries, ListDeadLetters,
+    ReadFeed, Sequence,
 };
 use groupstore_index::protocol::{KeyVersion, Receipt};
 use groupstore_index::queries::ShardQuery;
@@ -222,6 +222,21 @@ fn dead_letters_of_a_key_are_adjacent_and_a_repeated_save_brings_none_back() {
     assert_eq!(shard.list_letters(), letters[1..]);
     shard.set_consumers(2, &[]);
     assert_eq!(shard.count_rows(b"e"), 1);
+}
+
+#[test]
+fn shard_without_the_consumers_checkpoint_does_not_say_that_a_key_has_no_dead_letter() {
+    let mut shard = Shard::default();
+    let find_keys = |shard: &Shard, expected_token| {
+        let query = FindDeadLetters { queue: QUEUE, keys: ["a".into()].into(), expected_token };
+        let found: Option<feed::FoundDeadLetters> = shard.run_query(query.into_query());
+        found.map(|found| Vec::from_iter(found.keys))
+    };
+    assert_eq!(find_keys(&shard, 1), None);
+    shard.set_consumers(1, &[7]);
+    shard.save_letters(&[create_letter("a", 1)], [0, 1]).unwrap();
+    assert_eq!(find_keys(&shard, 1), Some(vec!["a".into()]));
+    assert_eq!(find_keys(&shard, 2), None);
 }
 
 #[test]
