@@ -4,9 +4,8 @@ use groupstore_index::maintenance::{MaintenanceState, Query};
 use groupstore_maintenance::{MaintenanceIndex, MaintenanceOptions};
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
-use groupstore_types::GroupId;
 
-use crate::harness::{Cluster, create_options};
+use crate::harness::{Body, Cluster, create_options};
 
 fn restart_with_disk(cluster: &mut Cluster, disk: SimulatedDisk) {
     cluster.hosts.cut_power(2);
@@ -31,38 +30,33 @@ fn rolled_back_disk_is_repaired_before_a_running_scrub_ends() {
     assert_eq!(cluster.fetch_status().verifying_shard_count, 2);
 }
 
-/// A shard's first page does not wait, and a restart reports only the last group, which fills a
-/// second page only with some seeds.
+/// A group ends with the batch that fills it, so whether the objects share one depends on timing.
+fn put_objects_into_one_group(cluster: &Cluster, count: usize) -> Vec<Body> {
+    let disk_id = cluster.find_disk_id(2);
+    loop {
+        let bodies = cluster.put_objects(count, 200);
+        let locations = bodies.iter().flat_map(|body| &body.chunk.locations);
+        let group_ids = locations.filter(|x| x.disk_id == disk_id).map(|x| x.group_id);
+        let last_group_id = group_ids.clone().max();
+        if group_ids.filter(|id| Some(*id) == last_group_id).count() >= count * 7 / 8 {
+            return bodies;
+        }
+    }
+}
+
 #[test]
 fn fragments_reclaimed_during_a_verification_do_not_count_as_degraded() {
-    let overlap_count = (1..9).filter(|&seed| reclaim_during_verification(seed, |_| {})).count();
-    assert!(overlap_count > 0, "every verification ended before its collection");
-}
-
-#[test]
-fn fragments_reclaimed_during_a_verification_of_all_groups_do_not_count_as_degraded() {
-    let has_overlap = reclaim_during_verification(1, |cluster| {
-        cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 0);
-        let index = MaintenanceIndex::for_operator(cluster.index.clone());
-        let groups = GroupId::default()..GroupId { incarnation: 2, sequence: 0 };
-        cluster.hosts.run(index.report_suspects(cluster.find_disk_id(2), groups)).unwrap();
-    });
-    assert!(has_overlap, "the verification ended before the collection");
-}
-
-/// Calls `after_restart` once both shards verify the restarted disk. Returns whether the collection
-/// ended before the verification.
-fn reclaim_during_verification(seed: u64, after_restart: impl FnOnce(&Cluster)) -> bool {
     // At this rate a page waits for seconds between its scan and its verification.
     let options = MaintenanceOptions { repair_bytes_per_second: 8 << 20, ..create_options() };
-    let cluster = Cluster::start(seed, 3, 1, options);
-    let bodies = cluster.put_objects(700, 200);
+    let cluster = Cluster::start(1, 3, 1, options);
+    // A restart reports only the last group, and a shard's first page does not wait. So that group
+    // must fill a second page in both shards.
+    let bodies = put_objects_into_one_group(&cluster, 700);
     cluster.hosts.cut_power(2);
     cluster.hosts.start_node(2);
     cluster.wait_until(|| cluster.fetch_status().verifying_shard_count == 2);
-    after_restart(&cluster);
-    let index = MaintenanceIndex::for_operator(cluster.index.clone());
     // A shard starts its scan once its worker has taken the suspects over.
+    let index = MaintenanceIndex::for_operator(cluster.index.clone());
     for shard_id in cluster.index.list_shards() {
         cluster.wait_until(|| {
             let query = index.run_query::<MaintenanceState>(shard_id, Query::GetState);
@@ -77,9 +71,8 @@ fn reclaim_during_verification(seed: u64, after_restart: impl FnOnce(&Cluster)) 
         assert_eq!(status.degraded_chunk_count, 0);
         status.verifying_shard_count == 0
     });
-    let has_overlap = !cluster.has_remains(&deleted);
+    assert!(!cluster.has_remains(&deleted), "the verification ended before the collection");
     cluster.assert_intact(&live);
-    has_overlap
 }
 
 #[test]
