@@ -132,9 +132,12 @@ impl Directory {
             return Err(io::Error::new(ErrorKind::StorageFull, "its disk is full"));
         }
         let file = if offset == 0 {
-            let file = self.disk.create_file(&name.to_string()).await?;
+            // An audit that follows the writer's timeout must list every file that can still appear.
+            if Instant::now() >= deadline {
+                return Err(ErrorKind::TimedOut.into());
+            }
             lengths.lock().insert(name.clone(), 0);
-            file
+            self.disk.create_file(&name.to_string()).await?
         } else if name.is_partial {
             self.take_snapshot_file(&name)?
         } else {
@@ -188,9 +191,10 @@ impl Directory {
 
     async fn remove_file(&self, name: FileName) -> io::Result<()> {
         let Contents { journal, lengths } = self.load_contents().await?;
-        // A snapshot may have been committed since it was listed, and then needs its journal entry.
-        if !lengths.lock().contains_key(&name) {
-            return Ok(());
+        if name.is_partial
+            && lengths.lock().contains_key(&FileName { is_partial: false, ..name.clone() })
+        {
+            return Err(io::Error::other("the snapshot was committed after it was listed"));
         }
         self.snapshot_files.lock().remove(&name);
         match self.disk.remove_file(&name.to_string()).await {
@@ -369,14 +373,24 @@ mod tests {
         let disk = Arc::new(LocalDisk::open(path.path()).unwrap());
         let name = FileName::create_example(1, FileKind::Snapshot);
         let directory = Directory::new(disk.clone(), 0);
-        for operation in
-            [FileOperation::Append { offset: 0 }, FileOperation::Commit, FileOperation::Remove]
-        {
+        for operation in [FileOperation::Append { offset: 0 }, FileOperation::Commit] {
             run_change(&directory, &name, operation).await.unwrap();
         }
+        // The audit must not take the snapshot for removed.
+        run_change(&directory, &name, FileOperation::Remove).await.unwrap_err();
         let committed = FileName { is_partial: false, ..name };
         std::fs::write(path.path().join(committed.to_string()), b"").unwrap();
         assert_eq!(Directory::new(disk, 0).read_file(&committed, 0, 100).await.unwrap(), BYTES);
+    }
+
+    #[tokio::test]
+    async fn append_creates_no_file_after_its_deadline() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Arc::new(LocalDisk::open(path.path()).unwrap()), 0);
+        let name = FileName::create_example(1, FileKind::Snapshot);
+        let result = directory.append_bytes(name, 0, BYTES.into(), Instant::now()).await;
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::TimedOut);
+        assert_eq!(std::fs::read_dir(path.path()).unwrap().count(), 0);
     }
 
     #[tokio::test]

@@ -77,6 +77,20 @@ fn parse_entries(mut contents: Bytes) -> Vec<Entry> {
     entries
 }
 
+/// Skips a range with a bad sector, which would otherwise fail every later checkpoint. A scrub
+/// replaces that file.
+async fn rewrite_bytes(file: &dyn DiskFile, offset: u64, bytes: Bytes) -> io::Result<()> {
+    let length = bytes.len();
+    let Err(write_error) = file.write_at(offset, vec![bytes]).await else { return Ok(()) };
+    match read_with_retries(file, offset, length).await {
+        Err(error) if is_media_error(&error) => {
+            tracing::warn!(offset, length, %error, "an archive file has a bad sector");
+            Ok(())
+        }
+        _ => Err(write_error),
+    }
+}
+
 /// Runs one sync at a time, so that a PUT's sync queues behind at most one of the archive's.
 struct JournalDisk {
     inner: Arc<dyn Disk>,
@@ -155,7 +169,7 @@ impl ClosedSegments {
         for (file, entries) in files {
             let Some(file) = self.disk.open_archive_file(file).await? else { continue };
             for Entry { offset, bytes, .. } in entries {
-                file.write_at(offset, vec![bytes]).await?;
+                rewrite_bytes(&*file, offset, bytes).await?;
             }
             self.disk.sync_file(&*file).await?;
         }

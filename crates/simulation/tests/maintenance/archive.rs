@@ -355,6 +355,20 @@ fn damage_is_an_error_only_if_every_copy_has_it() {
 }
 
 #[test]
+fn bad_sector_in_a_journaled_file_blocks_no_erasure_after_a_restart() {
+    let (cluster, bodies) = start_archived_cluster();
+    let hosts = &cluster.hosts;
+    let names = list_archive_files(hosts, 0, "0001-changes");
+    hosts.disks[0].break_sector(&names[0], 600);
+    hosts.stop_node(0);
+    hosts.start_node(0);
+    hosts.advance_time(1500);
+    cluster.delete_objects(&bodies);
+    wait_for_goal(&cluster, ArchiveGoal::Erased);
+    assert_eq!(hosts.disks[0].count_broken_sectors(), 0);
+}
+
+#[test]
 fn missing_file_is_an_error() {
     let (cluster, _) = start_archived_cluster();
     let hosts = &cluster.hosts;
