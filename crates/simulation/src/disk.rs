@@ -137,8 +137,8 @@ impl SimulatedDisk {
     }
 
     pub fn has_transient_errors(&self) -> bool {
-        let DiskCondition { error_probability, fails_syncs, is_full, .. } = *self.condition.lock();
-        error_probability > 0.0 || fails_syncs || is_full
+        let DiskCondition { error_probability, fails_syncs, .. } = *self.condition.lock();
+        error_probability > 0.0 || fails_syncs
     }
 
     pub fn set_condition(&self, condition: DiskCondition) {

@@ -55,8 +55,16 @@ pub fn needs_empty_directory(error: &anyhow::Error, directory: &Directory) -> bo
     let is_corrupt = |error: &io::Error| {
         CorruptionError::is_cause_of(error) || error.kind() == io::ErrorKind::InvalidData
     };
+    let io_error = match error.downcast_ref() {
+        Some(MaintenanceError::Io(error)) => Some(error),
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    let is_full_or_hung = io_error.is_some_and(|error| {
+        matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::TimedOut)
+    });
     error.downcast_ref().is_some_and(is_corrupt)
         || error.is::<UnusableDisk>()
+            && !is_full_or_hung
             && matches!(error.downcast_ref(), None | Some(MaintenanceError::Io(_)))
             && directory.disk.count_broken_sectors() > 0
             && !directory.disk.has_transient_errors()

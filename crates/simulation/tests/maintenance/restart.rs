@@ -30,7 +30,8 @@ fn rolled_back_disk_is_repaired_before_a_running_scrub_ends() {
     assert_eq!(cluster.fetch_status().verifying_shard_count, 2);
 }
 
-/// A group ends with the batch that fills it, so whether the objects share one depends on timing.
+/// Returns the objects of the last round, of which most are in the last group of disk 2. A group ends
+/// with the batch that fills it, so that depends on timing.
 fn put_objects_into_one_group(cluster: &Cluster, count: usize) -> Vec<Body> {
     let disk_id = cluster.find_disk_id(2);
     loop {
@@ -41,6 +42,7 @@ fn put_objects_into_one_group(cluster: &Cluster, count: usize) -> Vec<Body> {
         if group_ids.filter(|id| Some(*id) == last_group_id).count() >= count * 7 / 8 {
             return bodies;
         }
+        cluster.delete_objects(&bodies);
     }
 }
 
