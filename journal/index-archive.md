@@ -75,6 +75,8 @@ The two rows without a gain of their own bound what a PUT's sync can queue behin
 While all shards write snapshots on such disks, the archive lags by about 5 s. The remaining refusals are those of a gateway's limit,
 which starts at 512 and takes about 2 s to reach the 1,600 requests that are in flight.
 
+With syncs of 3 s no append meets its timeout, and the retries took every other sync, so `status` showed 6 s. After two such batches the journal pauses for 6 s.
+
 | 256 shards with syncs of 2-10 ms, for 30 s | Median PUT; p99, ms | The archive's lag at the end |
 |---|---|---|
 | 0.3.0 | 31; 42 | |

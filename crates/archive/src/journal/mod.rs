@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::file::{ArchiveFile, FileName};
+use crate::placement::WRITE_TIMEOUT;
 
 /// A longer append gains little from a shared sync, and would be written three times.
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
@@ -35,6 +36,9 @@ pub const MAX_QUEUED_CHANGES: usize = 256;
 /// disk's syncs to the PUTs. The maximum keeps the archive current.
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// Applies instead after two batches that outlasted their writers' timeout. Such a disk cannot keep
+/// the archive current, and the retries would take half of its syncs.
+const OVERDUE_PAUSE: Duration = WRITE_TIMEOUT.saturating_mul(2);
 const HEADER_LENGTH: u64 = 2 * size_of::<u32>() as u64;
 
 #[derive(Serialize, Deserialize)]
@@ -255,6 +259,7 @@ async fn commit_batches(
 ) {
     let mut segment = OpenSegment { number: first_number, ..OpenSegment::default() };
     let mut batch = Vec::new();
+    let mut previous_duration = Duration::ZERO;
     while queue.recv_many(&mut batch, MAX_QUEUED_CHANGES).await > 0 {
         let (changes, result_senders): (Vec<_>, Vec<_>) =
             batch.drain(..).map(|queued| (queued.change, queued.result_sender)).unzip();
@@ -276,7 +281,11 @@ async fn commit_batches(
             let copy_error = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
             drop(result_sender.send(result.as_ref().copied().map_err(copy_error)));
         }
-        sleep(MAX_PAUSE.min(PAUSE_FACTOR * start.elapsed())).await;
+        let duration = start.elapsed();
+        let is_overdue = duration.min(previous_duration) > WRITE_TIMEOUT;
+        previous_duration = duration;
+        sleep(if is_overdue { OVERDUE_PAUSE } else { MAX_PAUSE.min(PAUSE_FACTOR * duration) })
+            .await;
     }
 }
 
