@@ -10,9 +10,11 @@ use groupstore_types::{DiskId, NodeId};
 use tokio::time::Instant;
 
 use crate::heartbeat::Heartbeat;
-use crate::{ClusterMap, DiskReport, DiskState, MapChange, Role};
+use crate::{ClusterMap, DiskReport, DiskState, MapChange, NodeEntry, Role};
 
 pub const PASSES_PER_TIMEOUT: u32 = 10;
+/// Longer than the heartbeat interval. An index node that has a successor is down after this many.
+const PASSES_PER_HEARTBEAT_GAP: u32 = 3;
 /// Free space is republished when some disk's has changed by this fraction of its capacity.
 const SPACE_STEP_DIVISOR: u64 = 50;
 
@@ -50,6 +52,15 @@ struct LastHeartbeat {
     registered_version: u64,
     missed_pass_count: u32,
     disks: Option<Vec<DiskReport>>,
+}
+
+/// Whether another index node has since registered at the address of `node`. Until `node` is down,
+/// passes over the index wait for it, and each change of leader restarts its timeout.
+fn has_successor(map: &ClusterMap, node: &NodeEntry) -> bool {
+    let is_successor = |other: &NodeEntry| {
+        other.registered_version > node.registered_version && other.address == node.address
+    };
+    node.role == Role::Index && map.list_nodes(Role::Index).any(|(_, other)| is_successor(other))
 }
 
 impl LivenessTracker {
@@ -104,7 +115,8 @@ impl LivenessTracker {
                     disks,
                 };
             }
-            let is_silent = last.missed_pass_count >= PASSES_PER_TIMEOUT;
+            let is_silent = last.missed_pass_count >= PASSES_PER_TIMEOUT
+                || last.missed_pass_count >= PASSES_PER_HEARTBEAT_GAP && has_successor(map, node);
             if node.is_up && is_silent || !node.is_up && has_heartbeat {
                 changes.push(MapChange::SetLiveness { node_id, is_up: has_heartbeat });
             } else if is_silent {

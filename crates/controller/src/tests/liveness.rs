@@ -1,11 +1,11 @@
 use std::time::Duration;
 
-use groupstore_types::DiskId;
+use groupstore_types::{DiskId, NodeId};
 
 use super::TestState;
 use crate::heartbeat::Heartbeat;
 use crate::reconciler::liveness::LivenessTracker;
-use crate::{DiskReport, DiskSpace, DiskState};
+use crate::{DiskReport, DiskSpace, DiskState, NodeDescriptor, Role};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_DELAY: Duration = Duration::from_secs(100);
@@ -85,6 +85,19 @@ async fn new_leader_waits_for_heartbeats_but_not_for_another_repair_delay() {
     tokio::time::advance(REPAIR_DELAY).await;
     assert_eq!(leader.run_passes(9, 1).await, (1, 0));
     assert_eq!(leader.run_passes(3, 1).await, (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_node_whose_address_another_has_taken_is_down_before_the_timeout() {
+    let mut leader = TestLeader::new(0);
+    for (id, address) in [(1, "taken:1"), (2, "other:1"), (3, "taken:1")] {
+        let mut registration = leader.state.create_registration(id, &[]);
+        registration.descriptor = NodeDescriptor::new(Role::Index, address, address);
+        leader.state.apply_registration(registration).unwrap();
+    }
+    assert_eq!(leader.run_passes(3, 3).await, (0, 0));
+    leader.run_passes(1, 3).await;
+    assert_eq!(Vec::from_iter(leader.state.map.list_down_nodes()), [NodeId(1)]);
 }
 
 #[tokio::test(start_paused = true)]
