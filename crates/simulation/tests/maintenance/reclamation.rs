@@ -74,9 +74,9 @@ fn slow_upload_commits_after_its_first_chunk_was_fenced_and_moved() {
 
 #[test]
 fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
-    // An overlap lasts about a millisecond, so not every seed has one.
+    // An overlap lasts about a millisecond, so few seeds have one.
     assert_eq!(
-        BTreeSet::from_iter((4..14).flat_map(complete_uploads_during_collection)),
+        BTreeSet::from_iter((4..104).flat_map(complete_uploads_during_collection)),
         [(false, false), (false, true), (true, true)].into(),
         "completions must precede, overlap and follow the relocations of their parts"
     );
