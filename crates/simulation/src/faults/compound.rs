@@ -12,6 +12,8 @@ use crate::production::Operator;
 use crate::world::World;
 
 const COLLECTION_TIME: Duration = Duration::from_secs(2);
+/// A collection also waits for the index archive before it frees bytes.
+const ARCHIVE_TIME: Duration = Duration::from_secs(2);
 /// Enough for the controller to start and finish the move of a replica.
 const MOVE_TIME: Duration = Duration::from_millis(500);
 /// Enough for a connection to fail after its unanswered pings.
@@ -78,8 +80,14 @@ impl FaultInjector {
         world: &mut World,
         duration: Duration,
     ) -> bool {
-        let gateway = self.choose_host(world, Role::Gateway);
-        world.pause_process(gateway, COLLECTION_TIME + duration, true);
+        // Few gateways have uncommitted locations at any one time, so half of these faults take all.
+        let gateways = match self.random.draw_bool(0.5) {
+            true => world.list_hosts(Role::Gateway),
+            false => vec![self.choose_host(world, Role::Gateway)],
+        };
+        for gateway in gateways {
+            world.pause_process(gateway, COLLECTION_TIME + ARCHIVE_TIME + duration, true);
+        }
         world.spawn_client_task(Operator(world.create_node(0)).request_collection());
         true
     }

@@ -26,7 +26,7 @@ pub enum Fault {
     /// Drains an index node, and meanwhile stalls the index nodes' syncs one by one and cuts
     /// their power.
     PowerLossDuringMove,
-    /// Suspends a gateway, with its uncommitted locations, while every group is collected.
+    /// Suspends gateways, with their uncommitted locations, while every group is collected.
     SuspensionAcrossCollection,
     ConnectionReset,
     MessageDelay,
