@@ -372,3 +372,24 @@ fault tolerance, because a gateway ran on for about 30 s. That is within `shutdo
 | Short scans during evictions | The same assertions, with 50,000 keys instead of 10,000 |
 | Blocks of compacted files | As strict: only its baseline is measured after a reopening |
 | Index cleanup and feed, policies, routing, format fixture | The same assertions, adapted to the new interfaces and format |
+
+### After the archive's journal
+
+Two more models checked it, with a third recorder and checker: 36 clients over HTTPS, with multipart uploads, on 7 storage nodes and 8 shards.
+The faults were those above, and a generator saturated the cluster for 70 s. The last row is a rerun of the same tools by the author.
+
+| Build | Faults | Requests | Acknowledged writes | Slowest refusal, ms | Violations of P1-P5 | Falsified histories detected |
+|---|--:|--:|--:|--:|--:|--:|
+| aed0506 | 46 | 624,308 | 212,499 | 1,522 | 0 | 50 of 50 |
+| b6b5d5c | 29 | 366,254 | 124,096 | 1,509 | 0 | 50 of 50 |
+| With the fixes below | 19 | 197,030 | 66,114 | 1,543 | 0 | 50 of 50 |
+
+Eight restores under load, two of them of single shards, lost no write older than 0.9 s. In five, the journaled ends of the change files were cut off first.
+With the journals deleted too, 25 s were lost, so that check can fail.
+
+The first check found one violation: on a slow disk, a snapshot stayed in the journal after an erasure's receipt. The second could no longer reproduce it.
+By reading, they also found a snapshot that could be acknowledged without a sync, three races with the audit's removals, and a bad sector that failed
+every checkpoint. All are fixed. `list-lost-writes` omitted one lost key, probably a multipart upload that lost only its completion. Two downloads ended early,
+apparently because their objects were deleted during `admin reclaim`. Real power losses, versions, events and replication were not covered.
+
+The test of completions during a collection now runs 100 seeds, because the archive spreads the relocations and only 9 have an overlap.

@@ -217,3 +217,15 @@ A seed now simulates 65 s and costs 3.6 CPU-seconds, on a busy machine and witho
 Three ignored tests searched 165 million states on one thread each. The search now expands 4,096 states from the top of its stack in
 parallel, and keeps 128-bit fingerprints instead of states. Every state count is unchanged. All models together took 1,970 CPU-seconds on
 a busy machine.
+
+## With the archive's journal
+
+The new timing made three of 20,000 seeds fail, each for an older reason.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 1292 | The index was initialized again while a notifier asked whether a key had a dead letter. The empty shard said no, and the key's later event went first. | The query names the consumer's checkpoint |
+| 2444, 9516 | The simulated operator took a node that could not start on a full or hung disk for one with a bad sector | It ignores those two errors |
+
+Only 2 of the 200 fixed seeds still caught `apply-ignores-fence`, because frees now come later. The suspension across a collection is 2 s longer, and half of them
+take all gateways: 5 of the first 170 seeds catch it. On eccf37d, seeds 0 to 9,999 pass.
