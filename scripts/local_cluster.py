@@ -135,6 +135,11 @@ class LocalCluster:
         ]
         return subprocess.run(command, capture_output=True, text=True, check=False)
 
+    def get_status(self) -> dict[str, Any]:
+        command = [self.binary, "status", "--json", f"--cluster={self.directory}"]
+        status: dict[str, Any] = json.loads(subprocess.check_output(command))
+        return status
+
     def run_bench(self, *arguments: str, cpus: str | None = None) -> dict[str, Any]:
         command = [BINARY, "bench", f"--cluster={self.manifest_file}", "--json", *arguments]
         result = subprocess.run(pin_command(cpus, command), stdout=subprocess.PIPE, check=False)

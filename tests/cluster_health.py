@@ -1,9 +1,6 @@
 """Waits for a healthy status, whatever the free space of the host's file system."""
 
-import json
-import subprocess
-
-from local_cluster import BINARY, wait_until
+from local_cluster import wait_until
 
 
 def is_space_low(space):
@@ -21,8 +18,7 @@ def list_space_warnings(status):
 
 def wait_until_healthy(cluster):
     def is_healthy():
-        command = [BINARY, "status", "--json", f"--cluster={cluster.directory}"]
-        status = json.loads(subprocess.check_output(command))
+        status = cluster.get_status()
         warnings = list_space_warnings(status)
         expected_health = "degraded" if warnings else "healthy"
         return (status["health"], status["problems"]) == (expected_health, warnings)

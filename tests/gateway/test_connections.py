@@ -1,19 +1,17 @@
 """Progress, half-closed connections, the descriptor limit and shutdown."""
 
 import contextlib
-import json
 import os
 import random
 import signal
 import socket
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from raw_http import format_head, open_connection, receive_response, start_upload
 
-from local_cluster import BINARY, LocalCluster, is_running, wait_until
+from local_cluster import LocalCluster, is_running, wait_until
 from s3_clients import create_client, list_keys, read_object
 
 VIDEO = random.Random(1).randbytes(12_000_000)
@@ -141,8 +139,7 @@ def test_sigterm_leaves_the_cluster_healthy_and_lets_a_long_upload_finish(tmp_pa
         connection.close()
         wait_until(lambda: not is_running(gateway["pid"]), timeout_seconds=10)
         assert read_object(create_client(cluster, 1), "photos", "key") == b"x" * 22
-        command = [BINARY, "status", "--json", f"--cluster={cluster.directory}"]
-        status = json.loads(subprocess.check_output(command))
+        status = cluster.get_status()
         assert gateway["name"] not in [node["name"] for node in status["nodes"]]
 
 

@@ -68,9 +68,6 @@ class OperatedCluster(LocalCluster):
     def get_node(self, name):
         return next(node for node in self.list_nodes() if node["name"] == name)
 
-    def get_status(self):
-        return json.loads(self.check_output("status", "--json"))
-
     def get_map(self):
         return json.loads(self.check_output("admin", "show-map"))
 

@@ -1,10 +1,8 @@
 import datetime
-import json
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import BINARY, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, expect_error, list_keys, read_object, send_raw_request
 
 
@@ -107,8 +105,7 @@ def test_cached_buckets_work_while_only_the_controller_has_no_quorum(tmp_path):
         clients[0].create_bucket(Bucket="photos")
         clients[1].put_object(Bucket="photos", Key="old", Body=b"old")
         clients[1].create_bucket(Bucket="uncached")
-        status = subprocess.check_output([BINARY, "status", "--json", f"--cluster={tmp_path}"])
-        controller, shard = (group["voters"] for group in json.loads(status)["groups"])
+        controller, shard = (group["voters"] for group in cluster.get_status()["groups"])
         names = sorted(controller, key=lambda name: name in shard)[:2]
         assert len(set(shard) - set(names)) >= 2
         nodes = [node for node in cluster.list_nodes() if node["name"] in names]

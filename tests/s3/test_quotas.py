@@ -1,11 +1,8 @@
 """A quota holds at a gateway that has not seen its bucket, and counts the parts of uploads."""
 
-import json
-import subprocess
-
 import pytest
 
-from local_cluster import BINARY, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, expect_error, send_raw_request
 
 
@@ -45,8 +42,7 @@ def name(bucket):
 @pytest.mark.parametrize("operation", ["upload_part", "upload_part_copy"])
 def test_parts_count_until_their_upload_is_aborted(cluster, writer, bucket, name, operation):
     def get_part_byte_count():
-        command = [BINARY, "status", "--json", f"--cluster={cluster.directory}"]
-        buckets = json.loads(subprocess.check_output(command))["buckets"] or []
+        buckets = cluster.get_status()["buckets"] or []
         return sum(item["part_byte_count"] for item in buckets if item["name"] == name)
 
     body = bytes(600 << 10)
