@@ -87,6 +87,15 @@ The first version of the journal had a fault, which the [independent check](inde
 committed name before the rename. If the writer timed out and removed the partial file meanwhile, the entry outlived an erasure. Entries now name the
 file without its state, and each file has one change at a time.
 
+## A long erasure looked blocked
+
+An erasure pass waits for the new snapshots in steps of 10 s, and took each expired step for a failure. With 256 shards and syncs of 50 ms, `admin erase`
+failed after 25 s with "it is being written", and it would have on any large index. The wait now tells progress from a blocker: an error that has not
+cleared, a snapshot that failed twice, or a lag of 15 s.
+
+The test of that found a second cause. A removal waited for the checkpoint of any closed segment with the file's entries, which takes one sync per shard, and
+its retries failed meanwhile (14 of 20 seeds, even on eight disks instead of three). A removal now overwrites those entries, as it does in the open segment.
+
 ## Frees in bursts
 
 The archive cost a fifth of the goodput, with a tail that barely depended on the rate. One flush ends the waits of all storage nodes, so all of

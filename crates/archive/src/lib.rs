@@ -63,6 +63,8 @@ pub enum ArchiveError {
     TooManyMissingNodes { parity_count: u8, node_names: Vec<String> },
     #[error("the index archive of {} is behind: {reason}", group_id.describe())]
     Behind { group_id: RaftGroupId, reason: String },
+    #[error("the index archive of {} is still being written", .0.describe())]
+    InProgress(RaftGroupId),
     #[error("no storage disk takes the archive")]
     NoDisk,
     #[error("another leader, or a recovered index, writes the archive")]

@@ -93,7 +93,16 @@ pub enum ArchiveGoal {
     Erased,
 }
 
-/// The response is why the goal is not met yet, if it is not.
+#[derive(Serialize, Deserialize)]
+pub enum GoalStatus {
+    Met,
+    /// Nothing has failed. The snapshots of a large index take hours.
+    InProgress,
+    Blocked {
+        reason: String,
+    },
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct WaitForGoal {
     pub group_id: RaftGroupId,
@@ -105,7 +114,7 @@ pub struct WaitForGoal {
 impl Method for WaitForGoal {
     const ID: u16 = 0x0604;
     const LANE: Lane = Lane::Control;
-    type Response = Option<String>;
+    type Response = GoalStatus;
 }
 
 /// Waits until the archive of the controller and of every shard meets `goal`.
@@ -121,6 +130,7 @@ pub async fn wait_for_archive(
 }
 
 /// Without `min_index`, waits for every change that was committed before the call.
+/// At `deadline`, returns [`ArchiveError::InProgress`] unless the archive was blocked throughout.
 pub async fn wait_for_group(
     groups: &RaftGroupClient,
     group_id: RaftGroupId,
@@ -129,6 +139,7 @@ pub async fn wait_for_group(
     min_map_version: u64,
     deadline: Instant,
 ) -> Result {
+    let mut has_progressed = false;
     loop {
         let attempt = async {
             let leader = groups.confirm_leader(group_id, deadline).await?;
@@ -136,11 +147,18 @@ pub async fn wait_for_group(
             let request = WaitForGoal { group_id, goal, min_index, min_map_version };
             Result::Ok(groups.rpc_client().call(&leader.address, &request, deadline).await?)
         };
-        let Some(reason) = attempt.await.unwrap_or_else(|error| Some(error.to_string())) else {
-            return Ok(());
+        let blocker = match attempt.await {
+            Ok(GoalStatus::Met) => return Ok(()),
+            Ok(GoalStatus::InProgress) => None,
+            Ok(GoalStatus::Blocked { reason }) => Some(reason),
+            Err(error) => Some(error.to_string()),
         };
+        has_progressed |= blocker.is_none();
         if Instant::now() + 2 * RETRY_DELAY >= deadline {
-            return Err(ArchiveError::Behind { group_id, reason });
+            return Err(match blocker {
+                Some(reason) if !has_progressed => ArchiveError::Behind { group_id, reason },
+                _ => ArchiveError::InProgress(group_id),
+            });
         }
         sleep(RETRY_DELAY).await;
     }

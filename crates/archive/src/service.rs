@@ -5,10 +5,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use groupstore_consensus::store::Store;
 use groupstore_consensus::store::passes::PassKind;
-use groupstore_consensus::{ConsensusNode, PassHook, RaftGroupId};
+use groupstore_consensus::{ConsensusNode, HookStatus, PassHook, RaftGroupId};
 use groupstore_controller::ControllerClient;
 use groupstore_rpc::{Request, Router};
 use groupstore_runtime::metrics::get_state_gauge;
@@ -18,14 +18,13 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::protocol::{ArchiveGoal, WaitForGoal, wait_for_group};
-use crate::writer::{Writer, WriterHandle};
+use crate::ArchiveError;
+use crate::protocol::{ArchiveGoal, GoalStatus, WaitForGoal, wait_for_group};
+use crate::writer::{PROBLEM_LAG, Writer, WriterHandle};
 
 /// The age of the least recent archive among the groups that the node leads.
 pub const LAG_GAUGE_NAME: &str = "index_archive_lag_ms";
 const PROBLEM_NAME: &str = "index_archive_lag";
-/// Longer than the replacement of a failed leader or disk takes.
-const PROBLEM_LAG: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A caller then learns the reason, and asks the current leader again.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -64,10 +63,14 @@ impl Archiver {
         tokio::spawn(archiver.clone().supervise_writers());
         router.add_async_handler(&archiver, |archiver, request: Request<WaitForGoal>| async move {
             let Some(writer) = archiver.find_writer(request.message.group_id) else {
-                return Some("its leader is changing".into());
+                return GoalStatus::Blocked { reason: "its leader is changing".into() };
             };
-            let result = timeout(MAX_WAIT, writer.wait_for_goal(request.message)).await;
-            result.is_err().then(|| writer.describe_delay())
+            if timeout(MAX_WAIT, writer.wait_for_goal(request.message)).await.is_ok() {
+                return GoalStatus::Met;
+            }
+            writer
+                .find_blocker()
+                .map_or(GoalStatus::InProgress, |reason| GoalStatus::Blocked { reason })
         });
         archiver
     }
@@ -112,7 +115,7 @@ impl Archiver {
                     "the index archive of {} is {} s behind: {}",
                     group_id.describe(),
                     lag.as_secs(),
-                    leadership.writer.describe_delay()
+                    leadership.writer.find_blocker().unwrap_or_default()
                 );
                 raise_problem(PROBLEM_NAME, "", description);
             }
@@ -132,14 +135,14 @@ impl Archiver {
         &self,
         kind: PassKind,
         read_indexes: &[(RaftGroupId, u64)],
-    ) -> io::Result<()> {
+    ) -> io::Result<HookStatus> {
         let controller = &self.resources.controller;
         if kind == PassKind::Verify {
             let group_ids = Vec::from_iter(self.leaderships.lock().keys().copied());
             for writer in group_ids.into_iter().filter_map(|group_id| self.find_writer(group_id)) {
                 writer.verify_files(controller).await;
             }
-            return Ok(());
+            return Ok(HookStatus::Finished);
         }
         let deadline = Instant::now() + ERASURE_TIMEOUT;
         let map = controller.refresh_map(deadline).await.map_err(io::Error::other)?;
@@ -154,6 +157,13 @@ impl Archiver {
                 deadline,
             )
         });
-        try_join_all(waits).await.map(drop).map_err(io::Error::other)
+        let mut status = HookStatus::Finished;
+        for result in join_all(waits).await {
+            match result {
+                Err(ArchiveError::InProgress(_)) => status = HookStatus::InProgress,
+                result => result.map_err(io::Error::other)?,
+            }
+        }
+        Ok(status)
     }
 }

@@ -44,7 +44,9 @@ use std::time::Duration;
 pub use change_log::{ChangeLog, ConfirmedLeader};
 pub use client::{ExecuteError, RaftGroupClient};
 pub use keyspace::{RaftGroupMeta, Reader, RowPrefix};
-pub use node::{ConsensusNode, NodeCondition, NodeOptions, NodeResources, PassHook, StorePasses};
+pub use node::{
+    ConsensusNode, HookStatus, NodeCondition, NodeOptions, NodeResources, PassHook, StorePasses,
+};
 pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};
 pub use snapshot::{compute_next_key, read_page};

@@ -8,7 +8,7 @@
 //! An entry is its body's length, its body's CRC, and the body: an encoded [`Entry`]. An erased
 //! entry has a body of zeros.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ use crate::placement::WRITE_TIMEOUT;
 
 /// A longer append gains little from a shared sync, and would be written three times.
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
-/// A segment is closed at this length, or once half of it is erased.
+/// A segment is closed at this length, or once half of it is erased and no other is closed.
 const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 /// With this many closed segments, changes wait for a checkpoint, and fail if it does.
 const MAX_CLOSED_SEGMENT_COUNT: usize = 4;
@@ -54,6 +54,31 @@ pub enum Change {
     /// A file was created or renamed.
     Link,
     Remove(ArchiveFile),
+}
+
+/// The bodies of each file's entries in a segment, unless they are known to be erased.
+type EntryBodies = BTreeMap<ArchiveFile, Vec<Range<u64>>>;
+
+fn list_removed_files(changes: &[Change]) -> impl Iterator<Item = &ArchiveFile> {
+    changes.iter().filter_map(|change| match change {
+        Change::Remove(file) => Some(file),
+        _ => None,
+    })
+}
+
+fn list_removed_bodies(bodies: &EntryBodies, changes: &[Change]) -> Vec<Range<u64>> {
+    list_removed_files(changes).filter_map(|file| bodies.get(file)).flatten().cloned().collect()
+}
+
+fn forget_removed_bodies(bodies: &mut EntryBodies, changes: &[Change]) {
+    list_removed_files(changes).for_each(|file| drop(bodies.remove(file)));
+}
+
+async fn write_zeros(file: &dyn DiskFile, ranges: &[Range<u64>]) -> io::Result<()> {
+    for &Range { start, end } in ranges {
+        file.write_at(start, vec![vec![0; (end - start) as usize].into()]).await?;
+    }
+    Ok(())
 }
 
 struct QueuedChange {
@@ -132,12 +157,35 @@ impl JournalDisk {
 /// The segments that take no more entries.
 struct ClosedSegments {
     disk: JournalDisk,
-    /// The files that each segment has entries of, by its number.
-    files: Mutex<BTreeMap<u64, BTreeSet<ArchiveFile>>>,
+    /// By segment number.
+    files: Mutex<BTreeMap<u64, EntryBodies>>,
     checkpoint_lock: tokio::sync::Mutex<()>,
 }
 
 impl ClosedSegments {
+    /// Lets removals finish before the checkpoint does, which takes a sync for each shard.
+    async fn erase_removed_files(&self, changes: &[Change]) -> io::Result<()> {
+        let removed_bodies = Vec::from_iter(
+            self.files
+                .lock()
+                .iter()
+                .map(|(number, bodies)| (*number, list_removed_bodies(bodies, changes))),
+        );
+        for (number, ranges) in removed_bodies {
+            if !ranges.is_empty()
+                && let Some(segment) =
+                    self.disk.open_existing_file(&format_segment_name(number)).await?
+            {
+                write_zeros(&*segment, &ranges).await?;
+                self.disk.sync_file(&*segment).await?;
+                if let Some(bodies) = self.files.lock().get_mut(&number) {
+                    forget_removed_bodies(bodies, changes);
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn run_checkpoint(&self) -> io::Result<()> {
         let _guard = self.checkpoint_lock.lock().await;
         let segments = self.files.lock().clone();
@@ -151,11 +199,7 @@ impl ClosedSegments {
 
     /// Writing the entries again, rather than only syncing their files, is also right after a failed
     /// sync, which may have discarded them. `known_files` are synced even if their entries are damaged.
-    async fn apply_segment(
-        &self,
-        name: &str,
-        known_files: BTreeSet<ArchiveFile>,
-    ) -> io::Result<()> {
+    async fn apply_segment(&self, name: &str, known_files: EntryBodies) -> io::Result<()> {
         let Some(segment) = self.disk.open_existing_file(name).await? else { return Ok(()) };
         let length = segment.get_length().await? as usize;
         let contents = match read_with_retries(&*segment, 0, length).await {
@@ -166,7 +210,7 @@ impl ClosedSegments {
             }
             result => result?,
         };
-        let mut files = BTreeMap::from_iter(known_files.into_iter().map(|file| (file, Vec::new())));
+        let mut files = BTreeMap::from_iter(known_files.into_keys().map(|file| (file, Vec::new())));
         for entry in parse_entries(contents) {
             files.entry(entry.file.clone()).or_default().push(entry);
         }
@@ -189,8 +233,7 @@ struct OpenSegment {
     file: Option<Arc<dyn DiskFile>>,
     length: u64,
     erased_bytes: u64,
-    /// The bodies of each file's entries that are not known to be erased.
-    bodies: BTreeMap<ArchiveFile, Vec<Range<u64>>>,
+    bodies: EntryBodies,
 }
 
 impl OpenSegment {
@@ -198,7 +241,6 @@ impl OpenSegment {
     async fn commit_changes(&mut self, disk: &JournalDisk, changes: &[Change]) -> io::Result<()> {
         let old_length = self.length;
         let mut buffer = Vec::new();
-        let mut erased_bodies = Vec::new();
         let mut needs_directory_sync = false;
         for change in changes {
             needs_directory_sync |= match change {
@@ -206,13 +248,10 @@ impl OpenSegment {
                     self.add_entry(entry, &mut buffer);
                     entry.offset == 0
                 }
-                Change::Link => true,
-                Change::Remove(file) => {
-                    erased_bodies.extend(self.bodies.get(file).into_iter().flatten().cloned());
-                    true
-                }
+                Change::Link | Change::Remove(_) => true,
             };
         }
+        let erased_bodies = list_removed_bodies(&self.bodies, changes);
         if self.file.is_none() && !buffer.is_empty() {
             self.file = Some(disk.inner.create_file(&format_segment_name(self.number)).await?);
             needs_directory_sync = true;
@@ -223,17 +262,13 @@ impl OpenSegment {
             if !buffer.is_empty() {
                 file.write_at(old_length, vec![buffer.into()]).await?;
             }
+            write_zeros(&**file, &erased_bodies).await?;
             for Range { start, end } in erased_bodies {
-                file.write_at(start, vec![vec![0; (end - start) as usize].into()]).await?;
                 self.erased_bytes += HEADER_LENGTH + end - start;
             }
             disk.sync_file(&**file).await?;
         }
-        for change in changes {
-            if let Change::Remove(file) = change {
-                self.bodies.remove(file);
-            }
-        }
+        forget_removed_bodies(&mut self.bodies, changes);
         if needs_directory_sync { disk.sync_directory().await } else { Ok(()) }
     }
 
@@ -247,8 +282,9 @@ impl OpenSegment {
         self.bodies.entry(entry.file.clone()).or_default().push(start..self.length);
     }
 
-    fn is_full(&self) -> bool {
-        self.length >= MAX_SEGMENT_BYTES || self.erased_bytes > self.length / 2
+    fn needs_closing(&self, closed: &ClosedSegments) -> bool {
+        self.length >= MAX_SEGMENT_BYTES
+            || (self.erased_bytes > self.length / 2 && closed.files.lock().is_empty())
     }
 }
 
@@ -265,11 +301,16 @@ async fn commit_batches(
             batch.drain(..).map(|queued| (queued.change, queued.result_sender)).unzip();
         let start = Instant::now();
         let result = segment.commit_changes(&closed.disk, &changes).await;
+        if result.is_ok()
+            && let Err(error) = closed.erase_removed_files(&changes).await
+        {
+            tracing::warn!(%error, "removals wait for a checkpoint of the archive's journal");
+        }
         // After an error, the end of the segment is unknown.
-        if segment.is_full() || (result.is_err() && segment.length > 0) {
+        if segment.needs_closing(&closed) || (result.is_err() && segment.length > 0) {
             let next = OpenSegment { number: segment.number + 1, ..OpenSegment::default() };
             let OpenSegment { number, bodies, .. } = std::mem::replace(&mut segment, next);
-            closed.files.lock().insert(number, bodies.into_keys().collect());
+            closed.files.lock().insert(number, bodies);
             let closed = closed.clone();
             tokio::spawn(async move {
                 if let Err(error) = closed.run_checkpoint().await {
@@ -299,7 +340,7 @@ impl Journal {
     pub async fn open(disk: Arc<dyn Disk>, file_names: &[String]) -> io::Result<Self> {
         let numbers = file_names.iter().filter_map(|name| parse_segment_name(name));
         let next_number = numbers.clone().max().map_or(0, |number| number + 1);
-        let files = Mutex::new(numbers.map(|number| (number, BTreeSet::new())).collect());
+        let files = Mutex::new(numbers.map(|number| (number, EntryBodies::new())).collect());
         let disk = JournalDisk { inner: disk, sync_lock: Default::default() };
         let closed = Arc::new(ClosedSegments { disk, files, checkpoint_lock: Default::default() });
         closed.run_checkpoint().await?;
@@ -324,7 +365,7 @@ impl Journal {
         self.queue.send(QueuedChange { change, result_sender }).await.map_err(io::Error::other)?;
         result.await.map_err(io::Error::other)??;
         if let Some(file) = removed_file
-            && self.closed.files.lock().values().any(|files| files.contains(&file))
+            && self.closed.files.lock().values().any(|files| files.contains_key(&file))
         {
             self.closed.run_checkpoint().await?;
         }

@@ -1,5 +1,4 @@
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use groupstore_commit_log::LocalDisk;
@@ -121,21 +120,34 @@ async fn removal_erases_only_the_entries_of_its_file() {
 }
 
 #[tokio::test]
-async fn removal_waits_for_the_checkpoint_of_a_full_segment() {
-    let fixture = Fixture::create().await;
-    let (removed, kept) = (create_name(1), create_name(2));
-    fixture.append_bytes(&removed, 0, b"secret").await.unwrap();
-    let checkpoint_guard = fixture.journal.closed.checkpoint_lock.lock().await;
-    let bytes = vec![7; MAX_ENTRY_BYTES];
-    for offset in (0..MAX_SEGMENT_BYTES).step_by(MAX_ENTRY_BYTES) {
-        fixture.append_bytes(&kept, offset, &bytes).await.unwrap();
+async fn removal_erases_a_full_segment_or_else_waits_for_its_checkpoint() {
+    for can_open_segment in [true, false] {
+        let fixture = Fixture::create().await;
+        let (removed, kept) = (create_name(1), create_name(2));
+        fixture.append_bytes(&removed, 0, b"secret").await.unwrap();
+        let path = fixture.list_segments().remove(0);
+        let checkpoint_guard = fixture.journal.closed.checkpoint_lock.lock().await;
+        let bytes = vec![7; MAX_ENTRY_BYTES];
+        for offset in (0..MAX_SEGMENT_BYTES).step_by(MAX_ENTRY_BYTES) {
+            fixture.append_bytes(&kept, offset, &bytes).await.unwrap();
+        }
+        let mut removal = Box::pin(fixture.remove_file(&removed));
+        if can_open_segment {
+            removal.await;
+            assert!(!contains_bytes(&path, b"secret"));
+            drop(checkpoint_guard);
+        } else {
+            let hidden_path = path.with_extension("hidden");
+            std::fs::rename(&path, &hidden_path).unwrap();
+            assert!(tokio::time::timeout(2 * MAX_PAUSE, &mut removal).await.is_err());
+            std::fs::rename(hidden_path, path).unwrap();
+            drop(checkpoint_guard);
+            removal.await;
+        }
+        fixture.journal.closed.run_checkpoint().await.unwrap();
+        assert!(fixture.list_segments().is_empty());
+        assert_eq!(fixture.read_file(&kept), vec![7; MAX_SEGMENT_BYTES as usize]);
     }
-    let mut removal = Box::pin(fixture.remove_file(&removed));
-    assert!(tokio::time::timeout(Duration::from_millis(200), &mut removal).await.is_err());
-    drop(checkpoint_guard);
-    removal.await;
-    assert!(fixture.list_segments().is_empty());
-    assert_eq!(fixture.read_file(&kept), vec![7; MAX_SEGMENT_BYTES as usize]);
 }
 
 #[tokio::test]

@@ -15,6 +15,9 @@ use crate::placement::WRITE_TIMEOUT;
 use crate::protocol::{ArchiveGoal, FileCopy, Listing, WaitForGoal};
 use crate::reader::FileReader;
 
+/// Longer than the replacement of a failed leader or disk takes.
+pub const PROBLEM_LAG: Duration = Duration::from_secs(15);
+
 #[derive(Default, Clone, Copy)]
 pub struct Demands {
     pub archived_index: u64,
@@ -77,8 +80,10 @@ impl WriterHandle {
         self.current_at.lock().elapsed()
     }
 
-    pub fn describe_delay(&self) -> String {
-        self.last_error.lock().clone().unwrap_or_else(|| "it is being written".into())
+    /// Returns `None` while the writer works normally.
+    pub fn find_blocker(&self) -> Option<String> {
+        let last_error = self.last_error.lock().clone();
+        last_error.or_else(|| (self.get_lag() >= PROBLEM_LAG).then(|| "it is being written".into()))
     }
 
     pub async fn wait_for_goal(&self, request: WaitForGoal) {

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::audit::{AvailableDisk, Inventory, list_available_disks};
 use self::handle::Progress;
-pub use self::handle::WriterHandle;
+pub use self::handle::{PROBLEM_LAG, WriterHandle};
 use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
 use crate::frame::{Frame, Position, compute_current_key_id};
 use crate::placement::{OpenFile, Placement, WRITE_TIMEOUT};
@@ -90,6 +90,8 @@ pub struct Writer {
     /// The last of the chain's change files, while it can be appended to.
     output: Option<OpenFile>,
     new_snapshot: Option<NewSnapshot>,
+    /// The failed attempts at the snapshot that is needed now.
+    abandoned_snapshot_count: u64,
     flush_at: Instant,
     /// When a whole burst of early flushes is allowed again.
     burst_restored_at: Instant,
@@ -117,6 +119,7 @@ impl Writer {
             chain: Chain::new(0),
             output: None,
             new_snapshot: None,
+            abandoned_snapshot_count: 0,
             flush_at: Instant::now(),
             burst_restored_at: Instant::now(),
             audited_disks: None,
@@ -207,6 +210,7 @@ impl Writer {
 
     fn abandon_snapshot(&mut self) {
         if self.new_snapshot.take().is_some() {
+            self.abandoned_snapshot_count += 1;
             self.audited_disks = None;
         }
     }
@@ -230,8 +234,12 @@ impl Writer {
             self.run_audit(map).await?;
         }
         flush_result?;
-        if self.new_snapshot.is_none() && self.needs_snapshot(map) {
-            self.start_snapshot(map)?;
+        if self.new_snapshot.is_none() {
+            if self.needs_snapshot(map) {
+                self.start_snapshot(map)?;
+            } else {
+                self.abandoned_snapshot_count = 0;
+            }
         }
         let start = Instant::now();
         if self.new_snapshot.is_some() {
@@ -348,7 +356,8 @@ impl Writer {
         self.flush_at = start + FLUSH_INTERVAL - Duration::from_millis(phase_ms);
         if self.chain.snapshot.is_some() {
             *self.handle.current_at.lock() = start;
-            if self.audited_disks.is_some() {
+            // One failed snapshot is retried on other disks. Repeated failures block erasures.
+            if self.audited_disks.is_some() && self.abandoned_snapshot_count <= 1 {
                 *self.handle.last_error.lock() = None;
             }
         }
@@ -447,6 +456,7 @@ impl Writer {
         self.chain.snapshot_bytes = snapshot.output.length;
         self.chain.has_lost_copy = false;
         self.new_snapshot = None;
+        self.abandoned_snapshot_count = 0;
         self.audited_disks = None;
         self.audit_at = Instant::now();
         get_event_counter("index_archive_snapshot").inc();

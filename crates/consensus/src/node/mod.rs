@@ -19,7 +19,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::store_passes::{PassHook, StorePasses};
+pub use self::store_passes::{HookStatus, PassHook, StorePasses};
 use crate::apply::ApplyPool;
 use crate::change_log::ChangeLog;
 use crate::context::Context;

@@ -76,10 +76,18 @@ impl PassState {
     }
 }
 
+pub enum HookStatus {
+    Finished,
+    InProgress,
+}
+
 /// Extends a pass to what else holds the node's rows. For an erasure, it receives the log index up
-/// to which each local replica's deletions count. It is repeated after an error, which says why.
+/// to which each local replica's deletions count. It is repeated until it has finished. An error
+/// says what blocks it.
 pub type PassHook = Box<
-    dyn Fn(PassKind, Vec<(RaftGroupId, u64)>) -> BoxFuture<'static, io::Result<()>> + Send + Sync,
+    dyn Fn(PassKind, Vec<(RaftGroupId, u64)>) -> BoxFuture<'static, io::Result<HookStatus>>
+        + Send
+        + Sync,
 >;
 
 pub struct StorePasses {
@@ -223,8 +231,12 @@ impl StorePasses {
             }
         }
         for hook in &self.hooks {
-            while let Err(error) = hook(kind, read_indexes.clone()).await {
-                self.set_blocker(kind, Some(error.to_string()));
+            loop {
+                match hook(kind, read_indexes.clone()).await {
+                    Ok(HookStatus::Finished) => break,
+                    Ok(HookStatus::InProgress) => self.set_blocker(kind, None),
+                    Err(error) => self.set_blocker(kind, Some(error.to_string())),
+                }
                 sleep(MIN_RETRY_DELAY).await;
             }
         }

@@ -14,8 +14,8 @@ use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
 use groupstore_consensus::store::passes::PassKind;
 use groupstore_consensus::{
-    ConsensusNode, CorruptionError, NodeCondition, NodeOptions as ConsensusOptions, NodeResources,
-    PassHook, RowCache, StorePasses,
+    ConsensusNode, CorruptionError, HookStatus, NodeCondition, NodeOptions as ConsensusOptions,
+    NodeResources, PassHook, RowCache, StorePasses,
 };
 use groupstore_controller::{
     ControllerClient, ControllerService, Role, ServiceOptions, add_space_handler,
@@ -217,10 +217,11 @@ fn create_quarantine_hook(directory: PathBuf, controller: ControllerClient) -> P
         let controller = controller.clone();
         Box::pin(async move {
             if kind != PassKind::Erase {
-                return Ok(());
+                return Ok(HookStatus::Finished);
             }
             let result = remove_quarantined_files(&directory, &controller).await;
-            result.map_err(|error| std::io::Error::other(format!("{error:#}")))
+            result.map_err(|error| std::io::Error::other(format!("{error:#}")))?;
+            Ok(HookStatus::Finished)
         })
     })
 }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use groupstore_archive::{ArchiveError, ArchiveGoal, wait_for_archive};
 use groupstore_commit_log::Disk;
+use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::catalog::{self, DataKeyEntry, DataKeyPurpose, generate_data_key};
 use groupstore_controller::{DiskState, MapChange, protocol};
-use groupstore_maintenance::MaintenanceIndex;
+use groupstore_maintenance::{MaintenanceIndex, run_store_passes};
 use groupstore_recovery::{ArchiveCopy, Error};
 use groupstore_rpc::Client;
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
@@ -430,4 +431,38 @@ fn requests_succeed_while_the_archive_cannot_be_written() {
     set_hanging(false);
     wait_for_goal(&cluster, ArchiveGoal::Durable);
     LostIndex::create(cluster, 0..3).restore_cluster(3).assert_readable(&bodies);
+}
+
+#[test]
+fn erasure_pass_is_blocked_by_full_disks_but_not_by_long_snapshots() {
+    let cluster = Cluster::start_with_shards(0, 128);
+    wait_for_goal(&cluster, ArchiveGoal::Redundant);
+    cluster.delete_objects(&cluster.put_objects(500, 100));
+    let set_condition = |condition: DiskCondition| {
+        cluster.hosts.disks.iter().for_each(|disk| disk.set_condition(condition));
+    };
+    let map = cluster.fetch_map();
+    let trigger = PassTrigger::Requested { request_id: 1 };
+    let request = RunStorePass { kind: PassKind::Erase, trigger };
+    let poll_pass =
+        || cluster.hosts.run(run_store_passes(cluster.controller.rpc_client(), &map, request));
+
+    set_condition(DiskCondition { is_full: true, ..Default::default() });
+    cluster.wait_until(|| poll_pass().blockers.concat().contains("index archive"));
+    for _ in 0..15 {
+        cluster.hosts.advance_time(1000);
+        assert!(poll_pass().blockers.concat().contains("index archive"));
+    }
+
+    set_condition(DiskCondition { extra_latency: Duration::from_millis(50), ..Default::default() });
+    cluster.wait_until(|| poll_pass().blockers.is_empty());
+    let start = get_time(&cluster);
+    cluster.wait_until(|| {
+        let progress = poll_pass();
+        assert!(progress.blockers.is_empty(), "{:?}", progress.blockers);
+        progress.unfinished_node_count == 0
+    });
+    // Otherwise the snapshots would have ended within one of the pass's waits.
+    let duration = get_time(&cluster) - start;
+    assert!(duration > Duration::from_secs(12), "duration={duration:?}");
 }

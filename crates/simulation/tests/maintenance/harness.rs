@@ -92,6 +92,7 @@ struct IndexHost {
 /// The simulated processes. Storage node `i` has host index `i`, and node and directory ID `i + 1`.
 pub struct Hosts {
     pub options: MaintenanceOptions,
+    shard_count: u16,
     pub disks: Vec<SimulatedDisk>,
     storage_processes: Mutex<Vec<Option<Process>>>,
     /// The errors with which storage nodes failed to start.
@@ -151,6 +152,7 @@ impl Hosts {
         fabric.host_names.extend(INDEX_ADDRESSES.into_iter().chain(["client"]).map(String::from));
         Self {
             options,
+            shard_count: 2,
             disks: (0..MAX_STORAGE_NODE_COUNT)
                 .map(|_| SimulatedDisk::new(random.clone()))
                 .collect(),
@@ -239,7 +241,7 @@ impl Hosts {
             Vec::from_iter(self.list_index_peers().into_iter().map(|peer| peer.address));
         let settings = ClusterSettings {
             region: "test".into(),
-            shard_count: 2,
+            shard_count: self.shard_count,
             index_replica_count: addresses.len() as u8,
             parity_count: 2,
             max_data_count,
@@ -383,7 +385,27 @@ impl Cluster {
         max_data_count: u8,
         options: MaintenanceOptions,
     ) -> Self {
-        let hosts = Hosts::new(seed, options);
+        Self::start_on_hosts(
+            Hosts::new(seed, options),
+            index_node_count,
+            node_count,
+            max_data_count,
+        )
+    }
+
+    /// Has three storage nodes, and stores three copies of each body.
+    pub fn start_with_shards(seed: u64, shard_count: u16) -> Self {
+        let mut hosts = Hosts::new(seed, create_options());
+        hosts.shard_count = shard_count;
+        Self::start_on_hosts(hosts, 1, 3, 1)
+    }
+
+    fn start_on_hosts(
+        hosts: Hosts,
+        index_node_count: usize,
+        node_count: usize,
+        max_data_count: u8,
+    ) -> Self {
         hosts.start_empty_index(index_node_count);
         hosts.run(hosts.initialize_cluster(max_data_count)).unwrap();
         (0..node_count).for_each(|index| hosts.start_node(index));
