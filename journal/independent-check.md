@@ -393,3 +393,6 @@ every checkpoint. All are fixed. `list-lost-writes` omitted one lost key, probab
 apparently because their objects were deleted during `admin reclaim`. Real power losses, versions, events and replication were not covered.
 
 The test of completions during a collection now runs 100 seeds, because the archive spreads the relocations and only 9 have an overlap.
+The test of reclamation during a verification needs nearly all of its objects in one group, so it deletes them and repeats its uploads until they are.
+A second model read both and found them as strict. It found two others weaker, which are restored: the suspension across a collection, and the
+nearly full disk, whose count of bytes was not atomic.

@@ -203,6 +203,12 @@ impl SimulatedDisk {
         self.directory.lock().current.values().map(count_file_bytes).sum()
     }
 
+    /// The allocated bytes of each file, by its name, at one instant.
+    pub fn list_allocated_bytes(&self) -> BTreeMap<String, u64> {
+        let files = &self.directory.lock().current;
+        files.iter().map(|(name, inode)| (name.clone(), count_file_bytes(inode))).collect()
+    }
+
     /// Waits for one operation, which may fail with EIO.
     async fn perform_io(&self, max_latency_ms: u64) -> io::Result<()> {
         let DiskCondition { error_probability, extra_latency, .. } = *self.condition.lock();

@@ -23,11 +23,12 @@ use crate::world::{Directory, Host, World};
 const FAULT_ROUND_COUNT: usize = 2;
 const FAULT_ROUND_DURATION: Duration = Duration::from_secs(5);
 /// After the rounds of random faults, one round for each of these lists injects a single fault.
-const SINGLE_FAULT_ROUNDS: [&[Fault]; 4] = [
+const SINGLE_FAULT_ROUNDS: [&[Fault]; 5] = [
     &[Fault::PowerLossDuringSync, Fault::PowerLossAfterSyncErrors],
     &[Fault::StaleLeader, Fault::RollbackOfLastCopy],
     &[Fault::LateCommands, Fault::SuspensionAcrossCollection],
     &[Fault::LateReplicaWrites],
+    &[Fault::SuspensionOfAllGateways],
 ];
 /// The simulated time that each step of a recovery may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);

@@ -80,12 +80,14 @@ impl FaultInjector {
         world: &mut World,
         duration: Duration,
     ) -> bool {
-        // Few gateways have uncommitted locations at any one time, so half of these faults take all.
-        let gateways = match self.random.draw_bool(0.5) {
-            true => world.list_hosts(Role::Gateway),
-            false => vec![self.choose_host(world, Role::Gateway)],
-        };
-        for gateway in gateways {
+        let gateway = self.choose_host(world, Role::Gateway);
+        world.pause_process(gateway, COLLECTION_TIME + duration, true);
+        world.spawn_client_task(Operator(world.create_node(0)).request_collection());
+        true
+    }
+
+    pub(super) fn suspend_all_gateways(&mut self, world: &mut World, duration: Duration) -> bool {
+        for gateway in world.list_hosts(Role::Gateway) {
             world.pause_process(gateway, COLLECTION_TIME + ARCHIVE_TIME + duration, true);
         }
         world.spawn_client_task(Operator(world.create_node(0)).request_collection());

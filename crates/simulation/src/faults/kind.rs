@@ -26,8 +26,10 @@ pub enum Fault {
     /// Drains an index node, and meanwhile stalls the index nodes' syncs one by one and cuts
     /// their power.
     PowerLossDuringMove,
-    /// Suspends gateways, with their uncommitted locations, while every group is collected.
+    /// Suspends a gateway, with its uncommitted locations, while every group is collected.
     SuspensionAcrossCollection,
+    /// The same for all gateways, until the collection has also freed the bytes.
+    SuspensionOfAllGateways,
     ConnectionReset,
     MessageDelay,
     MessageDuplication,

@@ -46,9 +46,11 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(random: Random, excluded_faults: &[Fault]) -> Self {
-        let faults = <Fault as clap::ValueEnum>::value_variants();
+        let mut faults = <Fault as clap::ValueEnum>::value_variants().to_vec();
+        // It would leave the other faults of its round without requests.
+        faults.retain(|fault| *fault != Fault::SuspensionOfAllGateways);
         let probability = random.choose_value(&[0.15, 0.4, 0.8]);
-        let mut enabled_faults = vec![random.choose_value(faults)];
+        let mut enabled_faults = vec![random.choose_value(&faults)];
         enabled_faults.extend(faults.iter().filter(|_| random.draw_bool(probability)));
         enabled_faults.retain(|fault| !excluded_faults.contains(fault));
         Self {
@@ -183,6 +185,7 @@ impl FaultInjector {
             }
             Fault::PowerLossDuringMove => self.cut_power_during_move(world),
             Fault::SuspensionAcrossCollection => self.suspend_across_collection(world, duration),
+            Fault::SuspensionOfAllGateways => self.suspend_all_gateways(world, duration),
             Fault::RollbackOfLastCopy => self.roll_back_last_copy(world),
             Fault::WrongClock => self.set_wrong_clock(world, duration),
             // The scenario runs it, because no client can be served meanwhile.

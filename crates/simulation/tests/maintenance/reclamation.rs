@@ -206,19 +206,9 @@ struct ObjectUsage {
 }
 
 fn measure_object_usage(cluster: &Cluster) -> ObjectUsage {
-    let disk = &cluster.hosts.disks[0];
-    cluster.hosts.run(async {
-        let mut usage = ObjectUsage { byte_count: 0, file_count: 0 };
-        for name in
-            disk.list_files().await.unwrap().iter().filter(|name| !name.ends_with("archive"))
-        {
-            if let Ok(file) = disk.open_file(name).await {
-                usage.byte_count += file.get_allocated_bytes().await.unwrap();
-                usage.file_count += 1;
-            }
-        }
-        usage
-    })
+    let mut files = cluster.hosts.disks[0].list_allocated_bytes();
+    files.retain(|name, _| !name.ends_with("archive"));
+    ObjectUsage { byte_count: files.values().sum(), file_count: files.len() as u64 }
 }
 
 #[test]
@@ -286,8 +276,12 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
         );
     }
     let (live, deleted) = cluster.keep_every_nth(&bodies, 2);
-    cluster.wait_until(|| !cluster.has_remains(&deleted));
-    cluster.wait_until(|| measure_object_usage(&cluster).byte_count < used_bytes * 2 / 3);
+    cluster.wait_until(|| {
+        let byte_count = measure_object_usage(&cluster).byte_count;
+        // The compaction must not depend on space that the archive has freed.
+        assert!(byte_count <= used_bytes + used_bytes / 12, "byte_count={byte_count}");
+        !cluster.has_remains(&deleted) && byte_count < used_bytes * 2 / 3
+    });
     cluster.assert_intact(&live);
 }
 
