@@ -269,16 +269,20 @@ fn nearly_full_disk_is_compacted_without_room_for_a_group() {
     let cluster = Cluster::start_replicated(5, 3);
     let bodies = cluster.put_objects(600, 200);
     let used_bytes = measure_object_usage(&cluster).byte_count;
-    for index in 0..3 {
-        cluster.hosts.set_capacity(
-            index,
-            cluster.hosts.disks[index].count_allocated_bytes() + used_bytes / 12,
-        );
-    }
+    // Repeated, because the compaction must not depend on space that the archive frees.
+    let limit_capacity = || {
+        for index in 0..3 {
+            let mut files = cluster.hosts.disks[index].list_allocated_bytes();
+            files.retain(|name, _| name.ends_with("archive"));
+            let archive_bytes: u64 = files.values().sum();
+            cluster.hosts.set_capacity(index, archive_bytes + used_bytes + used_bytes / 12);
+        }
+    };
+    limit_capacity();
     let (live, deleted) = cluster.keep_every_nth(&bodies, 2);
     cluster.wait_until(|| {
         let byte_count = measure_object_usage(&cluster).byte_count;
-        // The compaction must not depend on space that the archive has freed.
+        limit_capacity();
         assert!(byte_count <= used_bytes + used_bytes / 12, "byte_count={byte_count}");
         !cluster.has_remains(&deleted) && byte_count < used_bytes * 2 / 3
     });
