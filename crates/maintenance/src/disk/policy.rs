@@ -19,7 +19,7 @@ use crate::MaintenanceOptions;
 /// While releases keep coming, waiting may let the whole file be deleted.
 const SETTLED_POLL_COUNT: u32 = 2;
 /// Punching starts at this share of the limit of dead bytes. The rest is for the releases that have
-/// not arrived yet, and for the groups that are being collected.
+/// not arrived yet.
 const PUNCH_SHARE_OF_LIMIT: f64 = 0.6;
 /// Copying starts later, because its cost per freed byte falls as the dead share rises.
 const COPY_SHARE_OF_LIMIT: f64 = 0.95;
@@ -154,6 +154,9 @@ impl GroupTable {
         });
         let is_list_long = self.groups.get_total(Total::LargeRecords) > self.max_listed_count / 2;
         let min_punch_fraction = PUNCH_SHARE_OF_LIMIT * limit;
+        // This includes the bytes of running jobs, which wait for the index archive for a second or two.
+        let needs_punching =
+            self.groups.get_total(Total::DeadBytes) as f64 > min_punch_fraction * allocated_bytes;
         // A job has a fixed cost, so a group that is still receiving releases first gathers some.
         let has_full_batch = |group: &Group| {
             group.large_records.byte_count as f64
@@ -161,9 +164,7 @@ impl GroupTable {
                 || !is_within(group.released_at, settling_time)
         };
         let punch = (self.groups.iter_queue(Queue::Punch).rev().take(MAX_CANDIDATES))
-            .find(|(_, group)| {
-                is_list_long || (disk_dead_fraction > min_punch_fraction && has_full_batch(group))
-            })
+            .find(|(_, group)| is_list_long || (needs_punching && has_full_batch(group)))
             .map(|(group_id, group)| Candidate::new(group_id, group, true));
         let best = whole_groups
             .chain(punch)
