@@ -143,6 +143,7 @@ async fn removal_erases_a_full_segment_or_else_waits_for_its_checkpoint() {
             std::fs::rename(hidden_path, path).unwrap();
             drop(checkpoint_guard);
             removal.await;
+            assert!(fixture.list_segments().is_empty());
         }
         fixture.journal.closed.run_checkpoint().await.unwrap();
         assert!(fixture.list_segments().is_empty());
