@@ -396,3 +396,17 @@ The test of completions during a collection now runs 100 seeds, because the arch
 The test of reclamation during a verification needs nearly all of its objects in one group, so it deletes them and repeats its uploads until they are.
 A second model read both and found them as strict. It found two others weaker, which are restored: the suspension across a collection, and the
 nearly full disk, whose count of bytes was not atomic.
+
+### With versions and erasure
+
+Another model wrote a fourth recorder and checker, which adds versions, erasures and restores, and ran it on 9df899a.
+
+| Faults | Requests | Acknowledged writes | Violations of P1-P5 |
+|--:|--:|--:|--:|
+| 34 | 204,349 | 52,309 | 0 |
+| 30 | 89,320 | 20,730 | 0 |
+| 30 | 94,092 | 21,761 | 0 |
+
+The slowest refusal took 1.54 s, no restore lost a write older than 0.75 s, and all 2,166 falsified histories were detected. One `admin erase` failed under
+faults for an unknown cause, and its retry was correct. With 128 shards, erasures finished only after the faults stopped. By reading, leaders that change
+faster than a snapshot takes can hide a stuck erasure until it is overdue. Power losses, partitions and replication were not covered.

@@ -112,6 +112,19 @@ them punched a second's holes at once. 4,500 photo cycles/s over HTTPS on 12 cor
 The delay is kept, and is at most twice the wait, so an idle cluster frees at once. The bursts also cost 100 us of storage CPU per cycle.
 Not tried: a release is usually archived before it reaches its disk, so a log index in each release could remove most waits, and the extra disk use.
 
+The wait had a second effect. The policy compared the disk's dead bytes, without those of running jobs, with its threshold for punching. A job now
+runs for a second or two, so that count was too low, and punching started late and in a burst. It now counts all dead bytes (cb45612).
+7,500 photo cycles/s over HTTPS on the reference setup, CPU family 26, for 30 s after a warm-up of 5 s:
+
+| Build | p99 by window of 10 s, ms; one run after another | CPU per cycle, us | Disk use |
+|---|---|--:|--:|
+| 0.3.0 | 141, 109, 114, with 3% steal; 59, 83, 73 | 1,762; 1,651 | 1.23 |
+| Before | 285, 140, 124; 281, 105, 268; 342, 103, 103 | about 1,800 | 1.46-1.49 |
+| Before, profile-guided | 309, 82, 92; 257, 101, 85 | 1,675-1,749 | 1.45-1.50 |
+| After | 65, 105, 136; 73, 85, 187; 68, 70, 78 | 1,690-1,730 | 1.34-1.39 |
+
+The remaining peaks coincide with bursts of punches, and with the index's first periodic pass and snapshots.
+
 ## Measurements
 
 One run each, on a shared 32-core machine under heavy other load, with all nodes on one disk.

@@ -227,5 +227,6 @@ The new timing made three of 20,000 seeds fail, each for an older reason.
 | 1292 | The index was initialized again while a notifier asked whether a key had a dead letter. The empty shard said no, and the key's later event went first. | The query names the consumer's checkpoint |
 | 2444, 9516 | The simulated operator took a node that could not start on a full or hung disk for one with a bad sector | It ignores those two errors |
 
-Only 2 of the 200 fixed seeds still caught `apply-ignores-fence`, because frees now come later. The suspension across a collection is 2 s longer, and half of them
-take all gateways: 5 of the first 170 seeds catch it. On eccf37d, seeds 0 to 9,999 pass.
+Only 2 of the 200 fixed seeds still caught `apply-ignores-fence`, because frees now come later. The first repair made the suspension across a collection 2 s longer, and let
+half of them take all gateways: 5 of 170 seeds caught it. A second model judged that weaker, because fewer runs then had one gateway suspended while the others served.
+That fault is restored. `SuspensionOfAllGateways` has a round of its own, and 7 of 90 seeds catch the defect.
