@@ -80,3 +80,18 @@ A slow photo cost 1,760 us, mostly in wakeups: one for each of its 13 TLS record
 any two. While partial chunks fill under half of the pool, that timeout is now 2 s. Two gateways side by side, in both
 positions, took 1,705 and 1,659 us against 1,788 and 1,753. `SO_RCVLOWAT` would save most of the other wakeups, but moves
 the bytes into kernel memory, outside the budget, and was not tried.
+
+## Freed memory in a small budget
+
+A gateway with a budget of 256 MiB reached 257 MiB in the test of paused uploaders. Its pools held at most 110 MiB, and an idle gateway takes 50. The rest
+was memory that mimalloc keeps for a second after it is freed.
+
+| Build | Peak, MiB | Runs | Kept |
+|---|--:|--:|---|
+| 0.3.0 | 226-258 | 4 | |
+| Before, besides the failure | 219-228 | 6 | |
+| Smaller pools: 48 MiB and an eighth are unassigned | 177-197 | 12 | No: a resumed upload was refused, and the XML limit of the smallest budget halved |
+| No purge delay | 171-180 | 3 | Below 512 MiB |
+
+The peak was at most 50 MiB plus 1.9 times the upload pool, which fits a budget of about 300 MiB or more. Larger budgets keep the delay, because every purged page
+must be faulted in again. That cost was not measured.

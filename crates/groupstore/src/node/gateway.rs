@@ -29,6 +29,9 @@ const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
 const MAX_DEFAULT_MEMORY_BUDGET: ByteSize = ByteSize::gib(16);
 /// For code, stacks, metrics and connections to the cluster, if an eighth of the budget is less.
 const MIN_UNASSIGNED_MEMORY: ByteSize = ByteSize::mib(32);
+/// The allocator normally keeps freed memory for a second, which saves page faults. A smaller budget
+/// has no room for that beside a full upload pool (`journal/slow-clients.md`).
+const MIN_BUDGET_FOR_DELAYED_PURGES: ByteSize = ByteSize::mib(512);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -132,6 +135,9 @@ impl Options {
             descriptor_limit >= MIN_DESCRIPTOR_LIMIT,
             "`ulimit -n` is {descriptor_limit}; a gateway needs at least {MIN_DESCRIPTOR_LIMIT}"
         );
+        if memory_budget < MIN_BUDGET_FOR_DELAYED_PURGES {
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+        }
         let budget_bytes = memory_budget.as_u64() as usize;
         let connection_bytes = budget_bytes / 4;
         let unassigned_bytes = (budget_bytes / 8).max(MIN_UNASSIGNED_MEMORY.as_u64() as usize);
