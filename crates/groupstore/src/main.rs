@@ -107,7 +107,7 @@ fn main() -> anyhow::Result<()> {
             Ok(())
         }
         Command::Status(options) => run_async(one_thread, options.run()),
-        Command::Admin(command) => run_async(command.choose_thread_count()?, command.run()),
+        Command::Admin(command) => run_async(one_thread, command.run()),
     }
 }
 

@@ -4,14 +4,14 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_archive::Archive;
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::CONTROLLER_RAFT_GROUP_ID;
 use groupstore_rpc::Client;
 
-use crate::backup::{GroupManifest, PageWriter, ProgressCallback};
-use crate::parallel::run_in_parallel;
+use crate::backup::{GroupManifest, ProgressCallback, write_pages};
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Manifest};
 
 /// One group's rows, as its last archived change left them.
@@ -24,22 +24,20 @@ pub struct GroupCopy {
 }
 
 pub(crate) async fn copy_group(
-    archive: Arc<Archive>,
+    archive: &Archive,
     group_id: RaftGroupId,
-    disk: Arc<dyn Disk>,
-    report_progress: ProgressCallback,
+    disk: &dyn Disk,
+    report_progress: ProgressCallback<'_>,
 ) -> Result<GroupCopy, Error> {
     let mut group = archive.open_group(group_id).await?;
-    let mut writer = PageWriter::create(&*disk, group_id, report_progress).await?;
-    while let Some(rows) = group.read_rows().await? {
-        writer.write_page(rows).await?;
-    }
+    let read_rows = async || Ok(group.read_rows().await?);
+    let pages = write_pages(disk, group_id, read_rows, report_progress).await?;
     Ok(GroupCopy {
         group_id,
         archived_unix_ms: group.get_unix_time_ms(),
         term: group.get_term(),
         last_index: group.get_last_index(),
-        manifest: writer.finish_group(group.get_elapsed_ms()).await?,
+        manifest: GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages },
     })
 }
 
@@ -56,15 +54,14 @@ impl ArchiveCopy {
         client: &Client,
         storage_addresses: &[String],
         disk: Arc<dyn Disk>,
-        report_progress: ProgressCallback,
+        report_progress: ProgressCallback<'_>,
     ) -> Result<Self, Error> {
         let secret = client.secret();
         if !secret.is_restore_pending {
             return Err(Error::SecretNotPrepared);
         }
-        let archive = Arc::new(Archive::discover(client, storage_addresses).await?);
-        let copy_group =
-            |group_id| copy_group(archive.clone(), group_id, disk.clone(), report_progress.clone());
+        let archive = Archive::discover(client, storage_addresses).await?;
+        let copy_group = |group_id| copy_group(&archive, group_id, &*disk, report_progress);
         let controller = copy_group(CONTROLLER_RAFT_GROUP_ID).await?;
         // The archived controller's ID floor shows the earlier restores.
         let manifest = Manifest {
@@ -77,8 +74,9 @@ impl ArchiveCopy {
         let map = backup.read_map().await?;
         let missing_node_names = archive.list_missing_nodes(&map)?;
 
-        let copies = (1..=map.settings.shard_count).map(RaftGroupId).map(copy_group);
-        for shard in run_in_parallel(copies, MAX_CONCURRENT_GROUPS).await? {
+        let copies = stream::iter((1..=map.settings.shard_count).map(RaftGroupId).map(&copy_group));
+        let shards: Vec<_> = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
+        for shard in shards {
             backup.manifest.started_unix_ms =
                 backup.manifest.started_unix_ms.max(shard.archived_unix_ms);
             backup.manifest.groups.push(shard.manifest);

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_commit_log::{Disk, DiskFile, read_state_file, write_state_file};
+use groupstore_commit_log::{Disk, read_state_file, write_state_file};
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{RaftGroupExport, Rows};
 use groupstore_controller::protocol::{BackupRecord, Command, Query};
@@ -29,13 +29,13 @@ pub struct Manifest {
     pub(crate) groups: Vec<GroupManifest>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct GroupManifest {
     pub elapsed_ms: u64,
     pub pages: Vec<Page>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     offset: u64,
     length: usize,
@@ -55,7 +55,7 @@ pub struct Backup {
 }
 
 /// Receives the number of rows in each page that was processed.
-pub type ProgressCallback = Arc<dyn Fn(usize) + Send + Sync>;
+pub type ProgressCallback<'a> = &'a dyn Fn(usize);
 
 fn format_file_name(group_id: RaftGroupId) -> String {
     format!("group-{:04}.rows", group_id.0)
@@ -66,12 +66,12 @@ impl Backup {
     pub async fn create(
         controller: &ControllerClient,
         disk: Arc<dyn Disk>,
-        report_progress: ProgressCallback,
+        report_progress: ProgressCallback<'_>,
     ) -> Result<Self, Error> {
         let client = controller.rpc_client();
         let started_unix_ms = client.environment().system.get_unix_time_ms();
         let shard_count = controller.fetch_map(compute_deadline()).await?.settings.shard_count;
-        let export = |group_id| export_group(controller, group_id, &*disk, report_progress.clone());
+        let export = |group_id| export_group(controller, group_id, &*disk, report_progress);
         let exports = stream::iter((1..=shard_count).map(RaftGroupId).map(export));
         let mut groups: Vec<_> = exports.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
         groups.insert(0, export(CONTROLLER_RAFT_GROUP_ID).await?);
@@ -97,7 +97,7 @@ impl Backup {
     }
 
     /// Reads every page and checks its CRC.
-    pub async fn verify_pages(&self, report_progress: ProgressCallback) -> Result<(), Error> {
+    pub async fn verify_pages(&self, report_progress: ProgressCallback<'_>) -> Result<(), Error> {
         for (group_id, group) in (0..).map(RaftGroupId).zip(&self.manifest.groups) {
             for page in &group.pages {
                 report_progress(read_page(&*self.disk, group_id, page).await?.len());
@@ -145,48 +145,35 @@ async fn export_group(
     controller: &ControllerClient,
     group_id: RaftGroupId,
     disk: &dyn Disk,
-    report_progress: ProgressCallback,
+    report_progress: ProgressCallback<'_>,
 ) -> Result<GroupManifest, Error> {
     let mut export =
         RaftGroupExport::start(controller.raft_group_client(), group_id, compute_deadline())
             .await?;
-    let mut writer = PageWriter::create(disk, group_id, report_progress).await?;
-    while let Some(rows) = export.read_rows().await? {
-        writer.write_page(rows).await?;
-    }
-    writer.finish_group(export.elapsed_ms).await
+    let read_rows = async || Ok(export.read_rows().await?);
+    let pages = write_pages(disk, group_id, read_rows, report_progress).await?;
+    Ok(GroupManifest { elapsed_ms: export.elapsed_ms, pages })
 }
 
-/// Writes one group's file.
-pub(crate) struct PageWriter {
-    file: Arc<dyn DiskFile>,
-    pages: Vec<Page>,
-    report_progress: ProgressCallback,
-}
-
-impl PageWriter {
-    pub async fn create(
-        disk: &dyn Disk,
-        group_id: RaftGroupId,
-        report_progress: ProgressCallback,
-    ) -> Result<Self, Error> {
-        let file = disk.create_file(&format_file_name(group_id)).await?;
-        Ok(Self { file, pages: Vec::new(), report_progress })
-    }
-
-    pub async fn write_page(&mut self, rows: Rows) -> Result<(), Error> {
-        let offset = self.pages.last().map_or(0, |page| page.offset + page.length as u64);
+/// Creates the group's file, with each result of `read_rows` as a page.
+pub(crate) async fn write_pages(
+    disk: &dyn Disk,
+    group_id: RaftGroupId,
+    mut read_rows: impl AsyncFnMut() -> Result<Option<Rows>, Error>,
+    report_progress: ProgressCallback<'_>,
+) -> Result<Vec<Page>, Error> {
+    let file = disk.create_file(&format_file_name(group_id)).await?;
+    let mut pages = Vec::new();
+    let mut offset = 0;
+    while let Some(rows) = read_rows().await? {
         let bytes = codec::encode(&rows);
         let page =
             Page { offset, length: bytes.len(), row_count: rows.len(), crc: compute_crc(&bytes) };
-        self.file.write_at(offset, vec![bytes.into()]).await?;
-        self.pages.push(page);
-        (self.report_progress)(rows.len());
-        Ok(())
+        file.write_at(offset, vec![bytes.into()]).await?;
+        offset += page.length as u64;
+        pages.push(page);
+        report_progress(rows.len());
     }
-
-    pub async fn finish_group(self, elapsed_ms: u64) -> Result<GroupManifest, Error> {
-        self.file.sync_data().await?;
-        Ok(GroupManifest { elapsed_ms, pages: self.pages })
-    }
+    file.sync_data().await?;
+    Ok(pages)
 }

@@ -8,14 +8,13 @@ mod archive;
 mod backup;
 mod id_ranges;
 mod lost_shards;
-mod parallel;
 mod quorum;
 mod restore;
 
 use std::time::Duration;
 
 pub use archive::{ArchiveCopy, GroupCopy};
-pub use backup::{Backup, Manifest, ProgressCallback, check_key_backed_up};
+pub use backup::{Backup, Manifest, check_key_backed_up};
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
@@ -26,10 +25,7 @@ pub use restore::BackupCatalog;
 use tokio::time::Instant;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// An export loads a serving index, and a copy from the archive holds the group's changes in memory.
 const MAX_CONCURRENT_GROUPS: usize = 4;
-/// An import holds one page, and mostly waits for its nodes, which serve nothing else yet.
-const MAX_CONCURRENT_IMPORTS: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -18,7 +18,6 @@ use groupstore_controller::{ClusterMap, Role};
 
 use crate::archive::{GroupCopy, copy_group};
 use crate::backup::ProgressCallback;
-use crate::parallel::run_in_parallel;
 use crate::restore::import_pages;
 use crate::{Error, MAX_CONCURRENT_GROUPS, Survivors, compute_deadline};
 
@@ -37,7 +36,7 @@ impl LostShards {
     pub async fn copy_from_archive(
         survivors: Survivors,
         disk: Arc<dyn Disk>,
-        report_progress: ProgressCallback,
+        report_progress: ProgressCallback<'_>,
     ) -> Result<Self, Error> {
         let controller = &survivors.controller;
         let map = controller.fetch_map(compute_deadline()).await?;
@@ -53,23 +52,22 @@ impl LostShards {
         }
         let addresses =
             Vec::from_iter(map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()));
-        let archive = Arc::new(Archive::discover(controller.rpc_client(), &addresses).await?);
+        let archive = Archive::discover(controller.rpc_client(), &addresses).await?;
         let missing_node_names = archive.list_missing_nodes(&map)?;
-        let copies = group_ids.into_iter().map(|group_id| {
-            copy_group(archive.clone(), group_id, disk.clone(), report_progress.clone())
-        });
-        let copies = run_in_parallel(copies, MAX_CONCURRENT_GROUPS).await?;
+        let copies = stream::iter(group_ids)
+            .map(|group_id| copy_group(&archive, group_id, &*disk, report_progress));
+        let copies = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
         Ok(Self { survivors, disk, copies, missing_node_names })
     }
 
     /// After an interruption, the shards that were not imported are still lost, and can be copied again.
-    pub async fn restore_shards(&self, report_progress: ProgressCallback) -> Result<(), Error> {
+    pub async fn restore_shards(&self, report_progress: ProgressCallback<'_>) -> Result<(), Error> {
         let recover = Command::Recover { id_floor: 0, index_nodes: None };
         self.survivors.controller.run_command::<ClusterMap>(&recover, compute_deadline()).await?;
         stream::iter(&self.copies)
             .map(Ok)
             .try_for_each_concurrent(MAX_CONCURRENT_GROUPS, |copy| {
-                self.import_shard(copy, report_progress.clone())
+                self.import_shard(copy, report_progress)
             })
             .await
     }
@@ -78,7 +76,7 @@ impl LostShards {
     async fn import_shard(
         &self,
         copy: &GroupCopy,
-        report_progress: ProgressCallback,
+        report_progress: ProgressCallback<'_>,
     ) -> Result<(), Error> {
         let group_id = copy.group_id;
         let mut peers: Vec<&Peer> = self.survivors.nodes.iter().map(|(peer, _)| peer).collect();
@@ -88,9 +86,8 @@ impl LostShards {
             let client = self.survivors.controller.rpc_client().clone();
             let mut import = RaftGroupImport::new(client, group_id, vec![peer.clone()]);
             import.supersede_log(copy.term, copy.last_index);
-            let manifest = copy.manifest.clone();
-            let disk = self.disk.clone();
-            match import_pages(disk, group_id, manifest, import, report_progress.clone()).await {
+            match import_pages(&*self.disk, group_id, &copy.manifest, import, report_progress).await
+            {
                 Err(Error::Group(RecoveryError::Refused { .. })) => {}
                 result => return result,
             }

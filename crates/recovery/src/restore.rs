@@ -4,8 +4,7 @@
 //! pass from the lost cluster can reach the restored one. The controller's rows are rewritten
 //! before their import, so no node ever sees them without the reclamation hold.
 
-use std::sync::Arc;
-
+use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{RaftGroupImport, Rows};
@@ -22,8 +21,7 @@ use serde::de::DeserializeOwned;
 
 use crate::backup::{GroupManifest, ProgressCallback, read_page};
 use crate::id_ranges::{IDS_PER_RESTORE, find_next_range};
-use crate::parallel::run_in_parallel;
-use crate::{Backup, Error, MAX_CONCURRENT_IMPORTS, Survivors};
+use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
 
 const CONTROLLER_ROWS_PER_PAGE: usize = 64;
 
@@ -39,14 +37,14 @@ fn run_query<T: DeserializeOwned>(store: &MemoryStore, query: Query) -> Result<T
 }
 
 pub(crate) async fn import_pages(
-    disk: Arc<dyn Disk>,
+    disk: &dyn Disk,
     group_id: RaftGroupId,
-    group: GroupManifest,
+    group: &GroupManifest,
     mut import: RaftGroupImport,
-    report_progress: ProgressCallback,
+    report_progress: ProgressCallback<'_>,
 ) -> Result<(), Error> {
     for page in &group.pages {
-        let rows = read_page(&*disk, group_id, page).await?;
+        let rows = read_page(disk, group_id, page).await?;
         let row_count = rows.len();
         import.write_rows(rows).await?;
         report_progress(row_count);
@@ -80,7 +78,7 @@ impl Backup {
         &self,
         client: &Client,
         index_addresses: &[String],
-        report_progress: ProgressCallback,
+        report_progress: ProgressCallback<'_>,
     ) -> Result<(), Error> {
         let id_floor = self.compute_id_floor(client.secret())?;
         let nodes = Survivors::fetch(client, index_addresses).await?.nodes;
@@ -95,18 +93,13 @@ impl Backup {
             RaftGroupImport::new(client.clone(), group_id, voters)
         };
 
-        let shards = (0..).map(RaftGroupId).zip(&self.manifest.groups).skip(1);
-        let imports = shards.map(|(group_id, group)| {
-            let import = start_import(group_id);
-            import_pages(
-                self.disk.clone(),
-                group_id,
-                group.clone(),
-                import,
-                report_progress.clone(),
-            )
-        });
-        run_in_parallel(imports, MAX_CONCURRENT_IMPORTS).await?;
+        stream::iter((0..).map(RaftGroupId).zip(&self.manifest.groups).skip(1))
+            .map(Ok::<_, Error>)
+            .try_for_each_concurrent(MAX_CONCURRENT_GROUPS, async |(group_id, group)| {
+                import_pages(&*self.disk, group_id, group, start_import(group_id), report_progress)
+                    .await
+            })
+            .await?;
         let mut import = start_import(CONTROLLER_RAFT_GROUP_ID);
         for rows in controller_rows.chunks(CONTROLLER_ROWS_PER_PAGE) {
             import.write_rows(rows.to_vec()).await?;

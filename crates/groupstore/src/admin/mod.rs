@@ -41,14 +41,6 @@ pub enum Command {
 }
 
 impl Command {
-    /// Only a restore has work for several cores.
-    pub fn choose_thread_count(&self) -> std::io::Result<std::num::NonZeroUsize> {
-        match self {
-            Self::Recovery(_) => std::thread::available_parallelism(),
-            _ => Ok(std::num::NonZeroUsize::MIN),
-        }
-    }
-
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Keys(command) => command.run().await,

@@ -54,17 +54,13 @@ impl LostIndex {
         let addresses =
             Vec::from_iter((0..MAX_STORAGE_NODE_COUNT).map(|index| format!("storage-{index}")));
         let disk = Arc::new(SimulatedDisk::new(self.hosts.get_random().clone()));
-        ArchiveCopy::create(&self.client, &addresses, disk, Arc::new(|_| {})).await
+        ArchiveCopy::create(&self.client, &addresses, disk, &|_| {}).await
     }
 
     async fn restore_index(&self) -> Result<(), Error> {
         let addresses =
             Vec::from_iter(self.hosts.list_index_peers().into_iter().map(|peer| peer.address));
-        self.copy_archive()
-            .await?
-            .backup
-            .restore_cluster(&self.client, &addresses, Arc::new(|_| {}))
-            .await
+        self.copy_archive().await?.backup.restore_cluster(&self.client, &addresses, &|_| {}).await
     }
 
     /// Restores the index, and waits until `node_count` disks have linked their fragments.

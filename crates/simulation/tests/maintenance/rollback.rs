@@ -62,9 +62,7 @@ impl RecoveryPoint {
         match rollback {
             Rollback::Restore => {
                 let disk = Arc::new(SimulatedDisk::new(hosts.get_random().clone()));
-                Self::Backup(
-                    hosts.run(Backup::create(&cluster.controller, disk, Arc::new(|_| {}))).unwrap(),
-                )
+                Self::Backup(hosts.run(Backup::create(&cluster.controller, disk, &|_| {})).unwrap())
             }
             Rollback::StaleSurvivor => {
                 // The node receives what was acknowledged, and the others then elect new leaders.
@@ -95,7 +93,7 @@ impl RecoveryPoint {
                 secret.is_restore_pending = true;
                 let restore = async {
                     let client = Client::new(client.environment().clone(), secret);
-                    backup.restore_cluster(&client, &addresses, Arc::new(|_| {})).await
+                    backup.restore_cluster(&client, &addresses, &|_| {}).await
                 };
                 hosts.run(restore).unwrap();
             }

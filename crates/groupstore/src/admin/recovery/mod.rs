@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use groupstore_commit_log::LocalDisk;
-use groupstore_recovery::{ArchiveCopy, Backup, LostShards, ProgressCallback, Survivors};
+use groupstore_recovery::{ArchiveCopy, Backup, LostShards, Survivors};
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -131,11 +131,11 @@ impl Command {
     }
 }
 
-fn create_row_counter(verb: &'static str) -> ProgressCallback {
+fn create_row_counter(verb: &'static str) -> impl Fn(usize) {
     let style = ProgressStyle::with_template("{spinner} {msg} {human_pos} rows in {elapsed}");
     let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
     bar.set_message(verb);
-    Arc::new(move |row_count| bar.inc(row_count as u64))
+    move |row_count| bar.inc(row_count as u64)
 }
 
 fn format_unix_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
@@ -183,7 +183,7 @@ async fn create_backup(cluster: &ClusterOptions, directory: &Path) -> anyhow::Re
     let create = async {
         std::fs::DirBuilder::new().mode(0o700).create(directory)?;
         let disk = Arc::new(LocalDisk::open(directory)?);
-        anyhow::Ok(Backup::create(&controller, disk, create_row_counter("exported")).await?)
+        anyhow::Ok(Backup::create(&controller, disk, &create_row_counter("exported")).await?)
     };
     let describe_failure = || format!("cannot create the backup {}", directory.display());
     let backup = create.await.with_context(describe_failure)?;
@@ -196,7 +196,7 @@ async fn open_verified_backup(directory: &Path) -> anyhow::Result<Backup> {
     let open = async {
         ensure!(directory.is_dir(), "it is not a directory");
         let backup = Backup::open(Arc::new(LocalDisk::open(directory)?)).await?;
-        backup.verify_pages(create_row_counter("verified")).await?;
+        backup.verify_pages(&create_row_counter("verified")).await?;
         Ok(backup)
     };
     let backup =
@@ -242,7 +242,7 @@ impl RecoveryOptions {
         let client = self.secret.create_client()?;
         let disk = Arc::new(LocalDisk::open(directory)?);
         let ArchiveCopy { backup, missing_node_names } =
-            ArchiveCopy::create(&client, storage_nodes, disk, create_row_counter("verified"))
+            ArchiveCopy::create(&client, storage_nodes, disk, &create_row_counter("verified"))
                 .await
                 .context("nothing was changed: cannot read the index archive")?;
         println!(
@@ -264,9 +264,10 @@ impl RecoveryOptions {
              recover-quorum` first"
         );
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let shards = LostShards::copy_from_archive(survivors, disk, create_row_counter("verified"))
-            .await
-            .context("nothing was changed")?;
+        let shards =
+            LostShards::copy_from_archive(survivors, disk, &create_row_counter("verified"))
+                .await
+                .context("nothing was changed")?;
         for copy in &shards.copies {
             let archived_at = format_unix_time(copy.archived_unix_ms);
             println!(
@@ -276,7 +277,7 @@ impl RecoveryOptions {
         }
         print_missing_nodes(&shards.missing_node_names);
         self.require_confirmation(&format!("{ARCHIVE_WARNING}\n{SHARDS_WARNING}"))?;
-        shards.restore_shards(create_row_counter("imported")).await?;
+        shards.restore_shards(&create_row_counter("imported")).await?;
         println!("Restored {} shards.\n{HOLD_NOTICE}", shards.copies.len());
         let archived_unix_ms = shards.copies.iter().map(|copy| copy.archived_unix_ms).min();
         let numbers =
@@ -296,7 +297,7 @@ impl RecoveryOptions {
     ) -> anyhow::Result<()> {
         print_restored_access(&backup.read_catalog().await?, client.environment());
         self.require_confirmation(warning)?;
-        backup.restore_cluster(client, &self.index_nodes, create_row_counter("imported")).await?;
+        backup.restore_cluster(client, &self.index_nodes, &create_row_counter("imported")).await?;
         println!("Restored. Start the remaining storage nodes, and the gateways.\n{HOLD_NOTICE}");
         let mut secret = client.secret().clone();
         secret.is_restore_pending = false;
