@@ -13,6 +13,10 @@ The two candidates could be the same disk, so even a stalled disk was still chos
 most 2. Weighting in proportion to free space would send an empty node nearly every chunk. A jitter of 25% keeps an idle
 cluster from never using its slightly worst disk.
 
+**Nearly full disks.** One slow append keeps a disk out of an idle cluster's choices for a second. Four disks of 48 MiB filled in that time, and
+in 6 of 60 runs uploads were refused with 10-24% of the space free. Below 256 MiB the emptier disk now wins, whatever its latency:
+3-4% was left in 64 runs. Forgetting latencies sooner was rejected without a trial, because a large cluster's gateways use each disk only a few times a second.
+
 **Slow start.** A new disk may have 4 requests in flight and a recovering one 1, and each success adds one. An empty twelfth
 node, in its first 2 s at 1,000 chunks/s, where an equal share is 1,000 appends:
 

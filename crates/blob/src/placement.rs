@@ -13,6 +13,9 @@ use crate::topology::{DiskTarget, PlacementSet, Topology, count_domains};
 const BASE_LOAD_BYTES: u64 = 64 << 10;
 /// Free space favors one disk over another by at most this factor, so an empty one is not flooded.
 const MAX_FREE_SPACE_RATIO: f64 = 2.0;
+/// A disk with less could fill up before another's latency is measured again. Uploads would then be
+/// refused, and the other's space would be unusable, because a chunk needs several disks.
+const LOW_FREE_BYTES: u64 = 256 << 20;
 
 impl Topology {
     /// Never lowers `parity_count`. One active domain is left out of the layout, so that a hedge,
@@ -73,7 +76,7 @@ impl<'a> DiskChooser<'a> {
             .or_else(|| self.choose_from_set(self.topology.get_full_set(), now, &is_eligible))
     }
 
-    /// Returns the cheaper of two distinct random candidates.
+    /// Returns the cheaper of two distinct random candidates, or the emptier if one is nearly full.
     fn choose_from_set(
         &self,
         set: PlacementSet,
@@ -88,12 +91,17 @@ impl<'a> DiskChooser<'a> {
         let random = u64::from_le_bytes(self.environment.generate_bytes());
         let pair = [random >> 40, random >> 16 & 0xff_ffff]
             .map(|draw| candidates.swap_remove(draw as usize % candidates.len()));
+        let free_bytes = pair.map(|disk| disk.observed.free_bytes.load(Relaxed));
+        // 0 is unknown.
+        if (1..LOW_FREE_BYTES).contains(&free_bytes[0].min(free_bytes[1])) {
+            return Some(pair[usize::from(free_bytes[0] < free_bytes[1])]);
+        }
         let costs = pair.map(|disk| {
             let appends = &disk.observed.appends;
             let latency_us = appends.get_latency_us(now).unwrap_or(self.default_latency_us);
             (appends.get_in_flight_bytes() + BASE_LOAD_BYTES) as f64 * (1 + latency_us) as f64
         });
-        let free_space_ratio = match pair.map(|disk| disk.observed.free_bytes.load(Relaxed)) {
+        let free_space_ratio = match free_bytes {
             [0, _] | [_, 0] => 1.0,
             [first, second] => (first as f64 / second as f64)
                 .clamp(1.0 / MAX_FREE_SPACE_RATIO, MAX_FREE_SPACE_RATIO),

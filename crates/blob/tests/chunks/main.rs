@@ -295,6 +295,21 @@ async fn an_empty_new_node_gets_a_bounded_share_and_a_slow_one_almost_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_disk_gets_every_chunk_while_the_others_are_nearly_full() {
+    let cluster = TestCluster::start(4).await;
+    cluster.nodes[3].lock().latency_ms = 40;
+    for node in &cluster.nodes[..3] {
+        node.lock().writable_bytes = 10 << 20;
+    }
+    run_load(&cluster.blobs, 200).await;
+    cluster.take_append_counts();
+    for _ in 0..50 {
+        write_chunk(&cluster.blobs, CODED_LENGTH).await.unwrap();
+    }
+    assert_eq!(cluster.take_append_counts()[3], 50);
+}
+
+#[tokio::test(start_paused = true)]
 async fn fragments_go_to_distinct_racks_and_active_disks_of_live_nodes() {
     let cluster = TestCluster::start(28).await;
     let update = |map: &mut groupstore_controller::ClusterMap| {
