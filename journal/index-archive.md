@@ -137,7 +137,23 @@ One run each, on a shared 32-core machine under heavy other load, with all nodes
 | The whole `restore`, onto three index nodes | 2.7 s, or 120,000 objects per second |
 | Traffic with 600 PUTs and DELETEs per second | 490 bytes per pair and copy, including snapshots |
 
-At that rate 100 million objects would take 14 minutes, and 4 billion 9 hours, through one machine. Neither was run.
+## 105 million objects
+
+Four index nodes and three gateways of 8 cores, and twelve storage nodes of 2, each on its own virtual machine with ext4. 32 shards, and internal TLS.
+About 140,000 PUT/s of 24 bytes filled it in 13 minutes. In the last 150 s the archive's lag was 0.3-1.4 s. Its three copies then took 52 GiB,
+or 177 bytes per object and copy. Every node was killed under that load, and every index directory deleted.
+
+| Restore, with cold caches | Copy and verify | Import | In all | The command's CPU time |
+|---|--:|--:|--:|--:|
+| Four shards at a time, on one task | 174 s | 189 s | 367 s | 332 s |
+| A task per shard on 8 threads, and 16 imports at a time (1740888) | 149 s | 235 s | 388 s | 210 s |
+
+The first restore lost 13 of 2,351 tracked PUTs, all from the last 0.9 s. The command took about 1.1 GiB of memory and 16 GiB of temporary files.
+It kept one core busy while it copied, so I took that core for the limit. **Several cores were no faster**, although the second archive had almost no change files, and
+that commit is reverted. The limit is probably the disks, at about 110 MB/s; that was not confirmed.
+
+Reads worked as soon as a gateway had started. The new archive's first snapshots took over 2 minutes. The search for moved fragments looked up 316 million records
+in about 21 minutes. The verification that follows it was not awaited, so `fsck` has no result at this size.
 
 ## What remains
 

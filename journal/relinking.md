@@ -37,4 +37,4 @@ directory that starts after the release. A jump of the incarnation would miss on
 ## Checks
 
 `crates/simulation/tests/maintenance/recovery.rs` passed 400 seeds for each of a restore, a stale survivor and a stale controller.
-The speed of the scan was not measured.
+Twelve disks [scanned](index-archive.md#105-million-objects) about 250,000 records per second in all.

@@ -91,7 +91,7 @@ was memory that mimalloc keeps for a second after it is freed.
 | 0.3.0 | 226-258 | 4 | |
 | Before, besides the failure | 219-228 | 6 | |
 | Smaller pools: 48 MiB and an eighth are unassigned | 177-197 | 12 | No: a resumed upload was refused, and the XML limit of the smallest budget halved |
-| No purge delay | 171-180 | 3 | Below 512 MiB |
+| No purge delay | 166-186 | 13 | Below 512 MiB |
 
 The peak was at most 50 MiB plus 1.9 times the upload pool, which fits a budget of about 300 MiB or more. Larger budgets keep the delay, because every purged page
 must be faulted in again. That cost was not measured.
