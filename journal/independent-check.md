@@ -410,3 +410,24 @@ Another model wrote a fourth recorder and checker, which adds versions, erasures
 The slowest refusal took 1.54 s, no restore lost a write older than 0.75 s, and all 2,166 falsified histories were detected. One `admin erase` failed under
 faults for an unknown cause, and its retry was correct. With 128 shards, erasures finished only after the faults stopped. By reading, leaders that change
 faster than a snapshot takes can hide a stuck erasure until it is overdue. Power losses, partitions and replication were not covered.
+
+### With power losses and partitions
+
+A fifth model checked the build with the final placement rule on 13 machines, with its own recorder and checker: 24 clients over HTTP for 272 s. The 20 faults were
+kills, pauses, partitions, and power losses of single nodes and of all. Of 207,728 requests, 77,936 were acknowledged writes. **It found no violation of P1-P5.** The slowest
+refusal took 1.52 s, and all 13 falsified histories were detected. The load did not saturate the cluster.
+
+Five times, all servers then lost power under load, and the index was restored from the archive. Every listed key was readable and right.
+
+| Before the power loss, one index node and two storage nodes were cut off for | Oldest lost write |
+|---|--:|
+| No partition | 0.10 s |
+| 8.6 s | 0.39 s |
+| 5.3 s | 1.47 s |
+| 3.7 s | 2.19 s |
+| 2.8 s, and two other storage nodes missed the restore | 3.47 s |
+
+An append to a silent disk takes 3 s to time out, which probably explains the longer losses. Five samples do not prove the bound of 5 s.
+
+By reading, it found that `restore` derived the `--since` of `list-lost-writes` from the newest shard, so the lost keys of a lagging shard were omitted. It now uses the oldest.
+That fix, which changes only what the command prints, came after this check.

@@ -47,6 +47,14 @@ class ArchivedCluster(ConfiguredCluster):
             # Applying the journal would undo a test's later changes to the files.
             wait_until(lambda name=name: not any((self.directory / name).glob("journal-*")))
 
+    def replace_archive_files(self, pattern, old_files):
+        self.kill_nodes(*self.storage_names)
+        for path in self.list_archive_files(pattern):
+            path.unlink()
+        for path, contents in old_files.items():
+            path.write_bytes(contents)
+        self.start_waiting_storage_nodes()
+
     def run_restore(self, *arguments, expected_status=0):
         addresses = ",".join(map(self.get_address, self.storage_names))
         command = "admin", "restore", "--storage-nodes", addresses, *arguments
@@ -233,15 +241,29 @@ def test_keys_of_the_puts_after_the_end_of_the_archive_are_listed(cluster):
     for key in "new", "overwritten":
         cluster.client.put_object(Bucket=BUCKET, Key=key, Body=b"new")
     cluster.destroy_index()
-    cluster.kill_nodes(*cluster.storage_names)
-    for path in cluster.list_archive_files():
-        path.unlink()
-    for path, contents in old_files.items():
-        path.write_bytes(contents)
-    cluster.start_waiting_storage_nodes()
+    cluster.replace_archive_files("*", old_files)
     cluster.restore_index()
     assert read_bodies(cluster.client) == {"kept": b"old", "overwritten": b"old"}
     assert cluster.list_lost_keys() == {"new", "overwritten"}
+
+
+def test_lost_keys_of_a_shard_whose_archive_lagged_are_listed(cluster):
+    cluster.run_admin("reclaim")
+    pattern = "0001-*"
+    old_files = {path: path.read_bytes() for path in cluster.list_archive_files(pattern)}
+    keys = {f"key-{index}" for index in range(60)}
+    for key in keys:
+        cluster.client.put_object(Bucket=BUCKET, Key=key, Body=b"x")
+    time.sleep(MAX_LOSS_SECONDS + 3)
+    for key in keys:
+        cluster.client.put_object(Bucket=BUCKET, Key=f"later-{key}", Body=b"x")
+    time.sleep(2)
+    cluster.destroy_index()
+    cluster.replace_archive_files(pattern, old_files)
+    cluster.restore_index()
+    lost_keys = keys - read_bodies(cluster.client).keys()
+    assert 0 < len(lost_keys) < len(keys)
+    assert cluster.list_lost_keys() & keys == lost_keys
 
 
 def test_shard_without_any_replica_is_restored_while_the_others_serve(tmp_path):

@@ -44,6 +44,8 @@ pub(crate) async fn copy_group(
 pub struct ArchiveCopy {
     /// Its start time is when the latest change was archived.
     pub backup: Backup,
+    /// The earliest of the shards' last archived changes. That shard was idle afterward, or lagged.
+    pub min_archived_unix_ms: u64,
     /// The storage nodes of the archived map that did not answer.
     pub missing_node_names: Vec<String>,
 }
@@ -76,11 +78,13 @@ impl ArchiveCopy {
 
         let copies = stream::iter((1..=map.settings.shard_count).map(RaftGroupId).map(&copy_group));
         let shards: Vec<_> = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
+        let min_archived_unix_ms =
+            shards.iter().map(|shard| shard.archived_unix_ms).min().unwrap_or(0);
         for shard in shards {
             backup.manifest.started_unix_ms =
                 backup.manifest.started_unix_ms.max(shard.archived_unix_ms);
             backup.manifest.groups.push(shard.manifest);
         }
-        Ok(Self { backup, missing_node_names })
+        Ok(Self { backup, min_archived_unix_ms, missing_node_names })
     }
 }

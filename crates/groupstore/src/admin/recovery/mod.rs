@@ -241,18 +241,19 @@ impl RecoveryOptions {
     ) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let ArchiveCopy { backup, missing_node_names } =
+        let ArchiveCopy { backup, min_archived_unix_ms, missing_node_names } =
             ArchiveCopy::create(&client, storage_nodes, disk, &create_row_counter("verified"))
                 .await
                 .context("nothing was changed: cannot read the index archive")?;
         println!(
-            "The archive is complete: {} rows, last changed at {}.",
+            "The archive is complete: {} rows. Its shards last changed between {} and {}.",
             backup.manifest.count_rows(),
+            format_unix_time(min_archived_unix_ms),
             format_unix_time(backup.manifest.started_unix_ms)
         );
         print_missing_nodes(&missing_node_names);
         self.import_backup(&client, &backup, ARCHIVE_WARNING).await?;
-        print_listing_hint(backup.manifest.started_unix_ms, "");
+        print_listing_hint(min_archived_unix_ms, "");
         Ok(())
     }
 
