@@ -2,7 +2,33 @@
 
 ## Version 0.4.0 against 0.3.0
 
-**ff08a1f has 0.8 times the photo goodput of 51176d8 (0.3.0); the target was 1.35.** Medians fell, the plain build's CPU per cycle did not,
+**No gain in photo goodput over 51176d8 (0.3.0) is shown; the target was 1.35 times.** The profile-guided 9d216ac takes the same CPU per cycle as the plain
+51176d8, and its median PUT is lower. The runs below alternated, for 120 s after 30 s of warm-up, on two machines of CPU family 25. CPU steal decided their
+tails, so they give no ratio of goodputs. Only the run of 51176d8 at 5,000/s held.
+
+| Machine | Build | Rate | Median PUT, ms | p99 by window, ms | Steal by window, % | CPU per cycle, us | Disk use |
+|---|---|--:|--:|---|---|--:|--:|
+| E | 51176d8 | 5,500 | 1,360 | up to 20,709 | 23 in all | 2,616 | 1.38 |
+| | 9d216ac | 5,500 | 65 | 322, 175, 154, 117 | 3.8, 2.5, 4.3, 0.6 | 2,413 | 1.31 |
+| | 51176d8 | 4,800 | 53 | 125, 104, 102, 78 | 4.9, 6.0, 3.5, 2.1 | 2,490 | 1.22 |
+| | 9d216ac | 4,800 | 52 | 132, 97, 104, 93 | 7.2, 3.7, 5.3, 3.7 | 2,545 | 1.28 |
+| | 51176d8 | 5,200 | 52 | 101, 78, 157, 279 | 1.1, 0.7, 1.2, 5.6 | 2,370 | 1.23 |
+| | 9d216ac | 5,200 | 1,597 | 155, then up to 18,874 | 3.8, 21, 39, 28 | 2,692 | 1.40 |
+| F | 51176d8 | 5,500 | 58 | 116, 88, 112, 164 | 9.2, 8.1, 10.6, 9.3 | 2,203 | 1.22 |
+| | 9d216ac | 5,500 | 49 | 110, 216, 99, 73 | 4.8, 9.4, 3.3, 1.6 | 2,171 | 1.31 |
+| | 51176d8 | 5,000 | 47 | 98, 66, 71, 61 | 9.1, 5.9, 3.3, 0.6 | 2,135 | 1.22 |
+| | 9d216ac | 5,000 | 38 | 55, 55, 55, 150 | 0.3, 0.3, 1.1, 8.2 | 2,129 | 1.29 |
+| | 51176d8 | 5,500 | 70 | 408, 532, 141, 78 | 16, 20, 4.2, 1.5 | 2,201 | 1.24 |
+| | 9d216ac | 5,500 | 50 | 97, 74, 116, 151 | 2.1, 1.1, 7.9, 6.6 | 2,187 | 1.31 |
+| | 9d216ac | 4,700 | 56,361 | up to 76,022 | 70 in all | 4,271 | 1.57 |
+
+Three overloads of 30 s then ran on F with 55-59% steal, at 8,250/s with retries, and at 16,500/s without and with them. **Only 34, 9 and 53 PUTs per second succeeded**, although the
+last run above completed 1,286 cycles/s with even more steal. Answers took up to 3.4 s, and 21, 43 and 0 read-backs failed. Refusals probably took all of the CPU that
+was left; that was not confirmed.
+
+### Before the frees were spread
+
+ff08a1f, which [freed in bursts](index-archive.md#frees-in-bursts), had 0.8 times the goodput. Medians fell, the plain build's CPU per cycle did not,
 and the tail grew. Four machines of CPU family 25, A to D, ran the [reference setup](../docs/performance.md#setup). Compare only within a
 machine. CPU is in microseconds per cycle, as gateway, storage, index. Steal is stated above 0.5%.
 
