@@ -23,13 +23,13 @@ pub struct QueueStatus {
     pub overdue_count: usize,
 }
 
-pub struct ErasureClient {
+pub struct ErasureClient<D = fn() -> Instant> {
     pub controller: ControllerClient,
     /// Returns the deadline of a call that starts now.
-    pub get_deadline: fn() -> Instant,
+    pub get_deadline: D,
 }
 
-impl ErasureClient {
+impl<D: Fn() -> Instant> ErasureClient<D> {
     /// Returns once the request is durable, or `None` if the queue is full. A repeated ID changes
     /// nothing, and returns the existing erasure.
     pub async fn request_erasure(&self, request: Request) -> Result<Option<Erasure>> {

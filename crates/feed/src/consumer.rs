@@ -13,7 +13,7 @@ use groupstore_index::feed::{
     ReadFeed, SavedConsumer, Sequence,
 };
 use groupstore_index::protocol::{Command, Outcome};
-use groupstore_object_store::{ObjectStore, get_deadline};
+use groupstore_object_store::{ObjectStore, create_deadline};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{BucketId, ShardId};
 use tokio::sync::watch;
@@ -50,7 +50,7 @@ where
     F: Future<Output = Result<T, ExecuteError>>,
 {
     loop {
-        match attempt(get_deadline()).await {
+        match attempt(create_deadline()).await {
             Ok(response) => return response,
             Err(error) => warn_rate_limited!(%error, "a change feed waits for its shard"),
         }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use groupstore_index::rows::{Content, ObjectValue};
-use groupstore_object_store::{ByteStream, DownloadRequest, GatewayError, ObjectStore};
+use groupstore_object_store::{
+    ByteStream, DownloadRequest, GatewayError, ObjectStore, RequestContext,
+};
 use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
 use groupstore_types::ObjectKey;
 use groupstore_types::object::{ReplicaOrigin, Tags};
@@ -142,7 +144,7 @@ impl SourceObject {
 
     pub async fn open_range(&self, range: Range<u64>) -> Result<ByteStream, GatewayError> {
         let request = DownloadRequest::new(self.object.clone(), self.value.clone(), range);
-        self.objects.open_download(request).await
+        self.objects.open_download(&RequestContext::start_now(), request).await
     }
 }
 

@@ -15,7 +15,7 @@ use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
 use groupstore_index::feed::{Action, BucketFeed, ConsumerId, FeedState, ListFeeds, Sequence};
 use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Receipt;
-use groupstore_object_store::{Catalog, ObjectStore, get_deadline};
+use groupstore_object_store::{Catalog, ObjectStore, RequestContext, create_deadline};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{BucketId, NodeId, ShardId};
 use tokio::sync::watch;
@@ -168,7 +168,9 @@ impl Context {
         let current = changed.as_ref().unwrap_or(&active.settings);
         if current.revision < shard_revision {
             // The controller was recovered from older state than the shards have seen.
-            self.subscriptions.store_settings(current, shard_revision + 1, get_deadline()).await?;
+            self.subscriptions
+                .store_settings(current, shard_revision + 1, create_deadline())
+                .await?;
         } else if let Some(settings) = changed {
             let limiters = self.create_limiters(&settings, &active);
             let connections = settings.subscriptions.iter().filter_map(|subscription| {
@@ -333,7 +335,7 @@ impl Context {
             *history = TrimHistory { positions: BTreeMap::new(), cleared_at: Instant::now() };
         }
         for (bucket_id, state) in states {
-            let run = |action| run_action(index, shard_id, bucket_id, action, get_deadline());
+            let run = |action| run_action(index, shard_id, bucket_id, action, create_deadline());
             let revision = active.settings.revision;
             let consumer_ids = active.settings.list_consumer_ids(bucket_id);
             let installed_ids = BTreeSet::from_iter(state.cursors.iter().map(|x| x.consumer_id));
@@ -360,9 +362,12 @@ impl Context {
         if settings.subscriptions.is_empty() {
             return Ok(());
         }
-        let buckets = Catalog::new(self.worker.controller.clone()).list_buckets().await?;
+        let buckets = Catalog::new(self.worker.controller.clone())
+            .list_buckets(&RequestContext::start_now())
+            .await?;
         settings.subscriptions.retain(|x| buckets.iter().all(|bucket| bucket.id != x.bucket_id));
-        let statuses = fetch_statuses(&self.subscriptions.index, &settings, get_deadline()).await;
+        let statuses =
+            fetch_statuses(&self.subscriptions.index, &settings, create_deadline()).await;
         for (subscription, status) in settings.subscriptions.iter().zip(statuses) {
             if status.is_caught_up {
                 self.subscriptions.remove_subscription(subscription).await?;

@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
-use crate::{GatewayError, get_deadline};
+use crate::{GatewayError, RequestContext};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REFRESHES: usize = 64;
@@ -88,53 +88,76 @@ impl Catalog {
     }
 
     /// May return a deleted bucket. Its shards then answer `Rejection::BucketDeleted`.
-    pub async fn find_bucket(&self, name: &str) -> Result<Option<Arc<Bucket>>, GatewayError> {
+    pub async fn find_bucket(
+        &self,
+        context: &RequestContext,
+        name: &str,
+    ) -> Result<Option<Arc<Bucket>>, GatewayError> {
         if let Some(CacheEntry { value: bucket, .. }) = self.buckets.entries.read().get(name)
             && is_present(bucket)
         {
             return Ok(Some(bucket.clone()));
         }
-        Box::pin(self.fetch_bucket(name)).await
+        Box::pin(self.fetch_bucket(context, name)).await
     }
 
     /// Linearizable.
-    pub async fn fetch_bucket(&self, name: &str) -> Result<Option<Arc<Bucket>>, GatewayError> {
-        Ok(self.fetch_entry(&self.buckets, name.into()).await?.filter(is_present))
+    pub async fn fetch_bucket(
+        &self,
+        context: &RequestContext,
+        name: &str,
+    ) -> Result<Option<Arc<Bucket>>, GatewayError> {
+        Ok(self.fetch_entry(context, &self.buckets, name.into()).await?.filter(is_present))
     }
 
-    pub async fn find_key(&self, access_key: &str) -> Result<Option<Arc<AccessKey>>, GatewayError> {
+    pub async fn find_key(
+        &self,
+        context: &RequestContext,
+        access_key: &str,
+    ) -> Result<Option<Arc<AccessKey>>, GatewayError> {
         if let Some(CacheEntry { value: key, .. }) = self.keys.entries.read().get(access_key) {
             return Ok(Some(key.clone()));
         }
-        Box::pin(self.fetch_entry(&self.keys, access_key.into())).await
+        Box::pin(self.fetch_entry(context, &self.keys, access_key.into())).await
     }
 
     /// Returns the bucket that has `name`, even if its deletion is committed.
-    pub async fn create_bucket(&self, name: String) -> Result<Bucket, GatewayError> {
+    pub async fn create_bucket(
+        &self,
+        context: &RequestContext,
+        name: String,
+    ) -> Result<Bucket, GatewayError> {
         let command = match self.blocks_new_buckets {
             true => Command::CreateBucket { name },
             false => Command::CreateBucketWithoutBlock { name },
         };
-        self.run_command(command).await
+        self.run_command(context, command).await
     }
 
     pub async fn change_bucket(
         &self,
+        context: &RequestContext,
         name: &str,
         id: BucketId,
         change: BucketChange,
     ) -> Result<Option<Bucket>, GatewayError> {
-        self.run_command(Command::ChangeBucket { name: name.into(), id, change }).await
+        self.run_command(context, Command::ChangeBucket { name: name.into(), id, change }).await
     }
 
     /// Includes buckets whose deletion is committed but unfinished.
-    pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, GatewayError> {
-        self.run_query(Query::ListBuckets).await
+    pub async fn list_buckets(
+        &self,
+        context: &RequestContext,
+    ) -> Result<Vec<BucketSummary>, GatewayError> {
+        self.run_query(context, Query::ListBuckets).await
     }
 
     /// Includes the keys that are revoked or expired.
-    pub async fn list_keys(&self) -> Result<Vec<AccessKey>, GatewayError> {
-        self.run_query(Query::ListKeys).await
+    pub async fn list_keys(
+        &self,
+        context: &RequestContext,
+    ) -> Result<Vec<AccessKey>, GatewayError> {
+        self.run_query(context, Query::ListKeys).await
     }
 
     /// Keeps the cached entries current for as long as the catalog has another owner.
@@ -142,7 +165,8 @@ impl Catalog {
         while Arc::strong_count(&self) > 1 {
             sleep(REFRESH_INTERVAL).await;
             let refresh = async {
-                let version = self.run_query(Query::GetVersion).await?;
+                let version =
+                    self.run_query(&RequestContext::start_now(), Query::GetVersion).await?;
                 self.refresh_entries(&self.keys, version).await?;
                 self.refresh_entries(&self.buckets, version).await
             };
@@ -161,7 +185,9 @@ impl Catalog {
             .filter(|(_, entry)| entry.version != version)
             .map(|(name, _)| name.clone())
             .collect();
-        let refresh = |name| async { self.fetch_entry(cache, name).await.map(drop) };
+        let refresh = |name| async {
+            self.fetch_entry(&RequestContext::start_now(), cache, name).await.map(drop)
+        };
         stream::iter(stale_names)
             .map(Ok)
             .try_for_each_concurrent(MAX_CONCURRENT_REFRESHES, refresh)
@@ -170,21 +196,30 @@ impl Catalog {
 
     async fn fetch_entry<T: DeserializeOwned>(
         &self,
+        context: &RequestContext,
         cache: &Cache<T>,
         name: String,
     ) -> Result<Option<Arc<T>>, GatewayError> {
-        let query = self.run_query((cache.create_query)(name.clone()));
+        let query = self.run_query(context, (cache.create_query)(name.clone()));
         cache.update_entry(name, query).await
     }
 
-    async fn run_command<R: DeserializeOwned>(&self, command: Command) -> Result<R, GatewayError> {
+    async fn run_command<R: DeserializeOwned>(
+        &self,
+        context: &RequestContext,
+        command: Command,
+    ) -> Result<R, GatewayError> {
         let command = protocol::Command::Catalog(command);
-        Ok(self.controller.run_command(&command, get_deadline()).await?)
+        Ok(self.controller.run_command(&command, context.get_deadline()).await?)
     }
 
-    async fn run_query<R: DeserializeOwned>(&self, query: Query) -> Result<R, GatewayError> {
+    async fn run_query<R: DeserializeOwned>(
+        &self,
+        context: &RequestContext,
+        query: Query,
+    ) -> Result<R, GatewayError> {
         let query = protocol::Query::Catalog(query);
-        Ok(self.controller.run_query(&query, get_deadline()).await?)
+        Ok(self.controller.run_query(&query, context.get_deadline()).await?)
     }
 }
 

@@ -6,6 +6,7 @@
 mod admission;
 mod catalog;
 mod cleanup_worker;
+mod context;
 mod error;
 mod operations;
 mod stages;
@@ -13,12 +14,10 @@ mod store;
 mod thresholds;
 mod transfer;
 
-pub use admission::scope::{
-    exclude_from_timeout, get_deadline, run_timed_request, share_timeout, take_scope,
-};
 pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
 pub use catalog::Catalog;
 pub use cleanup_worker::CleanupWorker;
+pub use context::{RequestContext, create_deadline};
 pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
 pub use operations::*;
 pub use stages::StageTimes;

@@ -9,7 +9,7 @@ use groupstore_types::ShardId;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::admission::scope::update_stage_times;
+use crate::RequestContext;
 
 /// Durations in microseconds. The chunks of a long body overlap, and each adds its own durations.
 #[derive(Debug, Default, Clone, Copy, Serialize)]
@@ -65,18 +65,20 @@ impl StageTimes {
     }
 }
 
-/// Adds the time since `start` to the stage's histogram, and to the current request.
-pub(crate) fn record_stage(stage: RequestStage, start: Instant) {
-    static HISTOGRAMS: LazyLock<[Histogram; METRIC_LABELS.len()]> =
-        LazyLock::new(|| METRIC_LABELS.map(get_stage_histogram));
-    let duration = start.elapsed();
-    HISTOGRAMS[stage as usize].observe(duration.as_secs_f64());
-    update_stage_times(|times| times.add_duration(stage, duration));
-}
+impl RequestContext {
+    /// Adds the time since `start` to the stage's histogram, and to the request.
+    pub(crate) fn record_stage(&self, stage: RequestStage, start: Instant) {
+        static HISTOGRAMS: LazyLock<[Histogram; METRIC_LABELS.len()]> =
+            LazyLock::new(|| METRIC_LABELS.map(get_stage_histogram));
+        let duration = start.elapsed();
+        HISTOGRAMS[stage as usize].observe(duration.as_secs_f64());
+        self.update_stage_times(|times| times.add_duration(stage, duration));
+    }
 
-pub(crate) fn record_slowest_append(append: SlowestAppend) {
-    update_stage_times(|times| {
-        times.slowest_disk_id = Some(append.disk_id.0);
-        times.slowest_disk_sync_us = append.sync_latency_us;
-    });
+    pub(crate) fn record_slowest_append(&self, append: SlowestAppend) {
+        self.update_stage_times(|times| {
+            times.slowest_disk_id = Some(append.disk_id.0);
+            times.slowest_disk_sync_us = append.sync_latency_us;
+        });
+    }
 }

@@ -12,11 +12,12 @@ use groupstore_runtime::Environment;
 use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::Instant;
 
-use crate::admission::scope::{record_shard_failure, update_stage_times};
 use crate::admission::{Admission, ClusterLatencies};
-use crate::stages::{RequestStage, record_stage};
+use crate::stages::RequestStage;
 use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher};
-use crate::{AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass};
+use crate::{
+    AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass, RequestContext,
+};
 
 #[derive(Debug, Clone)]
 pub struct StoreOptions {
@@ -90,35 +91,39 @@ impl ObjectStore {
         &self.index
     }
 
-    /// Admits or refuses the current request. Call it once, after authentication and before reading
-    /// the body, inside [`crate::share_timeout`]. The request's slot is released with that scope.
-    pub async fn admit_request(&self, request: AdmissionRequest<'_>) -> Result<(), GatewayError> {
+    /// Admits or refuses a request. Call it once, after authentication and before reading the body.
+    pub async fn admit_request(
+        &self,
+        context: &RequestContext,
+        request: AdmissionRequest<'_>,
+    ) -> Result<(), GatewayError> {
         // The shard does not depend on the bucket.
         let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
         let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
-        update_stage_times(|times| times.shard_id = shard_id);
+        context.update_stage_times(|times| times.shard_id = shard_id);
         // The shard would refuse the upload's command, but only after its body was stored.
         let is_full =
             |id| self.index.groups().get_space_level(get_raft_group_id(id)) > SpaceLevel::Normal;
         if request.class == RequestClass::Upload && shard_id.is_some_and(is_full) {
             return Err(RefusalReason::ShardBusy.into());
         }
-        Ok(self.admission.admit_request(request, shard_id).await?)
+        Ok(self.admission.admit_request(context, request, shard_id).await?)
     }
 
     /// Returns once `command` is committed on a durable quorum and applied.
     pub async fn commit_command(
         &self,
+        context: &RequestContext,
         shard_id: ShardId,
         command: &Command,
         deadline: Instant,
     ) -> Result<Receipt, GatewayError> {
         let start = Instant::now();
         let outcome = self.index.run_command(shard_id, command, deadline).await;
-        record_stage(RequestStage::Commit, start);
+        context.record_stage(RequestStage::Commit, start);
         if let Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. }) = outcome
         {
-            record_shard_failure();
+            context.record_shard_failure();
         }
         Ok(outcome??)
     }

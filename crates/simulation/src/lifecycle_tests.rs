@@ -6,7 +6,7 @@ use std::time::Duration;
 use groupstore_controller::catalog::{BucketChange, DAY_MS, LifecycleRule};
 use groupstore_index::protocol::ListQuery;
 use groupstore_index::rows::UploadSummary;
-use groupstore_object_store::WriteRequest;
+use groupstore_object_store::{RequestContext, WriteRequest};
 use groupstore_types::{ObjectKey, RequestId};
 
 use crate::parameters::Parameters;
@@ -24,14 +24,21 @@ fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
     world.run_client_task(Operator(world.create_node(0)).initialize_cluster())??;
     world.run_for(Duration::from_secs(5))?;
     let bucket_id = world.call_gateway(|Gateway { objects, catalog, .. }| async move {
-        let id = objects.create_bucket(&catalog, "videos").await?.id;
+        let id = objects.create_bucket(&RequestContext::start_now(), &catalog, "videos").await?.id;
         let rules = [("a/", true), ("b/", false)].map(|(prefix, is_enabled)| LifecycleRule {
             is_enabled,
             prefix: prefix.into(),
             abort_upload_days: Some(1),
             ..Default::default()
         });
-        catalog.change_bucket("videos", id, BucketChange::SetLifecycleRules(rules.into())).await?;
+        catalog
+            .change_bucket(
+                &RequestContext::start_now(),
+                "videos",
+                id,
+                BucketChange::SetLifecycleRules(rules.into()),
+            )
+            .await?;
         Ok(id)
     })?;
     let days: [(&[&str], &[&str]); 3] = [
@@ -44,7 +51,9 @@ fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
             world.call_gateway(|Gateway { objects, .. }| async move {
                 let request_id = RequestId(objects.environment().generate_bytes());
                 let write = WriteRequest::new(ObjectKey { bucket_id, key: key.into() }, request_id);
-                Ok(objects.create_upload(write, Default::default(), None).await?)
+                Ok(objects
+                    .create_upload(&RequestContext::start_now(), write, Default::default(), None)
+                    .await?)
             })?;
         }
         for host in &world.hosts {
@@ -52,7 +61,12 @@ fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
         }
         world.run_for(SCAN_DURATION)?;
         let page = world.call_gateway(|Gateway { objects, .. }| async move {
-            Ok(objects.list_items::<UploadSummary>(ListQuery::new(bucket_id, "", 10)).await?)
+            Ok(objects
+                .list_items::<UploadSummary>(
+                    &RequestContext::start_now(),
+                    ListQuery::new(bucket_id, "", 10),
+                )
+                .await?)
         })?;
         let keys: Vec<_> = page.items.into_iter().map(|item| item.name).collect();
         assert_eq!(keys, expected_keys);

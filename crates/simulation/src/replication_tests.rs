@@ -9,7 +9,7 @@ use groupstore_feed::{Subscriptions, fetch_statuses};
 use groupstore_index::feed::{self, Action, ConsumerRequest};
 use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Command;
-use groupstore_object_store::get_deadline;
+use groupstore_object_store::create_deadline;
 use groupstore_types::ShardId;
 use tokio::time::Instant;
 
@@ -51,7 +51,7 @@ fn start_cluster(shard_count: u16) -> anyhow::Result<World> {
 fn run_action(world: &mut World, shard_id: ShardId, action: Action) -> anyhow::Result<()> {
     let command = Command::Feed(feed::Command { bucket_id: FEED_BUCKET_ID, action });
     world.call_gateway(|gateway| async move {
-        gateway.objects.index().run_command(shard_id, &command, get_deadline()).await??;
+        gateway.objects.index().run_command(shard_id, &command, create_deadline()).await??;
         Ok(())
     })
 }
@@ -76,12 +76,13 @@ fn status_sees_a_sweep_that_is_requested_between_the_answers_of_two_shards() -> 
     let node = world.create_node(0);
     let controller = ControllerClient::new(node.client, &node.index_addresses);
     let (index, settings) = world.run_client_task(async move {
-        let index = controller.create_index_client(&*controller.refresh_map(get_deadline()).await?);
+        let index =
+            controller.create_index_client(&*controller.refresh_map(create_deadline()).await?);
         let subscriptions = Subscriptions { controller, index, timeout: STATUS_TIMEOUT };
         let mut settings = subscriptions.fetch_settings().await?;
         settings.subscriptions.retain(|subscription| subscription.target_name == "site");
         // Connects to the leaders, so that the next query reaches each at once.
-        let statuses = fetch_statuses(&subscriptions.index, &settings, get_deadline()).await;
+        let statuses = fetch_statuses(&subscriptions.index, &settings, create_deadline()).await;
         ensure!(statuses[0].is_caught_up, "{statuses:?}");
         Ok((subscriptions.index, settings))
     })??;

@@ -14,7 +14,7 @@ use groupstore_index::protocol::{Command, Mutation};
 use groupstore_index::rows::{Attributes, BlobExtent, BodyDigest, Content, ETag, ObjectValue};
 use groupstore_object_store::{
     AdmissionRequest, BodySource, ByteStream, DownloadRequest, ErrorClass, GatewayError,
-    ObjectStore, RequestClass, StoreOptions, WriteRequest, get_deadline, share_timeout,
+    ObjectStore, RequestClass, RequestContext, StoreOptions, WriteRequest,
 };
 use groupstore_simulation::disk::DiskCondition;
 use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, ObjectKey, RequestId};
@@ -36,34 +36,31 @@ fn create_object(key: &str) -> ObjectKey {
 }
 
 async fn admit_request(
+    context: &RequestContext,
     store: &ObjectStore,
     class: RequestClass,
     key: &str,
 ) -> Result<(), GatewayError> {
     let request =
         AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
-    store.admit_request(request).await
+    store.admit_request(context, request).await
 }
 
 async fn put_object(store: &ObjectStore, key: &str, body: Bytes) -> Result<(), GatewayError> {
-    share_timeout(async {
-        admit_request(store, RequestClass::Upload, key).await?;
-        let request_id = RequestId(store.environment().generate_bytes());
-        let request = WriteRequest::new(create_object(key), request_id);
-        let source = BodySource::from_bytes(body);
-        store.put_object(request, Attributes::default(), source, |_| Ok(())).await.map(drop)
-    })
-    .await
+    let context = &RequestContext::start_now();
+    admit_request(context, store, RequestClass::Upload, key).await?;
+    let request_id = RequestId(store.environment().generate_bytes());
+    let request = WriteRequest::new(create_object(key), request_id);
+    let source = BodySource::from_bytes(body);
+    store.put_object(context, request, Attributes::default(), source, |_| Ok(())).await.map(drop)
 }
 
 async fn open_download(store: &Arc<ObjectStore>, key: &str) -> Result<ByteStream, GatewayError> {
-    share_timeout(async {
-        admit_request(store, RequestClass::Read, key).await?;
-        let value = store.get_row(&create_object(key), get_deadline()).await?.value;
-        let range = 0..value.digest.size;
-        store.open_download(DownloadRequest::new(create_object(key), value, range)).await
-    })
-    .await
+    let context = &RequestContext::start_now();
+    admit_request(context, store, RequestClass::Read, key).await?;
+    let value = store.get_row(context, &create_object(key)).await?.value;
+    let range = 0..value.digest.size;
+    store.open_download(context, DownloadRequest::new(create_object(key), value, range)).await
 }
 
 async fn read_to_end(stream: ByteStream) -> Result<Vec<u8>, GatewayError> {

@@ -9,7 +9,7 @@ use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
 use groupstore_index::feed::GetCheckpoint;
 use groupstore_index::rows::ObjectRow;
-use groupstore_object_store::{ObjectStore, get_deadline};
+use groupstore_object_store::{ObjectStore, create_deadline};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::ObjectKey;
 use groupstore_types::object::ReplicaOrigin;
@@ -162,7 +162,7 @@ impl Replication {
     }
 
     pub(super) async fn find_row(&self, object: &ObjectKey) -> TargetResult<Option<ObjectRow>> {
-        let result = self.objects.index().get_object(object, get_deadline()).await;
+        let result = self.objects.index().get_object(object, create_deadline()).await;
         result.map_err(convert_index_error)
     }
 
@@ -182,7 +182,7 @@ impl Replication {
         let index = self.objects.index();
         let query =
             GetCheckpoint { bucket_id: object.bucket_id, consumer_id: self.subscription.id };
-        let saved = index.query(index.find_shard(object), query, get_deadline()).await;
+        let saved = index.query(index.find_shard(object), query, create_deadline()).await;
         if saved.map_err(convert_index_error)?.is_none_or(|saved| saved.checkpoint.token == 0) {
             let reason = "index: the key's shard no longer has this replication";
             return Err(TargetError::Unavailable(reason.into()));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_index::feed::{Action, ConsumerRequest};
-use groupstore_object_store::get_deadline;
+use groupstore_object_store::create_deadline;
 use groupstore_types::ObjectKey;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,7 @@ impl Replication {
         }
         for (shard_id, requests) in shard_requests {
             let action = Action::AppendRequests { consumer_id: self.subscription.id, requests };
-            let result = run_action(index, shard_id, bucket_id, action, get_deadline()).await;
+            let result = run_action(index, shard_id, bucket_id, action, create_deadline()).await;
             // A rejection means that the subscription is being removed.
             _ = result.map_err(|error| format!("index: {error}"))?;
         }

@@ -158,6 +158,9 @@ pub async fn put_object_acl(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let acl = parse_new_acl(service, request).await?;
-    let written = service.objects.set_acl(create_version_write(service, request)?, acl).await?;
+    let written = service
+        .objects
+        .set_acl(request.context, create_version_write(service, request)?, acl)
+        .await?;
     Ok(add_version_id(Response::default(), written.version_id))
 }

@@ -9,11 +9,12 @@ use groupstore_erasure::receipt::Receipt;
 use groupstore_erasure::{DEFAULT_DELIVERY_TIMEOUT, ErasureClient};
 use groupstore_http1::Response;
 use groupstore_index::erasure::{ErasureId, PrefixSet};
-use groupstore_object_store::{GatewayError, compute_digest, get_deadline};
+use groupstore_object_store::{GatewayError, RequestContext, compute_digest};
 use groupstore_s3_protocol::request_id::{ClientRequestId, find_request_id};
 use groupstore_s3_protocol::{S3Error, s3_error};
 use http::StatusCode;
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use crate::pipeline::response::create_json_response;
 use crate::pipeline::{Request, RequestResult, Service};
@@ -28,7 +29,11 @@ struct EraseDocument {
     deadline_seconds: Option<u64>,
 }
 
-fn create_client(service: &Service) -> ErasureClient {
+fn create_client(
+    service: &Service,
+    context: &RequestContext,
+) -> ErasureClient<impl Fn() -> Instant> {
+    let get_deadline = || context.get_deadline();
     ErasureClient { controller: service.catalog.controller().clone(), get_deadline }
 }
 
@@ -94,7 +99,7 @@ pub async fn erase_objects(
             delivery_timeout: DEFAULT_DELIVERY_TIMEOUT,
         },
     };
-    let erasure = create_client(service).request_erasure(erasure_request).await;
+    let erasure = create_client(service, request.context).request_erasure(erasure_request).await;
     let erasure = erasure.map_err(GatewayError::from)?.ok_or_else(|| {
         let message = format!(
             "At most {MAX_REMOVING_COUNT} erasures may wait for their removal, and \
@@ -111,7 +116,10 @@ pub async fn erase_objects(
 pub async fn get_erasure(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
     let id = request.head.query.get_text("erasure")?.parse();
     let id = id.map_err(|error| s3_error!(InvalidArgument, "Refused: {error}."))?;
-    let erasure = create_client(service).fetch_erasure(id).await.map_err(GatewayError::from)?;
+    let erasure = create_client(service, request.context)
+        .fetch_erasure(id)
+        .await
+        .map_err(GatewayError::from)?;
     let is_visible = |erasure: &erasures::Erasure| {
         let key = request.caller.key.as_ref();
         key.is_some_and(|key| key.is_admin || erasure.key_name.as_ref() == Some(&key.name))

@@ -47,7 +47,7 @@ async fn fetch_listing<'a, T: Listable>(
     let page_size = query.parse_value(page_size_parameter)?;
     let query = ListQuery::new(request.get_bucket().id, prefix, limit_page_size(page_size));
     let query = ListQuery { delimiter: delimiter.into(), start, ..query };
-    let page = service.objects.list_items(query).await?;
+    let page = service.objects.list_items(request.context, query).await?;
     let requested_page_size = page_size.unwrap_or(MAX_PAGE_SIZE);
     Ok(Listing { prefix, delimiter, is_url_encoded, requested_page_size, page })
 }
@@ -189,7 +189,7 @@ pub async fn list_object_versions(
             let version_id = (!version_marker.is_empty()).then_some(version_marker);
             let version_id = version_id.map(parse_version_id).transpose()?;
             let object = ObjectKey { bucket_id: request.get_bucket().id, key: key_marker.into() };
-            service.objects.find_versions_start(&object, version_id).await?
+            service.objects.find_versions_start(request.context, &object, version_id).await?
         }
     };
     let listing: Listing<VersionSummary> =

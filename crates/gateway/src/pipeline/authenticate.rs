@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use groupstore_controller::catalog::AccessKey;
 use groupstore_http1::RequestBody;
-use groupstore_object_store::exclude_from_timeout;
+use groupstore_object_store::RequestContext;
 use groupstore_s3_protocol::body::VerifiedBody;
 use groupstore_s3_protocol::form::Form;
 use groupstore_s3_protocol::operation::BodyKind;
@@ -36,6 +36,7 @@ impl Service {
     /// A wrong signature takes precedence over an error in `route`.
     pub(super) async fn authenticate_request<'a>(
         &self,
+        context: &RequestContext,
         head: &mut Head<'a>,
         route: S3Result<Operation>,
         body: RequestBody<'a>,
@@ -44,10 +45,10 @@ impl Service {
             // A browser sends the URL of the later request, with the signature of its method.
             Ok(Operation::PreflightRequest) => Caller::default(),
             Ok(operation @ Operation::PostObject) => {
-                let (caller, form) = Box::pin(self.authenticate_form(head, body)).await?;
+                let (caller, form) = Box::pin(self.authenticate_form(context, head, body)).await?;
                 return Ok((operation, caller, Body::Form(form)));
             }
-            _ => self.verify_signature(head).await?,
+            _ => self.verify_signature(context, head).await?,
         };
         let operation = route?;
         let mechanism = caller.proof.as_ref().map(|proof| proof.mechanism);
@@ -67,32 +68,41 @@ impl Service {
         Ok((operation, caller, body))
     }
 
-    async fn verify_signature(&self, head: &Head<'_>) -> RequestResult<Caller> {
+    async fn verify_signature(
+        &self,
+        context: &RequestContext,
+        head: &Head<'_>,
+    ) -> RequestResult<Caller> {
         let Some(signature) = Signature::parse(head, self.get_unix_time_ms() / 1000)? else {
             return Ok(Caller::default());
         };
-        let key = self.resolve_key(signature.access_key()).await?;
+        let key = self.resolve_key(context, signature.access_key()).await?;
         let proof = signature.verify(head, &key.credential.secret_key)?;
         Ok(Caller { key: Some(key), proof: Some(proof) })
     }
 
     async fn authenticate_form<'a>(
         &self,
+        context: &RequestContext,
         head: &mut Head<'a>,
         body: RequestBody<'a>,
     ) -> RequestResult<(Caller, Box<Form<'a>>)> {
-        let mut form = Box::new(exclude_from_timeout(Form::read(head, body)).await?);
+        let mut form = Box::new(context.exclude_from_timeout(Form::read(head, body)).await?);
         let Some(access_key) = form.fields.find_access_key()? else {
             return Ok((Caller::default(), form));
         };
-        let key = self.resolve_key(access_key).await?;
+        let key = self.resolve_key(context, access_key).await?;
         let proof =
             form.verify_policy(&key.credential.secret_key, self.get_unix_time_ms() / 1000)?;
         Ok((Caller { key: Some(key), proof: Some(proof) }, form))
     }
 
-    async fn resolve_key(&self, access_key: &str) -> RequestResult<Arc<AccessKey>> {
-        let key = self.catalog.find_key(access_key).await?;
+    async fn resolve_key(
+        &self,
+        context: &RequestContext,
+        access_key: &str,
+    ) -> RequestResult<Arc<AccessKey>> {
+        let key = self.catalog.find_key(context, access_key).await?;
         Ok(key.filter(|key| !key.is_expired(self.objects.environment())).ok_or_else(|| {
             s3_error!(InvalidAccessKeyId, "The access key does not exist or was revoked.")
         })?)

@@ -73,8 +73,8 @@ impl Service {
             && self.settings.allows_public_acls
             && !matches!(operation, GetObject | HeadObject);
         request.bucket = match may_use_bucket_acl {
-            true => Box::pin(self.catalog.fetch_bucket(&head.bucket)).await?,
-            false => self.catalog.find_bucket(&head.bucket).await?,
+            true => Box::pin(self.catalog.fetch_bucket(request.context, &head.bucket)).await?,
+            false => self.catalog.find_bucket(request.context, &head.bucket).await?,
         };
         if request.bucket.is_none() && !has_grant && !self.settings.allows_public_acls {
             return Err(create_denial().into());
@@ -114,7 +114,7 @@ impl Service {
         if version_id == Some(VersionId::Null)
             && is_unversioned(bucket)
             && let Ok(authority) = self.check_access(request, operation, bucket, object_key)
-            && is_unversioned(&*self.fetch_bucket(&bucket.name).await?)
+            && is_unversioned(&*self.fetch_bucket(request.context, &bucket.name).await?)
         {
             return Ok(authority);
         }

@@ -21,7 +21,9 @@ pub use cors::CorsRequest;
 pub use errors::{RequestError, RequestResult};
 use groupstore_controller::catalog::Bucket;
 use groupstore_http1::{RequestBody, Response};
-use groupstore_object_store::{AdmissionRequest, Catalog, ObjectStore, RequestClass};
+use groupstore_object_store::{
+    AdmissionRequest, Catalog, ObjectStore, RequestClass, RequestContext,
+};
 use groupstore_s3_protocol::encryption::EncryptionRequest;
 use groupstore_s3_protocol::headers::check_headers;
 use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind, route_request};
@@ -81,12 +83,17 @@ impl Service {
     }
 
     /// Asks the controller, and so also brings the cached bucket up to date.
-    pub(crate) async fn fetch_bucket(&self, name: &str) -> RequestResult<Arc<Bucket>> {
-        require_bucket(Box::pin(self.catalog.fetch_bucket(name)).await?)
+    pub(crate) async fn fetch_bucket(
+        &self,
+        context: &RequestContext,
+        name: &str,
+    ) -> RequestResult<Arc<Bucket>> {
+        require_bucket(Box::pin(self.catalog.fetch_bucket(context, name)).await?)
     }
 
     pub(crate) async fn answer_request(
         &self,
+        context: &Arc<RequestContext>,
         parts: &mut Parts,
         body: RequestBody<'_>,
         record: &mut RequestRecord,
@@ -98,11 +105,11 @@ impl Service {
         record.bucket = (!head.bucket.is_empty()).then(|| head.bucket.to_string());
         let cors_request = CorsRequest::parse(&head);
         let mut bucket = None;
-        let result = self.run_request(head, body, record, &mut bucket).await;
+        let result = self.run_request(context, head, body, record, &mut bucket).await;
         let mut response = result.unwrap_or_else(|error| create_error_response(error.0, record));
         // A browser shows a page its error only if that has the bucket's CORS headers too.
         if let (None, Some(_), Some(name)) = (&bucket, &cors_request, &record.bucket) {
-            bucket = self.catalog.find_bucket(name).await.unwrap_or_default();
+            bucket = self.catalog.find_bucket(context, name).await.unwrap_or_default();
         }
         if let Some(bucket) = bucket {
             record.has_bucket = true;
@@ -114,12 +121,13 @@ impl Service {
     /// Sets `used_bucket` if it finds the request's bucket.
     async fn run_request<'a>(
         &self,
+        context: &'a Arc<RequestContext>,
         head: Head<'a>,
         body: RequestBody<'a>,
         record: &mut RequestRecord,
         used_bucket: &mut Option<Arc<Bucket>>,
     ) -> RequestResult<Response> {
-        let mut request = self.parse_and_authenticate(head, body, record).await?;
+        let mut request = self.parse_and_authenticate(context, head, body, record).await?;
         let result = async {
             self.authorize_request(&mut request).await?;
             self.check_options(&mut request)?;
@@ -140,17 +148,18 @@ impl Service {
 
     async fn parse_and_authenticate<'a>(
         &self,
+        context: &'a Arc<RequestContext>,
         mut head: Head<'a>,
         body: RequestBody<'a>,
         record: &mut RequestRecord,
     ) -> RequestResult<Request<'a>> {
         let route = route_request(&head);
         record.operation = route.as_ref().map_or("", |operation| operation.get_name());
-        let authentication = self.authenticate_request(&mut head, route, body).await;
+        let authentication = self.authenticate_request(context, &mut head, route, body).await;
         record.key = (!head.key.is_empty()).then(|| head.key.to_string());
         let (operation, caller, body) = authentication?;
         record.access_key = caller.key.as_ref().map(|key| key.credential.access_key[..].into());
-        Ok(Request::new(head, operation, caller, body, record))
+        Ok(Request::new(context, head, operation, caller, body, record))
     }
 
     /// Checks what an authorized request asks for beside its operation.
@@ -175,7 +184,7 @@ impl Service {
             object_key: Some(&*request.head.key).filter(|key| !key.is_empty()),
             is_retry: is_retry(&request.head.headers),
         };
-        Ok(self.objects.admit_request(admission).await?)
+        Ok(self.objects.admit_request(request.context, admission).await?)
     }
 
     /// `error` may come from the cached ID of a bucket that was deleted and created again.
@@ -188,7 +197,7 @@ impl Service {
         if request.operation == Operation::DeleteBucket {
             return Err(error);
         }
-        self.fetch_bucket(&request.head.bucket).await?;
+        self.fetch_bucket(request.context, &request.head.bucket).await?;
         if matches!(request.operation.get_body_kind(), BodyKind::Data | BodyKind::Form) {
             let message = "The bucket was just created again. Retry.";
             return Err(S3Error::create_refusal("conflict", message).into());

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use groupstore_controller::catalog::Quota;
 use groupstore_index::rows::Usage;
-use groupstore_object_store::{Catalog, ObjectStore, get_deadline};
+use groupstore_object_store::{Catalog, ObjectStore, RequestContext};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_s3_protocol::headers::parse_value;
 use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind};
@@ -130,7 +130,7 @@ impl QuotaMonitor {
     async fn refresh_periodically(self: Arc<Self>, catalog: Weak<Catalog>) {
         while let Some(has_quota) = catalog.upgrade().map(|catalog| catalog.has_cached_quota()) {
             if has_quota {
-                self.refresh_usage().await;
+                self.refresh_usage(&RequestContext::start_now()).await;
             } else {
                 let _lock = self.query_lock.lock().await;
                 let mut state = self.state.lock();
@@ -145,9 +145,11 @@ impl QuotaMonitor {
     }
 
     /// Returns after a query that started during the call has ended, or at the deadline.
-    async fn refresh_usage(&self) {
+    async fn refresh_usage(&self, context: &RequestContext) {
         let initial_query_count = self.state.lock().started_query_count;
-        let Ok(_lock) = timeout_at(get_deadline(), self.query_lock.lock()).await else { return };
+        let Ok(_lock) = timeout_at(context.get_deadline(), self.query_lock.lock()).await else {
+            return;
+        };
         {
             let state = &mut *self.state.lock();
             if state.ended_query_number > initial_query_count {
@@ -156,7 +158,7 @@ impl QuotaMonitor {
             state.started_query_count += 1;
             state.queried_uploads = std::mem::take(&mut state.recent_uploads);
         }
-        let result = self.objects.get_usage().await;
+        let result = self.objects.get_usage(context).await;
         let mut state = self.state.lock();
         state.ended_query_number = state.started_query_count;
         state.queried_uploads.clear();
@@ -180,7 +182,7 @@ impl QuotaMonitor {
             return Ok(None);
         }
         if self.state.lock().needs_query(bucket.id, quota) {
-            Box::pin(self.refresh_usage()).await;
+            Box::pin(self.refresh_usage(request.context)).await;
         }
         let usage = self.state.lock().find_usage(bucket.id).ok_or_else(|| {
             S3Error::create_refusal(

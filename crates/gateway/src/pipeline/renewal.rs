@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use groupstore_object_store::Catalog;
+use groupstore_object_store::{Catalog, RequestContext};
 use groupstore_runtime::Environment;
 use groupstore_s3_protocol::policy::Requester;
 use groupstore_s3_protocol::{Operation, Query};
@@ -58,11 +58,12 @@ impl RenewableAuthorization {
     }
 
     async fn check_permission(&self) -> RequestResult {
-        let bucket = self.catalog.find_bucket(&self.bucket_name).await?;
+        let context = &RequestContext::start_now();
+        let bucket = self.catalog.find_bucket(context, &self.bucket_name).await?;
         let bucket = require_bucket(bucket.filter(|bucket| bucket.id == self.bucket_id))?;
         let key = match &self.access_key {
             Some(access_key) => {
-                let key = self.catalog.find_key(access_key).await?;
+                let key = self.catalog.find_key(context, access_key).await?;
                 let key = key.filter(|key| !key.is_expired(&self.environment));
                 Some(key.ok_or_else(create_denial)?)
             }

@@ -9,7 +9,8 @@ use groupstore_controller::catalog::Bucket;
 use groupstore_http1::RequestBody;
 use groupstore_index::rows::Attempt;
 use groupstore_object_store::{
-    BodySource, ObjectStore, RequestToken, WriteRequest, compute_body_digest, compute_digest,
+    BodySource, ObjectStore, RequestContext, RequestToken, WriteRequest, compute_body_digest,
+    compute_digest,
 };
 use groupstore_runtime::TraceId;
 use groupstore_s3_protocol::body::VerifiedBody;
@@ -33,6 +34,8 @@ const MAX_DOCUMENT_SIZE: usize = 8 << 20;
 const MAX_JSON_SIZE: usize = 1 << 20;
 
 pub struct Request<'a> {
+    /// Shared, because a copy may continue in the body of its response.
+    pub context: &'a Arc<RequestContext>,
     pub head: Head<'a>,
     pub operation: Operation,
     pub caller: Caller,
@@ -86,6 +89,7 @@ pub struct Upload<'a> {
 
 impl<'a> Request<'a> {
     pub(super) fn new(
+        context: &'a Arc<RequestContext>,
         head: Head<'a>,
         operation: Operation,
         caller: Caller,
@@ -93,6 +97,7 @@ impl<'a> Request<'a> {
         record: &RequestRecord,
     ) -> Self {
         Self {
+            context,
             head,
             operation,
             caller,
@@ -113,7 +118,7 @@ impl<'a> Request<'a> {
 
     /// The bucket as the controller has it now.
     pub async fn fetch_bucket(&self, service: &Service) -> RequestResult<Arc<Bucket>> {
-        let bucket = service.fetch_bucket(&self.head.bucket).await?;
+        let bucket = service.fetch_bucket(self.context, &self.head.bucket).await?;
         super::require_bucket((bucket.id == self.get_bucket().id).then_some(bucket))
     }
 
@@ -250,7 +255,7 @@ impl<'a> Request<'a> {
         }
         let mut expected_digest = body.parse_expected_digest(&self.head.headers)?;
         let mut reader = BodyReader::Verified(body);
-        let document = objects.read_document(&mut reader, MAX_DOCUMENT_SIZE).await?;
+        let document = objects.read_document(self.context, &mut reader, MAX_DOCUMENT_SIZE).await?;
         let document = document.ok_or_else(create_size_error)?;
         if self.operation == Operation::CompleteMultipartUpload {
             expected_digest.take_object_checksum()?;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use groupstore_http1::{Response, ResponseBody};
-use groupstore_object_store::{get_deadline, take_scope};
 use groupstore_runtime::TraceId;
 use groupstore_s3_protocol::headers::format_header_value;
 use groupstore_s3_protocol::timestamps::format_iso_date;
@@ -13,7 +12,7 @@ use groupstore_s3_protocol::xml::{DECLARATION, Document, XmlWriter};
 use groupstore_s3_protocol::{OWNER_ID, S3Error};
 use groupstore_types::object::ETag;
 use http::{HeaderMap, HeaderValue, StatusCode, header};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::RequestResult;
 use crate::server::{DocumentError, RequestRecord};
@@ -61,15 +60,16 @@ pub struct LateResult {
     pub headers: HeaderMap,
 }
 
-/// Answers with the result of `operation`. If that is still making progress after the request's
-/// first deadline, sends `200` and whitespace so that the client keeps waiting. The document that
+/// Answers with the result of `operation`. If that is still making progress after
+/// `deadline`, sends `200` and whitespace so that the client keeps waiting. The document that
 /// follows may then be an error, as on AWS.
 pub async fn answer_with_keep_alive(
     request_id: TraceId,
+    deadline: Instant,
     operation: impl Future<Output = RequestResult<LateResult>> + Send + 'static,
 ) -> RequestResult<Response> {
     let mut operation = Box::pin(operation);
-    if let Ok(result) = timeout_at(get_deadline() + DEADLINE_MARGIN, &mut operation).await {
+    if let Ok(result) = timeout_at(deadline + DEADLINE_MARGIN, &mut operation).await {
         let LateResult { document, headers } = result?;
         let mut response = convert_document(document);
         response.headers_mut().extend(headers);
@@ -84,7 +84,7 @@ pub async fn answer_with_keep_alive(
             error.create_document(request_id)
         }
     });
-    let operation = TraceId::enter_scope(Some(request_id), take_scope(operation));
+    let operation = TraceId::enter_scope(Some(request_id), operation);
     let remainder = stream_whitespace(operation.map(Document::into_root_element));
     let chunks = stream::iter([Bytes::from_static(DECLARATION.as_bytes())]).chain(remainder);
     *response.body_mut() = ResponseBody::Chunked(chunks.map(Ok).boxed());
@@ -138,7 +138,7 @@ async fn only_a_late_failure_follows_a_200() {
             Err(S3Error::create_refusal("test", "Retry.").into())
         };
         let request_id = TraceId(std::num::NonZeroU64::MIN);
-        groupstore_object_store::share_timeout(answer_with_keep_alive(request_id, operation))
+        answer_with_keep_alive(request_id, groupstore_object_store::create_deadline(), operation)
     };
     assert!(answer_after(1).await.is_err());
     let mut response = answer_after(5).await.unwrap();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_http1::{HeadError, RequestBody, Response};
-use groupstore_object_store::{ObjectStore, run_timed_request};
+use groupstore_object_store::{ObjectStore, RequestContext};
 use groupstore_runtime::panics::isolate_panic;
 use groupstore_runtime::{TraceId, warn_rate_limited};
 use groupstore_s3_protocol::headers::format_header_value;
@@ -64,11 +64,12 @@ impl Handler {
         tracing::debug!(%request_id, method = %head.method, path = head.uri.path(), "request started");
 
         let answer = async |record: &mut RequestRecord| {
-            let (response, stage_times) = {
-                let call = pin!(self.service.answer_request(head, body, record));
-                TraceId::enter_scope(Some(request_id), run_timed_request(start, call)).await
+            let context = Arc::new(RequestContext::start_at(start));
+            let response = {
+                let call = pin!(self.service.answer_request(&context, head, body, record));
+                TraceId::enter_scope(Some(request_id), call).await
             };
-            record.stage_times = stage_times;
+            record.stage_times = context.get_stage_times();
             response
         };
         let response = answer_or_report_panic(record, answer).await;

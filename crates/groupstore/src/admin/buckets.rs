@@ -8,7 +8,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_controller::catalog::{Bucket, BucketChange, Quota};
 use groupstore_index::protocol::KeyVersion;
-use groupstore_object_store::{Catalog, ObjectStore, StoreOptions, UndeleteRequest};
+use groupstore_object_store::{
+    Catalog, ObjectStore, RequestContext, StoreOptions, UndeleteRequest,
+};
 use serde_json::json;
 
 use super::ClusterOptions;
@@ -98,7 +100,7 @@ impl BucketClient {
         let maps = controller.watch_map(map);
         let objects = ObjectStore::start(&controller, maps, StoreOptions::default(), drop);
         let catalog = Catalog::new(controller.clone());
-        let bucket = catalog.fetch_bucket(bucket_name).await?;
+        let bucket = catalog.fetch_bucket(&RequestContext::start_now(), bucket_name).await?;
         let bucket = bucket.with_context(|| format!("bucket={bucket_name:?} does not exist"))?;
         Ok(Self { objects, catalog, bucket })
     }
@@ -149,7 +151,9 @@ impl QuotaOptions {
             max_version_count: self.max_versions,
             max_byte_count: self.max_size.map(|size| size.as_u64()),
         };
-        let changed = catalog.change_bucket(&bucket.name, bucket.id, BucketChange::SetQuota(quota));
+        let context = &RequestContext::start_now();
+        let changed =
+            catalog.change_bucket(context, &bucket.name, bucket.id, BucketChange::SetQuota(quota));
         changed.await?.with_context(|| format!("bucket={:?} was deleted", bucket.name))?;
         println!("{:#}", json!({ "bucket": bucket.name, "quota": quota }));
         Ok(())

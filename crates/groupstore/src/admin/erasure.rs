@@ -9,7 +9,7 @@ use groupstore_controller::erasures::{Blockers, DEFAULT_DEADLINE, MAX_DEADLINE, 
 use groupstore_erasure::receipt::Receipt;
 use groupstore_erasure::{DEFAULT_DELIVERY_TIMEOUT, ErasureClient};
 use groupstore_index::erasure::{ErasureId, PrefixSet};
-use groupstore_object_store::Catalog;
+use groupstore_object_store::{Catalog, RequestContext};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -164,7 +164,9 @@ impl Client {
                     .await;
             }
         };
-        let bucket = Catalog::new(client.controller.clone()).fetch_bucket(bucket_name).await?;
+        let bucket = Catalog::new(client.controller.clone())
+            .fetch_bucket(&RequestContext::start_now(), bucket_name)
+            .await?;
         let bucket = bucket.with_context(|| format!("bucket={bucket_name:?} does not exist"))?;
         let default_deadline = if options.no_wait { DEFAULT_DEADLINE } else { Duration::ZERO };
         let request = Request {

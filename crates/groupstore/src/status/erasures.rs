@@ -2,7 +2,7 @@
 
 use groupstore_controller::ControllerClient;
 use groupstore_erasure::{ErasureClient, QueueStatus};
-use groupstore_object_store::get_deadline;
+use groupstore_object_store::create_deadline;
 use tokio::time::{Instant, timeout_at};
 
 use super::report::{ClusterReport, Health};
@@ -11,7 +11,7 @@ pub async fn fetch_erasures(
     controller: &ControllerClient,
     deadline: Instant,
 ) -> anyhow::Result<QueueStatus> {
-    let client = ErasureClient { controller: controller.clone(), get_deadline };
+    let client = ErasureClient { controller: controller.clone(), get_deadline: create_deadline };
     Ok(timeout_at(deadline, client.fetch_status()).await??)
 }
 

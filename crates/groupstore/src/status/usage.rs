@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use groupstore_controller::catalog::{Deletion, Quota};
 use groupstore_controller::{ClusterMap, ControllerClient};
 use groupstore_index::rows::Usage;
-use groupstore_object_store::Catalog;
+use groupstore_object_store::{Catalog, RequestContext};
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
@@ -30,7 +30,9 @@ pub async fn fetch_buckets(
 ) -> anyhow::Result<Option<Vec<BucketReport>>> {
     let catalog = Catalog::new(controller.clone());
     let index = controller.create_index_client(map);
-    let queries = async { tokio::join!(catalog.list_buckets(), index.fetch_usage(deadline)) };
+    let context = &RequestContext::start_now();
+    let queries =
+        async { tokio::join!(catalog.list_buckets(context), index.fetch_usage(deadline)) };
     let (buckets, usage) = timeout_at(deadline, queries).await?;
     let Some(mut usage) = usage? else { return Ok(None) };
     let mut reports: Vec<_> = (buckets?.into_iter())

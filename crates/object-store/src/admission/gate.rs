@@ -16,10 +16,10 @@ use tokio::time::{Instant, timeout_at};
 
 use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
 use super::policy::{Claim, History, Lane, Load};
-use super::scope::convert_partial_deadline;
 use super::{AdmissionRequest, LatencySource, RequestClass};
 use crate::RefusalReason;
-use crate::stages::{RequestStage, record_stage};
+use crate::context::{RequestContext, convert_partial_deadline};
+use crate::stages::RequestStage;
 use crate::thresholds::{
     CONTINUATION_TIMEOUT, LATENCY_PER_EXTRA_SLOT, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
 };
@@ -259,6 +259,7 @@ impl Gate {
     /// `request_deadline` ends the request's whole timeout, of which the wait may use a part.
     pub async fn wait_for_slot(
         &self,
+        context: &RequestContext,
         entry: Entry,
         request_deadline: Instant,
         object_key: Option<&str>,
@@ -270,7 +271,7 @@ impl Gate {
         let start = Instant::now();
         let deadline = convert_partial_deadline(request_deadline, max_wait);
         let result = timeout_at(deadline, receiver).await;
-        record_stage(RequestStage::Admission, start);
+        context.record_stage(RequestStage::Admission, start);
         if let Ok(Ok(mut slot)) = result {
             slot.waits.slot = start.elapsed();
             return Ok(slot);

@@ -4,14 +4,13 @@
 //! cluster's latency. Requests beyond it wait, which absorbs a burst, a failover or a fixed number
 //! of clients. Once some must be refused, the newest go first and retries last. During an `overload`,
 //! nothing waits and the cluster's queues are kept short. A request holds a
-//! slot from its head to its response, except while it waits for its client (`scope`).
+//! slot from its head to its response, except while it waits for its client (`crate::context`).
 
 mod gate;
 mod keys;
 mod limit;
 mod overload;
 mod policy;
-pub(crate) mod scope;
 #[cfg(test)]
 mod tests;
 
@@ -19,15 +18,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gate::Gate;
-pub(crate) use gate::{Slot, SlotOutcome};
+pub(crate) use gate::{Gate, Slot, SlotOutcome};
 use groupstore_types::ShardId;
-use keys::KeyLimiter;
+pub(crate) use keys::KeyLimiter;
 pub use keys::{KeyLimit, KeyLimitSyntaxError};
-use scope::{Ticket, get_deadline, set_ticket};
+pub(crate) use policy::Claim;
 
-use crate::RefusalReason;
+use crate::context::Ticket;
 use crate::thresholds::{ROUND_TRIP_COUNT, SYNC_LATENCY_FACTOR};
+use crate::{RefusalReason, RequestContext};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RequestClass {
@@ -94,9 +93,10 @@ impl Admission {
         }
     }
 
-    /// Gives the current request's scope a slot.
+    /// Gives `context` a slot.
     pub async fn admit_request(
         &self,
+        context: &RequestContext,
         request: AdmissionRequest<'_>,
         shard_id: Option<ShardId>,
     ) -> Result<(), RefusalReason> {
@@ -108,8 +108,9 @@ impl Admission {
             RequestClass::Mutation => &self.mutations,
         };
         let entry = gate.enter_request(&request, shard_id)?;
-        let slot = gate.wait_for_slot(entry, get_deadline(), request.object_key).await?;
-        set_ticket(Ticket {
+        let slot =
+            gate.wait_for_slot(context, entry, context.get_deadline(), request.object_key).await?;
+        context.set_ticket(Ticket {
             class: request.class,
             gate: gate.clone(),
             claim: slot.claim,

@@ -14,7 +14,7 @@ use groupstore_index::rows::UploadSummary;
 use groupstore_types::{BucketId, ObjectKey, RequestId, ShardId};
 
 use super::visit_shards;
-use crate::{Catalog, GatewayError, ObjectStore, WriteRequest, get_deadline};
+use crate::{Catalog, GatewayError, ObjectStore, RequestContext, WriteRequest, create_deadline};
 
 /// A complete scan of one bucket.
 #[derive(PartialEq)]
@@ -36,7 +36,7 @@ impl<'a> LifecycleScanner<'a> {
 
     /// Scans a bucket once per UTC day, and whenever its rules change.
     pub async fn scan_buckets(&mut self, map: &ClusterMap) -> Result<(), GatewayError> {
-        let mut buckets = self.catalog.list_buckets().await?;
+        let mut buckets = self.catalog.list_buckets(&RequestContext::start_now()).await?;
         buckets.retain(|bucket| bucket.has_lifecycle_rules);
         self.latest_passes.retain(|id, _| buckets.iter().any(|bucket| bucket.id == *id));
         if buckets.is_empty() {
@@ -58,7 +58,7 @@ impl<'a> LifecycleScanner<'a> {
     /// gateway and an index node.
     async fn fetch_confirmed_time(&self, map: &ClusterMap) -> Option<u64> {
         let client = self.objects.index().groups().rpc_client();
-        let deadline = get_deadline();
+        let deadline = create_deadline();
         let nodes: Vec<_> = map.list_nodes(Role::Index).collect();
         let calls: Vec<_> = (nodes.iter().filter(|(_, node)| node.is_up))
             .map(|(_, node)| client.call(&node.address, &GetStatus, deadline))
@@ -76,7 +76,9 @@ impl<'a> LifecycleScanner<'a> {
 
     async fn scan_bucket(&mut self, name: &str, now_unix_ms: u64) -> Result<(), GatewayError> {
         let Self { objects, catalog, .. } = *self;
-        let Some(bucket) = catalog.fetch_bucket(name).await? else { return Ok(()) };
+        let Some(bucket) = catalog.fetch_bucket(&RequestContext::start_now(), name).await? else {
+            return Ok(());
+        };
         let pass = Pass { day: now_unix_ms / DAY_MS, rules: bucket.lifecycle_rules.clone() };
         if self.latest_passes.get(&bucket.id) != Some(&pass) {
             for rule in bucket.lifecycle_rules.iter().filter(|rule| rule.is_enabled) {
@@ -124,7 +126,8 @@ struct RuleScan<'a> {
 impl RuleScan<'_> {
     /// A scan can take hours, and must stop when its rule is removed.
     async fn is_rule_current(&self) -> Result<bool, GatewayError> {
-        let bucket = self.catalog.fetch_bucket(&self.bucket.name).await?;
+        let bucket =
+            self.catalog.fetch_bucket(&RequestContext::start_now(), &self.bucket.name).await?;
         Ok(bucket.is_some_and(|bucket| bucket.lifecycle_rules.contains(self.rule)))
     }
 
@@ -136,9 +139,9 @@ impl RuleScan<'_> {
         while let Some(cursor) = next_cursor {
             let prefix = self.rule.prefix.clone();
             let query = ExpiredQuery { bucket_id, prefix, rule: rule.clone(), cursor };
-            let page = index.query(shard_id, query, get_deadline()).await?;
+            let page = index.query(shard_id, query, create_deadline()).await?;
             if !page.items.is_empty() {
-                let deadline = get_deadline();
+                let deadline = create_deadline();
                 if !self.is_rule_current().await? {
                     break;
                 }
@@ -159,16 +162,19 @@ impl RuleScan<'_> {
         let cutoff_unix_ms = Expiration::Days(days).compute_cutoff(self.now_unix_ms);
         let mut query = ListQuery::new(bucket_id, &self.rule.prefix, 256);
         while self.is_rule_current().await? {
-            let page = objects.list_items::<UploadSummary>(query.clone()).await?;
+            let page = objects
+                .list_items::<UploadSummary>(&RequestContext::start_now(), query.clone())
+                .await?;
             let Some(last) = page.items.last() else { break };
             query.start = last.get_successor();
+            let context = &RequestContext::start_now();
             let aborts = page.items.into_iter().filter_map(|item| {
                 let upload =
                     item.summary.filter(|upload| upload.created_unix_ms < cutoff_unix_ms)?;
                 let request_id = RequestId(objects.environment().generate_bytes());
                 let request =
                     WriteRequest::new(ObjectKey { bucket_id, key: item.name }, request_id);
-                Some(objects.abort_upload(request, upload.upload_id))
+                Some(objects.abort_upload(context, request, upload.upload_id))
             });
             for result in join_all(aborts).await {
                 if !matches!(result, Err(GatewayError::Rejected(Rejection::NoSuchUpload))) {

@@ -20,7 +20,7 @@ use groupstore_types::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use self::lifecycle::LifecycleScanner;
-use crate::{Catalog, GatewayError, ObjectStore, get_deadline};
+use crate::{Catalog, GatewayError, ObjectStore, create_deadline};
 
 /// Longer than the slowest accepted client needs for one chunk.
 const OPEN_BLOB_TIMEOUT: Duration = Duration::from_hours(6);
@@ -135,8 +135,9 @@ impl CleanupWorker {
     async fn count_objects(&self, shard_id: ShardId) -> Result<(), GatewayError> {
         let index = self.objects.index();
         let pause = COUNT_PAUSE_PER_SHARD * index.list_shards().count() as u32;
-        if index.query(shard_id, GetUsage, get_deadline()).await?.is_none() {
-            let count_rows = || index.run_command(shard_id, &Command::CountObjects, get_deadline());
+        if index.query(shard_id, GetUsage, create_deadline()).await?.is_none() {
+            let count_rows =
+                || index.run_command(shard_id, &Command::CountObjects, create_deadline());
             while count_rows().await?? == Receipt::CleanupPending {
                 sleep(pause).await;
             }
@@ -149,7 +150,7 @@ impl CleanupWorker {
         // A full shard may get no other command, and request records expire only at a command.
         if index.groups().get_space_level(get_raft_group_id(shard_id)) > SpaceLevel::Normal {
             let command = Command::Clean { keys: Vec::new(), min_age_ms: 0 };
-            index.run_command(shard_id, &command, get_deadline()).await??;
+            index.run_command(shard_id, &command, create_deadline()).await??;
         }
         for (kind, min_age) in [
             (CleanupKind::OpenBlob, self.upload_timeout.min(OPEN_BLOB_TIMEOUT)),
@@ -158,12 +159,13 @@ impl CleanupWorker {
         ] {
             let min_age_ms = min_age.as_millis() as u64;
             loop {
-                let keys = index.query(shard_id, ListCleanupTasks(kind), get_deadline()).await?;
+                let keys = index.query(shard_id, ListCleanupTasks(kind), create_deadline()).await?;
                 if keys.is_empty() {
                     break;
                 }
                 let command = Command::Clean { keys, min_age_ms };
-                if index.run_command(shard_id, &command, get_deadline()).await?? == Receipt::Done {
+                if index.run_command(shard_id, &command, create_deadline()).await?? == Receipt::Done
+                {
                     break;
                 }
             }

@@ -11,7 +11,7 @@ use groupstore_index::queries::ListBucketFences;
 use groupstore_index::rows::{BucketState, VersionSummary};
 use groupstore_types::BucketId;
 
-use crate::{Catalog, GatewayError, ObjectStore, get_deadline};
+use crate::{Catalog, GatewayError, ObjectStore, RequestContext};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum DeletionResult {
@@ -23,39 +23,49 @@ impl ObjectStore {
     /// Returns the bucket, which may have existed before.
     pub async fn create_bucket(
         &self,
+        context: &RequestContext,
         catalog: &Catalog,
         name: &str,
     ) -> Result<Bucket, GatewayError> {
-        let bucket = catalog.create_bucket(name.into()).await?;
+        let bucket = catalog.create_bucket(context, name.into()).await?;
         if bucket.deletion != Some(Deletion::Committed) {
             return Ok(bucket);
         }
-        self.finish_deletion(catalog, name, bucket.id).await?;
-        catalog.create_bucket(name.into()).await
+        self.finish_deletion(context, catalog, name, bucket.id).await?;
+        catalog.create_bucket(context, name.into()).await
     }
 
     /// Fails with [`Rejection::BucketDeleted`] if the bucket does not exist.
     pub async fn delete_bucket(
         &self,
+        context: &RequestContext,
         catalog: &Catalog,
         name: &str,
     ) -> Result<DeletionResult, GatewayError> {
-        let id = catalog.fetch_bucket(name).await?.ok_or(Rejection::BucketDeleted)?.id;
+        let id = catalog.fetch_bucket(context, name).await?.ok_or(Rejection::BucketDeleted)?.id;
         // A fence refuses writes, so a bucket that has objects must not get one.
-        if !self.is_bucket_empty(id).await? {
+        if !self.is_bucket_empty(context, id).await? {
             return Ok(DeletionResult::NotEmpty);
         }
-        let bucket = catalog.change_bucket(name, id, BucketChange::BeginDeletion).await?;
+        let bucket = catalog.change_bucket(context, name, id, BucketChange::BeginDeletion).await?;
         let Some(Deletion::Tentative { attempt }) = bucket.and_then(|bucket| bucket.deletion)
         else {
             return Err(Rejection::BucketDeleted.into());
         };
         let fence_and_check = async {
-            self.advance_shards(id, BucketState::Deleting { attempt, is_cancelled: false }).await?;
-            self.is_bucket_empty(id).await
+            self.advance_shards(
+                context,
+                id,
+                BucketState::Deleting { attempt, is_cancelled: false },
+            )
+            .await?;
+            self.is_bucket_empty(context, id).await
         };
         let is_empty = fence_and_check.await;
-        if self.decide_deletion(catalog, name, id, attempt, matches!(is_empty, Ok(true))).await? {
+        if self
+            .decide_deletion(context, catalog, name, id, attempt, matches!(is_empty, Ok(true)))
+            .await?
+        {
             Ok(DeletionResult::Deleted)
         } else if is_empty? {
             // Another attempt superseded this one.
@@ -68,6 +78,7 @@ impl ObjectStore {
     /// Ends `attempt`, and returns whether the bucket is deleted.
     async fn decide_deletion(
         &self,
+        context: &RequestContext,
         catalog: &Catalog,
         name: &str,
         id: BucketId,
@@ -75,29 +86,32 @@ impl ObjectStore {
         is_empty: bool,
     ) -> Result<bool, GatewayError> {
         let change = BucketChange::DecideDeletion { attempt, is_empty };
-        let bucket = catalog.change_bucket(name, id, change).await?;
+        let bucket = catalog.change_bucket(context, name, id, change).await?;
         let is_deleted = bucket.is_none_or(|bucket| bucket.deletion == Some(Deletion::Committed));
         if is_deleted {
-            self.finish_deletion(catalog, name, id).await?;
+            self.finish_deletion(context, catalog, name, id).await?;
         } else {
-            self.advance_shards(id, BucketState::Deleting { attempt, is_cancelled: true }).await?;
+            self.advance_shards(context, id, BucketState::Deleting { attempt, is_cancelled: true })
+                .await?;
         }
         Ok(is_deleted)
     }
 
     async fn finish_deletion(
         &self,
+        context: &RequestContext,
         catalog: &Catalog,
         name: &str,
         id: BucketId,
     ) -> Result<(), GatewayError> {
-        self.advance_shards(id, BucketState::Deleted).await?;
-        catalog.change_bucket(name, id, BucketChange::FinishDeletion).await.map(drop)
+        self.advance_shards(context, id, BucketState::Deleted).await?;
+        catalog.change_bucket(context, name, id, BucketChange::FinishDeletion).await.map(drop)
     }
 
     /// Returns once every shard has the versioning state of `bucket`, or a newer one.
     pub async fn install_settings(
         &self,
+        context: &RequestContext,
         catalog: &Catalog,
         bucket: &Bucket,
     ) -> Result<(), GatewayError> {
@@ -105,14 +119,13 @@ impl ObjectStore {
             return Ok(());
         }
         let BucketSettings { revision, versioning, .. } = bucket.settings;
-        self.run_on_all_shards(Command::ConfigureBucket {
-            bucket_id: bucket.id,
-            revision,
-            versioning,
-        })
+        self.run_on_all_shards(
+            context,
+            Command::ConfigureBucket { bucket_id: bucket.id, revision, versioning },
+        )
         .await?;
         let change = BucketChange::MarkInstalled { revision };
-        catalog.change_bucket(&bucket.name, bucket.id, change).await.map(drop)
+        catalog.change_bucket(context, &bucket.name, bucket.id, change).await.map(drop)
     }
 
     /// Finishes committed deletions and interrupted changes of settings, cancels
@@ -123,24 +136,28 @@ impl ObjectStore {
         stalled_attempts: &[u32],
     ) -> Result<Vec<u32>, GatewayError> {
         let index = self.index();
+        let context = &RequestContext::start_now();
         let queries =
-            index.list_shards().map(|id| index.query(id, ListBucketFences, get_deadline()));
+            index.list_shards().map(|id| index.query(id, ListBucketFences, context.get_deadline()));
         // Read first: an attempt that has a fence began before the catalog is read.
         let mut fences: Vec<(BucketId, u32)> = try_join_all(queries).await?.concat();
         let mut tentative_attempts = Vec::new();
-        for bucket in catalog.list_buckets().await? {
+        for bucket in catalog.list_buckets(context).await? {
+            let context = &RequestContext::start_now();
             let name = &bucket.name;
             let id = bucket.id;
             if bucket.needs_installation
-                && let Some(bucket) = catalog.fetch_bucket(name).await?
+                && let Some(bucket) = catalog.fetch_bucket(context, name).await?
             {
-                self.install_settings(catalog, &bucket).await?;
+                self.install_settings(context, catalog, &bucket).await?;
             }
             match bucket.deletion {
                 None => continue,
-                Some(Deletion::Committed) => self.finish_deletion(catalog, name, id).await?,
+                Some(Deletion::Committed) => {
+                    self.finish_deletion(context, catalog, name, id).await?
+                }
                 Some(Deletion::Tentative { attempt }) if stalled_attempts.contains(&attempt) => {
-                    self.decide_deletion(catalog, name, id, attempt, false).await?;
+                    self.decide_deletion(context, catalog, name, id, attempt, false).await?;
                 }
                 Some(Deletion::Tentative { attempt }) => tentative_attempts.push(attempt),
             }
@@ -149,30 +166,41 @@ impl ObjectStore {
         fences.sort();
         fences.dedup();
         for (id, attempt) in fences {
-            self.advance_shards(id, BucketState::Deleting { attempt, is_cancelled: true }).await?;
+            let context = &RequestContext::start_now();
+            self.advance_shards(context, id, BucketState::Deleting { attempt, is_cancelled: true })
+                .await?;
         }
         Ok(tentative_attempts)
     }
 
-    async fn is_bucket_empty(&self, bucket_id: BucketId) -> Result<bool, GatewayError> {
+    async fn is_bucket_empty(
+        &self,
+        context: &RequestContext,
+        bucket_id: BucketId,
+    ) -> Result<bool, GatewayError> {
         let page: ListPage<VersionSummary> =
-            self.list_items(ListQuery::new(bucket_id, "", 1)).await?;
+            self.list_items(context, ListQuery::new(bucket_id, "", 1)).await?;
         Ok(page.items.is_empty())
     }
 
     async fn advance_shards(
         &self,
+        context: &RequestContext,
         bucket_id: BucketId,
         state: BucketState,
     ) -> Result<(), GatewayError> {
-        self.run_on_all_shards(Command::AdvanceBucket { bucket_id, state }).await
+        self.run_on_all_shards(context, Command::AdvanceBucket { bucket_id, state }).await
     }
 
     /// One shard's failure does not keep `command` from the others.
-    async fn run_on_all_shards(&self, command: Command) -> Result<(), GatewayError> {
+    async fn run_on_all_shards(
+        &self,
+        context: &RequestContext,
+        command: Command,
+    ) -> Result<(), GatewayError> {
         let index = self.index();
         let commands =
-            index.list_shards().map(|id| index.run_command(id, &command, get_deadline()));
+            index.list_shards().map(|id| index.run_command(id, &command, context.get_deadline()));
         for outcome in join_all(commands).await {
             outcome??;
         }

@@ -16,7 +16,7 @@ use tokio::time::timeout_at;
 use super::{
     BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written, extract_summary,
 };
-use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, get_deadline};
+use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, RequestContext};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
 
@@ -48,10 +48,11 @@ struct CopyPlan {
 
 /// A download may wait long for memory, because it cannot be refused any more. A copy can.
 fn limit_each_read<T>(
+    context: &RequestContext,
     blocks: impl Stream<Item = Result<T, GatewayError>> + Unpin,
 ) -> impl Stream<Item = Result<T, GatewayError>> + Unpin {
     Box::pin(stream::try_unfold(blocks, |mut blocks| async {
-        let result = timeout_at(get_deadline(), blocks.try_next()).await;
+        let result = timeout_at(context.get_deadline(), blocks.try_next()).await;
         Ok(result.map_err(|_| RefusalReason::StorageBusy)??.map(|block| (block, blocks)))
     }))
 }
@@ -59,6 +60,7 @@ fn limit_each_read<T>(
 impl ObjectStore {
     pub async fn copy_object(
         self: &Arc<Self>,
+        context: &RequestContext,
         request: WriteRequest,
         source: CopySource,
         options: CopyOptions,
@@ -80,28 +82,30 @@ impl ObjectStore {
                 options
         {
             let mutation = Mutation::ReplaceAttributes { headers, tags, acl };
-            let receipt = self.commit_mutation(request, identity, mutation, get_deadline());
+            let receipt = self.commit_mutation(context, request, identity, mutation);
             return extract_summary(receipt.await?);
         }
-        if let Some(outcome) = self.find_outcome(&request.object, identity).await? {
+        if let Some(outcome) = self.find_outcome(context, &request.object, identity).await? {
             return Ok(Written { source_version_id, ..extract_summary(outcome?)? });
         }
-        let deadline = get_deadline();
         let CopyPlan { value, version_id: source_version_id, range, checksum_algorithm } =
-            match self.plan_copy(&request, &source, &options).await {
+            match self.plan_copy(context, &request, &source, &options).await {
                 Ok(plan) => plan,
-                Err(error) => return self.record_failure(request, identity, error, deadline).await,
+                Err(error) => return self.record_failure(context, request, identity, error).await,
             };
         let size = range.end - range.start;
         let attributes =
             value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
         let customer_key = request.source_customer_key.clone();
         let blocks = self
-            .open_download(DownloadRequest { object: source.object, value, range, customer_key })
+            .open_download(
+                context,
+                DownloadRequest { object: source.object, value, range, customer_key },
+            )
             .await?;
-        let reader = StreamReader::new(limit_each_read(blocks));
+        let reader = StreamReader::new(limit_each_read(context, blocks));
         let source = BodySource::new(reader, Some(size), checksum_algorithm);
-        let (body, digest) = self.store_source(&request, source).await?;
+        let (body, digest) = self.store_source(context, &request, source).await?;
         let digest = request.conceal_digest(digest);
         let content = body.content;
         let mutation = match options.part {
@@ -114,19 +118,20 @@ impl ObjectStore {
                 content,
             })),
         };
-        let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
+        let receipt = self.commit_mutation(context, request, identity, mutation).await?;
         Ok(Written { source_version_id, ..extract_summary(receipt)? })
     }
 
     async fn plan_copy(
         &self,
+        context: &RequestContext,
         request: &WriteRequest,
         source: &CopySource,
         options: &CopyOptions,
     ) -> Result<CopyPlan, GatewayError> {
         let version_id = request.source_version_id;
         let if_marker = version_id.map_or(Rejection::NoSuchKey, |_| Rejection::DeleteMarker);
-        let row = self.get_version(&source.object, version_id, get_deadline()).await?;
+        let row = self.get_version(context, &source.object, version_id).await?;
         let row = row.into_object().ok_or(if_marker)?;
         source.conditions.check_row(&row).map_err(|_| Rejection::PreconditionFailed)?;
         let size = row.value.digest.size;
@@ -138,7 +143,7 @@ impl ObjectStore {
             return Err(Rejection::SourceTooLarge { max_size: MAX_COPY_SIZE }.into());
         }
         let scheme = match options.part {
-            Some(part) => self.check_upload(request, part.upload_id).await?,
+            Some(part) => self.check_upload(context, request, part.upload_id).await?,
             None => row.value.digest.checksum.as_ref().map(|checksum| checksum.scheme),
         };
         let checksum_algorithm =

@@ -4,7 +4,7 @@ use groupstore_index::rows::{BodyDigest, Content, CustomerKeyCheck, ObjectValue}
 use groupstore_types::{CustomerKey, ObjectKey};
 
 use super::WriteRequest;
-use crate::{CustomerKeyError, GatewayError, ObjectStore, get_deadline};
+use crate::{CustomerKeyError, GatewayError, ObjectStore, RequestContext};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Encryption {
@@ -50,6 +50,7 @@ impl ObjectStore {
     /// Looks up the first chunk if that has a row of its own.
     pub async fn find_encryption(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         value: &ObjectValue,
     ) -> Result<Encryption, GatewayError> {
@@ -59,10 +60,14 @@ impl ObjectStore {
             Content::Inline { chunk, .. } => chunk.seal.is_some(),
             Content::Blobs(extents) => match extents.iter().find(|extent| extent.size > 0) {
                 Some(extent) => {
-                    let lookup = self.find_chunks(object, extent.blob_id, 0, 1, get_deadline());
+                    let lookup =
+                        self.find_chunks(object, extent.blob_id, 0, 1, context.get_deadline());
                     let Some(first) = Box::pin(lookup).await?.pop() else {
-                        let error =
-                            self.explain_absent_chunk(object, extent.blob_id, get_deadline());
+                        let error = self.explain_absent_chunk(
+                            object,
+                            extent.blob_id,
+                            context.get_deadline(),
+                        );
                         return Err(Box::pin(error).await);
                     };
                     first.chunk.seal.is_some()

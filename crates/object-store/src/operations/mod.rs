@@ -23,13 +23,11 @@ pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarge
 pub use read::{ConditionFailure, ReadConditions};
 use request::RequestScope;
 pub use request::{BatchEntry, RequestToken, WriteRequest, compute_digest};
-use tokio::time::Instant;
 pub use versions::{UndeleteError, UndeleteProgress, UndeleteReport, UndeleteRequest};
 pub use write::BodySource;
 
-use crate::admission::scope::record_work;
 pub use crate::transfer::checksum::compute_body_digest;
-use crate::{GatewayError, ObjectStore, RequestClass, get_deadline};
+use crate::{GatewayError, ObjectStore, RequestClass, RequestContext};
 
 /// The result of a committed mutation, and the version that it created, changed or removed.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -61,42 +59,44 @@ fn extract_summary(receipt: Receipt) -> Result<Written<ObjectSummary>, GatewayEr
 impl ObjectStore {
     async fn commit_mutation(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         identity: RequestIdentity,
         mutation: Mutation,
-        deadline: Instant,
     ) -> Result<Receipt, GatewayError> {
         let WriteRequest { object, conditions, .. } = request;
         let shard_id = self.index().find_shard(&object);
         let command = Command::Mutate { object, request: identity, conditions, mutation };
-        let receipt = self.commit_command(shard_id, &command, deadline).await?;
-        record_work(&[RequestClass::Upload, RequestClass::Mutation]);
+        let receipt =
+            self.commit_command(context, shard_id, &command, context.get_deadline()).await?;
+        context.record_work(&[RequestClass::Upload, RequestClass::Mutation]);
         Ok(receipt)
     }
 
     /// Commits a mutation that is the same in every attempt, and so is its own fingerprint.
     async fn commit_bodiless(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         scope: RequestScope,
         mutation: Mutation,
     ) -> Result<Receipt, GatewayError> {
         let identity = request.create_identity(scope, ("bodiless", &mutation));
-        self.commit_mutation(request, identity, mutation, get_deadline()).await
+        self.commit_mutation(context, request, identity, mutation).await
     }
 
     /// Records `error` if it is a final rejection. An attempt that committed first prevails.
     async fn record_failure(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         identity: RequestIdentity,
         error: GatewayError,
-        deadline: Instant,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
         match error {
             GatewayError::Rejected(rejection) if rejection != Rejection::BucketDeleted => {
                 let mutation = Mutation::Reject(rejection);
-                extract_summary(self.commit_mutation(request, identity, mutation, deadline).await?)
+                extract_summary(self.commit_mutation(context, request, identity, mutation).await?)
             }
             error => Err(error),
         }
@@ -104,22 +104,23 @@ impl ObjectStore {
 
     async fn query_shard<Q: ShardQuery>(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         query: Q,
-        deadline: Instant,
     ) -> Result<Q::Response, GatewayError> {
         let shard_id = self.index().find_shard(object);
-        let response = self.index().query(shard_id, query, deadline).await?;
-        record_work(&[RequestClass::Read]);
+        let response = self.index().query(shard_id, query, context.get_deadline()).await?;
+        context.record_work(&[RequestClass::Read]);
         Ok(response)
     }
 
     async fn find_outcome(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         request: RequestIdentity,
     ) -> Result<Option<Outcome>, GatewayError> {
         let query = FindOutcome { object: object.clone(), request };
-        self.query_shard(object, query, get_deadline()).await
+        self.query_shard(context, object, query).await
     }
 }

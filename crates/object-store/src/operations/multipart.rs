@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::{BodySource, RequestScope, WriteRequest, Written, check_customer_key, extract_summary};
 use crate::transfer::checksum::combine_checksums;
-use crate::{GatewayError, ObjectStore, get_deadline};
+use crate::{GatewayError, ObjectStore, RequestContext};
 
 pub const MAX_PART_NUMBER: u16 = 10_000;
 
@@ -51,6 +51,7 @@ pub struct CompletionRequest {
 impl ObjectStore {
     pub async fn create_upload(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         attributes: Attributes,
         checksum_scheme: Option<ChecksumScheme>,
@@ -63,7 +64,7 @@ impl ObjectStore {
             mutation =
                 Mutation::CreateEncryptedUpload { attributes, checksum_scheme, customer_key_check };
         }
-        match self.commit_mutation(request, identity, mutation, get_deadline()).await? {
+        match self.commit_mutation(context, request, identity, mutation).await? {
             Receipt::UploadCreated(upload_id) => Ok(upload_id),
             _ => Err(Rejection::RequestIdReused.into()),
         }
@@ -71,10 +72,12 @@ impl ObjectStore {
 
     pub async fn abort_upload(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         upload_id: UploadId,
     ) -> Result<(), GatewayError> {
         self.commit_bodiless(
+            context,
             request,
             RequestScope::AbortUpload(upload_id),
             Mutation::AbortUpload(upload_id),
@@ -85,22 +88,25 @@ impl ObjectStore {
 
     pub async fn list_parts(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         upload_id: UploadId,
         first_part_number: u16,
         max_parts: usize,
     ) -> Result<UploadParts, GatewayError> {
         let query = GetUpload { object: object.clone(), upload_id, first_part_number, max_parts };
-        Ok(self.query_shard(object, query, get_deadline()).await??)
+        Ok(self.query_shard(context, object, query).await??)
     }
 
     /// Checks that `request` may add a part to the upload, and returns the upload's checksum scheme.
     pub(super) async fn check_upload(
         &self,
+        context: &RequestContext,
         request: &WriteRequest,
         upload_id: UploadId,
     ) -> Result<Option<ChecksumScheme>, GatewayError> {
-        let summary = self.list_parts(&request.object, upload_id, 0, 0).await?.upload.summary;
+        let summary =
+            self.list_parts(context, &request.object, upload_id, 0, 0).await?.upload.summary;
         check_customer_key(summary.customer_key_check.as_ref(), request.customer_key.as_ref())?;
         Ok(summary.checksum_scheme)
     }
@@ -108,6 +114,7 @@ impl ObjectStore {
     /// `verify_digest` can reject the body before it becomes a part.
     pub async fn upload_part<E: From<GatewayError>>(
         &self,
+        context: &RequestContext,
         mut request: WriteRequest,
         part: PartTarget,
         mut source: BodySource<impl ReadBody<Error = E>>,
@@ -118,7 +125,7 @@ impl ObjectStore {
         let object = &request.object;
         let identity = request.create_identity(RequestScope::UploadPart(part), ());
         let any_attempt = RequestIdentity { attempt: Attempt::Unmarked, ..identity };
-        match self.check_upload(&request, part.upload_id).await {
+        match self.check_upload(context, &request, part.upload_id).await {
             Ok(Some(ChecksumScheme { algorithm, .. })) => {
                 if *source.checksum_algorithm.get_or_insert(algorithm) != algorithm {
                     let rejection = Rejection::WrongChecksumAlgorithm { expected: algorithm };
@@ -128,22 +135,23 @@ impl ObjectStore {
             Ok(None) => {}
             // A duplicate outlives its upload, and only its body shows whether it is one.
             Err(GatewayError::Rejected(Rejection::NoSuchUpload))
-                if self.find_outcome(object, any_attempt).await?.is_some() => {}
+                if self.find_outcome(context, object, any_attempt).await?.is_some() => {}
             Err(error) => return Err(error.into()),
         }
-        let (body, digest) = self.store_source(&request, source).await?;
+        let (body, digest) = self.store_source(context, &request, source).await?;
         verify_digest(&digest)?;
         let identity = request.create_summary_identity(
             RequestScope::UploadPart(part),
             ("part", part, digest.size, digest.etag),
         );
         let mutation = part.create_mutation(request.conceal_digest(digest), body.content);
-        let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
+        let receipt = self.commit_mutation(context, request, identity, mutation).await?;
         Ok(extract_summary(receipt)?.value)
     }
 
     pub async fn complete_upload(
         &self,
+        context: &RequestContext,
         mut request: WriteRequest,
         completion: CompletionRequest,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
@@ -153,8 +161,13 @@ impl ObjectStore {
             RequestScope::CompleteUpload(completion.upload_id),
             ("complete", &completion),
         );
-        let parts =
-            self.list_parts(&request.object, completion.upload_id, 1, MAX_PART_NUMBER.into());
+        let parts = self.list_parts(
+            context,
+            &request.object,
+            completion.upload_id,
+            1,
+            MAX_PART_NUMBER.into(),
+        );
         let assembled = match parts.await {
             // Combining the CRCs of thousands of parts would stall the other requests of a thread.
             Ok(parts) => (self.environment())
@@ -162,9 +175,14 @@ impl ObjectStore {
                 .await
                 .map_err(GatewayError::from),
             Err(error @ GatewayError::Rejected(Rejection::NoSuchUpload)) => {
-                if self.find_outcome(&request.object, identity).await?.is_none()
+                if self.find_outcome(context, &request.object, identity).await?.is_none()
                     && let Some(summary) = self
-                        .find_completed(&request.object, &completion, customer_key.as_ref())
+                        .find_completed(
+                            context,
+                            &request.object,
+                            &completion,
+                            customer_key.as_ref(),
+                        )
                         .await?
                 {
                     return Ok(summary);
@@ -173,25 +191,25 @@ impl ObjectStore {
             }
             Err(error) => Err(error),
         };
-        let deadline = get_deadline();
         match assembled {
             Ok(completion) => {
                 let mutation = Mutation::CompleteUpload(Box::new(completion));
-                extract_summary(self.commit_mutation(request, identity, mutation, deadline).await?)
+                extract_summary(self.commit_mutation(context, request, identity, mutation).await?)
             }
-            Err(error) => self.record_failure(request, identity, error, deadline).await,
+            Err(error) => self.record_failure(context, request, identity, error).await,
         }
     }
 
     /// Recognizes the retry of a client that sends no request ID.
     async fn find_completed(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         completion: &CompletionRequest,
         customer_key: Option<&CustomerKey>,
     ) -> Result<Option<Written<ObjectSummary>>, GatewayError> {
         let query = GetVersion { object: object.clone(), version_id: None };
-        let row = self.query_shard(object, query, get_deadline()).await?;
+        let row = self.query_shard(context, object, query).await?;
         let row = row.ok().and_then(VersionRow::into_object).filter(|row| {
             row.value.multipart.as_ref().map(|origin| origin.upload_id)
                 == Some(completion.upload_id)

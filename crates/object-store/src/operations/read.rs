@@ -8,9 +8,8 @@ use groupstore_types::{ObjectKey, VersionId};
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::admission::scope::record_work;
-use crate::stages::{RequestStage, record_stage};
-use crate::{GatewayError, ObjectStore, RequestClass, get_deadline};
+use crate::stages::RequestStage;
+use crate::{GatewayError, ObjectStore, RequestClass, RequestContext};
 
 /// An ETag is unquoted or `*`. Times are Unix seconds.
 #[derive(Default, Clone, PartialEq, Serialize)]
@@ -51,30 +50,31 @@ impl ObjectStore {
     /// Fails with `Rejection::NoSuchKey`, or with `Rejection::BucketDeleted` for a stale ID.
     pub async fn get_row(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
-        deadline: Instant,
     ) -> Result<ObjectRow, GatewayError> {
-        let row = self.get_version(object, None, deadline).await?;
+        let row = self.get_version(context, object, None).await?;
         Ok(row.into_object().ok_or(Rejection::NoSuchKey)?)
     }
 
     /// Without a `version_id`, returns the latest version or delete marker.
     pub async fn get_version(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         version_id: Option<VersionId>,
-        deadline: Instant,
     ) -> Result<VersionRow, GatewayError> {
         let start = Instant::now();
         let query = GetVersion { object: object.clone(), version_id };
-        let result = self.query_shard(object, query, deadline).await;
-        record_stage(RequestStage::Lookup, start);
+        let result = self.query_shard(context, object, query).await;
+        context.record_stage(RequestStage::Lookup, start);
         Ok(result??)
     }
 
     /// The [`ListQuery::start`] of the versions after `version_id`, or after all those of `object`.
     pub async fn find_versions_start(
         &self,
+        context: &RequestContext,
         object: &ObjectKey,
         version_id: Option<VersionId>,
     ) -> Result<Vec<u8>, GatewayError> {
@@ -82,7 +82,7 @@ impl ObjectStore {
             None => 0,
             Some(VersionId::Unique { sequence, .. }) => sequence,
             Some(VersionId::Null) => {
-                match self.get_version(object, version_id, get_deadline()).await {
+                match self.get_version(context, object, version_id).await {
                     // The position was deleted with the version. A listing returns the marker `null`
                     // only for a key's last item, so no other follows.
                     Err(GatewayError::Rejected(Rejection::NoSuchVersion)) => 0,
@@ -96,10 +96,11 @@ impl ObjectStore {
     /// Lists objects, versions or multipart uploads.
     pub async fn list_items<T: Listable>(
         &self,
+        context: &RequestContext,
         query: ListQuery,
     ) -> Result<ListPage<T>, GatewayError> {
-        let page = self.index().list_items(query, get_deadline()).await??;
-        record_work(&[RequestClass::Read]);
+        let page = self.index().list_items(query, context.get_deadline()).await??;
+        context.record_work(&[RequestClass::Read]);
         Ok(page)
     }
 }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::{RequestScope, WriteRequest};
-use crate::{ErrorClass, GatewayError, ObjectStore, get_deadline};
+use crate::{ErrorClass, GatewayError, ObjectStore, RequestContext, create_deadline};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -113,8 +113,11 @@ impl<P: Default + Clone, F: FnMut(&P)> ProgressReporter<P, F> {
 impl ObjectStore {
     /// The counts of each bucket that has had an object, or `None` while a shard is still counting
     /// the rows of format 1 or 2.
-    pub async fn get_usage(&self) -> Result<Option<BTreeMap<BucketId, Usage>>, GatewayError> {
-        Ok(self.index().fetch_usage(get_deadline()).await?)
+    pub async fn get_usage(
+        &self,
+        context: &RequestContext,
+    ) -> Result<Option<BTreeMap<BucketId, Usage>>, GatewayError> {
+        Ok(self.index().fetch_usage(context.get_deadline()).await?)
     }
 
     /// Makes each object that was current at `at_unix_ms` current again, as a new version that shares
@@ -153,7 +156,7 @@ impl ObjectStore {
             let scan = PrefixScan { bucket_id, prefix: prefix.clone(), cursor };
             let query = &ListRestorable { scan, at_unix_ms };
             let page = retry_refusals(|| async {
-                Ok(self.index().query(shard_id, query.clone(), get_deadline()).await?)
+                Ok(self.index().query(shard_id, query.clone(), create_deadline()).await?)
             })
             .await?;
             next_cursor = page.next_cursor;
@@ -186,9 +189,10 @@ impl ObjectStore {
     ) -> Result<bool, GatewayError> {
         let object = ObjectKey { bucket_id, key: version.key.clone() };
         let request = WriteRequest::new(object, RequestId(self.environment().generate_bytes()));
-        let restore = || {
+        let restore = || async {
             let mutation = Mutation::RestoreVersion(version.version_id);
-            self.commit_bodiless(request.clone(), RequestScope::CopyObject, mutation)
+            let context = &RequestContext::start_now();
+            self.commit_bodiless(context, request.clone(), RequestScope::CopyObject, mutation).await
         };
         match retry_refusals(restore).await {
             Err(GatewayError::Rejected(Rejection::NoSuchVersion | Rejection::DeleteMarker)) => {

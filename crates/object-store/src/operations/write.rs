@@ -12,7 +12,7 @@ use groupstore_types::{ReadBody, StreamReader};
 use super::{RequestScope, WriteRequest, Written};
 use crate::transfer::StoredBody;
 use crate::transfer::checksum::Hasher;
-use crate::{GatewayError, ObjectStore};
+use crate::{GatewayError, ObjectStore, RequestContext};
 
 pub struct BodySource<R> {
     /// Must fail unless it yields exactly `size` bytes, if that is known.
@@ -65,12 +65,13 @@ impl<R: ReadBody> ReadBody for HashingReader<R> {
 impl ObjectStore {
     pub(super) async fn store_source<E: From<GatewayError>>(
         &self,
+        context: &RequestContext,
         request: &WriteRequest,
         source: BodySource<impl ReadBody<Error = E>>,
     ) -> Result<(StoredBody, BodyDigest), E> {
         let BodySource { reader, size, checksum_algorithm } = source;
         let mut reader = HashingReader { reader, hasher: checksum_algorithm.map(Hasher::new) };
-        let body = self.store_body(request, size, &mut reader).await?;
+        let body = self.store_body(context, request, size, &mut reader).await?;
         let size = body.size;
         let etag = ETag { md5: body.md5, part_count: 0 };
         Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
@@ -79,13 +80,14 @@ impl ObjectStore {
     /// Stores an object durably. `verify_digest` can reject the body before it becomes visible.
     pub async fn put_object<E: From<GatewayError>>(
         &self,
+        context: &RequestContext,
         mut request: WriteRequest,
         attributes: Attributes,
         source: BodySource<impl ReadBody<Error = E>>,
         verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
     ) -> Result<Written<BodyDigest>, E> {
         request.checksum_algorithm = source.checksum_algorithm;
-        let (body, digest) = self.store_source(&request, source).await?;
+        let (body, digest) = self.store_source(context, &request, source).await?;
         verify_digest(&digest)?;
         let identity = request.create_identity(
             RequestScope::PutObject,
@@ -100,18 +102,24 @@ impl ObjectStore {
             content: body.content,
         };
         let mutation = Mutation::Put(Box::new(value));
-        let receipt = self.commit_mutation(request, identity, mutation, body.deadline).await?;
+        let receipt = self.commit_mutation(context, request, identity, mutation).await?;
         Ok(Written::new(digest, &receipt))
     }
 
-    pub async fn delete_object(&self, request: WriteRequest) -> Result<Written<()>, GatewayError> {
+    pub async fn delete_object(
+        &self,
+        context: &RequestContext,
+        request: WriteRequest,
+    ) -> Result<Written<()>, GatewayError> {
         let mutation = request.version_id.map_or(Mutation::Delete, Mutation::DeleteVersion);
-        let receipt = self.commit_bodiless(request, RequestScope::DeleteObject, mutation).await?;
+        let receipt =
+            self.commit_bodiless(context, request, RequestScope::DeleteObject, mutation).await?;
         Ok(Written::new((), &receipt))
     }
 
     pub async fn set_acl(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         acl: CannedAcl,
     ) -> Result<Written<()>, GatewayError> {
@@ -119,11 +127,15 @@ impl ObjectStore {
             Some(version_id) => Mutation::SetVersionAcl { version_id, acl },
             None => Mutation::SetAcl(acl),
         };
-        Ok(Written::new((), &self.commit_bodiless(request, RequestScope::SetAcl, mutation).await?))
+        Ok(Written::new(
+            (),
+            &self.commit_bodiless(context, request, RequestScope::SetAcl, mutation).await?,
+        ))
     }
 
     pub async fn set_tags(
         &self,
+        context: &RequestContext,
         request: WriteRequest,
         tags: Tags,
     ) -> Result<Written<()>, GatewayError> {
@@ -131,6 +143,9 @@ impl ObjectStore {
             Some(version_id) => Mutation::SetVersionTags { version_id, tags },
             None => Mutation::SetTags(tags),
         };
-        Ok(Written::new((), &self.commit_bodiless(request, RequestScope::SetTags, mutation).await?))
+        Ok(Written::new(
+            (),
+            &self.commit_bodiless(context, request, RequestScope::SetTags, mutation).await?,
+        ))
     }
 }

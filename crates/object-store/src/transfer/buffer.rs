@@ -10,7 +10,7 @@ use groupstore_types::{ReadBody, read_body};
 use smallvec::SmallVec;
 
 use super::memory::{MemoryPool, Reservation};
-use crate::exclude_from_timeout;
+use crate::RequestContext;
 
 /// One TLS record.
 pub const MIN_BLOCK_LENGTH: usize = 16 << 10;
@@ -63,10 +63,14 @@ impl<'a> ReceiveBuffer<'a> {
     }
 
     /// Reads into the spare capacity, which must not be 0. Returns 0 at the end of `body`.
-    pub async fn read_more<B: ReadBody>(&mut self, body: &mut B) -> Result<usize, B::Error> {
+    pub async fn read_more<B: ReadBody>(
+        &mut self,
+        context: &RequestContext,
+        body: &mut B,
+    ) -> Result<usize, B::Error> {
         let max_length = self.get_spare_length();
         let block = self.blocks.last_mut().expect("spare capacity implies a block");
-        let length = wait_for_body(body, &mut block.bytes, max_length).await?;
+        let length = wait_for_body(context, body, &mut block.bytes, max_length).await?;
         self.length += length;
         Ok(length)
     }
@@ -117,10 +121,11 @@ impl Drop for ReceiveBuffer<'_> {
 
 /// Like [`read_body`], but a wait for the client does not count as the cluster's time.
 pub async fn wait_for_body<B: ReadBody>(
+    context: &RequestContext,
     body: &mut B,
     buffer: &mut Vec<u8>,
     max_length: usize,
 ) -> Result<usize, B::Error> {
     let read = read_body(body, buffer, max_length);
-    if B::IS_FROM_CLIENT { exclude_from_timeout(read).await } else { read.await }
+    if B::IS_FROM_CLIENT { context.exclude_from_timeout(read).await } else { read.await }
 }

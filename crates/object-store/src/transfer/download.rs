@@ -18,9 +18,8 @@ use super::etag_check::EtagCheck;
 use super::memory::Stage;
 use super::planner::{WindowPlanner, is_abundant};
 use super::window::Window;
-use crate::admission::scope::{charge_bytes, get_partial_deadline};
 use crate::thresholds::{ADMISSION_TIMEOUT, MAX_DOWNLOAD_WINDOW_LENGTH};
-use crate::{GatewayError, ObjectStore, check_customer_key, get_deadline};
+use crate::{GatewayError, ObjectStore, RequestContext, check_customer_key};
 
 const MAX_READ_AHEAD_COUNT: usize = 8;
 
@@ -46,23 +45,24 @@ impl ObjectStore {
     /// response header is sent.
     pub async fn open_download(
         self: &Arc<Self>,
+        context: &RequestContext,
         request: DownloadRequest,
     ) -> Result<ByteStream, GatewayError> {
         check_customer_key(
             request.value.customer_key_check.as_ref(),
             request.customer_key.as_ref(),
         )?;
-        charge_bytes(request.range.end - request.range.start);
+        context.charge_bytes(request.range.end - request.range.start);
         let mut etag_check = EtagCheck::new(&request);
         let mut planner = WindowPlanner::new(request);
-        let deadline = get_deadline();
+        let deadline = context.get_deadline();
         let Some(mut window) = planner.plan_window(self, deadline).await? else {
             return Ok(stream::empty().boxed());
         };
         let length = window.get_peak_length();
-        let memory_deadline = get_partial_deadline(ADMISSION_TIMEOUT);
+        let memory_deadline = context.get_partial_deadline(ADMISSION_TIMEOUT);
         let reservation = self.memory.downloads.reserve_bytes(length, Stage::New, memory_deadline);
-        let data = self.read_window(&mut window, reservation.await?, deadline).await?;
+        let data = self.read_window(context, &mut window, reservation.await?).await?;
         if let Some(check) = &mut etag_check {
             Box::pin(check.check_window(self, window, &data)).await?;
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::window::Window;
-use crate::{GatewayError, ObjectStore, get_deadline};
+use crate::{GatewayError, ObjectStore, create_deadline};
 
 const PROBLEM_NAME: &str = "data_lost";
 /// `admin fsck` lists all of them.
@@ -40,7 +40,7 @@ impl ObjectStore {
         tokio::spawn(async move {
             loop {
                 sleep(RECHECK_INTERVAL).await;
-                let result = store.fetch_window(&mut window, get_deadline()).await;
+                let result = store.fetch_window(&mut window, create_deadline()).await;
                 if matches!(
                     result,
                     Ok(ChunkData { is_verified: true, .. }) | Err(GatewayError::ObjectReplaced)

@@ -15,13 +15,12 @@ use tokio::time::{Instant, timeout};
 
 use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
 use super::memory::{MemoryPool, Stage};
-use crate::GatewayError;
-use crate::admission::scope::{charge_bytes, get_partial_deadline, restart_timeout};
-use crate::stages::{RequestStage, record_stage};
+use crate::stages::RequestStage;
 use crate::thresholds::{
     ABUNDANT_SIXTEENTHS, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
     NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
 };
+use crate::{GatewayError, RequestContext};
 
 /// Longer than the time between the TLS records of a slow phone, so that its timer rarely fires.
 const RELAXED_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,6 +32,7 @@ pub struct ReceivedChunk {
 }
 
 pub struct ChunkReader<'a, B> {
+    context: &'a RequestContext,
     body: &'a mut B,
     pool: &'a Arc<MemoryPool>,
     buffer: ReceiveBuffer<'a>,
@@ -46,6 +46,7 @@ pub struct ChunkReader<'a, B> {
 
 impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     pub fn new(
+        context: &'a RequestContext,
         body: &'a mut B,
         size: Option<u64>,
         pool: &'a Arc<MemoryPool>,
@@ -53,6 +54,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     ) -> Self {
         let unit_length = chunk_length.div_ceil(MAX_UNITS_PER_CHUNK) as usize;
         Self {
+            context,
             body,
             pool,
             buffer: ReceiveBuffer::new(pool),
@@ -67,7 +69,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     /// are verified.
     pub async fn read_chunk(&mut self) -> Result<ReceivedChunk, B::Error> {
         if self.returned_size > 0 {
-            restart_timeout();
+            self.context.restart_timeout();
         }
         let start = Instant::now();
         let unreturned_size = self.size.map_or(u64::MAX, |size| size - self.returned_size);
@@ -75,7 +77,8 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         let (length, is_last) = loop {
             let length = self.buffer.get_length();
             if length as u64 == unreturned_size {
-                let excess_length = wait_for_body(self.body, &mut Vec::new(), 1).await?;
+                let excess_length =
+                    wait_for_body(self.context, self.body, &mut Vec::new(), 1).await?;
                 assert_eq!(excess_length, 0, "a body longer than size={:?} must fail", self.size);
                 break (length, true);
             }
@@ -98,8 +101,8 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
                 break (length, true);
             }
         };
-        record_stage(RequestStage::Receive, start);
-        charge_bytes(length as u64);
+        self.context.record_stage(RequestStage::Receive, start);
+        self.context.charge_bytes(length as u64);
         self.returned_size += length as u64;
         Ok(ReceivedChunk { data: self.buffer.take_prefix(length), is_last })
     }
@@ -131,7 +134,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         if self.buffer.get_spare_length() == 0 {
             self.add_block(full_length - self.buffer.get_length()).await?;
         }
-        self.buffer.read_more(self.body).await
+        self.buffer.read_more(self.context, self.body).await
     }
 
     async fn add_block(&mut self, missing_length: usize) -> Result<(), GatewayError> {
@@ -151,7 +154,11 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
             None => {
                 let length = missing_length.min(self.buffer.choose_block_length());
                 self.pool
-                    .reserve_bytes(length, stage, get_partial_deadline(CONTINUATION_TIMEOUT))
+                    .reserve_bytes(
+                        length,
+                        stage,
+                        self.context.get_partial_deadline(CONTINUATION_TIMEOUT),
+                    )
                     .await?
             }
         };
@@ -170,7 +177,6 @@ mod tests {
     use tokio::time::{Interval, interval};
 
     use super::*;
-    use crate::share_timeout;
 
     const CHUNK_LENGTH: u32 = 4 << 20;
 
@@ -209,9 +215,10 @@ mod tests {
             let size = (index % 2 == 0).then_some(expected.len() as u64);
             let ticks = interval(Duration::from_millis(random.random_range(10..900)));
             let piece_length = random.random_range(5000..90_000);
-            share_timeout(async move {
+            async move {
+                let context = &RequestContext::start_now();
                 let mut body = PacedBody { unsent: expected, piece_length, ticks };
-                let mut reader = ChunkReader::new(&mut body, size, pool, CHUNK_LENGTH);
+                let mut reader = ChunkReader::new(context, &mut body, size, pool, CHUNK_LENGTH);
                 let mut unreceived = expected;
                 for chunk_count in 1.. {
                     let ReceivedChunk { data, is_last } = reader.read_chunk().await.unwrap();
@@ -224,7 +231,7 @@ mod tests {
                     assert!(!data.is_empty() && data.len().is_multiple_of(reader.unit_length));
                 }
                 unreachable!("the loop ends with the last chunk")
-            })
+            }
         });
         let chunk_counts = join_all(uploads).await;
         assert_eq!((pool.get_used_bytes(), pool.partial_bytes.load(Relaxed)), (0, 0));

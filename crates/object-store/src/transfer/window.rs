@@ -16,9 +16,9 @@ use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, CustomerKey, Object
 use tokio::time::{Instant, sleep};
 
 use super::memory::{Reservation, Stage};
-use crate::stages::{RequestStage, record_stage};
-use crate::thresholds::{DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT, REQUEST_TIMEOUT};
-use crate::{ErrorClass, GatewayError, ObjectStore};
+use crate::stages::RequestStage;
+use crate::thresholds::{DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT};
+use crate::{ErrorClass, GatewayError, ObjectStore, RequestContext};
 
 #[derive(Clone)]
 pub struct Window {
@@ -54,17 +54,17 @@ impl ObjectStore {
     /// The result owns `reservation`. Reports lost bytes as a problem.
     pub(super) async fn read_window(
         self: &Arc<Self>,
+        context: &RequestContext,
         window: &mut Window,
         mut reservation: Reservation,
-        deadline: Instant,
     ) -> Result<ChunkData, GatewayError> {
         let start = Instant::now();
-        let result = self.fetch_window(window, deadline).await;
+        let result = self.fetch_window(window, context.get_deadline()).await;
         if result.as_ref().is_err_and(|error| error.classify() == ErrorClass::DataLost) {
             self.report_loss(window);
         }
         let ChunkData { mut bytes, is_verified } = result?;
-        record_stage(RequestStage::Read, start);
+        context.record_stage(RequestStage::Read, start);
         let mut held_length = window.get_fetched_length();
         if bytes.len() < held_length / 2 {
             held_length = bytes.len();
@@ -84,7 +84,7 @@ impl ObjectStore {
             let pool = &self.memory.downloads;
             let length = window.get_peak_length();
             let reservation = pool.reserve_bytes(length, Stage::Running, retry_deadline).await?;
-            match self.read_window(window, reservation, Instant::now() + REQUEST_TIMEOUT).await {
+            match self.read_window(&RequestContext::start_now(), window, reservation).await {
                 Err(error) => wait_for_retry(error, retry_deadline).await?,
                 result => return result,
             }

@@ -14,7 +14,7 @@ use groupstore_controller::{
 };
 use groupstore_maintenance::fsck::run_fsck;
 use groupstore_maintenance::request_pass;
-use groupstore_object_store::Catalog;
+use groupstore_object_store::{Catalog, RequestContext};
 use groupstore_storage::ScanMode;
 use groupstore_types::NodeId;
 use tokio::time::Instant;
@@ -79,12 +79,17 @@ impl Operator {
     pub async fn create_expiring_bucket(self) -> anyhow::Result<()> {
         let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
         let catalog = Catalog::new(controller);
-        let Bucket { id, name, .. } = catalog.create_bucket(BUCKET.into()).await?;
+        let Bucket { id, name, .. } =
+            catalog.create_bucket(&RequestContext::start_now(), BUCKET.into()).await?;
         ensure!(id == BUCKET_ID, "the first bucket has id={id:?}");
         let expiration = Some(Expiration::Days(EXPIRATION_DAYS));
         let rule = LifecycleRule { is_enabled: true, expiration, ..Default::default() };
         let change = BucketChange::SetLifecycleRules(vec![rule]);
-        catalog.change_bucket(&name, id, change).await?.map(drop).context("the bucket is gone")
+        catalog
+            .change_bucket(&RequestContext::start_now(), &name, id, change)
+            .await?
+            .map(drop)
+            .context("the bucket is gone")
     }
 
     /// Drains a node for `duration`, and then cancels the drain.

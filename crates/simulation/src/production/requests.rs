@@ -12,7 +12,7 @@ use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
 use groupstore_object_store::{
     self as object_store, AdmissionRequest, BodySource, Catalog, CompletedPart, CompletionRequest,
     CopyOptions, CopySource, DownloadRequest, GatewayError, ObjectStore, PartTarget,
-    ReadConditions, RequestClass, get_deadline, share_timeout,
+    ReadConditions, RequestClass, RequestContext,
 };
 use groupstore_types::{BucketId, ObjectKey, RequestId};
 use md5::{Digest, Md5};
@@ -98,19 +98,26 @@ impl Change {
 
 impl Gateway {
     pub async fn create_bucket(self) -> anyhow::Result<()> {
-        Ok(self.objects.create_bucket(&self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
+        let context = &RequestContext::start_now();
+        Ok(self.objects.create_bucket(context, &self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
     }
 
     pub async fn delete_bucket(self) -> anyhow::Result<()> {
-        Ok(self.objects.delete_bucket(&self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
+        let context = &RequestContext::start_now();
+        Ok(self.objects.delete_bucket(context, &self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
     }
 
-    async fn resolve_key(&self, key: &str, uses_cache: bool) -> Result<ObjectKey, GatewayError> {
+    async fn resolve_key(
+        &self,
+        context: &RequestContext,
+        key: &str,
+        uses_cache: bool,
+    ) -> Result<ObjectKey, GatewayError> {
         let mut bucket_id = BUCKET_ID;
         if key.starts_with(EPHEMERAL_BUCKET) {
             let bucket = match uses_cache {
-                true => self.catalog.find_bucket(EPHEMERAL_BUCKET).await?,
-                false => self.catalog.fetch_bucket(EPHEMERAL_BUCKET).await?,
+                true => self.catalog.find_bucket(context, EPHEMERAL_BUCKET).await?,
+                false => self.catalog.fetch_bucket(context, EPHEMERAL_BUCKET).await?,
             };
             bucket_id = bucket.ok_or(Rejection::BucketDeleted)?.id;
         }
@@ -119,21 +126,24 @@ impl Gateway {
 
     pub(super) async fn admit_request(
         &self,
+        context: &RequestContext,
         class: RequestClass,
         key: &str,
     ) -> Result<(), GatewayError> {
         let request =
             AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
-        self.objects.admit_request(request).await
+        self.objects.admit_request(context, request).await
     }
 
     pub async fn write_object(self, write: WriteRequest) -> anyhow::Result<Outcome> {
+        let context = &RequestContext::start_now();
         let class = match write.change {
             Change::Put(_) | Change::Copy { .. } => RequestClass::Upload,
             Change::Delete | Change::CompleteUpload { .. } => RequestClass::Mutation,
         };
-        self.admit_request(class, &write.key).await?;
-        let object = self.resolve_key(&write.key, write.request_id.is_multiple_of(4)).await?;
+        self.admit_request(context, class, &write.key).await?;
+        let object =
+            self.resolve_key(context, &write.key, write.request_id.is_multiple_of(4)).await?;
         let mut request =
             object_store::WriteRequest::new(object, RequestId(write.request_id.to_le_bytes()));
         request.conditions.extend(write.condition.map(|change| {
@@ -145,7 +155,7 @@ impl Gateway {
             Change::Put(body) => {
                 let source = BodySource::from_bytes(body);
                 self.objects
-                    .put_object(request, Attributes::default(), source, |_| Ok(()))
+                    .put_object(context, request, Attributes::default(), source, |_| Ok(()))
                     .await
                     .map(drop)
             }
@@ -153,13 +163,16 @@ impl Gateway {
                 let if_match = write.change.compute_etag().map(|etag| vec![etag.to_string()]);
                 let conditions = ReadConditions { if_match, ..ReadConditions::default() };
                 let source = CopySource {
-                    object: self.resolve_key(source_key, true).await?,
+                    object: self.resolve_key(context, source_key, true).await?,
                     range: None,
                     conditions,
                 };
-                self.objects.copy_object(request, source, CopyOptions::default()).await.map(drop)
+                self.objects
+                    .copy_object(context, request, source, CopyOptions::default())
+                    .await
+                    .map(drop)
             }
-            Change::Delete => self.objects.delete_object(request).await.map(drop),
+            Change::Delete => self.objects.delete_object(context, request).await.map(drop),
             Change::CompleteUpload { upload_id, parts } => {
                 let describe_part = |(part_number, body)| CompletedPart {
                     part_number,
@@ -174,7 +187,7 @@ impl Gateway {
                     expected_checksum: None,
                     min_part_size: 1,
                 };
-                self.objects.complete_upload(request, completion).await.map(drop)
+                self.objects.complete_upload(context, request, completion).await.map(drop)
             }
         };
         match result {
@@ -188,23 +201,24 @@ impl Gateway {
 
     /// Returns the change that completes the upload.
     pub async fn upload_parts(self, key: String, parts: Vec<Bytes>) -> anyhow::Result<Change> {
-        let object = self.resolve_key(&key, true).await?;
+        let context = &RequestContext::start_now();
+        let object = self.resolve_key(context, &key, true).await?;
         let start_request = || {
             object_store::WriteRequest::new(
                 object.clone(),
                 RequestId(self.objects.environment().generate_bytes()),
             )
         };
-        let upload_id =
-            self.objects.create_upload(start_request(), Attributes::default(), None).await?;
+        let upload_id = self
+            .objects
+            .create_upload(context, start_request(), Attributes::default(), None)
+            .await?;
         for (part_number, body) in (1..).zip(parts.clone()) {
             let target = PartTarget { upload_id, part_number };
             let source = BodySource::from_bytes(body);
-            share_timeout(async {
-                self.admit_request(RequestClass::Upload, &key).await?;
-                self.objects.upload_part(start_request(), target, source, |_| Ok(())).await
-            })
-            .await?;
+            let context = &RequestContext::start_now();
+            self.admit_request(context, RequestClass::Upload, &key).await?;
+            self.objects.upload_part(context, start_request(), target, source, |_| Ok(())).await?;
         }
         Ok(Change::CompleteUpload { upload_id, parts })
     }
@@ -214,11 +228,11 @@ impl Gateway {
         key: String,
         reads_body: bool,
     ) -> anyhow::Result<(State, Option<Vec<u8>>)> {
-        self.admit_request(RequestClass::Read, &key).await?;
-        let deadline = get_deadline();
+        let context = &RequestContext::start_now();
+        self.admit_request(context, RequestClass::Read, &key).await?;
         let find_object = async |uses_cache| {
-            let object = self.resolve_key(&key, uses_cache).await?;
-            Ok((self.objects.get_row(&object, deadline).await?.value, object))
+            let object = self.resolve_key(context, &key, uses_cache).await?;
+            Ok((self.objects.get_row(context, &object).await?.value, object))
         };
         let mut result = find_object(true).await;
         if matches!(result, Err(GatewayError::Rejected(Rejection::BucketDeleted))) {
@@ -233,8 +247,10 @@ impl Gateway {
         let BodyDigest { etag, size, .. } = value.digest;
         let mut body = None;
         if reads_body {
-            let segments =
-                self.objects.open_download(DownloadRequest::new(object, value, 0..size)).await?;
+            let segments = self
+                .objects
+                .open_download(context, DownloadRequest::new(object, value, 0..size))
+                .await?;
             body = Some(segments.try_collect::<Vec<_>>().await?.concat());
         }
         Ok((State::Present(create_version(etag, size)), body))
@@ -246,9 +262,10 @@ impl Gateway {
         start_after: String,
         max_items: usize,
     ) -> anyhow::Result<(Vec<(String, Version)>, bool)> {
+        let context = &RequestContext::start_now();
         let start = (start_after + "\0").into();
         let query = ListQuery { start, ..ListQuery::new(BUCKET_ID, "", max_items) };
-        let page: ListPage = self.objects.list_items(query).await?;
+        let page: ListPage = self.objects.list_items(context, query).await?;
         let items = page.items.into_iter().filter_map(|item| {
             let BodyDigest { etag, size, .. } = item.summary?.digest;
             Some((item.name, create_version(etag, size)))

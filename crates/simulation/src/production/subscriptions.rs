@@ -8,7 +8,7 @@ use groupstore_feed::{
     EventFilter, NotificationRule, ReplicationRule, Subscriptions, Target, TargetProtocol,
     fetch_statuses,
 };
-use groupstore_object_store::get_deadline;
+use groupstore_object_store::{RequestContext, create_deadline};
 
 use super::Gateway;
 use super::versions::{FEED_BUCKET, FEED_BUCKET_ID};
@@ -27,13 +27,18 @@ impl Gateway {
     }
 
     async fn fetch_feed_bucket(&self) -> anyhow::Result<Bucket> {
-        let bucket = self.catalog.fetch_bucket(FEED_BUCKET).await?.context("the bucket is gone")?;
+        let bucket = self
+            .catalog
+            .fetch_bucket(&RequestContext::start_now(), FEED_BUCKET)
+            .await?
+            .context("the bucket is gone")?;
         Ok(Bucket::clone(&bucket))
     }
 
     /// Creates the bucket, with notifications of all its changes.
     pub async fn create_feed_bucket(self) -> anyhow::Result<()> {
-        let bucket = self.catalog.create_bucket(FEED_BUCKET.into()).await?;
+        let bucket =
+            self.catalog.create_bucket(&RequestContext::start_now(), FEED_BUCKET.into()).await?;
         ensure!(bucket.id == FEED_BUCKET_ID, "the second bucket has id={:?}", bucket.id);
         let target = create_target("webhook", TargetProtocol::Webhook { authorization: None });
         let event_patterns = vec!["s3:ObjectCreated:*".into(), "s3:ObjectRemoved:*".into()];
@@ -59,7 +64,7 @@ impl Gateway {
     /// Succeeds if `status` shows that the notifications and the replication have caught up.
     pub async fn check_subscriptions(self) -> anyhow::Result<()> {
         let settings = self.create_subscriptions().fetch_settings().await?;
-        let statuses = fetch_statuses(self.objects.index(), &settings, get_deadline()).await;
+        let statuses = fetch_statuses(self.objects.index(), &settings, create_deadline()).await;
         let caught_up_count = statuses.iter().filter(|status| status.is_caught_up).count();
         ensure!(caught_up_count == 2, "{statuses:?}");
         Ok(())

@@ -9,8 +9,8 @@ use groupstore_controller::catalog::BucketChange;
 use groupstore_index::protocol::{ListQuery, Rejection};
 use groupstore_index::rows::{Attributes, BodyDigest, Usage, VersionRow, VersionSummary};
 use groupstore_object_store::{
-    BodySource, CopyOptions, CopySource, DownloadRequest, GatewayError, RequestClass, WriteRequest,
-    Written, get_deadline,
+    BodySource, CopyOptions, CopySource, DownloadRequest, GatewayError, RequestClass,
+    RequestContext, WriteRequest, Written,
 };
 use groupstore_types::{BucketId, ObjectKey, RequestId, VersionId, Versioning};
 
@@ -60,10 +60,11 @@ impl Gateway {
         id: BucketId,
         versioning: Versioning,
     ) -> anyhow::Result<()> {
+        let context = &RequestContext::start_now();
         let change = BucketChange::SetVersioning(versioning);
-        let bucket = self.catalog.change_bucket(name, id, change).await?;
+        let bucket = self.catalog.change_bucket(context, name, id, change).await?;
         let bucket = bucket.context("the bucket is gone")?;
-        Ok(self.objects.install_settings(&self.catalog, &bucket).await?)
+        Ok(self.objects.install_settings(context, &self.catalog, &bucket).await?)
     }
 
     /// Returns `None` if the request was rejected for good.
@@ -71,26 +72,34 @@ impl Gateway {
         self,
         write: VersionedRequest,
     ) -> anyhow::Result<Option<VersionChange>> {
+        let context = &RequestContext::start_now();
         let is_deletion = matches!(write.action, VersionedAction::Delete { .. });
         let class = if is_deletion { RequestClass::Mutation } else { RequestClass::Upload };
-        self.admit_request(class, &write.key).await?;
+        self.admit_request(context, class, &write.key).await?;
         let object = ObjectKey { bucket_id: FEED_BUCKET_ID, key: write.key };
         let request = WriteRequest::new(object.clone(), RequestId(write.request_id.to_le_bytes()));
         let result = match write.action {
             VersionedAction::Put(body) => {
                 let source = BodySource::from_bytes(body);
-                let put =
-                    self.objects.put_object(request, Attributes::default(), source, |_| Ok(()));
+                let put = self.objects.put_object(
+                    context,
+                    request,
+                    Attributes::default(),
+                    source,
+                    |_| Ok(()),
+                );
                 put.await.map(|written| describe_write(&written, Some(&written.value)))
             }
             VersionedAction::Copy { source_version_id } => {
                 let request = WriteRequest { source_version_id, ..request };
                 let source = CopySource { object, range: None, conditions: Default::default() };
-                let copy = self.objects.copy_object(request, source, CopyOptions::default());
+                let copy =
+                    self.objects.copy_object(context, request, source, CopyOptions::default());
                 copy.await.map(|written| describe_write(&written, Some(&written.value.digest)))
             }
             VersionedAction::Delete { version_id } => {
-                let deletion = self.objects.delete_object(WriteRequest { version_id, ..request });
+                let deletion =
+                    self.objects.delete_object(context, WriteRequest { version_id, ..request });
                 deletion.await.map(|written| match version_id {
                     None if written.is_delete_marker => describe_write(&written, None),
                     _ => VersionChange::Remove(version_id.unwrap_or(VersionId::Null).to_string()),
@@ -111,9 +120,10 @@ impl Gateway {
         key: String,
         version_id: Option<VersionId>,
     ) -> anyhow::Result<Option<StoredVersion>> {
-        self.admit_request(RequestClass::Read, &key).await?;
+        let context = &RequestContext::start_now();
+        self.admit_request(context, RequestClass::Read, &key).await?;
         let object = ObjectKey { bucket_id: FEED_BUCKET_ID, key };
-        let row = match self.objects.get_version(&object, version_id, get_deadline()).await {
+        let row = match self.objects.get_version(context, &object, version_id).await {
             Err(GatewayError::Rejected(Rejection::NoSuchKey | Rejection::NoSuchVersion)) => {
                 return Ok(None);
             }
@@ -123,7 +133,7 @@ impl Gateway {
         if let VersionRow::Object(row) = row {
             let range = 0..row.value.digest.size;
             let download =
-                self.objects.open_download(DownloadRequest::new(object, row.value, range));
+                self.objects.open_download(context, DownloadRequest::new(object, row.value, range));
             let body = download.await?.try_collect::<Vec<_>>().await?.concat();
             version.content = Change::Put(body.into()).compute_state();
         }
@@ -132,8 +142,9 @@ impl Gateway {
 
     /// `key` must not be a prefix of another key.
     pub async fn list_versions(self, key: String) -> anyhow::Result<Vec<StoredVersion>> {
+        let context = &RequestContext::start_now();
         let query = ListQuery::new(FEED_BUCKET_ID, &key, MAX_LISTED_VERSIONS);
-        let page = self.objects.list_items::<VersionSummary>(query).await?;
+        let page = self.objects.list_items::<VersionSummary>(context, query).await?;
         assert!(!page.is_truncated, "key={key} has over {MAX_LISTED_VERSIONS} versions");
         let summaries = page.items.into_iter().filter_map(|item| item.summary);
         let convert = |(index, summary): (usize, VersionSummary)| {
@@ -145,10 +156,11 @@ impl Gateway {
 
     /// Compares a bucket's counts with a listing of its versions. No write may be running.
     pub async fn check_usage(self, bucket_id: BucketId) -> anyhow::Result<()> {
+        let context = &RequestContext::start_now();
         let mut query = ListQuery::new(bucket_id, "", MAX_LISTED_VERSIONS);
         let mut expected = Usage::default();
         loop {
-            let page = self.objects.list_items::<VersionSummary>(query.clone()).await?;
+            let page = self.objects.list_items::<VersionSummary>(context, query.clone()).await?;
             for summary in page.items.iter().filter_map(|item| item.summary.as_ref()) {
                 match &summary.digest {
                     None => expected.marker_count += 1,
@@ -165,7 +177,7 @@ impl Gateway {
             let Some(last) = page.items.last().filter(|_| page.is_truncated) else { break };
             query.start = last.get_successor();
         }
-        let usages = self.objects.get_usage().await?.context("the counts are incomplete")?;
+        let usages = self.objects.get_usage(context).await?.context("the counts are incomplete")?;
         let usage = usages.get(&bucket_id).copied().unwrap_or_default();
         ensure!(usage == expected, "{bucket_id:?} has {usage:?}, but lists {expected:?}");
         Ok(())

@@ -16,7 +16,6 @@ use futures::{StreamExt, stream};
 use groupstore_checker::history::{
     History, Interval, Observation, Outcome, Read, ReadMethod, State, Version, WriteId,
 };
-use groupstore_object_store::share_timeout;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -225,7 +224,7 @@ impl Workload {
         let running = slot.lock().running.clone();
         let mut result = None;
         if let Some((runtime, gateway)) = running {
-            let mut task = runtime.spawn(share_timeout(operation(gateway)));
+            let mut task = runtime.spawn(operation(gateway));
             result = timeout(route.timeout, &mut task).await.ok().and_then(Result::ok);
             // A gateway may or may not detect that its client has disconnected.
             if self.random.draw_bool(0.5) {

@@ -13,7 +13,7 @@ use groupstore_maintenance::PassTracker;
 use groupstore_maintenance::fsck::{FsckState, resume_fsck, run_fsck};
 use groupstore_object_store::{
     BodySource, CopySource, DownloadRequest, ErrorClass, GatewayError, ObjectStore, RefusalReason,
-    StoreOptions, WriteRequest, get_deadline, share_timeout,
+    RequestContext, StoreOptions, WriteRequest,
 };
 use groupstore_simulation::disk::{DiskCondition, SimulatedDisk};
 use groupstore_storage::ScanMode;
@@ -185,13 +185,19 @@ fn absent_chunk_row_is_a_loss_for_copies_and_downloads_until_its_object_is_repla
     let object = create_write("video").object;
     let put_object = || {
         let source = BodySource::from_bytes(vec![0; 50_000].into());
-        let put = store.put_object(create_write("video"), Default::default(), source, |_| Ok(()));
-        cluster.hosts.run(async { share_timeout(put).await }).unwrap();
+        let put = async {
+            let context = &RequestContext::start_now();
+            store
+                .put_object(context, create_write("video"), Default::default(), source, |_| Ok(()))
+                .await
+        };
+        cluster.hosts.run(put).unwrap();
     };
     let classify_failure = |result: Result<(), GatewayError>| result.unwrap_err().classify();
     for chunk_index in [0_u32, 2] {
         put_object();
-        let value = cluster.hosts.run(async { store.get_row(&object, get_deadline()).await });
+        let value =
+            cluster.hosts.run(async { store.get_row(&RequestContext::start_now(), &object).await });
         let value = value.unwrap().value;
         let Content::Blobs(extents) = &value.content else { panic!("the object is inline") };
         let rows = cluster.hosts.get_index_store(0);
@@ -203,13 +209,18 @@ fn absent_chunk_row_is_a_loss_for_copies_and_downloads_until_its_object_is_repla
 
         let download = async || {
             let request = DownloadRequest::new(object.clone(), value.clone(), 0..50_000);
-            store.open_download(request).await?.try_for_each(async |_| Ok(())).await
+            store
+                .open_download(&RequestContext::start_now(), request)
+                .await?
+                .try_for_each(async |_| Ok(()))
+                .await
         };
         let copy = async {
             let source =
                 CopySource { object: object.clone(), range: None, conditions: Default::default() };
-            let copy = store.copy_object(create_write("copy"), source, Default::default());
-            share_timeout(copy).await.map(drop)
+            let context = &RequestContext::start_now();
+            let copy = store.copy_object(context, create_write("copy"), source, Default::default());
+            copy.await.map(drop)
         };
         assert_eq!(classify_failure(cluster.hosts.run(copy)), ErrorClass::DataLost);
         assert_eq!(classify_failure(cluster.hosts.run(download())), ErrorClass::DataLost);

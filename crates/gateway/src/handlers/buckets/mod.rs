@@ -43,8 +43,10 @@ pub async fn configure_bucket(
         Err(s3_error!(InvalidRequest, "The rules exceed {MAX_CONFIGURATION_BYTES} bytes."))?;
     }
     let bucket = request.fetch_bucket(service).await?;
-    require_bucket(service.catalog.change_bucket(&bucket.name, bucket.id, change).await?)?;
-    service.catalog.fetch_bucket(&bucket.name).await?;
+    require_bucket(
+        service.catalog.change_bucket(request.context, &bucket.name, bucket.id, change).await?,
+    )?;
+    service.catalog.fetch_bucket(request.context, &bucket.name).await?;
     Ok(create_empty_response(status))
 }
 
@@ -85,7 +87,7 @@ pub async fn create_bucket(
     );
     let is_admin = request.caller.is_admin();
     if is_admin {
-        let bucket = service.objects.create_bucket(&service.catalog, name).await?;
+        let bucket = service.objects.create_bucket(request.context, &service.catalog, name).await?;
         service.check_new_acl(Some(&bucket), acl)?;
         let bucket = Arc::new(bucket);
         let target = OptionTarget { bucket: &bucket, key: "", version_id: None };
@@ -93,11 +95,11 @@ pub async fn create_bucket(
             service.authorize_option_on(request, *option, target)?;
         }
         for (_, change) in changes.drain(..) {
-            service.catalog.change_bucket(name, bucket.id, change).await?;
+            service.catalog.change_bucket(request.context, name, bucket.id, change).await?;
         }
     }
     // The lookup also replaces a cached bucket of the same name.
-    let exists = service.catalog.fetch_bucket(name).await?.is_some();
+    let exists = service.catalog.fetch_bucket(request.context, name).await?.is_some();
     if !(is_admin || exists && changes.is_empty()) {
         return Err(create_denial().into());
     }
@@ -111,9 +113,9 @@ pub async fn delete_bucket(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     // The policy of the bucket that has the name now decides, and not that of a cached one.
-    let bucket = service.fetch_bucket(&request.head.bucket).await?;
+    let bucket = service.fetch_bucket(request.context, &request.head.bucket).await?;
     service.check_access(request, request.operation, &bucket, "")?;
-    match service.objects.delete_bucket(&service.catalog, &bucket.name).await? {
+    match service.objects.delete_bucket(request.context, &service.catalog, &bucket.name).await? {
         DeletionResult::Deleted => Ok(create_empty_response(StatusCode::NO_CONTENT)),
         DeletionResult::NotEmpty => Err(s3_error!(BucketNotEmpty, "The bucket is not empty."))?,
     }
@@ -147,7 +149,7 @@ pub async fn list_buckets(service: &Service, request: &mut Request<'_>) -> Reque
     let first_name = query.get_text("continuation-token")?;
     let region = &service.settings.region;
     let is_in_region = query.find_text("bucket-region")?.is_none_or(|other| other == region);
-    let mut buckets = service.catalog.list_buckets().await?;
+    let mut buckets = service.catalog.list_buckets(request.context).await?;
     buckets.retain(|bucket| {
         bucket.deletion != Some(Deletion::Committed)
             && request.caller.key.as_ref().is_some_and(|key| key.is_bucket_visible(&bucket.name))

@@ -9,7 +9,7 @@ use groupstore_feed::{
     Subscriptions, TARGET_ARN_PREFIX, WatchItem, Watcher, is_event_name,
 };
 use groupstore_http1::{Response, ResponseBody};
-use groupstore_object_store::{GatewayError, get_deadline};
+use groupstore_object_store::GatewayError;
 use groupstore_s3_protocol::xml::{Children, Element, XmlWriter};
 use groupstore_s3_protocol::{S3Error, S3Result, s3_error};
 use serde_json::json;
@@ -25,11 +25,11 @@ const MAX_TEXT_LENGTH: usize = 1024;
 const LISTENER_RETENTION: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
-fn create_subscriptions(service: &Service) -> Subscriptions {
+fn create_subscriptions(service: &Service, request: &Request) -> Subscriptions {
     Subscriptions {
         controller: service.catalog.controller().clone(),
         index: service.objects.index().clone(),
-        timeout: get_deadline().saturating_duration_since(Instant::now()),
+        timeout: request.context.get_deadline().saturating_duration_since(Instant::now()),
     }
 }
 
@@ -114,7 +114,7 @@ pub async fn put_notification(
     let rules = Element::parse(request.get_document(), &["NotificationConfiguration"])?
         .read_children(parse_rules)?;
     let bucket = request.fetch_bucket(service).await?;
-    create_subscriptions(service).set_notifications(&bucket, &rules).await?;
+    create_subscriptions(service, request).set_notifications(&bucket, &rules).await?;
     Ok(Response::default())
 }
 
@@ -145,7 +145,7 @@ pub async fn get_notification(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let bucket = request.fetch_bucket(service).await?;
-    let settings = create_subscriptions(service).fetch_settings().await?;
+    let settings = create_subscriptions(service, request).fetch_settings().await?;
     Ok(create_xml_response("NotificationConfiguration", |xml| {
         for subscription in settings.list_subscriptions(bucket.id) {
             let SubscriptionKind::Notification(rules) = &subscription.kind else { continue };
@@ -212,7 +212,7 @@ pub async fn listen_notification(
         bucket.id,
         None,
         LISTENER_RETENTION,
-        get_deadline(),
+        request.context.get_deadline(),
     );
     let listener = Listener {
         watcher: start.await.map_err(GatewayError::from)?,

@@ -42,7 +42,7 @@ pub async fn put_bucket_policy(
     let json = str::from_utf8(request.get_document())
         .map_err(|_| s3_error!(MalformedPolicy, "The policy is not UTF-8."))?;
     let policy = Policy::parse(json, &request.head.bucket)?;
-    let keys = service.catalog.list_keys().await?;
+    let keys = service.catalog.list_keys(request.context).await?;
     policy
         .check_statements(&request.head.bucket, &Vec::from_iter(keys.iter().map(get_identity)))?;
     let block = request.fetch_bucket(service).await?.settings.public_access.get_block();

@@ -31,7 +31,7 @@ fn parse_configuration(configuration: &mut Children) -> S3Result<Versioning> {
 /// Also finishes a change that was interrupted, or that another request is still installing.
 async fn fetch_versioning(service: &Service, request: &Request<'_>) -> RequestResult<Versioning> {
     let bucket = request.fetch_bucket(service).await?;
-    service.objects.install_settings(&service.catalog, &bucket).await?;
+    service.objects.install_settings(request.context, &service.catalog, &bucket).await?;
     Ok(bucket.settings.versioning)
 }
 

@@ -6,9 +6,7 @@ use groupstore_controller::catalog::Bucket;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::VersionRow;
-use groupstore_object_store::{
-    CopyOptions, CopySource, GatewayError, WriteRequest, Written, get_deadline,
-};
+use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest, Written};
 use groupstore_s3_protocol::checksums::{
     parse_algorithm_header, write_checksum, write_object_checksum,
 };
@@ -39,7 +37,7 @@ async fn resolve_source(service: &Service, request: &Request<'_>) -> RequestResu
     let headers = &request.head.headers;
     let protocol::CopySource { bucket: bucket_name, key, version_id } =
         protocol::CopySource::parse(headers)?;
-    let Some(bucket) = service.catalog.find_bucket(&bucket_name).await? else {
+    let Some(bucket) = service.catalog.find_bucket(request.context, &bucket_name).await? else {
         let caller = request.caller.key.as_ref();
         return Err(match caller.is_some_and(|caller| caller.is_bucket_visible(&bucket_name)) {
             true => s3_error!(NoSuchBucket, "The source's bucket does not exist.").into(),
@@ -71,7 +69,7 @@ async fn authorize_source_tags(
         .and_then(|()| service.authorize_option(request, RequestOption::SetObjectTags));
     let Err(denial) = authorization else { return Ok(true) };
     let object = ObjectKey { bucket_id: source.bucket.id, key: source.key.into() };
-    match service.objects.get_version(&object, source.version_id, get_deadline()).await {
+    match service.objects.get_version(request.context, &object, source.version_id).await {
         Ok(VersionRow::Object(row)) if !row.value.attributes.tags.is_empty() => Err(denial),
         // The copy reports an absent source itself, unless it is the retry of a success.
         Ok(_) | Err(GatewayError::Rejected(_)) => Ok(false),
@@ -109,12 +107,13 @@ async fn run_copy(
     let objects = service.objects.clone();
     let catalog = service.catalog.clone();
     let is_part = options.part.is_some();
+    let context = request.context.clone();
     let copy = async move {
-        let result = objects.copy_object(write, source, options).await;
+        let result = objects.copy_object(&context, write, source, options).await;
         match result {
             // The source's cached ID may be stale, and the pipeline refreshes only the target's.
             Err(GatewayError::Rejected(Rejection::BucketDeleted)) => {
-                catalog.fetch_bucket(&source_bucket.name).await?;
+                catalog.fetch_bucket(&context, &source_bucket.name).await?;
             }
             Err(GatewayError::Rejected(
                 Rejection::NoSuchKey | Rejection::NoSuchVersion | Rejection::DeleteMarker,
@@ -139,7 +138,8 @@ async fn run_copy(
             });
         Ok(LateResult { document, headers })
     };
-    let mut response = answer_with_keep_alive(request.request_id, copy).await?;
+    let mut response =
+        answer_with_keep_alive(request.request_id, request.context.get_deadline(), copy).await?;
     if is_encrypted {
         request.encryption.insert_headers(response.headers_mut());
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_object_store::{BatchEntry, GatewayError, WriteRequest, Written};
+use groupstore_object_store::{BatchEntry, GatewayError, RequestContext, WriteRequest, Written};
 use groupstore_s3_protocol::conditions::{
     create_delete_conditions, create_etag_condition, parse_delete_conditions,
 };
@@ -31,11 +31,15 @@ struct Deleted {
 }
 
 /// An absent object meets a condition on its size or its time, but not one on its ETag.
-async fn commit_deletion(service: &Service, write: WriteRequest) -> RequestResult<Deleted> {
+async fn commit_deletion(
+    service: &Service,
+    context: &RequestContext,
+    write: WriteRequest,
+) -> RequestResult<Deleted> {
     let needs_object = (write.conditions.iter())
         .any(|condition| matches!(condition, Condition::Exists | Condition::ETag(_)));
     let version_id = write.version_id;
-    match service.objects.delete_object(write).await {
+    match service.objects.delete_object(context, write).await {
         Ok(Written { version_id, is_delete_marker, .. }) => {
             Ok(Deleted { version_id, is_delete_marker })
         }
@@ -54,7 +58,7 @@ pub async fn delete_object(
 ) -> RequestResult<Response> {
     let mut write = create_version_write(service, request)?;
     write.conditions = parse_delete_conditions(&request.head.headers)?;
-    let deleted = commit_deletion(service, write).await?;
+    let deleted = commit_deletion(service, request.context, write).await?;
     let mut response = create_empty_response(StatusCode::NO_CONTENT);
     if deleted.is_delete_marker {
         insert_delete_marker(response.headers_mut());
@@ -128,7 +132,7 @@ async fn delete_target(
     write.batch_entry = BatchEntry { version_id, variant_index };
     write.version_id = version_id;
     write.conditions.clone_from(&target.conditions);
-    commit_deletion(service, write).await
+    commit_deletion(service, request.context, write).await
 }
 
 fn write_target(xml: &mut XmlWriter, target: &Target) {

@@ -11,9 +11,7 @@ pub mod upload;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{Attributes, DeleteMarker, ObjectRow, VersionRow};
-use groupstore_object_store::{
-    GatewayError, ReadConditions, WriteRequest, check_customer_key, get_deadline,
-};
+use groupstore_object_store::{GatewayError, ReadConditions, WriteRequest, check_customer_key};
 use groupstore_s3_protocol::attributes::{extract_stored_headers, parse_acl, parse_tagging_header};
 use groupstore_s3_protocol::conditions::{
     ConditionHeaders, ConditionSubject, parse_read_conditions,
@@ -35,7 +33,7 @@ use crate::pipeline::{Authority, Request, RequestResult, Service, create_denial}
 pub async fn fetch_row(service: &Service, request: &Request<'_>) -> RequestResult<ObjectRow> {
     let version_id = request.find_version_id()?;
     let result =
-        service.objects.get_version(&request.get_object(), version_id, get_deadline()).await;
+        service.objects.get_version(request.context, &request.get_object(), version_id).await;
     let absence_error = match result {
         Ok(VersionRow::Object(row)) => {
             let is_permitted = request.authority != Authority::ObjectAcl

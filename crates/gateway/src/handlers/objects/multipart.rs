@@ -52,7 +52,8 @@ pub async fn create_multipart_upload(
     let mut write = request.create_write(service)?;
     // minio-go sends the conditions of a large PUT here, and may not repeat them in the completion.
     write.conditions = parse_write_conditions(&request.head.headers)?;
-    let upload_id = service.objects.create_upload(write, attributes, scheme).await?;
+    let upload_id =
+        service.objects.create_upload(request.context, write, attributes, scheme).await?;
     let mut response = create_xml_response("InitiateMultipartUploadResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);
         xml.write_text("Key", &request.head.key);
@@ -97,7 +98,11 @@ async fn check_upload(
     request: &Request<'_>,
     upload_id: UploadId,
 ) -> RequestResult<bool> {
-    let upload = match service.objects.list_parts(&request.get_object(), upload_id, 0, 0).await {
+    let upload = match service
+        .objects
+        .list_parts(request.context, &request.get_object(), upload_id, 0, 0)
+        .await
+    {
         Ok(stored) => stored.upload.summary,
         // The request may be the retry of a completion.
         Err(GatewayError::Rejected(Rejection::NoSuchUpload)) => return Ok(false),
@@ -136,7 +141,7 @@ pub async fn complete_multipart_upload(
     let mut write = request.create_write(service)?;
     write.conditions = parse_write_conditions(&head.headers)?;
     let is_encryption_known = check_upload(service, request, completion.upload_id).await?;
-    let written = service.objects.complete_upload(write, completion).await?;
+    let written = service.objects.complete_upload(request.context, write, completion).await?;
     let mut response = create_xml_response("CompleteMultipartUploadResult", |xml| {
         xml.write_text("Location", head.format_object_url(request.is_https));
         xml.write_text("Bucket", &head.bucket);
@@ -156,7 +161,10 @@ pub async fn abort_multipart_upload(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let upload_id = parse_upload_id(&request.head.query)?;
-    service.objects.abort_upload(request.create_write(service)?, upload_id).await?;
+    service
+        .objects
+        .abort_upload(request.context, request.create_write(service)?, upload_id)
+        .await?;
     Ok(create_empty_response(StatusCode::NO_CONTENT))
 }
 
@@ -167,7 +175,10 @@ pub async fn list_parts(service: &Service, request: &mut Request<'_>) -> Request
     let marker = query.parse_value::<u64>("part-number-marker")?.unwrap_or(0);
     let marker = marker.min(MAX_PART_NUMBER.into()) as u16;
     let object = request.get_object();
-    let stored = service.objects.list_parts(&object, upload_id, marker + 1, max_parts + 1).await?;
+    let stored = service
+        .objects
+        .list_parts(request.context, &object, upload_id, marker + 1, max_parts + 1)
+        .await?;
     let shows_checksums = has_upload_key(request, &stored.upload.summary)?;
     let parts = &stored.parts[..max_parts.min(stored.parts.len())];
     Ok(create_xml_response("ListPartsResult", |xml| {

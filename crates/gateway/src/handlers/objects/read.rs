@@ -154,7 +154,9 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
     }
     let range = describe_content(service, request, &row, &mut response)?;
     let object = request.get_object();
-    if service.objects.find_encryption(&object, &row.value).await? != Encryption::None {
+    if service.objects.find_encryption(request.context, &object, &row.value).await?
+        != Encryption::None
+    {
         request.encryption.insert_headers(response.headers_mut());
     }
     let length = range.end - range.start;
@@ -163,7 +165,7 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
         _ => {
             let customer_key = request.encryption.customer_key.clone();
             let download = DownloadRequest { object, value: row.value, range, customer_key };
-            let segments = service.objects.open_download(download).await?;
+            let segments = service.objects.open_download(request.context, download).await?;
             segments.map_err(|error| BodyError::from(&*RequestError::from(error)).into()).boxed()
         }
     };

@@ -24,7 +24,10 @@ pub async fn put_object_tagging(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let tags = parse_tagging_document(request.get_document(), MAX_OBJECT_TAG_COUNT)?;
-    let written = service.objects.set_tags(create_version_write(service, request)?, tags).await?;
+    let written = service
+        .objects
+        .set_tags(request.context, create_version_write(service, request)?, tags)
+        .await?;
     Ok(add_version_id(Response::default(), written.version_id))
 }
 
@@ -32,7 +35,9 @@ pub async fn delete_object_tagging(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let written =
-        service.objects.set_tags(create_version_write(service, request)?, Vec::new()).await?;
+    let written = service
+        .objects
+        .set_tags(request.context, create_version_write(service, request)?, Vec::new())
+        .await?;
     Ok(add_version_id(create_empty_response(StatusCode::NO_CONTENT), written.version_id))
 }

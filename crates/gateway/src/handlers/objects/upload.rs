@@ -51,7 +51,10 @@ pub async fn put_object(service: &Service, request: &mut Request<'_>) -> Request
     drop(headers);
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
     let tags = attributes.tags.clone();
-    let written = service.objects.put_object(write, attributes, source, verify_digest).await?;
+    let written = service
+        .objects
+        .put_object(request.context, write, attributes, source, verify_digest)
+        .await?;
     let mut response = Response::default();
     *response.headers_mut() = describe_new_object(service, request, &written, &tags);
     Ok(response)
@@ -69,7 +72,10 @@ pub async fn post_object(service: &Service, request: &mut Request<'_>) -> Reques
     }
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
     let tags = attributes.tags.clone();
-    let written = service.objects.put_object(write, attributes, source, verify_digest).await?;
+    let written = service
+        .objects
+        .put_object(request.context, write, attributes, source, verify_digest)
+        .await?;
     let mut response = create_form_response(request, &form_fields, &written.value)?;
     response.headers_mut().extend(describe_new_object(service, request, &written, &tags));
     Ok(response)
@@ -123,7 +129,8 @@ pub async fn upload_part(service: &Service, request: &mut Request<'_>) -> Reques
     let Upload { source, expected_digest, .. } = request.open_upload()?;
     let write = request.create_write(service)?;
     let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
-    let summary = service.objects.upload_part(write, part, source, verify_digest).await?;
+    let summary =
+        service.objects.upload_part(request.context, write, part, source, verify_digest).await?;
     let mut response = Response::default();
     describe_data(response.headers_mut(), request, &summary.digest);
     Ok(response)

@@ -12,10 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::admission::scope::{
-    admit_chunk, exclude_from_timeout, get_deadline, keep_slot, record_shard_failure, record_work,
-    share_timeout,
-};
+use crate::RequestContext;
 use crate::admission::{Admission, AdmissionRequest, ClusterLatencies, RequestClass, SlotOutcome};
 
 pub const SHARD_COUNT: u16 = 32;
@@ -167,20 +164,22 @@ impl Cluster {
     }
 
     /// Returns whether the upload was stored.
-    async fn store_upload(&self, shard_id: ShardId) -> bool {
-        let Ok(Some(mut slot)) = admit_chunk(200_000, get_deadline()).await else { return false };
+    async fn store_upload(&self, context: &RequestContext, shard_id: ShardId) -> bool {
+        let Ok(Some(mut slot)) = context.admit_chunk(200_000, context.get_deadline()).await else {
+            return false;
+        };
         if u64::from(shard_id.0) < self.stalled_shard_count.load(Relaxed) {
-            keep_slot(Some(slot));
-            sleep_until(get_deadline()).await;
-            record_shard_failure();
+            context.keep_slot(Some(slot));
+            sleep_until(context.get_deadline()).await;
+            context.record_shard_failure();
             return false;
         }
         let end = self.queue_work(|costs| costs.upload)
             + 3 * self.round_trip
             + convert_ms(self.extra_latency_ms.load(Relaxed))
             + self.draw_duration(self.unloaded_latency_ms.load(Relaxed));
-        sleep_until(end.min(get_deadline())).await;
-        let is_stored = end <= get_deadline();
+        sleep_until(end.min(context.get_deadline())).await;
+        let is_stored = end <= context.get_deadline();
         slot.outcome = if is_stored { SlotOutcome::Success } else { SlotOutcome::Timeout };
         is_stored
     }
@@ -193,19 +192,17 @@ impl Cluster {
     async fn run_request(&self, client_index: u32, class: RequestClass) -> bool {
         let request =
             AdmissionRequest { class, access_key: "main", object_key: None, is_retry: false };
-        share_timeout(async {
-            if self.get_gateway(client_index).admit_request(request, None).await.is_err() {
-                return false;
-            }
-            let end = match class {
-                RequestClass::Read => self.queue_work(|costs| costs.read),
-                _ => self.queue_work(|costs| costs.deletion) + self.draw_duration(12),
-            };
-            sleep_until(end.min(get_deadline())).await;
-            record_work(&[class]);
-            end <= get_deadline()
-        })
-        .await
+        let context = &RequestContext::start_now();
+        if self.get_gateway(client_index).admit_request(context, request, None).await.is_err() {
+            return false;
+        }
+        let end = match class {
+            RequestClass::Read => self.queue_work(|costs| costs.read),
+            _ => self.queue_work(|costs| costs.deletion) + self.draw_duration(12),
+        };
+        sleep_until(end.min(context.get_deadline())).await;
+        context.record_work(&[class]);
+        end <= context.get_deadline()
     }
 
     async fn finish_cycle(&self, client_index: u32, summary: &Mutex<Summary>) {
@@ -238,17 +235,18 @@ impl Cluster {
             };
             let start = Instant::now();
             let mut upload_duration = Duration::ZERO;
-            let is_stored = share_timeout(async {
-                if gateway.admit_request(request, Some(shard_id)).await.is_err() {
+            let is_stored = async {
+                let context = &RequestContext::start_now();
+                if gateway.admit_request(context, request, Some(shard_id)).await.is_err() {
                     self.queue_work(|costs| costs.refusal);
                     return false;
                 }
                 if clients.mean_upload_ms > 0 {
                     upload_duration = self.draw_duration(clients.mean_upload_ms);
-                    exclude_from_timeout(sleep(upload_duration)).await;
+                    context.exclude_from_timeout(sleep(upload_duration)).await;
                 }
-                self.store_upload(shard_id).await
-            })
+                self.store_upload(context, shard_id).await
+            }
             .await;
             {
                 let summary = &mut *summary.lock();
