@@ -19,6 +19,7 @@ mod memory;
 mod messages;
 mod node;
 mod peers;
+mod pending_read;
 mod proposals;
 pub mod protocol;
 mod queries;
@@ -117,6 +118,11 @@ pub trait StateMachine: Send + Sync {
 
     /// Answers a linearizable query from one consistent snapshot.
     fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>>;
+
+    /// Like [`Self::query`], with one response for several groups of this state machine.
+    fn query_groups(&self, _readers: &[Reader], _query: &[u8]) -> io::Result<Vec<u8>> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "the state machine has no merged queries"))
+    }
 }
 
 pub type StateMachineSelector = fn(RaftGroupId) -> &'static dyn StateMachine;

@@ -22,6 +22,17 @@ pub enum Operation {
     ReadIndex,
     /// The input is the expected membership index and a [`MembershipChange`].
     ChangeMembership,
+    /// The input is a [`MergedQuery`].
+    MergedQuery,
+}
+
+/// A query of several groups, all of which the node must lead.
+#[derive(Serialize, Deserialize)]
+pub struct MergedQuery<'a> {
+    /// The groups besides [`Execute::group_id`].
+    pub other_group_ids: Vec<RaftGroupId>,
+    #[serde(with = "serde_bytes")]
+    pub query: &'a [u8],
 }
 
 impl Operation {

@@ -2,9 +2,10 @@
 //!
 //! Waking a thread costs more than a cached lookup, so the driver first tries each small query
 //! itself. Invariant: it waits for no disk. A query that misses the cache starts again on a
-//! blocking thread. Long scans and bulk lookups have threads of their own, so that no single
-//! lookup waits behind them.
+//! blocking thread. Long scans, merged queries and bulk lookups have threads of their own, so that
+//! no single lookup waits behind them.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use groupstore_runtime::{Environment, observe_stage};
 use groupstore_types::codec;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::events::{Event, EventSender};
@@ -30,6 +32,7 @@ const MAX_SHORT_INPUT_BYTES: usize = 4 << 10;
 /// A larger batch is split, so that its disk reads overlap.
 const MAX_QUERIES_PER_THREAD: usize = 16;
 const MAX_SHORT_THREAD_COUNT: usize = 32;
+const MAX_MERGED_THREAD_COUNT: usize = 16;
 const MAX_LONG_THREAD_COUNT: usize = 4;
 const MAX_BULK_THREAD_COUNT: usize = 4;
 /// Longer than any caller waits, so a thread that runs for this long is waiting for the disk.
@@ -38,14 +41,15 @@ const OVERDUE_DURATION: Duration = Duration::from_secs(3);
 /// Where a group's rows are, and which entries they reflect at least.
 #[derive(Clone, Copy)]
 pub struct StoredState {
+    pub group_id: RaftGroupId,
     pub applied_index: u64,
     pub generation: u8,
 }
 
 pub struct RunnableQuery {
-    pub group_id: RaftGroupId,
     /// Holds until the driver's next iteration, which may destroy the replica or replace its rows.
-    pub state: StoredState,
+    /// Only a merged query has several.
+    pub groups: SmallVec<[StoredState; 1]>,
     pub call: Call,
 }
 
@@ -54,10 +58,11 @@ pub struct QueryRunner {
     select_state_machine: StateMachineSelector,
     confirmed: Vec<RunnableQuery>,
     short: Lane,
+    merged: Lane,
     long: Lane,
     bulk: Lane,
     last_thread_id: u64,
-    /// Queries that a thread of `short` found to be long.
+    /// Queries that a thread of `short` or `merged` found to be long.
     deferred: Arc<Mutex<Vec<RunnableQuery>>>,
 }
 
@@ -101,6 +106,7 @@ impl QueryRunner {
             select_state_machine,
             confirmed: Vec::new(),
             short: Lane::new(ReadLimit::Short, MAX_SHORT_THREAD_COUNT),
+            merged: Lane::new(ReadLimit::Short, MAX_MERGED_THREAD_COUNT),
             long: Lane::new(ReadLimit::Long, MAX_LONG_THREAD_COUNT),
             bulk: Lane::new(ReadLimit::Long, MAX_BULK_THREAD_COUNT),
             last_thread_id: 0,
@@ -114,22 +120,22 @@ impl QueryRunner {
 
     pub fn finish_thread(&mut self, thread_id: u64) {
         self.long.queue.extend(self.deferred.lock().drain(..));
-        for lane in [&mut self.short, &mut self.long, &mut self.bulk] {
+        for lane in [&mut self.short, &mut self.merged, &mut self.long, &mut self.bulk] {
             lane.thread_start_times.remove(&thread_id);
         }
     }
 
     /// The start of the oldest thread, if it is overdue.
     pub fn find_overdue_start(&self) -> Option<Instant> {
-        let oldest = [&self.short, &self.long, &self.bulk]
+        let oldest = [&self.short, &self.merged, &self.long, &self.bulk]
             .map(|lane| lane.thread_start_times.values().next().copied());
         oldest.into_iter().flatten().min().filter(|time| time.elapsed() >= OVERDUE_DURATION)
     }
 
     /// Answers the expired queries that wait for a thread, because every thread may be stuck.
     pub fn expire_queries(&mut self, now: Instant) {
-        for queue in [&mut self.short.queue, &mut self.long.queue, &mut self.bulk.queue] {
-            while let Some(query) = queue.pop_front_if(|query| query.call.deadline <= now) {
+        for lane in [&mut self.short, &mut self.merged, &mut self.long, &mut self.bulk] {
+            while let Some(query) = lane.queue.pop_front_if(|query| query.call.deadline <= now) {
                 query.call.complete(Err(RaftGroupError::Expired));
             }
         }
@@ -142,7 +148,7 @@ impl QueryRunner {
         events: &EventSender,
     ) -> Vec<Response> {
         let responses = self.run_cached_queries(events);
-        for lane in [&mut self.short, &mut self.long, &mut self.bulk] {
+        for lane in [&mut self.short, &mut self.merged, &mut self.long, &mut self.bulk] {
             while let Some(queries) = lane.take_batch(self.last_thread_id + 1) {
                 self.last_thread_id += 1;
                 let store = self.store.clone();
@@ -152,10 +158,10 @@ impl QueryRunner {
                 let deferred = self.deferred.clone();
                 let thread_events = events.clone();
                 events.spawn_blocking(environment, move || {
-                    let snapshot = store.create_query_snapshot(limit);
+                    let mut snapshot = QuerySnapshot::new(&*store, limit);
                     let mut responses = Vec::new();
                     for query in queries {
-                        match query.run(&*snapshot, limit, select_state_machine) {
+                        match query.run(&mut snapshot, select_state_machine) {
                             Err(error) if limit == ReadLimit::Short && is_long_scan(&error) => {
                                 deferred.lock().push(query)
                             }
@@ -178,6 +184,10 @@ impl QueryRunner {
         let limit = ReadLimit::NonBlocking;
         let mut responses = Vec::new();
         for (index, query) in self.confirmed.drain(..).enumerate() {
+            if query.call.operation == Operation::MergedQuery {
+                self.merged.queue.push_back(query);
+                continue;
+            }
             if query.call.input.len() > MAX_SHORT_INPUT_BYTES {
                 self.bulk.queue.push_back(query);
                 continue;
@@ -186,8 +196,8 @@ impl QueryRunner {
                 self.short.queue.push_back(query);
                 continue;
             }
-            let snapshot = snapshot.get_or_insert_with(|| self.store.create_query_snapshot(limit));
-            match query.run(&**snapshot, limit, self.select_state_machine) {
+            let snapshot = snapshot.get_or_insert_with(|| QuerySnapshot::new(&*self.store, limit));
+            match query.run(snapshot, self.select_state_machine) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.short.queue.push_back(query)
                 }
@@ -205,48 +215,73 @@ fn is_long_scan(error: &io::Error) -> bool {
 
 type QueryResult = io::Result<Result<Vec<u8>, RaftGroupError>>;
 
+/// The snapshot that one batch of queries shares.
+struct QuerySnapshot<'a> {
+    store: Box<dyn StoreReader + 'a>,
+    limit: ReadLimit,
+    /// What has been read from `store`.
+    states: BTreeMap<RaftGroupId, StoredState>,
+}
+
+impl<'a> QuerySnapshot<'a> {
+    fn new(store: &'a dyn Store, limit: ReadLimit) -> Self {
+        Self { store: store.create_query_snapshot(limit), limit, states: BTreeMap::new() }
+    }
+
+    /// `None` if the replica was destroyed after it had the state `confirmed`.
+    fn find_state(&mut self, confirmed: StoredState) -> io::Result<Option<StoredState>> {
+        // Only the driver makes nonblocking reads, in the iteration that confirmed the query.
+        if self.limit == ReadLimit::NonBlocking {
+            return Ok(Some(confirmed));
+        }
+        let group_id = confirmed.group_id;
+        if let Entry::Vacant(entry) = self.states.entry(group_id)
+            && let Some(meta) = RaftGroupMeta::find(&*self.store, group_id)?
+        {
+            let RaftGroupMeta { applied, generation, .. } = meta;
+            entry.insert(StoredState { group_id, applied_index: applied.index, generation });
+        }
+        let state = self.states.get(&group_id).copied();
+        Ok(state.filter(|state| state.applied_index >= confirmed.applied_index))
+    }
+}
+
 impl RunnableQuery {
     fn run(
         &self,
-        snapshot: &dyn StoreReader,
-        limit: ReadLimit,
+        snapshot: &mut QuerySnapshot,
         select_state_machine: StateMachineSelector,
     ) -> QueryResult {
-        let Self { group_id, call, .. } = self;
+        let Self { groups, call } = self;
         if call.deadline <= Instant::now() {
             return Ok(Err(RaftGroupError::Expired));
         }
-        let Some(state) = self.find_state(snapshot, limit)? else {
-            return Ok(Err(RaftGroupError::NotLeader));
-        };
-        if call.operation == Operation::ReadIndex {
-            return Ok(Ok(codec::encode(&state.applied_index)));
+        let mut states = groups.clone();
+        for state in &mut states {
+            let Some(stored) = snapshot.find_state(*state)? else {
+                return Ok(Err(RaftGroupError::NotLeader));
+            };
+            *state = stored;
         }
-        let reader = Reader::new(snapshot, *group_id, state.generation)
-            .with_scan_deadline((limit == ReadLimit::Long).then_some(call.deadline));
-        match select_state_machine(*group_id).query(&reader, &call.input) {
+        let create_reader = |state: &StoredState| {
+            Reader::new(&*snapshot.store, state.group_id, state.generation)
+                .with_scan_deadline((snapshot.limit == ReadLimit::Long).then_some(call.deadline))
+        };
+        let state_machine = select_state_machine(states[0].group_id);
+        let result = match call.operation {
+            Operation::ReadIndex => Ok(codec::encode(&states[0].applied_index)),
+            Operation::MergedQuery => {
+                let readers: Vec<_> = states.iter().map(create_reader).collect();
+                state_machine.query_groups(&readers, &call.input)
+            }
+            _ => state_machine.query(&create_reader(&states[0]), &call.input),
+        };
+        match result {
             Err(error) if error.kind() == io::ErrorKind::TimedOut => {
                 Ok(Err(RaftGroupError::Expired))
             }
             result => result.map(Ok),
         }
-    }
-
-    /// `None` if the replica was destroyed after the query was confirmed.
-    fn find_state(
-        &self,
-        snapshot: &dyn StoreReader,
-        limit: ReadLimit,
-    ) -> io::Result<Option<StoredState>> {
-        // Only the driver makes nonblocking reads, in the iteration that confirmed the query.
-        if limit == ReadLimit::NonBlocking {
-            return Ok(Some(self.state));
-        }
-        let state = RaftGroupMeta::find(snapshot, self.group_id)?.map(|meta| StoredState {
-            applied_index: meta.applied.index,
-            generation: meta.generation,
-        });
-        Ok(state.filter(|state| state.applied_index >= self.state.applied_index))
     }
 
     /// Answers a failure at once, and returns any other response.

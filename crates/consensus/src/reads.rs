@@ -16,7 +16,7 @@ use groupstore_runtime::observe_stage;
 use groupstore_types::NodeId;
 use tokio::time::Instant;
 
-use crate::proposals::{Call, fail_calls};
+use crate::pending_read::PendingRead;
 use crate::protocol::RaftGroupError;
 
 /// A round that has run for this long no longer delays the next one. On a faster network, the
@@ -27,14 +27,14 @@ const MAX_RUNNING_ROUND_COUNT: usize = 16;
 struct Round {
     number: u64,
     started_at: Instant,
-    calls: Vec<Call>,
+    calls: Vec<PendingRead>,
     /// The followers that answered this round or a later one.
     responders: Vec<NodeId>,
 }
 
 #[derive(Default)]
 pub struct ReadQueue {
-    queued: Vec<Call>,
+    queued: Vec<PendingRead>,
     /// Starts at a random value.
     last_round_number: u64,
     /// Oldest first.
@@ -43,7 +43,7 @@ pub struct ReadQueue {
     oldest_number_at_tick: Option<u64>,
     /// The followers that confirmed the last finished round.
     previous_responders: Vec<NodeId>,
-    confirmed: Vec<Call>,
+    confirmed: Vec<PendingRead>,
     /// The index of the leader's first entry in its term.
     term_start_index: u64,
 }
@@ -58,7 +58,7 @@ impl ReadQueue {
         Self { last_round_number: u64::from_le_bytes(random_bytes), ..Self::default() }
     }
 
-    pub fn push(&mut self, call: Call) {
+    pub fn push(&mut self, call: PendingRead) {
         self.queued.push(call);
     }
 
@@ -121,7 +121,7 @@ impl ReadQueue {
         }
     }
 
-    pub fn take_runnable(&mut self, applied_index: u64) -> impl Iterator<Item = Call> {
+    pub fn take_runnable(&mut self, applied_index: u64) -> impl Iterator<Item = PendingRead> {
         let is_runnable = applied_index >= self.term_start_index;
         self.confirmed.drain(..if is_runnable { self.confirmed.len() } else { 0 })
     }
@@ -129,7 +129,8 @@ impl ReadQueue {
     pub fn expire_calls(&mut self, now: Instant) {
         let running = self.running.iter_mut().map(|round| &mut round.calls);
         for calls in running.chain([&mut self.confirmed, &mut self.queued]) {
-            fail_calls(calls.extract_if(.., |call| call.deadline <= now), &RaftGroupError::Expired);
+            let expired = calls.extract_if(.., |call| call.deadline <= now);
+            expired.for_each(|call| call.fail(RaftGroupError::Expired));
         }
     }
 
@@ -139,6 +140,6 @@ impl ReadQueue {
         self.term_start_index = last_index;
         let running = self.running.drain(..).flat_map(|round| round.calls);
         let calls = running.chain(self.confirmed.drain(..)).chain(self.queued.drain(..));
-        fail_calls(calls, &RaftGroupError::NotLeader);
+        calls.for_each(|call| call.fail(RaftGroupError::NotLeader));
     }
 }

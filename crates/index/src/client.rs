@@ -1,6 +1,5 @@
 //! Routes index operations to their shards.
 
-use futures::future::try_join_all;
 use groupstore_consensus::protocol::Operation;
 use groupstore_consensus::{ExecuteError, RaftGroupClient};
 use groupstore_types::{ObjectKey, ShardId};
@@ -9,7 +8,9 @@ use tokio::time::Instant;
 
 use crate::get_raft_group_id;
 use crate::listing::{Listable, compute_shard_page_size, merge_pages};
-use crate::protocol::{Command, ListItem, ListPage, ListQuery, Outcome, Query, Rejection};
+use crate::protocol::{
+    Command, ListItem, ListPage, ListQuery, MergedListing, Outcome, Query, Rejection,
+};
 use crate::queries::GetObject;
 use crate::rows::ObjectRow;
 
@@ -78,6 +79,7 @@ impl IndexClient {
     ) -> Result<Result<ListPage<T>, Rejection>, ExecuteError> {
         let mut result = ListPage { items: Vec::new(), is_truncated: false };
         let first_start = query.start.clone();
+        let group_ids: Vec<_> = self.list_shards().map(get_raft_group_id).collect();
         let mut min_shard_page_size = 0;
         loop {
             let missing_count = (query.max_items.checked_sub(result.items.len()))
@@ -85,10 +87,10 @@ impl IndexClient {
             let max_items = compute_shard_page_size(missing_count, self.shard_count.into());
             let max_items = missing_count.min(max_items.max(min_shard_page_size));
             let shard_query = T::create_query(ListQuery { max_items, ..query.clone() });
-            let pages = self.list_shards().map(|shard_id| {
-                self.run_query::<Result<_, Rejection>>(shard_id, &shard_query, deadline)
-            });
-            let page = match try_join_all(pages).await?.into_iter().collect() {
+            let listing = MergedListing { shard_query, max_items: missing_count };
+            let pages: Vec<Result<_, Rejection>> =
+                self.groups.query_groups(&group_ids, &listing, deadline).await?;
+            let page = match pages.into_iter().collect() {
                 Ok(pages) => merge_pages(pages, missing_count),
                 Err(rejection) => return Ok(Err(rejection)),
             };

@@ -63,4 +63,8 @@ impl StateMachine for ShardStateMachine {
     fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>> {
         query::run_query(reader, codec::decode(query)?)
     }
+
+    fn query_groups(&self, readers: &[Reader], query: &[u8]) -> io::Result<Vec<u8>> {
+        query::run_listing(readers, codec::decode(query)?)
+    }
 }

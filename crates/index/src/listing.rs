@@ -1,4 +1,8 @@
 //! Lists one shard, and merges the pages of all shards into key order.
+//!
+//! A listing with an `end_name` omits the keys from that name on, and does not count them as a
+//! truncation. The name is that of an item of another shard. No key is in two shards, so every
+//! omitted item follows that item, or is the same common prefix.
 
 use std::io;
 
@@ -105,16 +109,32 @@ impl<T: Listable> ListItem<T> {
     }
 }
 
-pub fn list_objects(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<ObjectSummary>> {
-    list_rows(reader, Table::Objects, query, Vec::new(), |_, row| decode_leading_fields(row))
+pub fn list_objects(
+    reader: &Reader,
+    query: &ListQuery,
+    end_name: Option<&str>,
+) -> io::Result<ListPage<ObjectSummary>> {
+    let summarize = |_: &str, row: &[u8]| decode_leading_fields(row);
+    list_rows(reader, Table::Objects, query, Vec::new(), end_name, summarize)
 }
 
-pub fn list_uploads(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<UploadSummary>> {
-    list_rows(reader, Table::Uploads, query, Vec::new(), |_, row| decode_leading_fields(row))
+pub fn list_uploads(
+    reader: &Reader,
+    query: &ListQuery,
+    end_name: Option<&str>,
+) -> io::Result<ListPage<UploadSummary>> {
+    let summarize = |_: &str, row: &[u8]| decode_leading_fields(row);
+    // An upload's row key continues with a NUL, so it may follow such a name that its key precedes.
+    let end_name = end_name.filter(|name| !name.contains('\0'));
+    list_rows(reader, Table::Uploads, query, Vec::new(), end_name, summarize)
 }
 
 /// Merges the object rows with the version rows.
-pub fn list_versions(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<VersionSummary>> {
+pub fn list_versions(
+    reader: &Reader,
+    query: &ListQuery,
+    end_name: Option<&str>,
+) -> io::Result<ListPage<VersionSummary>> {
     let create_object = |key: &str| ObjectKey { bucket_id: query.bucket_id, key: key.into() };
     let mut key_query = query.clone();
     let mut min_object_key = Vec::new();
@@ -129,16 +149,19 @@ pub fn list_versions(reader: &Reader, query: &ListQuery) -> io::Result<ListPage<
             min_object_key = Table::Objects.encode_bound(query.bucket_id, next_name.as_bytes());
         }
     }
-    let current = list_rows(reader, Table::Objects, &key_query, min_object_key, |_, row| {
-        Ok(VersionSummary::new(VersionRow::Object(codec::decode(row)?), true))
-    })?;
+    let current =
+        list_rows(reader, Table::Objects, &key_query, min_object_key, end_name, |_, row| {
+            Ok(VersionSummary::new(VersionRow::Object(codec::decode(row)?), true))
+        })?;
     let mut previous_key = String::new();
-    let others = list_rows(reader, Table::Versions, &key_query, min_version_key, |key, row| {
-        let row: VersionRow = codec::decode(row)?;
-        let is_latest = key != previous_key && is_latest_marker(reader, &create_object(key), &row)?;
-        key.clone_into(&mut previous_key);
-        Ok(VersionSummary::new(row, is_latest))
-    })?;
+    let others =
+        list_rows(reader, Table::Versions, &key_query, min_version_key, end_name, |key, row| {
+            let row: VersionRow = codec::decode(row)?;
+            let is_latest =
+                key != previous_key && is_latest_marker(reader, &create_object(key), &row)?;
+            key.clone_into(&mut previous_key);
+            Ok(VersionSummary::new(row, is_latest))
+        })?;
     Ok(merge_pages(vec![current, others], query.max_items))
 }
 
@@ -154,16 +177,19 @@ fn list_rows<T>(
     table: Table,
     query: &ListQuery,
     min_row_key: Vec<u8>,
+    end_name: Option<&str>,
     mut summarize: impl FnMut(&str, &[u8]) -> io::Result<T>,
 ) -> io::Result<ListPage<T>> {
     let ListQuery { bucket_id, prefix, delimiter, start, max_items } = query;
     let range = table.encode_range(*bucket_id, prefix);
     let start_key = range.start.max(table.encode_bound(*bucket_id, start)).max(min_row_key);
     let mut page = ListPage { items: Vec::new(), is_truncated: false };
-    if is_known_empty(reader, *bucket_id, table)? {
+    let end_key =
+        end_name.map_or(range.end, |name| table.encode_bound(*bucket_id, name.as_bytes()));
+    if start_key >= end_key || is_known_empty(reader, *bucket_id, table)? {
         return Ok(page);
     }
-    reader.scan(&start_key, &range.end, &mut |row_key, value| {
+    reader.scan(&start_key, &end_key, &mut |row_key, value| {
         let key = table.decode_key(row_key)?;
         let Some(rest) = key.strip_prefix(prefix) else { return Ok(ScanStep::Next) };
         let delimiter_index = if delimiter.is_empty() { None } else { rest.find(delimiter) };
@@ -209,13 +235,14 @@ pub fn merge_pages<T: Listable>(pages: Vec<ListPage<T>>, max_items: usize) -> Li
     let last_items = truncated_pages.filter_map(|page| page.items.last());
     let limit = last_items.min_by_key(|item| item.get_position()).cloned();
     let limit = limit.as_ref().map(ListItem::get_position);
-    let mut items: Vec<_> = pages
-        .into_iter()
-        .flat_map(|page| page.items)
-        .filter(|item| limit.is_none_or(|limit| item.get_position() <= limit))
-        .collect();
+    let mut pages = pages.into_iter();
+    let mut items = pages.next().map_or_else(Vec::new, |page| page.items);
+    pages.for_each(|page| items.extend(page.items));
     items.sort_by(|left, right| left.get_position().cmp(&right.get_position()));
     items.dedup_by(|left, right| left.get_position() == right.get_position());
+    if let Some(limit) = limit {
+        items.truncate(items.partition_point(|item| item.get_position() <= limit));
+    }
     let is_truncated = limit.is_some() || items.len() > max_items;
     items.truncate(max_items);
     ListPage { items, is_truncated }

@@ -221,6 +221,15 @@ pub struct ListQuery {
     pub max_items: usize,
 }
 
+/// Lists several shards of one node. The response is that of `shard_query`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MergedListing {
+    /// A listing of objects, uploads or versions.
+    pub shard_query: Query,
+    /// Of the merged page.
+    pub max_items: usize,
+}
+
 impl ListQuery {
     pub fn new(bucket_id: BucketId, prefix: &str, max_items: usize) -> Self {
         Self {

@@ -19,8 +19,10 @@ use crate::keys::{
     encode_cleanup_key, encode_data_key_key, encode_deletion_key, encode_object_key,
     encode_part_key, encode_upload_key,
 };
-use crate::listing::{list_objects, list_uploads, list_versions};
-use crate::protocol::{IndexedChunk, Query, Rejection, UploadParts};
+use crate::listing::{Listable, list_objects, list_uploads, list_versions, merge_pages};
+use crate::protocol::{
+    IndexedChunk, ListPage, ListQuery, MergedListing, Query, Rejection, UploadParts,
+};
 use crate::requests::RequestTable;
 use crate::rows::{
     BucketRow, BucketState, CleanupKey, CleanupKind, MAX_UNITS_PER_CHUNK, ObjectRow, VersionRow,
@@ -41,15 +43,12 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             None => encode_response::<()>(reader, object.bucket_id, Err(Rejection::NoSuchKey))?,
         },
         Query::GetVersion { object, version_id } => get_version(reader, &object, version_id)?,
-        Query::ListObjects(query) => {
-            encode_response(reader, query.bucket_id, Ok(list_objects(reader, &query)?))?
-        }
-        Query::ListUploads(query) => {
-            encode_response(reader, query.bucket_id, Ok(list_uploads(reader, &query)?))?
-        }
-        Query::ListVersions(query) => {
-            encode_response(reader, query.bucket_id, Ok(list_versions(reader, &query)?))?
-        }
+        Query::ListObjects(ListQuery { max_items, .. })
+        | Query::ListUploads(ListQuery { max_items, .. })
+        | Query::ListVersions(ListQuery { max_items, .. }) => run_listing(
+            std::slice::from_ref(reader),
+            MergedListing { shard_query: query, max_items },
+        )?,
         Query::GetUpload { object, upload_id, first_part_number, max_parts } => {
             let bounds = [first_part_number, u16::MAX].map(|part| encode_part_key(upload_id, part));
             let response = match reader.get(&encode_upload_key(&object, upload_id))? {
@@ -83,6 +82,40 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
             codec::encode(&list_restorable(reader, scan, at_unix_ms)?)
         }
     })
+}
+
+pub fn run_listing(readers: &[Reader], listing: MergedListing) -> io::Result<Vec<u8>> {
+    let MergedListing { shard_query, max_items } = listing;
+    match &shard_query {
+        Query::ListObjects(query) => merge_shards(readers, query, max_items, list_objects),
+        Query::ListUploads(query) => merge_shards(readers, query, max_items, list_uploads),
+        Query::ListVersions(query) => merge_shards(readers, query, max_items, list_versions),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidInput, "shard_query is not a listing")),
+    }
+}
+
+/// Returns the encoding of a `Result<ListPage<T>, Rejection>`.
+fn merge_shards<T: Listable + Serialize>(
+    readers: &[Reader],
+    query: &ListQuery,
+    max_items: usize,
+    list_shard: fn(&Reader, &ListQuery, Option<&str>) -> io::Result<ListPage<T>>,
+) -> io::Result<Vec<u8>> {
+    let mut merged = ListPage { items: Vec::new(), is_truncated: false };
+    for reader in readers {
+        if is_bucket_deleted(reader, query.bucket_id)? {
+            return Ok(codec::encode(&Err::<(), _>(Rejection::BucketDeleted)));
+        }
+        // The merge would discard every item after the last one of a truncated page.
+        let last_item = merged.items.last().filter(|_| merged.is_truncated);
+        let page = list_shard(reader, query, last_item.map(|item| item.name.as_str()))?;
+        merged = merge_pages(vec![merged, page], max_items);
+    }
+    Ok(codec::encode(&Ok::<_, Rejection>(merged)))
+}
+
+fn is_bucket_deleted(reader: &Reader, bucket_id: BucketId) -> io::Result<bool> {
+    Ok(reader.get(&encode_deletion_key(bucket_id))? == Some(BucketState::Deleted))
 }
 
 /// Returns the encoding of a `Result<VersionRow, Rejection>`.
@@ -124,7 +157,7 @@ fn encode_response<T: Serialize>(
     bucket_id: BucketId,
     response: Result<T, Rejection>,
 ) -> io::Result<Vec<u8>> {
-    let is_deleted = reader.get(&encode_deletion_key(bucket_id))? == Some(BucketState::Deleted);
+    let is_deleted = is_bucket_deleted(reader, bucket_id)?;
     Ok(codec::encode(&if is_deleted { Err(Rejection::BucketDeleted) } else { response }))
 }
 

@@ -6,12 +6,14 @@
 //! Invariant: a command fails only once no attempt can be appended to the log any more, so it is
 //! never ordered after a command that started after that failure.
 
+mod merged;
 mod route;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_all;
 use groupstore_rpc::{Client, RpcError};
 use groupstore_runtime::{RunningMedian, metrics, polling};
 use groupstore_types::codec;
@@ -20,7 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::route::{Leader, Route};
+use self::route::Route;
 use crate::protocol::{
     Execute, MembershipChange, MembershipError, Operation, Peer, RaftGroupError,
 };
@@ -60,6 +62,15 @@ enum AttemptError {
     LeaderReplaced,
     #[error("no leader was found")]
     NoLeader,
+}
+
+impl AttemptError {
+    fn is_overload(&self) -> bool {
+        matches!(
+            self,
+            Self::Group(RaftGroupError::QueueFull) | Self::Rpc(RpcError::QueueFull { .. })
+        )
+    }
 }
 
 impl SpaceLevel {
@@ -179,7 +190,10 @@ impl RaftGroupClient {
             let start = Instant::now();
             let attempt_deadline =
                 if is_write { deadline.min(start + COMMAND_ATTEMPT_TIMEOUT) } else { deadline };
-            let error = match self.send_attempt(&leader, &message, &input, attempt_deadline).await {
+            let group_ids = [group_id];
+            let attempt =
+                self.send_attempt(&leader.address, &group_ids, &message, &input, attempt_deadline);
+            let error = match attempt.await {
                 Ok(output) => {
                     if is_write {
                         polling::record_commit(start.elapsed());
@@ -189,8 +203,8 @@ impl RaftGroupClient {
                 Err(error) => error,
             };
             match &error {
-                AttemptError::Group(RaftGroupError::QueueFull | RaftGroupError::QueryFailed(_))
-                | AttemptError::Rpc(RpcError::QueueFull { .. }) => break error,
+                _ if error.is_overload() => break error,
+                AttemptError::Group(RaftGroupError::QueryFailed(_)) => break error,
                 AttemptError::Group(RaftGroupError::LeadershipLost) => {
                     in_doubt_until = in_doubt_until.max(Some(start))
                 }
@@ -222,18 +236,21 @@ impl RaftGroupClient {
         }
     }
 
+    /// Gives up once another node than `address` is known to lead one of `group_ids`.
     async fn send_attempt(
         &self,
-        leader: &Leader,
+        address: &str,
+        group_ids: &[RaftGroupId],
         message: &Execute,
         input: &Bytes,
         deadline: Instant,
     ) -> Result<Bytes, AttemptError> {
-        let call =
-            self.client.call_with_payload(&leader.address, message, input.clone().into(), deadline);
+        let call = self.client.call_with_payload(address, message, input.clone().into(), deadline);
         let wait_for_successor = async {
             sleep(SUCCESSOR_SEARCH_DELAY).await;
-            Box::pin(self.get_group(message.group_id).route.wait_for_successor(leader)).await
+            let search = |id: &RaftGroupId| self.get_group(*id).route.wait_for_successor(address);
+            let searches = select_all(group_ids.iter().map(search).map(Box::pin));
+            searches.await;
         };
         let (result, output) = tokio::select! {
             biased;

@@ -63,6 +63,10 @@ impl Route {
         self.state.lock().addresses.len()
     }
 
+    pub fn get_leader(&self) -> Option<Arc<Leader>> {
+        self.state.lock().leader.clone()
+    }
+
     /// Returns `None` at `deadline`, or at once if no replica is known.
     pub async fn wait_for_leader(self: &Arc<Self>, deadline: Instant) -> Option<Arc<Leader>> {
         {
@@ -74,9 +78,9 @@ impl Route {
         Box::pin(timeout_at(deadline, self.search_until(|_| true))).await.ok()
     }
 
-    /// Returns once another node is known to lead, even if `leader` itself never answers.
-    pub async fn wait_for_successor(self: &Arc<Self>, leader: &Leader) {
-        self.search_until(|found| found.address != leader.address).await;
+    /// Returns once another node is known to lead, even if `address` itself never answers.
+    pub async fn wait_for_successor(self: &Arc<Self>, address: &str) {
+        self.search_until(|found| found.address != address).await;
     }
 
     /// Forgets `failed`, unless another caller already has.

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use groupstore_types::codec;
 use tokio::time::Instant;
 
 use crate::RaftGroupId;
 use crate::context::Context;
+use crate::pending_read::PendingRead;
+use crate::proposals::Call;
+use crate::protocol::{MergedQuery, Operation, RaftGroupError};
 use crate::replica::Replica;
 
 /// Indexed by group ID.
@@ -78,6 +82,34 @@ impl Replicas {
         }
         self.active_ids.push(group_id);
         Some(replica)
+    }
+
+    pub fn accept_call(&mut self, context: &mut Context, group_id: RaftGroupId, call: Call) {
+        if call.operation == Operation::MergedQuery {
+            return self.accept_merged_query(group_id, call);
+        }
+        match self.activate(group_id) {
+            Some(replica) => replica.accept_call(context, call),
+            None => call.complete(Err(RaftGroupError::NotLeader)),
+        }
+    }
+
+    fn accept_merged_query(&mut self, group_id: RaftGroupId, mut call: Call) {
+        let input = call.input.clone();
+        let MergedQuery { other_group_ids, query } = match codec::decode(&input) {
+            Ok(query) => query,
+            Err(error) => {
+                return call.complete(Err(RaftGroupError::QueryFailed(error.to_string())));
+            }
+        };
+        call.input = input.slice_ref(query);
+        let reads = PendingRead::split_call(call, 1 + other_group_ids.len());
+        for (group_id, read) in std::iter::once(group_id).chain(other_group_ids).zip(reads) {
+            match self.activate(group_id) {
+                Some(replica) => replica.accept_read(read),
+                None => return read.fail(RaftGroupError::NotLeader),
+            }
+        }
     }
 
     /// Like [`Self::activate`] for all replicas.

@@ -34,7 +34,7 @@ use crate::peers::Peers;
 use crate::proposals::Call;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
-    NodeStatus, Peer, RaftGroupError,
+    NodeStatus, Operation, Peer, RaftGroupError,
 };
 use crate::queries::QueryRunner;
 use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
@@ -126,6 +126,8 @@ pub struct ConsensusNode {
     inbox: Arc<CallInbox>,
     /// Indexed by Raft group ID.
     queue_quotas: Vec<QueueQuotas>,
+    /// Merged queries that wait for a degraded group must not fill another group's queue.
+    merged_query_quota: Arc<ReplicaQuota>,
     creation_lock: Mutex<()>,
 }
 
@@ -215,6 +217,7 @@ impl ConsensusNode {
             events,
             inbox,
             queue_quotas,
+            merged_query_quota: query_pool.create_quota(),
             creation_lock: Mutex::default(),
         });
         tokio::spawn(node.clone().track_free_space(log_disk));
@@ -295,7 +298,11 @@ impl ConsensusNode {
         let Some(quotas) = self.queue_quotas.get(usize::from(group_id.0)) else {
             return responder.respond(&Err(RaftGroupError::NotLeader));
         };
-        let quota = if operation.is_write() { &quotas.commands } else { &quotas.queries };
+        let quota = match operation {
+            Operation::MergedQuery => &self.merged_query_quota,
+            _ if operation.is_write() => &quotas.commands,
+            _ => &quotas.queries,
+        };
         let Some(memory) = quota.try_reserve(input.len() + CALL_OVERHEAD_BYTES) else {
             return responder.respond(&Err(RaftGroupError::QueueFull));
         };

@@ -5,9 +5,10 @@ use std::io;
 use super::Replica;
 use crate::context::Context;
 use crate::messages::RaftGroupMessage;
+use crate::pending_read::PendingRead;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{Operation, RaftGroupError};
-use crate::queries::{RunnableQuery, StoredState};
+use crate::queries::StoredState;
 use crate::transport::ReadProbeMessage;
 
 const MAX_PENDING_WRITES: usize = 256;
@@ -17,8 +18,17 @@ impl Replica {
         match call.operation {
             _ if self.leader_term.is_none() => call.complete(Err(RaftGroupError::NotLeader)),
             Operation::Command => self.proposals.push(call),
-            Operation::Query | Operation::ReadIndex => self.reads.push(call),
+            Operation::Query | Operation::ReadIndex | Operation::MergedQuery => {
+                self.reads.push(PendingRead::new(call))
+            }
             Operation::ChangeMembership => self.accept_membership_change(context, call),
+        }
+    }
+
+    pub fn accept_read(&mut self, read: PendingRead) {
+        match self.leader_term {
+            Some(_) => self.reads.push(read),
+            None => read.fail(RaftGroupError::NotLeader),
         }
     }
 
@@ -127,12 +137,12 @@ impl Replica {
             }
         }
         let state = StoredState {
+            group_id: self.group_id,
             applied_index: self.log().applied.index,
             generation: self.log().generation,
         };
-        for call in self.reads.take_runnable(state.applied_index) {
-            context.queries.push(RunnableQuery { group_id: self.group_id, state, call });
-        }
+        let reads = self.reads.take_runnable(state.applied_index);
+        reads.filter_map(|read| read.confirm(state)).for_each(|query| context.queries.push(query));
     }
 
     /// Asks all voters, on the connection that no append delays.

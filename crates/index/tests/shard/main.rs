@@ -6,6 +6,7 @@ mod customer_keys;
 mod deduplication;
 mod feed;
 mod malformed_commands;
+mod merged_listing;
 mod null_versions;
 mod periods;
 mod repeated_ids;

@@ -8,6 +8,7 @@ mod failover;
 mod harness;
 mod log;
 mod membership;
+mod merged_queries;
 mod old_disks;
 mod power_loss;
 mod recovery;

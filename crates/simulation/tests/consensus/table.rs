@@ -43,6 +43,12 @@ impl StateMachine for Table {
     fn query(&self, reader: &Reader, query: &[u8]) -> io::Result<Vec<u8>> {
         Ok(codec::encode(&reader.get::<String>(&codec::decode::<u32>(query)?.to_be_bytes())?))
     }
+
+    fn query_groups(&self, readers: &[Reader], query: &[u8]) -> io::Result<Vec<u8>> {
+        let key = codec::decode::<u32>(query)?.to_be_bytes();
+        let values = readers.iter().map(|reader| reader.get::<String>(&key));
+        Ok(codec::encode(&values.collect::<io::Result<Vec<_>>>()?))
+    }
 }
 
 pub fn create_value(key: u32) -> String {
