@@ -94,8 +94,33 @@ With a new connection and a resumed TLS session for each PUT, at 900 photos/s, a
 1,221 in gateways. With keep-alive it took 2,692 and 906, and in a run in which the machine slowed every role, 4,164 and 1,618.
 So a connection costs about 300 us. Goodput was not measured.
 
+## An explicit context
+
+The deadline, the admission slot and the stage times were one task-local value. A step that ran outside the request's task silently got
+a new timeout and no slot, and nothing in its signature showed that. Every step now takes a `RequestContext`. That adds one allocation
+per request, and was not timed. The request ID stays task-local: like a tracing span, it only labels log lines and RPCs.
+
+## Allocators, scheduling and larger batches
+
+1510bad without LTO, on 6 server cores of CPU family 26, at 2,200 photos/s for 16 s, in two rounds. The machine's speed drifts, so the last
+column divides a profile's samples by those of work that no variant changes: file writes, punches, AES and MD5.
+
+| Variant | CPU per cycle, us | Samples per sample of fixed work | Kept |
+|---|---|---|---|
+| None | 2,401; 2,483 | 4.34; 4.60 | |
+| tcmalloc instead of mimalloc | 2,351; 2,410 | 4.41; 4.09 | No: within the noise |
+| `SCHED_BATCH` for all roles | 2,380; 2,452 | 4.56; 4.68 | No |
+| Storage nodes poll every 3 ms again | 2,406; 2,498 | 4.35; 4.59 | No |
+| Gateways poll at intervals of up to 8 ms | 2,435; 2,455 | 4.77; 4.62 | No |
+| Huge pages in every role, and freed memory kept for 10 s | 2,327; 2,434 | 4.02; 4.34 | No: 2-7% does not pay for [their stalls](huge-pages.md) |
+
+The load generator did not run with jemalloc preloaded, so that allocator has no figure.
+
+**What a rebuilt path could gain.** At 2,500 photos/s with LTO, the kernel had 46% of all samples, AES, MD5 and CRCs 9%, and the index's user code 19%.
+That leaves 26% for all other user code of gateways and storage nodes. Bringing it down to the model's quarter would give 1.24 times
+the goodput. Apart from copies and the allocator, no function in it has over 0.5% of the samples.
+
 ## Not built
 
-- **An explicit request context.** The deadline, the admission slot and the stage times remain one task-local value.
 - **A TLS record layer of our own.** Internal sessions take about 130 of a photo cycle's 3,150 us, encryption included.
 - **The index's allocations.** It makes more than the other roles together, and its allocator takes 27 of 243 us per small object.

@@ -60,9 +60,9 @@ pub struct LateResult {
     pub headers: HeaderMap,
 }
 
-/// Answers with the result of `operation`. If that is still making progress after
-/// `deadline`, sends `200` and whitespace so that the client keeps waiting. The document that
-/// follows may then be an error, as on AWS.
+/// Answers with the result of `operation`. If that is still making progress after `deadline`, sends
+/// `200` and whitespace so that the client keeps waiting. The document that follows
+/// may then be an error, as on AWS.
 pub async fn answer_with_keep_alive(
     request_id: TraceId,
     deadline: Instant,
