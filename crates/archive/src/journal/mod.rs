@@ -56,8 +56,8 @@ pub enum Change {
     Remove(ArchiveFile),
 }
 
-/// The bodies of each file's entries in a segment, unless they are known to be erased.
-type EntryBodies = BTreeMap<ArchiveFile, Vec<Range<u64>>>;
+/// The byte ranges of the bodies of each file's entries in a segment, unless they are known to be erased.
+type EntryRanges = BTreeMap<ArchiveFile, Vec<Range<u64>>>;
 
 fn list_removed_files(changes: &[Change]) -> impl Iterator<Item = &ArchiveFile> {
     changes.iter().filter_map(|change| match change {
@@ -66,12 +66,16 @@ fn list_removed_files(changes: &[Change]) -> impl Iterator<Item = &ArchiveFile> 
     })
 }
 
-fn list_removed_bodies(bodies: &EntryBodies, changes: &[Change]) -> Vec<Range<u64>> {
-    list_removed_files(changes).filter_map(|file| bodies.get(file)).flatten().cloned().collect()
+fn list_removed_ranges(entry_ranges: &EntryRanges, changes: &[Change]) -> Vec<Range<u64>> {
+    list_removed_files(changes)
+        .filter_map(|file| entry_ranges.get(file))
+        .flatten()
+        .cloned()
+        .collect()
 }
 
-fn forget_removed_bodies(bodies: &mut EntryBodies, changes: &[Change]) {
-    list_removed_files(changes).for_each(|file| drop(bodies.remove(file)));
+fn forget_removed_ranges(entry_ranges: &mut EntryRanges, changes: &[Change]) {
+    list_removed_files(changes).for_each(|file| drop(entry_ranges.remove(file)));
 }
 
 async fn write_zeros(file: &dyn DiskFile, ranges: &[Range<u64>]) -> io::Result<()> {
@@ -158,28 +162,26 @@ impl JournalDisk {
 struct ClosedSegments {
     disk: JournalDisk,
     /// By segment number.
-    files: Mutex<BTreeMap<u64, EntryBodies>>,
+    entry_ranges: Mutex<BTreeMap<u64, EntryRanges>>,
     checkpoint_lock: tokio::sync::Mutex<()>,
 }
 
 impl ClosedSegments {
     /// Lets removals finish before the checkpoint does, which takes a sync for each shard.
     async fn erase_removed_files(&self, changes: &[Change]) -> io::Result<()> {
-        let removed_bodies = Vec::from_iter(
-            self.files
-                .lock()
-                .iter()
-                .map(|(number, bodies)| (*number, list_removed_bodies(bodies, changes))),
-        );
-        for (number, ranges) in removed_bodies {
+        let removed_ranges =
+            Vec::from_iter(self.entry_ranges.lock().iter().map(|(number, entry_ranges)| {
+                (*number, list_removed_ranges(entry_ranges, changes))
+            }));
+        for (number, ranges) in removed_ranges {
             if !ranges.is_empty()
                 && let Some(segment) =
                     self.disk.open_existing_file(&format_segment_name(number)).await?
             {
                 write_zeros(&*segment, &ranges).await?;
                 self.disk.sync_file(&*segment).await?;
-                if let Some(bodies) = self.files.lock().get_mut(&number) {
-                    forget_removed_bodies(bodies, changes);
+                if let Some(entry_ranges) = self.entry_ranges.lock().get_mut(&number) {
+                    forget_removed_ranges(entry_ranges, changes);
                 }
             }
         }
@@ -188,18 +190,19 @@ impl ClosedSegments {
 
     async fn run_checkpoint(&self) -> io::Result<()> {
         let _guard = self.checkpoint_lock.lock().await;
-        let segments = self.files.lock().clone();
-        for (number, files) in segments {
-            self.apply_segment(&format_segment_name(number), files).await?;
+        let segments = self.entry_ranges.lock().clone();
+        for (number, entry_ranges) in segments {
+            self.apply_segment(&format_segment_name(number), entry_ranges).await?;
             self.disk.sync_directory().await?;
-            self.files.lock().remove(&number);
+            self.entry_ranges.lock().remove(&number);
         }
         Ok(())
     }
 
     /// Writing the entries again, rather than only syncing their files, is also right after a failed
-    /// sync, which may have discarded them. `known_files` are synced even if their entries are damaged.
-    async fn apply_segment(&self, name: &str, known_files: EntryBodies) -> io::Result<()> {
+    /// sync, which may have discarded them. The files of `entry_ranges` are synced even if their
+    /// entries are damaged.
+    async fn apply_segment(&self, name: &str, entry_ranges: EntryRanges) -> io::Result<()> {
         let Some(segment) = self.disk.open_existing_file(name).await? else { return Ok(()) };
         let length = segment.get_length().await? as usize;
         let contents = match read_with_retries(&*segment, 0, length).await {
@@ -210,7 +213,8 @@ impl ClosedSegments {
             }
             result => result?,
         };
-        let mut files = BTreeMap::from_iter(known_files.into_keys().map(|file| (file, Vec::new())));
+        let mut files =
+            BTreeMap::from_iter(entry_ranges.into_keys().map(|file| (file, Vec::new())));
         for entry in parse_entries(contents) {
             files.entry(entry.file.clone()).or_default().push(entry);
         }
@@ -233,7 +237,7 @@ struct OpenSegment {
     file: Option<Arc<dyn DiskFile>>,
     length: u64,
     erased_bytes: u64,
-    bodies: EntryBodies,
+    entry_ranges: EntryRanges,
 }
 
 impl OpenSegment {
@@ -251,24 +255,24 @@ impl OpenSegment {
                 Change::Link | Change::Remove(_) => true,
             };
         }
-        let erased_bodies = list_removed_bodies(&self.bodies, changes);
+        let erased_ranges = list_removed_ranges(&self.entry_ranges, changes);
         if self.file.is_none() && !buffer.is_empty() {
             self.file = Some(disk.inner.create_file(&format_segment_name(self.number)).await?);
             needs_directory_sync = true;
         }
         if let Some(file) = &self.file
-            && !(buffer.is_empty() && erased_bodies.is_empty())
+            && !(buffer.is_empty() && erased_ranges.is_empty())
         {
             if !buffer.is_empty() {
                 file.write_at(old_length, vec![buffer.into()]).await?;
             }
-            write_zeros(&**file, &erased_bodies).await?;
-            for Range { start, end } in erased_bodies {
+            write_zeros(&**file, &erased_ranges).await?;
+            for Range { start, end } in erased_ranges {
                 self.erased_bytes += HEADER_LENGTH + end - start;
             }
             disk.sync_file(&**file).await?;
         }
-        forget_removed_bodies(&mut self.bodies, changes);
+        forget_removed_ranges(&mut self.entry_ranges, changes);
         if needs_directory_sync { disk.sync_directory().await } else { Ok(()) }
     }
 
@@ -279,12 +283,12 @@ impl OpenSegment {
         buffer.extend_from_slice(&body);
         let start = self.length + HEADER_LENGTH;
         self.length = start + body.len() as u64;
-        self.bodies.entry(entry.file.clone()).or_default().push(start..self.length);
+        self.entry_ranges.entry(entry.file.clone()).or_default().push(start..self.length);
     }
 
     fn needs_closing(&self, closed: &ClosedSegments) -> bool {
         self.length >= MAX_SEGMENT_BYTES
-            || (self.erased_bytes > self.length / 2 && closed.files.lock().is_empty())
+            || (self.erased_bytes > self.length / 2 && closed.entry_ranges.lock().is_empty())
     }
 }
 
@@ -309,8 +313,8 @@ async fn commit_batches(
         // After an error, the end of the segment is unknown.
         if segment.needs_closing(&closed) || (result.is_err() && segment.length > 0) {
             let next = OpenSegment { number: segment.number + 1, ..OpenSegment::default() };
-            let OpenSegment { number, bodies, .. } = std::mem::replace(&mut segment, next);
-            closed.files.lock().insert(number, bodies);
+            let OpenSegment { number, entry_ranges, .. } = std::mem::replace(&mut segment, next);
+            closed.entry_ranges.lock().insert(number, entry_ranges);
             let closed = closed.clone();
             tokio::spawn(async move {
                 if let Err(error) = closed.run_checkpoint().await {
@@ -340,9 +344,10 @@ impl Journal {
     pub async fn open(disk: Arc<dyn Disk>, file_names: &[String]) -> io::Result<Self> {
         let numbers = file_names.iter().filter_map(|name| parse_segment_name(name));
         let next_number = numbers.clone().max().map_or(0, |number| number + 1);
-        let files = Mutex::new(numbers.map(|number| (number, EntryBodies::new())).collect());
+        let entry_ranges = Mutex::new(numbers.map(|number| (number, EntryRanges::new())).collect());
         let disk = JournalDisk { inner: disk, sync_lock: Default::default() };
-        let closed = Arc::new(ClosedSegments { disk, files, checkpoint_lock: Default::default() });
+        let closed =
+            Arc::new(ClosedSegments { disk, entry_ranges, checkpoint_lock: Default::default() });
         closed.run_checkpoint().await?;
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
         tokio::spawn(commit_batches(receiver, closed.clone(), next_number));
@@ -358,14 +363,14 @@ impl Journal {
     pub async fn commit_change(&self, change: Change) -> io::Result<()> {
         let removed_file =
             if let Change::Remove(file) = &change { Some(file.clone()) } else { None };
-        if self.closed.files.lock().len() >= MAX_CLOSED_SEGMENT_COUNT {
+        if self.closed.entry_ranges.lock().len() >= MAX_CLOSED_SEGMENT_COUNT {
             self.closed.run_checkpoint().await?;
         }
         let (result_sender, result) = oneshot::channel();
         self.queue.send(QueuedChange { change, result_sender }).await.map_err(io::Error::other)?;
         result.await.map_err(io::Error::other)??;
         if let Some(file) = removed_file
-            && self.closed.files.lock().values().any(|files| files.contains_key(&file))
+            && self.closed.entry_ranges.lock().values().any(|ranges| ranges.contains_key(&file))
         {
             self.closed.run_checkpoint().await?;
         }
