@@ -1,5 +1,9 @@
 //! The identity of an archive file, which is also its name.
 
+use std::collections::BTreeMap;
+use std::io;
+
+use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_types::{DiskId, codec};
 use serde::{Deserialize, Serialize};
@@ -86,4 +90,18 @@ impl std::fmt::Display for FileName {
         let encoded = hex::encode(codec::encode(&self.file));
         write!(formatter, "index-{:04}-{kind}-{encoded}{suffix}", self.file.group_id.0)
     }
+}
+
+/// Returns the length of each archive file among `file_names`.
+pub async fn read_file_lengths(
+    disk: &dyn Disk,
+    file_names: &[String],
+) -> io::Result<BTreeMap<FileName, u64>> {
+    let mut lengths = BTreeMap::new();
+    for text in file_names {
+        if let Some(name) = FileName::parse(text) {
+            lengths.insert(name, disk.open_file(text).await?.get_length().await?);
+        }
+    }
+    Ok(lengths)
 }

@@ -8,6 +8,8 @@
 //! An entry is its body's length, its body's CRC, and the body: an encoded [`Entry`]. An erased
 //! entry has a body of zeros.
 
+mod overlay;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -22,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
+pub use self::overlay::JournalOverlay;
 use crate::file::{ArchiveFile, FileName};
 use crate::placement::WRITE_TIMEOUT;
 
@@ -108,6 +111,19 @@ fn parse_entries(mut contents: Bytes) -> Vec<Entry> {
         }
     }
     entries
+}
+
+async fn read_entries(segment: &dyn DiskFile, name: &str) -> io::Result<Vec<Entry>> {
+    let length = segment.get_length().await? as usize;
+    let contents = match read_with_retries(segment, 0, length).await {
+        Err(error) if is_media_error(&error) => {
+            // The files have other copies, and a scrub replaces those that lack an append.
+            tracing::warn!(name, %error, "cannot read a segment of the archive's journal");
+            Bytes::new()
+        }
+        result => result?,
+    };
+    Ok(parse_entries(contents))
 }
 
 /// Skips a range with a bad sector, which would otherwise fail every later checkpoint. A scrub
@@ -204,18 +220,9 @@ impl ClosedSegments {
     /// entries are damaged.
     async fn apply_segment(&self, name: &str, entry_ranges: EntryRanges) -> io::Result<()> {
         let Some(segment) = self.disk.open_existing_file(name).await? else { return Ok(()) };
-        let length = segment.get_length().await? as usize;
-        let contents = match read_with_retries(&*segment, 0, length).await {
-            Err(error) if is_media_error(&error) => {
-                // The files have other copies, and a scrub replaces those that lack an append.
-                tracing::warn!(name, %error, "cannot read a segment of the archive's journal");
-                Bytes::new()
-            }
-            result => result?,
-        };
         let mut files =
             BTreeMap::from_iter(entry_ranges.into_keys().map(|file| (file, Vec::new())));
-        for entry in parse_entries(contents) {
+        for entry in read_entries(&*segment, name).await? {
             files.entry(entry.file.clone()).or_default().push(entry);
         }
         for (file, entries) in files {

@@ -79,6 +79,27 @@ async fn reopening_restores_the_appends_that_the_files_lost() {
 }
 
 #[tokio::test]
+async fn overlay_yields_each_range_as_a_checkpoint_would() {
+    let fixture = Fixture::create().await;
+    let name = create_name(1);
+    std::fs::write(fixture.get_path(&name), b"abc").unwrap();
+    fixture.append_bytes(&name, 3, b"def").await.unwrap();
+    fixture.append_bytes(&name, 6, b"gh").await.unwrap();
+    let overlay = JournalOverlay::load(&*fixture.disk).await.unwrap();
+    assert_eq!(overlay.lengths[&name], 8);
+    for offset in 0..10 {
+        for length in 0..10 {
+            let select_range =
+                |bytes: &[u8]| Bytes::from_iter(bytes.iter().copied().skip(offset).take(length));
+            let file_bytes = select_range(&fixture.read_file(&name));
+            let bytes = overlay.apply_entries(&name, offset as u64, length as u32, file_bytes);
+            assert_eq!(bytes, select_range(b"abcdefgh"), "offset={offset} length={length}");
+        }
+    }
+    assert_eq!(fixture.read_file(&name), b"abc");
+}
+
+#[tokio::test]
 async fn checkpoint_writes_a_snapshot_that_is_not_renamed_yet() {
     let mut fixture = Fixture::create().await;
     let name = FileName::create_example(1, FileKind::Snapshot);

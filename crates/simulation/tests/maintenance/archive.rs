@@ -434,6 +434,32 @@ fn requests_succeed_while_the_archive_cannot_be_written() {
 }
 
 #[test]
+fn restore_reads_disks_that_cannot_be_written() {
+    for condition in [
+        DiskCondition { is_full: true, ..Default::default() },
+        DiskCondition { fails_syncs: true, ..Default::default() },
+    ] {
+        let (cluster, bodies) = start_archived_cluster();
+        let site = LostIndex::create(cluster, 0..0);
+        for node_index in 0..3 {
+            site.hosts.disks[node_index].set_condition(condition);
+            site.hosts.start_node(node_index);
+        }
+        site.hosts.advance_time(300);
+        let row_count = site.hosts.run(site.copy_archive()).unwrap().backup.manifest.count_rows();
+        for node_index in 0..3 {
+            site.hosts.cut_power(node_index);
+            site.hosts.disks[node_index].set_condition(DiskCondition::default());
+            site.hosts.start_node(node_index);
+        }
+        site.hosts.advance_time(300);
+        let expected = site.hosts.run(site.copy_archive()).unwrap().backup.manifest.count_rows();
+        assert_eq!(row_count, expected);
+        site.restore_cluster(3).assert_readable(&bodies);
+    }
+}
+
+#[test]
 fn erasure_pass_is_blocked_by_full_disks_but_not_by_long_snapshots() {
     let cluster = Cluster::start_with_shards(0, 128);
     wait_for_goal(&cluster, ArchiveGoal::Redundant);

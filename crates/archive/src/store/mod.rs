@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use groupstore_commit_log::{Disk, DiskFile};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{ControllerClient, retry_until_available};
@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::file::{ArchiveFile, FileName};
-use crate::journal::{Change, Entry, Journal, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
+use crate::file::{ArchiveFile, FileName, read_file_lengths};
+use crate::journal::{Change, Entry, Journal, JournalOverlay, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
 use crate::protocol::{ChangeFile, FileError, FileOperation, ListFiles, ReadFile};
 
 /// A partial snapshot is synced only this often, which bounds the duration of each sync.
@@ -33,6 +33,11 @@ struct Directory {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
     contents: OnceCell<Contents>,
+    /// Serves a restore while `contents` cannot be loaded, which needs a writable disk.
+    overlay: Mutex<Option<Arc<JournalOverlay>>>,
+    /// The files whose first append has failed. No file is created until they are removed, so a
+    /// disk that cannot be written does not collect one for each retry.
+    failed_files: Mutex<BTreeSet<FileName>>,
     /// Bounds the changes that a slow disk collects.
     change_permits: Semaphore,
     /// The files that are being changed.
@@ -64,6 +69,8 @@ impl Directory {
             disk,
             reserve_bytes,
             contents: OnceCell::new(),
+            overlay: Mutex::default(),
+            failed_files: Mutex::default(),
             change_permits: Semaphore::new(MAX_QUEUED_CHANGES),
             changing_files: Mutex::default(),
             file_sync_lock: Default::default(),
@@ -75,15 +82,40 @@ impl Directory {
         let load = async || {
             let file_names = self.disk.list_files().await?;
             let journal = Journal::open(self.disk.clone(), &file_names).await?;
-            let mut lengths = BTreeMap::new();
-            for text in file_names {
-                if let Some(name) = FileName::parse(&text) {
-                    lengths.insert(name, self.disk.open_file(&text).await?.get_length().await?);
-                }
-            }
+            let lengths = read_file_lengths(&*self.disk, &file_names).await?;
+            self.overlay.lock().take();
             Ok(Contents { journal, lengths: Mutex::new(lengths) })
         };
         self.contents.get_or_try_init(load).await
+    }
+
+    /// Returns `None` if the files have all the journal's entries.
+    async fn load_overlay(&self) -> io::Result<Option<Arc<JournalOverlay>>> {
+        let cached = self.overlay.lock().clone().filter(|_| !self.contents.initialized());
+        if cached.is_some() {
+            return Ok(cached);
+        }
+        let Err(error) = self.load_contents().await else { return Ok(None) };
+        tracing::warn!(%error, "cannot checkpoint the archive's journal; applying it in memory");
+        let overlay = Arc::new(JournalOverlay::load(&*self.disk).await?);
+        *self.overlay.lock() = Some(overlay.clone());
+        Ok(Some(overlay))
+    }
+
+    /// Only a restore, which has no `group_id`, gets the overlay's lengths. They may not be durable.
+    async fn list_files(
+        &self,
+        group_id: Option<RaftGroupId>,
+    ) -> io::Result<BTreeMap<FileName, u64>> {
+        if group_id.is_none()
+            && let Some(overlay) = self.load_overlay().await?
+        {
+            return Ok(overlay.lengths.clone());
+        }
+        let lengths = self.load_contents().await?.lengths.lock();
+        let selected =
+            lengths.iter().filter(|(name, _)| group_id.is_none_or(|id| id == name.file.group_id));
+        Ok(selected.map(|(name, length)| (name.clone(), *length)).collect())
     }
 
     /// A change can outlast its caller's timeout. A removal that overtook it would leave its bytes in
@@ -102,7 +134,14 @@ impl Directory {
         }
         let result = match operation {
             FileOperation::Append { offset } => {
-                self.append_bytes(name, offset, payload, deadline).await
+                let result = self.append_bytes(name.clone(), offset, payload, deadline).await;
+                if result.is_err()
+                    && let Some(contents) = self.contents.get()
+                    && contents.lengths.lock().get(&name) == Some(&0)
+                {
+                    self.failed_files.lock().insert(name);
+                }
+                result
             }
             FileOperation::Commit => self.commit_snapshot(name, deadline).await,
             FileOperation::Remove => self.remove_file(name).await,
@@ -132,6 +171,7 @@ impl Directory {
             return Err(io::Error::new(ErrorKind::StorageFull, "its disk is full"));
         }
         let file = if offset == 0 {
+            self.remove_failed_files().await?;
             // An audit that follows the writer's timeout must list every file that can still appear.
             if Instant::now() >= deadline {
                 return Err(ErrorKind::TimedOut.into());
@@ -163,6 +203,13 @@ impl Directory {
             }
         }
         lengths.lock().entry(name).and_modify(|length| *length = end_offset);
+        Ok(())
+    }
+
+    async fn remove_failed_files(&self) -> io::Result<()> {
+        let names = self.failed_files.lock().clone();
+        try_join_all(names.iter().map(|name| self.remove_file(name.clone()))).await?;
+        self.failed_files.lock().retain(|name| !names.contains(name));
         Ok(())
     }
 
@@ -206,10 +253,14 @@ impl Directory {
     }
 
     async fn read_file(&self, name: &FileName, offset: u64, length: u32) -> io::Result<Bytes> {
-        self.load_contents().await?;
+        let overlay = self.load_overlay().await?;
         let file = self.disk.open_file(&name.to_string()).await?;
         let available_length = file.get_length().await?.saturating_sub(offset);
-        file.read_at(offset, available_length.min(length.into()) as usize).await
+        let bytes = file.read_at(offset, available_length.min(length.into()) as usize).await?;
+        Ok(match overlay {
+            Some(overlay) => overlay.apply_entries(name, offset, length, bytes),
+            None => bytes,
+        })
     }
 }
 
@@ -275,12 +326,8 @@ impl ArchiveStore {
         // A hung disk must leave the time to answer for the others.
         let disk_timeout = deadline.saturating_duration_since(Instant::now()) / 2;
         let listings = self.directories.iter().map(|(&directory_id, directory)| async move {
-            let contents = timeout(disk_timeout, directory.load_contents()).await.ok()?.ok()?;
-            let lengths = contents.lengths.lock();
-            let selected = lengths
-                .iter()
-                .filter(|(name, _)| group_id.is_none_or(|id| id == name.file.group_id));
-            Some((directory_id, selected.map(|(name, length)| (name.clone(), *length)).collect()))
+            let files = timeout(disk_timeout, directory.list_files(group_id)).await.ok()?.ok()?;
+            Some((directory_id, files))
         });
         join_all(listings).await.into_iter().flatten().collect()
     }
@@ -316,96 +363,4 @@ pub async fn serve_until_restored(
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use futures::poll;
-    use groupstore_commit_log::LocalDisk;
-
-    use super::*;
-    use crate::file::FileKind;
-
-    const BYTES: &[u8] = b"rows of an erased key";
-
-    async fn run_change(
-        directory: &Directory,
-        name: &FileName,
-        operation: FileOperation,
-    ) -> io::Result<()> {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        directory.change_file(name.clone(), operation, BYTES.into(), deadline).await
-    }
-
-    #[tokio::test]
-    async fn removal_never_overtakes_a_running_change_and_then_leaves_no_bytes() {
-        let append = FileOperation::Append { offset: BYTES.len() as u64 };
-        for (kind, operation) in [
-            (FileKind::Changes { previous: None }, append),
-            (FileKind::Snapshot, append),
-            (FileKind::Snapshot, FileOperation::Commit),
-        ] {
-            let path = tempfile::tempdir().unwrap();
-            let directory = Directory::new(Arc::new(LocalDisk::open(path.path()).unwrap()), 0);
-            let name = FileName::create_example(1, kind);
-            run_change(&directory, &name, FileOperation::Append { offset: 0 }).await.unwrap();
-            let mut change = Box::pin(run_change(&directory, &name, operation));
-            assert!(poll!(&mut change).is_pending());
-            run_change(&directory, &name, FileOperation::Remove).await.unwrap_err();
-            change.await.unwrap();
-
-            let lengths = directory.load_contents().await.unwrap().lengths.lock().clone();
-            assert_eq!(lengths.len(), 1);
-            for name in lengths.keys() {
-                run_change(&directory, name, FileOperation::Remove).await.unwrap();
-            }
-            assert!(directory.snapshot_files.lock().is_empty());
-            for entry in std::fs::read_dir(path.path()).unwrap() {
-                // A checkpoint may remove the segment meanwhile.
-                let contents = std::fs::read(entry.unwrap().path()).unwrap_or_default();
-                assert!(memchr::memmem::find(&contents, BYTES).is_none());
-            }
-        }
-    }
-
-    #[tokio::test]
-    async fn committed_snapshot_survives_a_power_loss_after_the_removal_of_its_partial_name() {
-        let path = tempfile::tempdir().unwrap();
-        let disk = Arc::new(LocalDisk::open(path.path()).unwrap());
-        let name = FileName::create_example(1, FileKind::Snapshot);
-        let directory = Directory::new(disk.clone(), 0);
-        for operation in [FileOperation::Append { offset: 0 }, FileOperation::Commit] {
-            run_change(&directory, &name, operation).await.unwrap();
-        }
-        // The audit must not take the snapshot for removed.
-        run_change(&directory, &name, FileOperation::Remove).await.unwrap_err();
-        let committed = FileName { is_partial: false, ..name };
-        std::fs::write(path.path().join(committed.to_string()), b"").unwrap();
-        assert_eq!(Directory::new(disk, 0).read_file(&committed, 0, 100).await.unwrap(), BYTES);
-    }
-
-    #[tokio::test]
-    async fn append_creates_no_file_after_its_deadline() {
-        let path = tempfile::tempdir().unwrap();
-        let directory = Directory::new(Arc::new(LocalDisk::open(path.path()).unwrap()), 0);
-        let name = FileName::create_example(1, FileKind::Snapshot);
-        let result = directory.append_bytes(name, 0, BYTES.into(), Instant::now()).await;
-        assert_eq!(result.unwrap_err().kind(), ErrorKind::TimedOut);
-        assert_eq!(std::fs::read_dir(path.path()).unwrap().count(), 0);
-    }
-
-    #[tokio::test]
-    async fn snapshot_cannot_be_continued_after_a_restart() {
-        let path = tempfile::tempdir().unwrap();
-        let disk = Arc::new(LocalDisk::open(path.path()).unwrap());
-        let name = FileName::create_example(1, FileKind::Snapshot);
-        let directory = Directory::new(disk.clone(), 0);
-        run_change(&directory, &name, FileOperation::Append { offset: 0 }).await.unwrap();
-        let directory = Directory::new(disk, 0);
-        for operation in
-            [FileOperation::Append { offset: BYTES.len() as u64 }, FileOperation::Commit]
-        {
-            let error = run_change(&directory, &name, operation).await.unwrap_err();
-            assert!(error.to_string().contains("interrupted the snapshot"), "{error}");
-        }
-    }
-}
+mod tests;
