@@ -40,6 +40,8 @@ class ConfiguredCluster(contextlib.ExitStack):
         self.ports = itertools.count(reserve_base_port(self))
         self.addresses = {}
         self.processes = {}
+        # By node name, the command that precedes the node's own.
+        self.wrappers = {}
         self.secret_file = directory / "secret.json"
 
     def get_address(self, name, service="rpc"):
@@ -94,7 +96,7 @@ class ConfiguredCluster(contextlib.ExitStack):
             path = self.directory / f"{name}.toml"
             path.write_text("".join(f"{key} = {json.dumps(keys[key])}\n" for key in keys))
             with path.with_suffix(".log").open("w") as log:
-                command = [BINARY, role, "--config", path]
+                command = [*self.wrappers.get(name, []), BINARY, role, "--config", path]
                 process = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
             self.processes[name] = self.enter_context(process)
             self.callback(process.kill)

@@ -3,73 +3,29 @@
 import contextlib
 import itertools
 import random
-import re
 import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from urllib.request import urlopen
 
 import pytest
-from botocore.exceptions import BotoCoreError, ClientError
-from configured_cluster import ConfiguredCluster, run_command
+from archived_cluster import (
+    BUCKET,
+    MAX_LOSS_SECONDS,
+    ArchivedCluster,
+    Write,
+    invert_byte,
+    list_allowed_bodies,
+    read_bodies,
+    run_client,
+)
+from botocore.exceptions import ClientError
 
 from local_cluster import wait_until
-from s3_clients import create_client, read_object
+from s3_clients import create_client
 
-BUCKET = "photos"
-MAX_LOSS_SECONDS = 5
 CLIENT_COUNT, KEYS_PER_CLIENT = 4, 40
-
-
-class ArchivedCluster(ConfiguredCluster):
-    def run_admin(self, *arguments):
-        return self.run_on_index("admin", *arguments, flag="--join")
-
-    def list_archive_files(self, pattern="*"):
-        return sorted(self.directory.glob(f"storage-*/index-{pattern}archive"))
-
-    def destroy_index(self):
-        """Leaves empty index nodes, and the storage nodes, which wait for the restore."""
-        self.storage_names = [name for name in self.processes if name.startswith("storage")]
-        self.kill_nodes(*self.processes)
-        for name in self.INDEX_NAMES:
-            shutil.rmtree(self.directory / name)
-        run_command("admin", "prepare-restore", "--secret-file", self.secret_file)
-        self.start_nodes(*self.INDEX_NAMES)
-        self.start_waiting_storage_nodes()
-
-    def start_waiting_storage_nodes(self):
-        self.spawn_nodes(*self.storage_names)
-        for name in self.storage_names:
-            wait_until(lambda name=name: "waiting for a restore" in self.read_log(name))
-            # Applying the journal would undo a test's later changes to the files.
-            wait_until(lambda name=name: not any((self.directory / name).glob("journal-*")))
-
-    def replace_archive_files(self, pattern, old_files):
-        self.kill_nodes(*self.storage_names)
-        for path in self.list_archive_files(pattern):
-            path.unlink()
-        for path, contents in old_files.items():
-            path.write_bytes(contents)
-        self.start_waiting_storage_nodes()
-
-    def run_restore(self, *arguments, expected_status=0):
-        addresses = ",".join(map(self.get_address, self.storage_names))
-        command = "admin", "restore", "--storage-nodes", addresses, *arguments
-        return self.run_on_index(*command, expected_status=expected_status)
-
-    def restore_index(self):
-        self.restore_output = self.run_restore("--accept-data-loss")
-        wait_until(lambda: all(map(self.is_serving, self.storage_names)))
-        self.start_nodes("gateway-0")
-        self.run_admin("fsck")
-
-    def list_lost_keys(self):
-        """Runs the command that the restore has printed."""
-        arguments = re.search("list-lost-writes[^`]*", self.restore_output)[0].split()
-        return set(re.findall(f'bucket={BUCKET} key="(.*)"', self.run_admin(*arguments)))
 
 
 @pytest.fixture
@@ -79,46 +35,6 @@ def cluster(tmp_path):
         cluster.client = create_client(cluster)
         cluster.client.create_bucket(Bucket=BUCKET)
         yield cluster
-
-
-@dataclass
-class Write:
-    # `None` deletes the key.
-    body: bytes | None
-    acknowledged_at: float | None = None
-
-
-def run_client(client, histories, stop_event):
-    """Sends one request at a time, so each key's history is in order."""
-    while not stop_event.is_set():
-        # Some keys stay unchanged for longer than a restore may lose.
-        key = random.choices(list(histories), [1 / rank for rank in range(1, len(histories) + 1)])[
-            0
-        ]
-        write = Write(random.choice([None, random.randbytes(900), random.randbytes(90_000)]))
-        histories[key].append(write)
-        with contextlib.suppress(BotoCoreError, ClientError):
-            if write.body is None:
-                client.delete_object(Bucket=BUCKET, Key=key)
-            else:
-                client.put_object(Bucket=BUCKET, Key=key, Body=write.body)
-            write.acknowledged_at = time.monotonic()
-        time.sleep(0.02)
-
-
-def list_allowed_bodies(history, recovery_point):
-    """The last write that was acknowledged before `recovery_point`, and all later ones."""
-    first_index = max(
-        index
-        for index, write in enumerate(history)
-        if write.acknowledged_at is not None and write.acknowledged_at < recovery_point
-    )
-    return [write.body for write in history[first_index:]]
-
-
-def read_bodies(client):
-    pages = client.get_paginator("list_objects_v2").paginate(Bucket=BUCKET)
-    return {key: read_object(client, BUCKET, key) for key in pages.search("Contents[].Key") if key}
 
 
 def test_index_that_is_destroyed_under_load_is_rebuilt_from_the_storage_nodes(cluster):
@@ -167,14 +83,6 @@ def test_index_that_is_destroyed_under_load_is_rebuilt_from_the_storage_nodes(cl
     assert read_bodies(cluster.client) == bodies
 
 
-def invert_byte(path, offset):
-    with path.open("r+b") as file:
-        file.seek(offset)
-        (byte,) = file.read(1)
-        file.seek(offset)
-        file.write(bytes([byte ^ 0xFF]))
-
-
 def test_scrub_replaces_a_damaged_copy_and_a_restore_refuses_damage_in_all(cluster):
     cluster.client.put_object(Bucket=BUCKET, Key="photo", Body=b"photo")
     cluster.run_admin("reclaim")
@@ -195,6 +103,33 @@ def test_scrub_replaces_a_damaged_copy_and_a_restore_refuses_damage_in_all(clust
     for path in paths:
         invert_byte(path, 30)
     cluster.restore_index()
+    assert read_bodies(cluster.client) == {"photo": b"photo"}
+
+
+def test_restore_reads_the_archive_and_its_journal_from_read_only_filesystems(cluster):
+    cluster.client.put_object(Bucket=BUCKET, Key="photo", Body=b"photo")
+    cluster.run_admin("reclaim")
+    cluster.remove_index()
+    script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+    for name in cluster.storage_names:
+        directory = cluster.directory / name
+        assert any(directory.glob("journal-*"))
+        cluster.wrappers[name] = [
+            "unshare",
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            script,
+            directory,
+        ]
+        cluster.spawn_nodes(name)
+        wait_until(lambda name=name: "waiting for a restore" in cluster.read_log(name))
+    cluster.run_restore("--accept-data-loss")
+    assert "applying it in memory" in cluster.read_log("storage-0")
+    cluster.kill_nodes(*cluster.storage_names)
+    cluster.wrappers.clear()
+    cluster.start_nodes(*cluster.storage_names, "gateway-0")
     assert read_bodies(cluster.client) == {"photo": b"photo"}
 
 

@@ -67,10 +67,15 @@ impl Node {
         path: &Path,
     ) -> anyhow::Result<(Arc<dyn Disk>, Option<Identity>)> {
         let owned_path = path.to_owned();
+        let serves_restore =
+            self.descriptor.role == Role::Storage && self.client().secret().is_restore_pending;
         let open = spawn_blocking(move || {
             let disk = LocalDisk::open(&owned_path)?;
-            // Detects a filesystem that was remounted read-only after an error.
-            access(&owned_path, Access::WRITE_OK)?;
+            // Detects a filesystem that was remounted read-only after an error. A restore needs its
+            // archive files all the same, and the disk then fails at its first write.
+            if !serves_restore {
+                access(&owned_path, Access::WRITE_OK)?;
+            }
             io::Result::Ok(disk)
         });
         let disk: Arc<dyn Disk> = Arc::new(open.await??);
