@@ -125,6 +125,27 @@ runs for a second or two, so that count was too low, and punching started late a
 
 The remaining peaks coincide with bursts of punches, and with the index's first periodic pass and snapshots.
 
+## The mirror
+
+A directory or an S3 bucket can hold one more copy. These options were also compared by counterexample.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| Who writes it? | The writer, as one more disk | A slow bucket delays the 5 s bound, and each failure costs a new snapshot | A second task of the leader reads verified frames back from the storage nodes |
+| Where is it named? | In the controller, like a replication target | The restore needs it when the controller is lost | In the index nodes' configuration. They serve it to the restore, and compare what they see |
+| Freed bytes | Check each restored entry on the disks | Takes as long as `fsck`, and finds the loss too late | Reclamation also waits for the mirror |
+| Appends | Overwrite a file's last object | A PUT that arrives after its timeout shortens the file | Immutable parts. Sixteen short ones are written again as one |
+| Completeness | The frames alone | A lost last part looks like an idle shard, although its deletions were freed | An empty marker whose name has the last index |
+| An abandoned mirror | Refuse one that is behind the storage nodes | A mirror that was only unavailable is behind too, and is safe | Each file names the mirror for which its leader waited |
+| What does a restore read? | Both copies together | A later file with a gap before it makes a usable mirror incomplete | One of them, by `--from-mirror` |
+| A bucket with versioning | Remove each version | More permissions and code | Refused |
+
+## Unwritable disks
+
+A first append created its file before its journal entry failed, so each retry left an empty file until the next snapshot. A disk now
+removes those before it creates another. A restore also needed a checkpoint, so a full, failing or read-only disk hid its copies.
+The journal's entries are now applied in memory in that case. Ignoring them would lose acknowledged deletions after a power loss.
+
 ## Measurements
 
 One run each, on a shared 32-core machine under heavy other load, with all nodes on one disk.
@@ -157,7 +178,9 @@ in about 21 minutes. The verification that follows it was not awaited, so `fsck`
 
 ## What remains
 
-- There is no directory or S3 target.
+- The simulation does not run the mirror.
+- If an operator names an abandoned mirror again, and no storage node has a later archive file, nothing shows that it is outdated but its printed times.
+- A PUT that reaches the mirror after its timeout can bring back a removed part, until the next listing a minute later.
 - A new leader needs the controller once, for the recovery ID. A shard without a leader holds back all reclamation.
 - While fewer than `parity + 1` failure domains work, changes get fewer copies. A restore warns of missing nodes, and refuses if
   more than `parity` domains are missing.

@@ -37,7 +37,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "A restore of the index would lose the last {{ $value }} ms, and reclamation waits. `groupstore status` names the cause."
+          summary: "A restore of the index from its archive or its mirror would lose the last {{ $value }} ms, and reclamation waits. `groupstore status` names the cause."
 
       - alert: GroupstoreNodeProblem
         expr: groupstore_problems > 0

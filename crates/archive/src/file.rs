@@ -48,6 +48,8 @@ pub struct ArchiveFile {
     pub key_id: [u8; 4],
     /// The disks to which the copies were written.
     pub disk_ids: Vec<DiskId>,
+    /// The mirror for which reclamation waited while the file was written.
+    pub mirror_id: Option<u32>,
 }
 
 /// One copy of a file.
@@ -78,6 +80,7 @@ impl FileName {
             start_index: 0,
             key_id: [0; 4],
             disk_ids: Vec::new(),
+            mirror_id: None,
         };
         Self { file, is_partial: kind == FileKind::Snapshot }
     }

@@ -2,7 +2,8 @@
 //!
 //! A group's leader writes a *snapshot file* with all its rows, and appends the rows that change
 //! to *change files*, once per second. Each file has copies in `parity_count + 1` failure domains,
-//! and its name describes it, so the archive is found without the index.
+//! and its name describes it, so the archive is found without the index. An optional [`Mirror`]
+//! holds one more copy, outside the cluster.
 //!
 //! Invariants:
 //!
@@ -19,6 +20,7 @@ mod barrier;
 mod file;
 mod frame;
 mod journal;
+mod mirror;
 mod placement;
 mod protocol;
 mod reader;
@@ -31,6 +33,7 @@ pub use barrier::ArchiveBarrier;
 use groupstore_consensus::{ExecuteError, RaftGroupId};
 use groupstore_controller::ControllerError;
 use groupstore_rpc::RpcError;
+pub use mirror::{DirectoryTarget, Mirror, MirrorTarget};
 pub use protocol::{ArchiveGoal, wait_for_archive};
 pub use restore::{Archive, ArchivedGroup};
 pub use service::{Archiver, LAG_GAUGE_NAME};
@@ -71,6 +74,19 @@ pub enum ArchiveError {
     Superseded,
     #[error("address={address} cannot access an archive file: {reason}")]
     Storage { address: String, reason: String },
+    #[error("archive_mirror={location}: {reason}")]
+    Mirror { location: String, reason: String },
+    #[error("the mirror holds no complete archive of {}", .0.describe())]
+    NotMirrored(RaftGroupId),
+    #[error(
+        "the mirror holds the archive of another index; each cluster needs its own directory or prefix"
+    )]
+    ForeignMirror,
+    #[error(
+        "the mirror is outdated: {} has since run without it, so its entries can point at freed bytes",
+        .0.describe()
+    )]
+    OutdatedMirror(RaftGroupId),
     #[error(transparent)]
     Controller(#[from] ControllerError),
     #[error(transparent)]

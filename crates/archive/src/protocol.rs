@@ -1,19 +1,25 @@
 //! The requests to the storage nodes that hold the archive, and to the leaders that write it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use groupstore_consensus::{RaftGroupClient, RaftGroupId};
-use groupstore_controller::ClusterMap;
-use groupstore_rpc::{Client, Lane, Method};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient};
+use groupstore_rpc::{Client, Lane, Method, Request, Responder, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::file::{ArchiveFile, FileKind, FileName};
+use crate::mirror::RecoveryPoint;
 use crate::{ArchiveError, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A shard waits this long for the controller's archive. A controller that is down changes nothing.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
 #[error("{reason}")]
@@ -81,15 +87,54 @@ impl Method for ReadFile {
     type Response = std::result::Result<(), FileError>;
 }
 
+pub fn add_read_handler<S: Send + Sync + 'static, F>(
+    router: &mut Router,
+    server: Arc<S>,
+    read_file: fn(Arc<S>, ReadFile) -> F,
+) where
+    F: Future<Output = io::Result<Bytes>> + Send + 'static,
+{
+    router.add_handler(move |request: Request<ReadFile>, responder: Responder<ReadFile>| {
+        let read = read_file(server.clone(), request.message);
+        tokio::spawn(async move {
+            match read.await {
+                Ok(bytes) => responder.respond_with_payload(&Ok(()), bytes.into()),
+                Err(error) => responder.respond(&Err(error.into())),
+            }
+        });
+    });
+}
+
+/// To an index node, which then answers [`ReadFile`] for the listed files.
+#[derive(Serialize, Deserialize)]
+pub struct ListMirror {
+    pub group_id: RaftGroupId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MirrorListing {
+    pub point: RecoveryPoint,
+    pub lengths: BTreeMap<ArchiveFile, u64>,
+}
+
+impl Method for ListMirror {
+    const ID: u16 = 0x0605;
+    const LANE: Lane = Lane::Background;
+    /// `None` if the mirror has no marker of the group.
+    type Response = std::result::Result<Option<MirrorListing>, FileError>;
+}
+
 /// What a caller needs of the archive. Each includes every change before the call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveGoal {
-    /// A restore would include the changes. Also met while no disk has space for the archive,
-    /// because only reclamation can end that.
+    /// A restore from the storage nodes would include the changes. Also met while no disk has space
+    /// for the archive, because only reclamation can end that.
+    Stored,
+    /// So would a restore from the mirror, if there is one.
     Durable,
-    /// The archive is also on active disks only, with as many copies as the map allows.
+    /// The changes are stored, and the archive is on active disks only, with as many copies as the map allows.
     Redundant,
-    /// No disk that is available holds a row that was deleted or overwritten.
+    /// Neither an available disk nor the mirror holds a row that was deleted or overwritten.
     Erased,
 }
 
@@ -127,6 +172,19 @@ pub async fn wait_for_archive(
     let group_ids = (0..=map.settings.shard_count).map(RaftGroupId);
     let wait = |group_id| wait_for_group(groups, group_id, goal, None, map.version, deadline);
     try_join_all(group_ids.map(wait)).await.map(drop)
+}
+
+/// Precedes the archiving of a shard's changes, which may name a new disk, bucket or data key.
+pub async fn wait_for_controller(
+    controller: &ControllerClient,
+    group_id: RaftGroupId,
+    goal: ArchiveGoal,
+) {
+    if group_id != CONTROLLER_RAFT_GROUP_ID {
+        let groups = controller.raft_group_client();
+        let deadline = Instant::now() + CONTROLLER_TIMEOUT;
+        drop(wait_for_group(groups, CONTROLLER_RAFT_GROUP_ID, goal, None, 0, deadline).await);
+    }
 }
 
 /// Without `min_index`, waits for every change that was committed before the call.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use groupstore_rpc::Client;
 use tokio::time::Instant;
 
@@ -14,6 +14,12 @@ use crate::{ArchiveError, Result};
 const READ_LENGTH: usize = 2 << 20;
 /// More than a change file holds.
 const MAX_SEARCH_LENGTH: usize = 60 << 20;
+
+pub struct SealedFrame {
+    pub frame: Frame,
+    /// As the file holds them.
+    pub bytes: Bytes,
+}
 
 pub struct FileReader {
     client: Client,
@@ -45,14 +51,23 @@ impl FileReader {
         })
     }
 
+    /// `offset` must be the start of a frame.
+    pub fn start_at(self, offset: u64) -> Self {
+        Self { offset, buffer: Bytes::new(), ..self }
+    }
+
     pub fn describe_damage(&self) -> ArchiveError {
         let group_id = self.name.file.group_id;
         ArchiveError::Damaged { group_id, file_name: self.name.to_string(), offset: self.offset }
     }
 
+    pub async fn read_frame(&mut self) -> Result<Option<Frame>> {
+        Ok(self.read_sealed_frame().await?.map(|sealed| sealed.frame))
+    }
+
     /// Returns `None` at the end of a change file. Its last append may be torn in every copy, which
     /// is no damage: a valid frame after an invalid one is.
-    pub async fn read_frame(&mut self) -> Result<Option<Frame>> {
+    pub async fn read_sealed_frame(&mut self) -> Result<Option<SealedFrame>> {
         let mut read_error = None;
         let mut invalid_copy_count = 0;
         let mut has_later_frame = false;
@@ -80,7 +95,7 @@ impl FileReader {
         if has_later_frame { Err(self.describe_damage()) } else { Ok(None) }
     }
 
-    async fn read_from_first_copy(&mut self) -> Result<Option<Frame>> {
+    async fn read_from_first_copy(&mut self) -> Result<Option<SealedFrame>> {
         if self.buffer.len() < HEADER_LENGTH {
             self.buffer = self.read_bytes(&self.copies[0], READ_LENGTH).await?;
         }
@@ -91,9 +106,8 @@ impl FileReader {
         let Some(frame) = self.cipher.open_frame(self.offset, &self.buffer) else {
             return Ok(None);
         };
-        self.buffer.advance(length);
         self.offset += length as u64;
-        Ok(Some(frame))
+        Ok(Some(SealedFrame { frame, bytes: self.buffer.split_to(length) }))
     }
 
     /// Reads nothing beyond the listed length, which may not be synced.

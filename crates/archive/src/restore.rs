@@ -13,24 +13,32 @@ use groupstore_rpc::Client;
 use groupstore_types::codec;
 use tokio::time::Instant;
 
-use crate::file::{ArchiveFile, FileKind};
+use crate::file::{FileKind, FileName};
 use crate::frame::{Frame, Position};
-use crate::protocol::Listing;
+use crate::protocol::{FileCopy, ListMirror, Listing, MirrorListing};
 use crate::reader::FileReader;
 use crate::{ArchiveError, Result};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const PAGE_BYTES: usize = 512 << 10;
 
-/// The archive as the storage nodes hold it while no index runs.
+/// The archive as the storage nodes or the mirror hold it while no index runs.
 pub struct Archive {
     client: Client,
+    /// The storage nodes' files.
     listing: Listing,
+    /// The index node through which the mirror is read instead of those files.
+    mirror_address: Option<String>,
 }
 
 impl Archive {
     /// Ignores the nodes that do not answer. [`Self::list_missing_nodes`] checks for those.
-    pub async fn discover(client: &Client, storage_addresses: &[String]) -> Result<Self> {
+    /// With `mirror_address`, reads the mirror of that index node.
+    pub async fn discover(
+        client: &Client,
+        storage_addresses: &[String],
+        mirror_address: Option<&str>,
+    ) -> Result<Self> {
         let addresses = storage_addresses.iter().cloned().collect();
         let listing =
             Listing::fetch(client, &addresses, None, Instant::now() + REQUEST_TIMEOUT).await;
@@ -38,11 +46,48 @@ impl Archive {
         if BTreeSet::from_iter(index_ids).len() > 1 {
             return Err(ArchiveError::SeveralIndexes);
         }
-        Ok(Self { client: client.clone(), listing })
+        let archive = Self {
+            client: client.clone(),
+            listing,
+            mirror_address: mirror_address.map(String::from),
+        };
+        if let Some(address) = mirror_address {
+            archive.check_mirror(address).await?;
+        }
+        Ok(archive)
+    }
+
+    /// Fails if the storage nodes' files show that the mirror belongs to
+    /// another index, or that a group has freed bytes without waiting for it.
+    async fn check_mirror(&self, index_address: &str) -> Result {
+        let group_ids =
+            BTreeSet::from_iter(self.listing.files.keys().map(|name| name.file.group_id));
+        for group_id in group_ids {
+            let MirrorListing { point, lengths } =
+                self.list_mirror(index_address, group_id).await?;
+            let last_mirrored_file = lengths.keys().next_back();
+            for file in self.listing.list_files(group_id) {
+                if file.lineage.index_id != point.snapshot.lineage.index_id {
+                    return Err(ArchiveError::ForeignMirror);
+                }
+                if Some(file) > last_mirrored_file && file.mirror_id != Some(point.mirror_id) {
+                    return Err(ArchiveError::OutdatedMirror(group_id));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn list_mirror(&self, address: &str, group_id: RaftGroupId) -> Result<MirrorListing> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let response = self.client.call(address, &ListMirror { group_id }, deadline).await?;
+        response
+            .map_err(|error| error.add_address(address))?
+            .ok_or(ArchiveError::NotMirrored(group_id))
     }
 
     /// Returns the names of the nodes in the archived `map` with a disk that did not answer. Fails
-    /// if they could hold every copy of a file.
+    /// if they could hold every copy of a file, or, with a mirror, every file that shows it as outdated.
     pub fn list_missing_nodes(&self, map: &ClusterMap) -> Result<Vec<String>> {
         let disks = Vec::from_iter(map.disks.values().filter(|disk| {
             disk.provides_redundancy() && !self.listing.directory_ids.contains(&disk.directory_id)
@@ -51,30 +96,47 @@ impl Archive {
         let names = BTreeSet::from_iter(disks.iter().map(|disk| &map.nodes[&disk.node_id].name));
         let node_names = names.into_iter().cloned().collect();
         let parity_count = map.settings.parity_count;
-        if domains.len() > parity_count.into() {
+        let has_other_copy =
+            self.mirror_address.is_some() && !self.listing.directory_ids.is_empty();
+        if domains.len() > parity_count.into() && !has_other_copy {
             return Err(ArchiveError::TooManyMissingNodes { parity_count, node_names });
         }
         Ok(node_names)
     }
 
-    fn open_file(&self, file: &ArchiveFile) -> Result<FileReader> {
-        FileReader::new(&self.client, file, self.listing.list_copies(file), REQUEST_TIMEOUT)
-    }
-
     /// Reads the group's change files into memory. They are at most as large as its snapshot.
     pub async fn open_group(&self, group_id: RaftGroupId) -> Result<ArchivedGroup> {
-        let snapshot =
-            self.listing.list_files(group_id).rfind(|file| file.kind == FileKind::Snapshot);
+        let Some(address) = &self.mirror_address else {
+            return self.read_changes(&self.listing, group_id).await;
+        };
+        let MirrorListing { point, lengths } = self.list_mirror(address, group_id).await?;
+        let mut listing = Listing::default();
+        for (file, length) in lengths {
+            let copy = FileCopy { address: address.clone(), directory_id: 0, length };
+            listing.files.insert(FileName { file, is_partial: false }, vec![copy]);
+        }
+        let group = self.read_changes(&listing, group_id).await?;
+        if group.position.index < point.last_index { Err(group.describe_gap()) } else { Ok(group) }
+    }
+
+    async fn read_changes(
+        &self,
+        listing: &Listing,
+        group_id: RaftGroupId,
+    ) -> Result<ArchivedGroup> {
+        let open_file =
+            |file| FileReader::new(&self.client, file, listing.list_copies(file), REQUEST_TIMEOUT);
+        let snapshot = listing.list_files(group_id).rfind(|file| file.kind == FileKind::Snapshot);
         let snapshot = snapshot.ok_or(ArchiveError::Missing(group_id))?;
         let mut group = ArchivedGroup {
             group_id,
             term: snapshot.number.term,
             position: Position { index: snapshot.start_index, ..Position::default() },
             changes: Changes::default(),
-            snapshot: Some(self.open_file(snapshot)?),
+            snapshot: Some(open_file(snapshot)?),
             page: Rows::new().into_iter().peekable(),
         };
-        let mut files = self.listing.list_changes(snapshot);
+        let mut files = listing.list_changes(snapshot);
         files.sort_by_key(|file| file.start_index);
         for file in files {
             if file.start_index > group.position.index {
@@ -84,7 +146,7 @@ impl Archive {
                 }
                 return Err(group.describe_gap());
             }
-            let mut reader = self.open_file(file)?;
+            let mut reader = open_file(file)?;
             while let Some(frame) = reader.read_frame().await? {
                 let Frame::Changes { first_index, end, transactions } = frame else {
                     return Err(reader.describe_damage());

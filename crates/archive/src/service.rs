@@ -1,4 +1,5 @@
-//! Runs a [`Writer`] for each group that an index node leads, and reports their lag.
+//! Runs a [`Writer`], and with a mirror a [`Copier`], for each group that an index node leads, and
+//! reports their lag.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,16 +16,19 @@ use groupstore_runtime::metrics::get_state_gauge;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::task::AbortHandle;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ArchiveError;
+use crate::mirror::{Copier, CopierHandle, Mirror, add_mirror_handlers, compare_mirrors};
 use crate::protocol::{ArchiveGoal, GoalStatus, WaitForGoal, wait_for_group};
-use crate::writer::{PROBLEM_LAG, Writer, WriterHandle};
+use crate::writer::{Writer, WriterHandle};
 
-/// The age of the least recent archive among the groups that the node leads.
+/// The age of the least recent archive or mirror among the groups that the node leads.
 pub const LAG_GAUGE_NAME: &str = "index_archive_lag_ms";
 const PROBLEM_NAME: &str = "index_archive_lag";
+/// Longer than the replacement of a failed leader or disk takes.
+const PROBLEM_LAG: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A caller then learns the reason, and asks the current leader again.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -37,17 +41,52 @@ pub struct Resources {
     pub consensus: Arc<ConsensusNode>,
     pub store: Arc<dyn Store>,
     pub snapshot_permits: Arc<Semaphore>,
+    pub mirror: Option<Arc<Mirror>>,
 }
 
+#[derive(Clone)]
 struct Leadership {
-    term: u64,
     writer: Arc<WriterHandle>,
-    task: AbortHandle,
+    copier: Option<Arc<CopierHandle>>,
+}
+
+impl Leadership {
+    fn get_lag(&self) -> Duration {
+        let mirror_lag =
+            self.copier.as_ref().map(|copier| copier.progress.borrow().current_at.elapsed());
+        self.writer.get_lag().max(mirror_lag.unwrap_or_default())
+    }
+
+    /// Returns `None` while the writer and the copier work normally.
+    fn find_blocker(&self) -> Option<String> {
+        (self.writer.get_last_error())
+            .or_else(|| self.copier.as_ref()?.progress.borrow().last_error.clone())
+            .or_else(|| {
+                (self.writer.get_lag() >= PROBLEM_LAG).then(|| "it is being written".into())
+            })
+            .or_else(|| {
+                (self.get_lag() >= PROBLEM_LAG).then(|| "it is being copied to the mirror".into())
+            })
+    }
+
+    async fn wait_for_goal(&self, request: WaitForGoal) {
+        let archived_index = self.writer.wait_for_goal(request).await;
+        if let Some(copier) = &self.copier {
+            copier.wait_for_goal(request, archived_index).await;
+        }
+    }
+}
+
+struct RunningLeadership {
+    term: u64,
+    leadership: Leadership,
+    /// Dropping it aborts the tasks.
+    _tasks: JoinSet<()>,
 }
 
 pub struct Archiver {
     resources: Arc<Resources>,
-    leaderships: Mutex<BTreeMap<RaftGroupId, Leadership>>,
+    leaderships: Mutex<BTreeMap<RaftGroupId, RunningLeadership>>,
 }
 
 impl Archiver {
@@ -55,28 +94,38 @@ impl Archiver {
         controller: ControllerClient,
         consensus: Arc<ConsensusNode>,
         store: Arc<dyn Store>,
+        mirror: Option<Mirror>,
         router: &mut Router,
     ) -> Arc<Self> {
         let snapshot_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS));
-        let resources = Arc::new(Resources { controller, consensus, store, snapshot_permits });
+        let mirror = mirror.map(Arc::new);
+        add_mirror_handlers(router, mirror.clone());
+        let resources =
+            Arc::new(Resources { controller, consensus, store, snapshot_permits, mirror });
         let archiver = Arc::new(Self { resources, leaderships: Mutex::default() });
         tokio::spawn(archiver.clone().supervise_writers());
+        if let Some(mirror) = archiver.resources.mirror.clone() {
+            let controller = archiver.resources.controller.clone();
+            let archiver = archiver.clone();
+            let find_led_group = move || archiver.leaderships.lock().keys().next().copied();
+            tokio::spawn(compare_mirrors(controller, mirror, find_led_group));
+        }
         router.add_async_handler(&archiver, |archiver, request: Request<WaitForGoal>| async move {
-            let Some(writer) = archiver.find_writer(request.message.group_id) else {
+            let Some(leadership) = archiver.find_leadership(request.message.group_id) else {
                 return GoalStatus::Blocked { reason: "its leader is changing".into() };
             };
-            if timeout(MAX_WAIT, writer.wait_for_goal(request.message)).await.is_ok() {
+            if timeout(MAX_WAIT, leadership.wait_for_goal(request.message)).await.is_ok() {
                 return GoalStatus::Met;
             }
-            writer
+            leadership
                 .find_blocker()
                 .map_or(GoalStatus::InProgress, |reason| GoalStatus::Blocked { reason })
         });
         archiver
     }
 
-    fn find_writer(&self, group_id: RaftGroupId) -> Option<Arc<WriterHandle>> {
-        Some(self.leaderships.lock().get(&group_id)?.writer.clone())
+    fn find_leadership(&self, group_id: RaftGroupId) -> Option<Leadership> {
+        Some(self.leaderships.lock().get(&group_id)?.leadership.clone())
     }
 
     async fn supervise_writers(self: Arc<Self>) {
@@ -93,21 +142,30 @@ impl Archiver {
 
     fn update_writers(&self, terms: BTreeMap<RaftGroupId, u64>) {
         let mut leaderships = self.leaderships.lock();
-        let ended = leaderships.extract_if(.., |id, old| terms.get(id) != Some(&old.term));
-        ended.for_each(|(_, leadership)| leadership.task.abort());
+        leaderships.retain(|group_id, running| terms.get(group_id) == Some(&running.term));
         for (group_id, term) in terms {
-            leaderships.entry(group_id).or_insert_with(|| {
-                let writer = Arc::new(WriterHandle::new());
-                let run = Writer::run(self.resources.clone(), writer.clone(), group_id, term);
-                Leadership { term, writer, task: tokio::spawn(run).abort_handle() }
-            });
+            leaderships.entry(group_id).or_insert_with(|| self.start_leadership(group_id, term));
         }
+    }
+
+    fn start_leadership(&self, group_id: RaftGroupId, term: u64) -> RunningLeadership {
+        let mut tasks = JoinSet::new();
+        let writer = Arc::new(WriterHandle::new());
+        tasks.spawn(Writer::run(self.resources.clone(), writer.clone(), group_id, term));
+        let copier = self.resources.mirror.clone().map(|mirror| {
+            let copier = Arc::new(CopierHandle::new(mirror, writer.clone(), group_id));
+            tasks.spawn(Copier::run(self.resources.controller.clone(), copier.clone()));
+            copier
+        });
+        RunningLeadership { term, leadership: Leadership { writer, copier }, _tasks: tasks }
     }
 
     fn report_lag(&self) {
         let leaderships = self.leaderships.lock();
-        let slowest = leaderships.iter().max_by_key(|(_, leadership)| leadership.writer.get_lag());
-        let lag = slowest.map_or(Duration::ZERO, |(_, leadership)| leadership.writer.get_lag());
+        let leaderships =
+            leaderships.iter().map(|(group_id, running)| (group_id, &running.leadership));
+        let slowest = leaderships.max_by_key(|(_, leadership)| leadership.get_lag());
+        let lag = slowest.map_or(Duration::ZERO, |(_, leadership)| leadership.get_lag());
         get_state_gauge(LAG_GAUGE_NAME).set(lag.as_millis() as i64);
         match slowest.filter(|_| lag >= PROBLEM_LAG) {
             Some((group_id, leadership)) => {
@@ -115,7 +173,7 @@ impl Archiver {
                     "the index archive of {} is {} s behind: {}",
                     group_id.describe(),
                     lag.as_secs(),
-                    leadership.writer.find_blocker().unwrap_or_default()
+                    leadership.find_blocker().unwrap_or_default()
                 );
                 raise_problem(PROBLEM_NAME, "", description);
             }
@@ -139,9 +197,14 @@ impl Archiver {
         let controller = &self.resources.controller;
         if kind == PassKind::Verify {
             let group_ids = Vec::from_iter(self.leaderships.lock().keys().copied());
-            for writer in group_ids.into_iter().filter_map(|group_id| self.find_writer(group_id)) {
-                writer.verify_files(controller).await;
+            let mut result = Ok(());
+            for leadership in group_ids.into_iter().filter_map(|id| self.find_leadership(id)) {
+                leadership.writer.verify_files(controller).await;
+                if let Some(copier) = leadership.copier.filter(|_| result.is_ok()) {
+                    result = copier.verify_parts(controller.rpc_client().secret()).await;
+                }
             }
+            result.map_err(io::Error::other)?;
             return Ok(HookStatus::Finished);
         }
         let deadline = Instant::now() + ERASURE_TIMEOUT;

@@ -1,4 +1,4 @@
-//! JSON files that hold secrets.
+//! Files that hold secrets.
 
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
@@ -21,6 +21,12 @@ pub fn read_secret_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
             error.column()
         )
     })
+}
+
+pub fn read_text_file(path: Option<&Path>) -> anyhow::Result<Option<String>> {
+    let Some(path) = path else { return Ok(None) };
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(Some(encoding_rs::UTF_8.decode(&bytes).0.trim().into()))
 }
 
 /// Replaces `path` atomically and durably, with mode 0600. An existing file keeps its owner.

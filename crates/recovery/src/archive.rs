@@ -52,9 +52,11 @@ pub struct ArchiveCopy {
 
 impl ArchiveCopy {
     /// `disk` must be empty. The storage nodes must run with a secret that is prepared for a restore.
+    /// With `mirror_address`, copies the mirror of that index node.
     pub async fn create(
         client: &Client,
         storage_addresses: &[String],
+        mirror_address: Option<&str>,
         disk: Arc<dyn Disk>,
         report_progress: ProgressCallback<'_>,
     ) -> Result<Self, Error> {
@@ -62,7 +64,7 @@ impl ArchiveCopy {
         if !secret.is_restore_pending {
             return Err(Error::SecretNotPrepared);
         }
-        let archive = Archive::discover(client, storage_addresses).await?;
+        let archive = Archive::discover(client, storage_addresses, mirror_address).await?;
         let copy_group = |group_id| copy_group(&archive, group_id, &*disk, report_progress);
         let controller = copy_group(CONTROLLER_RAFT_GROUP_ID).await?;
         // The archived controller's ID floor shows the earlier restores.

@@ -32,9 +32,10 @@ pub struct LostShards {
 
 impl LostShards {
     /// Copies the shards to the empty `disk`, and changes nothing in the cluster. The controller
-    /// must have a quorum.
+    /// must have a quorum. With `mirror_address`, copies the mirror of that index node.
     pub async fn copy_from_archive(
         survivors: Survivors,
+        mirror_address: Option<&str>,
         disk: Arc<dyn Disk>,
         report_progress: ProgressCallback<'_>,
     ) -> Result<Self, Error> {
@@ -52,7 +53,8 @@ impl LostShards {
         }
         let addresses =
             Vec::from_iter(map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()));
-        let archive = Archive::discover(controller.rpc_client(), &addresses).await?;
+        let archive =
+            Archive::discover(controller.rpc_client(), &addresses, mirror_address).await?;
         let missing_node_names = archive.list_missing_nodes(&map)?;
         let copies = stream::iter(group_ids)
             .map(|group_id| copy_group(&archive, group_id, &*disk, report_progress));

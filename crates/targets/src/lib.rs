@@ -1,4 +1,4 @@
-//! The HTTP clients of webhooks and of S3 replication targets.
+//! The HTTP clients of webhooks, S3 replication targets and the index archive's mirror.
 //!
 //! A client connects only to its target's URL: it follows no redirect, and reads no proxy setting and
 //! no credential from its environment.
@@ -10,6 +10,7 @@ mod webhook;
 use std::sync::Arc;
 
 use groupstore_feed::{Connector, EventSink, Site, Target};
+pub use s3::S3MirrorTarget;
 pub use transport::{check_target, describe_url};
 
 pub struct HttpConnector {

@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use groupstore_commit_log::{Disk, DiskFile};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{ControllerClient, retry_until_available};
-use groupstore_rpc::{Method, Request, Responder, Router};
+use groupstore_rpc::{Method, Request, Router};
 use groupstore_runtime::Listener;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -17,7 +17,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file::{ArchiveFile, FileName, read_file_lengths};
 use crate::journal::{Change, Entry, Journal, JournalOverlay, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
-use crate::protocol::{ChangeFile, FileError, FileOperation, ListFiles, ReadFile};
+use crate::protocol::{
+    ChangeFile, FileError, FileOperation, ListFiles, ReadFile, add_read_handler,
+};
 
 /// A partial snapshot is synced only this often, which bounds the duration of each sync.
 const SNAPSHOT_SYNC_BYTES: u64 = 4 << 20;
@@ -301,15 +303,8 @@ impl ArchiveStore {
                 group_id => store.list_files(group_id, request.deadline).await,
             }
         });
-        let store = self.clone();
-        router.add_handler(move |request: Request<ReadFile>, responder: Responder<ReadFile>| {
-            let store = store.clone();
-            tokio::spawn(async move {
-                match store.read_file(request.message).await {
-                    Ok(bytes) => responder.respond_with_payload(&Ok(()), bytes.into()),
-                    Err(error) => responder.respond(&Err(error.into())),
-                }
-            });
+        add_read_handler(router, self.clone(), |store, request| async move {
+            store.read_file(request).await
         });
     }
 

@@ -1,6 +1,8 @@
 //! What other tasks ask of a group's writer, and what they learn from it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_controller::ControllerClient;
@@ -15,15 +17,12 @@ use crate::placement::WRITE_TIMEOUT;
 use crate::protocol::{ArchiveGoal, FileCopy, Listing, WaitForGoal};
 use crate::reader::FileReader;
 
-/// Longer than the replacement of a failed leader or disk takes.
-pub const PROBLEM_LAG: Duration = Duration::from_secs(15);
-
 #[derive(Default, Clone, Copy)]
 pub struct Demands {
     pub archived_index: u64,
     pub erased_index: u64,
-    /// The snapshot that was current when a scrub found damage.
-    pub damaged_snapshot: Option<FileNumber>,
+    /// A snapshot that must be replaced, as when a scrub has found damage.
+    pub unusable_snapshot: Option<FileNumber>,
 }
 
 #[derive(Default)]
@@ -38,6 +37,16 @@ pub struct Progress {
     pub is_out_of_space: bool,
     /// Whether the cluster has no storage disk, and so no archive.
     pub has_no_disks: bool,
+    /// `archived_index` covers every change that was applied before this time.
+    pub current_at: Option<Instant>,
+}
+
+/// What a restore from the storage nodes would read.
+pub struct ArchivedFiles {
+    pub snapshot: ArchiveFile,
+    pub change_files: Vec<ArchiveFile>,
+    pub archived_index: u64,
+    pub current_at: Instant,
 }
 
 impl Progress {
@@ -46,7 +55,7 @@ impl Progress {
         let is_map_current = self.map_version >= request.min_map_version;
         match request.goal {
             _ if self.has_no_disks => is_map_current,
-            ArchiveGoal::Durable => is_archived || self.is_out_of_space,
+            ArchiveGoal::Stored | ArchiveGoal::Durable => is_archived || self.is_out_of_space,
             ArchiveGoal::Redundant => is_archived && is_map_current && self.is_redundant,
             ArchiveGoal::Erased => is_map_current && self.erased_index >= Some(request.min_index),
         }
@@ -62,6 +71,8 @@ pub struct WriterHandle {
     pub(super) last_error: Mutex<Option<String>>,
     /// The snapshot and then the change files that a restore would read.
     pub(super) files: Mutex<Vec<ArchiveFile>>,
+    /// Whether the mirror is known to have the release of every byte that was freed.
+    pub(super) is_mirrored: AtomicBool,
 }
 
 impl WriterHandle {
@@ -73,6 +84,7 @@ impl WriterHandle {
             current_at: Mutex::new(Instant::now()),
             last_error: Mutex::default(),
             files: Mutex::default(),
+            is_mirrored: false.into(),
         }
     }
 
@@ -80,16 +92,44 @@ impl WriterHandle {
         self.current_at.lock().elapsed()
     }
 
-    /// Returns `None` while the writer works normally.
-    pub fn find_blocker(&self) -> Option<String> {
-        let last_error = self.last_error.lock().clone();
-        last_error.or_else(|| (self.get_lag() >= PROBLEM_LAG).then(|| "it is being written".into()))
+    pub fn get_last_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
     }
 
-    pub async fn wait_for_goal(&self, request: WaitForGoal) {
+    pub fn subscribe_to_progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Returns `None` without a usable snapshot.
+    pub fn get_archived_files(&self) -> Option<ArchivedFiles> {
+        // The writer holds this lock while it publishes its progress.
+        let files = self.files.lock();
+        let progress = self.progress.borrow();
+        let (snapshot, change_files) = files.split_first()?;
+        Some(ArchivedFiles {
+            snapshot: snapshot.clone(),
+            change_files: change_files.to_vec(),
+            archived_index: progress.archived_index?,
+            current_at: progress.current_at?,
+        })
+    }
+
+    pub fn record_mirrored(&self) {
+        self.is_mirrored.store(true, Relaxed);
+    }
+
+    /// Makes the writer write a new snapshot, unless it has already replaced `snapshot`.
+    pub fn replace_snapshot(&self, snapshot: &ArchiveFile) {
+        self.demands.lock().unusable_snapshot = Some(snapshot.number);
+        self.wakeup.notify_one();
+    }
+
+    /// Returns the archived index. Without disks or without space, it can be below `request.min_index`.
+    pub async fn wait_for_goal(&self, request: WaitForGoal) -> Option<u64> {
         let mut progress = self.progress.subscribe();
-        if progress.borrow().meets_goal(request) {
-            return;
+        if let Some(current) = Some(progress.borrow()).filter(|current| current.meets_goal(request))
+        {
+            return current.archived_index;
         }
         {
             let mut demands = self.demands.lock();
@@ -100,7 +140,7 @@ impl WriterHandle {
         }
         self.wakeup.notify_one();
         let result = progress.wait_for(|progress| progress.meets_goal(request)).await;
-        drop(result.expect("the handle holds the sender"));
+        result.expect("the handle holds the sender").archived_index
     }
 
     /// Reads every copy on the nodes that are up. Damage makes the writer replace all the files.
@@ -143,8 +183,7 @@ impl WriterHandle {
                         "replacing a damaged index archive"
                     );
                     get_event_counter("index_archive_damage").inc();
-                    self.demands.lock().damaged_snapshot = Some(snapshot.number);
-                    self.wakeup.notify_one();
+                    self.replace_snapshot(snapshot);
                 }
                 return;
             }

@@ -7,6 +7,7 @@ mod audit;
 mod handle;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_consensus::{RaftGroupId, compute_next_key, read_page};
@@ -17,11 +18,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::audit::{AvailableDisk, Inventory, list_available_disks};
 use self::handle::Progress;
-pub use self::handle::{PROBLEM_LAG, WriterHandle};
+pub use self::handle::{ArchivedFiles, WriterHandle};
 use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
 use crate::frame::{Frame, Position, compute_current_key_id};
 use crate::placement::{OpenFile, Placement, WRITE_TIMEOUT};
-use crate::protocol::{ArchiveGoal, wait_for_group};
+use crate::protocol::{ArchiveGoal, wait_for_controller};
 use crate::service::Resources;
 use crate::{ArchiveError, Result};
 
@@ -31,8 +32,6 @@ pub const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 const EARLY_FLUSH_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_EARLY_FLUSH_BURST: u32 = 24;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A shard waits this long for the controller's archive. A controller that is down changes nothing.
-const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_FRAME_BYTES: usize = 1 << 20;
 /// Bounds what a new leader reads to find the archive's end.
 const MAX_CHANGE_FILE_BYTES: u64 = 8 << 20;
@@ -177,6 +176,7 @@ impl Writer {
             map_version: map.version,
             is_out_of_space: self.placement.is_out_of_space(map),
             has_no_disks: false,
+            current_at: Some(*self.handle.current_at.lock()),
         });
     }
 
@@ -196,6 +196,9 @@ impl Writer {
         let chain =
             self.find_chain(&listing).await.filter(|chain| chain.last_index <= applied_index);
         self.start_chain(chain.unwrap_or(Chain::new(applied_index)));
+        let previous_mirror_id = self.chain.list_files().last().and_then(|file| file.mirror_id);
+        let mirror_id = self.resources.mirror.as_ref().map(|mirror| mirror.id);
+        self.handle.is_mirrored.store(previous_mirror_id == mirror_id, Relaxed);
         self.audit_at = Instant::now() + FLUSH_INTERVAL;
         let is_complete = self.audit_files(map, &listing).await;
         self.audited_disks = is_complete.then(|| list_available_disks(map));
@@ -298,8 +301,14 @@ impl Writer {
             start_index: self.chain.last_index,
             key_id: compute_current_key_id(client.secret()),
             disk_ids,
+            mirror_id: self.get_mirror_id(),
         };
         OpenFile::new(client, file)
+    }
+
+    fn get_mirror_id(&self) -> Option<u32> {
+        let mirror = self.resources.mirror.as_ref()?;
+        self.handle.is_mirrored.load(Relaxed).then_some(mirror.id)
     }
 
     fn get_unix_time_ms(&self) -> u64 {
@@ -314,21 +323,8 @@ impl Writer {
         let resources = self.resources.clone();
         let change_log = resources.consensus.change_log();
         let applied_index = change_log.get_last_index(self.group_id);
-        if self.chain.last_index < applied_index && self.group_id != CONTROLLER_RAFT_GROUP_ID {
-            // The changes may name a new disk, bucket or data key.
-            let groups = resources.controller.raft_group_client();
-            let deadline = start + CONTROLLER_TIMEOUT;
-            drop(
-                wait_for_group(
-                    groups,
-                    CONTROLLER_RAFT_GROUP_ID,
-                    ArchiveGoal::Durable,
-                    None,
-                    0,
-                    deadline,
-                )
-                .await,
-            );
+        if self.chain.last_index < applied_index {
+            wait_for_controller(&resources.controller, self.group_id, ArchiveGoal::Stored).await;
         }
         while self.chain.last_index < applied_index {
             let indexes = self.chain.last_index + 1..=applied_index;
@@ -366,7 +362,12 @@ impl Writer {
 
     async fn append_changes(&mut self, map: &ClusterMap, frame: &Frame) -> Result {
         let mut output = match self.output.take() {
-            Some(output) if output.length < MAX_CHANGE_FILE_BYTES => output,
+            Some(output)
+                if output.length < MAX_CHANGE_FILE_BYTES
+                    && output.file.mirror_id == self.get_mirror_id() =>
+            {
+                output
+            }
             _ => {
                 let previous = self.chain.list_files().last().map(|file| file.number);
                 self.create_file(map, FileKind::Changes { previous })?
@@ -386,9 +387,13 @@ impl Writer {
     fn needs_repair(&self, map: &ClusterMap) -> bool {
         let copy_count = self.placement.choose_disks(map).len();
         let is_active = |id| map.disks.get(id).is_some_and(|disk| disk.state == DiskState::Active);
-        let damaged_snapshot = self.handle.demands.lock().damaged_snapshot;
+        let unusable_snapshot = self.handle.demands.lock().unusable_snapshot;
         self.chain.has_lost_copy
-            || self.chain.snapshot.as_ref().is_none_or(|file| Some(file.number) == damaged_snapshot)
+            || self
+                .chain
+                .snapshot
+                .as_ref()
+                .is_none_or(|file| Some(file.number) == unusable_snapshot)
             || (self.chain.list_files()).any(|file| {
                 file.disk_ids.len() < copy_count || !file.disk_ids.iter().all(is_active)
             })

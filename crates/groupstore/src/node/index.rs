@@ -1,6 +1,7 @@
 //! `groupstore index`.
 
 mod memory;
+mod mirror;
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,7 @@ use groupstore_rpc::Router;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
 
 use self::memory::MemoryBudget;
+use self::mirror::MirrorOptions;
 use super::faults::{FaultInjector, FaultOptions};
 use super::quarantine::{
     begin_quarantine, expire_quarantined_files, finish_quarantine, remove_quarantined_files,
@@ -60,6 +62,8 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", default_value_t = ServiceOptions::default().replace_delay.into())]
     replace_delay: humantime::Duration,
     #[command(flatten)]
+    mirror: MirrorOptions,
+    #[command(flatten)]
     pub node: NodeOptions,
     #[command(flatten)]
     faults: FaultOptions,
@@ -84,6 +88,7 @@ impl Options {
             "--down-timeout={} must be at least {MIN_DOWN_TIMEOUT:?}",
             self.down_timeout
         );
+        self.mirror.create_mirror()?;
         self.node.check_addresses(None)
     }
 
@@ -143,8 +148,14 @@ impl Options {
 
         consensus.add_handlers(&mut router);
         service.add_handlers(&mut router);
-        let archiver =
-            Archiver::start(node.controller.clone(), consensus.clone(), store.clone(), &mut router);
+        let mirror = self.mirror.create_mirror()?;
+        let archiver = Archiver::start(
+            node.controller.clone(),
+            consensus.clone(),
+            store.clone(),
+            mirror,
+            &mut router,
+        );
         let hooks = vec![
             create_quarantine_hook(directory.to_owned(), node.controller.clone()),
             archiver.create_pass_hook(),

@@ -137,8 +137,13 @@ impl Node {
         let mut router = Router::default();
         let store = self.directory.store.clone();
         let groups = controller.raft_group_client().clone();
-        let archiver =
-            Archiver::start(controller.clone(), consensus.clone(), store.clone(), &mut router);
+        let archiver = Archiver::start(
+            controller.clone(),
+            consensus.clone(),
+            store.clone(),
+            None,
+            &mut router,
+        );
         let hooks = vec![archiver.create_pass_hook()];
         StorePasses::start(node_id, consensus.clone(), store, groups, hooks, &mut router)?;
         let service =

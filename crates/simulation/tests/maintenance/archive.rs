@@ -54,7 +54,7 @@ impl LostIndex {
         let addresses =
             Vec::from_iter((0..MAX_STORAGE_NODE_COUNT).map(|index| format!("storage-{index}")));
         let disk = Arc::new(SimulatedDisk::new(self.hosts.get_random().clone()));
-        ArchiveCopy::create(&self.client, &addresses, disk, &|_| {}).await
+        ArchiveCopy::create(&self.client, &addresses, None, disk, &|_| {}).await
     }
 
     async fn restore_index(&self) -> Result<(), Error> {

@@ -1,6 +1,7 @@
 //! A bucket of any S3 endpoint.
 
 mod headers;
+mod mirror;
 mod sdk;
 mod upload;
 
@@ -22,6 +23,7 @@ use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ReplicaOrigin, Tags};
 
 use self::headers::HeaderCapture;
+pub use self::mirror::S3MirrorTarget;
 use self::sdk::{create_client, escape_key, run_request};
 use crate::transport::describe_error;
 

@@ -1,5 +1,6 @@
 //! Configures the AWS SDK, and translates its errors.
 
+use std::io;
 use std::time::Duration;
 
 use aws_sdk_s3::config::http::{HttpRequest, HttpResponse};
@@ -15,6 +16,7 @@ use aws_sdk_s3::{Client, Config};
 use aws_smithy_runtime_api::client::http::{
     HttpConnector, HttpConnectorFuture, SharedHttpConnector, http_client_fn,
 };
+use futures::TryFutureExt;
 use groupstore_feed::{Target, TargetError, TargetProtocol, TargetResult};
 use http_body_util::Limited;
 
@@ -26,7 +28,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Extends the timeout of a request with a body. The SDK ends an upload that stalls altogether.
 const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
 /// Holds a listing of 1,000 encoded keys of the greatest length.
-const MAX_RESPONSE_BYTES: usize = 8 << 20;
+pub const MAX_RESPONSE_BYTES: usize = 8 << 20;
 /// A URL has it unencoded, and no bucket's name ends with it.
 const KEY_SUFFIX: char = '~';
 
@@ -130,12 +132,45 @@ pub async fn run_request<T, E>(
 where
     E: ProvideErrorMetadata + std::error::Error + 'static,
 {
+    limit_request(byte_count, request.map_err(convert_error)).await
+}
+
+/// Like [`run_request`], without the meaning that replication gives to each error code.
+pub async fn run_plain_request<T, E>(
+    operation_name: &str,
+    byte_count: u64,
+    request: impl Future<Output = Result<T, SdkError<E, HttpResponse>>>,
+) -> io::Result<T>
+where
+    E: ProvideErrorMetadata + std::error::Error + 'static,
+{
+    let request = request.map_err(|error| TargetError::Unavailable(describe_sdk_error(&error)));
+    let result = limit_request(byte_count, request).await;
+    result.map_err(|error| io::Error::other(format!("{operation_name} failed: {error}")))
+}
+
+fn limit_request<T>(
+    byte_count: u64,
+    request: impl Future<Output = TargetResult<T>>,
+) -> impl Future<Output = TargetResult<T>> {
     let timeout = REQUEST_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND);
     // The SDK's futures have tens of kilobytes.
-    limit_duration(timeout, Box::pin(async { request.await.map_err(convert_error) })).await
+    limit_duration(timeout, Box::pin(request))
 }
 
 /// Leaves out the target's own message, which can quote the request's credentials.
+fn describe_sdk_error<E>(error: &SdkError<E, HttpResponse>) -> String
+where
+    E: ProvideErrorMetadata + std::error::Error + 'static,
+{
+    let SdkError::ServiceError(service_error) = error else {
+        return describe_error(error).to_string();
+    };
+    let status = service_error.raw().status().as_u16();
+    let code = error.code().unwrap_or_default();
+    sanitize_text(format!("the target answered {status} {code}").trim_end())
+}
+
 fn convert_error<E>(error: SdkError<E, HttpResponse>) -> TargetError
 where
     E: ProvideErrorMetadata + std::error::Error + 'static,
@@ -145,7 +180,7 @@ where
     };
     let status = response.status().as_u16();
     let code = error.code().unwrap_or_default();
-    let description = sanitize_text(format!("the target answered {status} {code}").trim_end());
+    let description = describe_sdk_error(&error);
     if REJECTION_CODES.contains(&code) {
         TargetError::Rejected(description)
     } else if CONFLICT_CODES.contains(&code) {

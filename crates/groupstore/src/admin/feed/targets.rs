@@ -1,6 +1,6 @@
 //! Defines, lists and deletes targets.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use groupstore_controller::catalog::{BucketSummary, Query};
@@ -9,7 +9,7 @@ use groupstore_targets::{check_target, describe_url};
 use serde_json::{Value, json};
 
 use super::FeedClient;
-use crate::secret_file::read_secret_file;
+use crate::secret_file::{read_secret_file, read_text_file};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("endpoint").required(true))]
@@ -43,12 +43,6 @@ fn parse_target_name(text: &str) -> Result<String, &'static str> {
     is_valid
         .then(|| text.into())
         .ok_or("expected 1 to 63 ASCII letters, digits or characters of \".-_\"")
-}
-
-fn read_text_file(path: Option<&Path>) -> anyhow::Result<Option<String>> {
-    let Some(path) = path else { return Ok(None) };
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(Some(encoding_rs::UTF_8.decode(&bytes).0.trim().into()))
 }
 
 impl TargetOptions {

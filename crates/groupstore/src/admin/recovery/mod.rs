@@ -73,6 +73,9 @@ pub enum Command {
         /// The RPC addresses of all running storage nodes
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "directory")]
         storage_nodes: Vec<String>,
+        /// Read the archive_mirror of the first of --index-nodes, instead of the storage nodes' copies
+        #[arg(long, conflicts_with = "directory")]
+        from_mirror: bool,
         /// Where to keep an unencrypted copy of the archive meanwhile [default: $TMPDIR or /tmp]
         #[arg(long = "temporary-dir", value_name = "DIR", conflicts_with = "directory")]
         temporary_directory: Option<PathBuf>,
@@ -81,6 +84,9 @@ pub enum Command {
     },
     /// Rebuild the shards that lost every replica from the archive, while the others serve
     RestoreShards {
+        /// Read the archive_mirror of the first of --index-nodes, instead of the storage nodes' copies
+        #[arg(long)]
+        from_mirror: bool,
         /// Where to keep an unencrypted copy of those shards meanwhile [default: $TMPDIR or /tmp]
         #[arg(long = "temporary-dir", value_name = "DIR")]
         temporary_directory: Option<PathBuf>,
@@ -116,13 +122,19 @@ impl Command {
             Self::Restore { directory: Some(directory), options, .. } => {
                 options.restore_backup(&directory).await
             }
-            Self::Restore { directory: None, storage_nodes, temporary_directory, options } => {
+            Self::Restore {
+                directory: None,
+                storage_nodes,
+                from_mirror,
+                temporary_directory,
+                options,
+            } => {
                 let directory = create_private_directory(temporary_directory)?;
-                options.restore_archive(&storage_nodes, directory.path()).await
+                options.restore_archive(&storage_nodes, from_mirror, directory.path()).await
             }
-            Self::RestoreShards { temporary_directory, options } => {
+            Self::RestoreShards { from_mirror, temporary_directory, options } => {
                 let directory = create_private_directory(temporary_directory)?;
-                options.restore_shards(directory.path()).await
+                options.restore_shards(from_mirror, directory.path()).await
             }
             Self::ListLostWrites(options) => options.run().await,
             Self::RecoverQuorum(options) => options.recover_quorums().await,
@@ -224,6 +236,10 @@ impl RecoveryOptions {
         Ok(())
     }
 
+    fn select_mirror_address(&self, from_mirror: bool) -> Option<&str> {
+        from_mirror.then(|| self.index_nodes[0].as_str())
+    }
+
     async fn fetch_survivors(&self) -> anyhow::Result<Survivors> {
         Ok(Survivors::fetch(&self.secret.create_client()?, &self.index_nodes).await?)
     }
@@ -237,14 +253,21 @@ impl RecoveryOptions {
     async fn restore_archive(
         self,
         storage_nodes: &[String],
+        from_mirror: bool,
         directory: &Path,
     ) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let ArchiveCopy { backup, min_archived_unix_ms, missing_node_names } =
-            ArchiveCopy::create(&client, storage_nodes, disk, &create_row_counter("verified"))
-                .await
-                .context("nothing was changed: cannot read the index archive")?;
+        let mirror_address = self.select_mirror_address(from_mirror);
+        let ArchiveCopy { backup, min_archived_unix_ms, missing_node_names } = ArchiveCopy::create(
+            &client,
+            storage_nodes,
+            mirror_address,
+            disk,
+            &create_row_counter("verified"),
+        )
+        .await
+        .context("nothing was changed: cannot read the index archive")?;
         println!(
             "The archive is complete: {} rows. Its shards last changed between {} and {}.",
             backup.manifest.count_rows(),
@@ -257,7 +280,7 @@ impl RecoveryOptions {
         Ok(())
     }
 
-    async fn restore_shards(self, directory: &Path) -> anyhow::Result<()> {
+    async fn restore_shards(self, from_mirror: bool, directory: &Path) -> anyhow::Result<()> {
         let survivors = self.fetch_survivors().await?;
         ensure!(
             survivors.list_lost_quorums().is_empty(),
@@ -265,10 +288,15 @@ impl RecoveryOptions {
              recover-quorum` first"
         );
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let shards =
-            LostShards::copy_from_archive(survivors, disk, &create_row_counter("verified"))
-                .await
-                .context("nothing was changed")?;
+        let mirror_address = self.select_mirror_address(from_mirror);
+        let shards = LostShards::copy_from_archive(
+            survivors,
+            mirror_address,
+            disk,
+            &create_row_counter("verified"),
+        )
+        .await
+        .context("nothing was changed")?;
         for copy in &shards.copies {
             let archived_at = format_unix_time(copy.archived_unix_ms);
             println!(

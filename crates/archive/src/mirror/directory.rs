@@ -1,0 +1,109 @@
+//! A mirror in a directory. Several machines write to it, so it is not locked as a data directory is.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::MirrorTarget;
+
+/// Bounds the threads that a hung mount can block.
+const MAX_CONCURRENT_OPERATIONS: usize = 16;
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct DirectoryTarget {
+    root: PathBuf,
+    permits: Arc<Semaphore>,
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().expect("the path is below the mirror's root")
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}
+
+impl DirectoryTarget {
+    /// Never creates `root`, whose absence can mean that its filesystem is not mounted.
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)) }
+    }
+
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        key: &str,
+        operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let path = self.root.join(key);
+        let run = async {
+            let permit = self.permits.clone().acquire_owned().await;
+            spawn_blocking(move || {
+                let _permit = permit;
+                operation(&path)
+            })
+            .await?
+        };
+        timeout(OPERATION_TIMEOUT, run).await?
+    }
+}
+
+#[async_trait]
+impl MirrorTarget for DirectoryTarget {
+    async fn list_objects(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let list = |path: &Path| match fs::read_dir(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && get_parent(path).is_dir() => {
+                Ok(Vec::new())
+            }
+            entries => {
+                entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+            }
+        };
+        self.run_operation(prefix, list).await
+    }
+
+    async fn read_object(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let read = move |path: &Path| {
+            let mut file = File::open(path)?;
+            file.seek(SeekFrom::Start(range.start))?;
+            let mut buffer = Vec::new();
+            file.take(range.end - range.start).read_to_end(&mut buffer)?;
+            Ok(buffer.into())
+        };
+        self.run_operation(key, read).await
+    }
+
+    async fn write_object(&self, key: &str, bytes: Bytes) -> io::Result<()> {
+        let temporary_path = self.root.join(format!("{key}.tmp"));
+        let write = move |path: &Path| {
+            match fs::create_dir(get_parent(path)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                result => result.and_then(|()| sync_parent(get_parent(path)))?,
+            }
+            // Another leader may be writing the same bytes to this file.
+            let mut file =
+                File::options().write(true).create(true).truncate(false).open(&temporary_path)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            fs::rename(temporary_path, path)?;
+            sync_parent(path)
+        };
+        self.run_operation(key, write).await
+    }
+
+    async fn remove_object(&self, key: &str) -> io::Result<()> {
+        let remove = |path: &Path| match fs::remove_file(path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => sync_parent(path),
+        };
+        self.run_operation(key, remove).await
+    }
+}
