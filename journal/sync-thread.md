@@ -80,4 +80,4 @@ Files cost as much with direct I/O on ext4 with `discard` (433) as on tmpfs, and
 | One write per message | +137 | Batches must stay when the cores are busy. |
 
 The other user code has no hot spot. In profiles of 0.3.0 under both loads, no function of the append or read path in `storage` or
-`commit-log` reached 1% of a storage node's samples. For small objects the largest cost is packing: see [packing.md](packing.md).
+`commit-log` reached 1% of a storage node's samples. For small objects the largest cost is packing: see [reclamation-cost.md](reclamation-cost.md).
