@@ -7,6 +7,7 @@ mod compaction;
 mod deletion_samples;
 mod options;
 mod reader;
+mod short_reader;
 #[cfg(test)]
 mod tests;
 mod verification;
@@ -26,6 +27,7 @@ use rocksdb::{Cache, DB, ErrorKind, LiveFile, WriteBatch, WriteOptions};
 
 use self::deletion_samples::{DeletionSamples, RowFilter};
 use self::reader::RocksReader;
+use self::short_reader::ShortReader;
 use super::{
     Mutation, ReadLimit, RowVisitor, Store, StoreReader, StoreTask, TaskStep, compute_space_reserve,
 };
@@ -217,7 +219,10 @@ impl Store for RocksStore {
     }
 
     fn create_query_snapshot(&self, limit: ReadLimit) -> Box<dyn StoreReader + '_> {
-        Box::new(RocksReader::new_snapshot(self.database(), Some(limit)))
+        match limit {
+            ReadLimit::Short => Box::new(ShortReader::new(self.database())),
+            _ => Box::new(RocksReader::new_snapshot(self.database(), Some(limit))),
+        }
     }
 
     fn plan_task(&self, task: StoreTask) -> io::Result<Vec<TaskStep>> {

@@ -9,13 +9,13 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rocksdb::perf::{PerfStatsLevel, set_perf_stats};
-use rocksdb::{ErrorKind, ReadOptions, ReadTier, Snapshot};
+use rocksdb::{DBRawIterator, ErrorKind, ReadOptions, ReadTier, Snapshot};
 
 use super::{Database, convert_error};
 use crate::store::{ReadLimit, RowVisitor, ScanStep, StoreReader};
 
 /// Skipping a deleted row takes about 0.2 microseconds.
-const MAX_SHORT_SKIP_COUNT: u64 = 64;
+pub const MAX_SHORT_SKIP_COUNT: u64 = 64;
 const COMPACTION_SKIP_COUNT: u64 = 1024;
 const MAX_QUERY_SKIP_COUNT: u64 = 1 << 20;
 /// For one short scan. A seek counts as [`SEEK_COST`] steps.
@@ -84,12 +84,31 @@ impl<'a> RocksReader<'a> {
         max_skip_count: u64,
         visit: &mut RowVisitor,
     ) -> io::Result<bool> {
+        let mut cursor = self.create_cursor(Some(end), max_skip_count);
+        self.visit_rows(&mut cursor, position, visit)?;
+        match cursor.status() {
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
+            result => result.map(|()| true).map_err(convert_error),
+        }
+    }
+
+    pub fn create_cursor(&self, end: Option<&[u8]>, max_skip_count: u64) -> DBRawIterator<'a> {
+        set_perf_stats(PerfStatsLevel::Disable);
         let mut options = self.create_options();
-        let mut step_count = 0;
-        options.set_iterate_upper_bound(end);
+        end.into_iter().for_each(|end| options.set_iterate_upper_bound(end));
         options.set_max_skippable_internal_keys(max_skip_count);
+        self.database.rocks.raw_iterator_opt(options)
+    }
+
+    /// Keeps `position` above the visited rows. The caller must check the status of `cursor`.
+    pub fn visit_rows(
+        &self,
+        cursor: &mut DBRawIterator,
+        position: &mut Vec<u8>,
+        visit: &mut RowVisitor,
+    ) -> io::Result<()> {
+        let mut step_count = 0;
         self.count_steps(&mut step_count, SEEK_COST)?;
-        let mut cursor = self.database.rocks.raw_iterator_opt(options);
         cursor.seek(&position);
         while let Some((key, value)) = cursor.item() {
             match visit(key, value)? {
@@ -108,10 +127,7 @@ impl<'a> RocksReader<'a> {
                 ScanStep::Stop => break,
             }
         }
-        match cursor.status() {
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(false),
-            result => result.map(|()| true).map_err(convert_error),
-        }
+        Ok(())
     }
 
     /// If a long run of deleted rows follows `key`, returns the range between the live rows around it.
@@ -140,7 +156,6 @@ impl StoreReader for RocksReader<'_> {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut RowVisitor) -> io::Result<()> {
-        set_perf_stats(PerfStatsLevel::Disable);
         let mut position = start.to_vec();
         if let Some(limit @ (ReadLimit::NonBlocking | ReadLimit::Short)) = self.limit {
             return match self.try_scan(&mut position, end, MAX_SHORT_SKIP_COUNT, visit)? {
