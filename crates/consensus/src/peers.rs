@@ -39,6 +39,8 @@ pub struct PeerState {
     pub is_disconnected: bool,
     /// The tick at which `is_disconnected` last became true.
     pub disconnection_tick: u64,
+    /// The highest is that of the peer whose response last reached an unconfirmed ReadIndex round.
+    pub confirmation_rank: u64,
 }
 
 impl PeerState {
@@ -57,36 +59,46 @@ impl PeerState {
 }
 
 #[derive(Default)]
-pub struct Peers(pub BTreeMap<NodeId, PeerState>);
+pub struct Peers {
+    pub states: BTreeMap<NodeId, PeerState>,
+    confirmation_count: u64,
+}
 
 impl Peers {
     pub fn get(&self, node_id: NodeId) -> Option<&PeerState> {
-        self.0.get(&node_id)
+        self.states.get(&node_id)
     }
 
     pub fn set_members(&mut self, node_ids: &BTreeSet<NodeId>) {
-        self.0.retain(|node_id, _| node_ids.contains(node_id));
+        self.states.retain(|node_id, _| node_ids.contains(node_id));
         for node_id in node_ids {
-            self.0.entry(*node_id).or_default();
+            self.states.entry(*node_id).or_default();
+        }
+    }
+
+    pub fn record_confirmation(&mut self, node_id: NodeId) {
+        if let Some(peer) = self.states.get_mut(&node_id) {
+            self.confirmation_count += 1;
+            peer.confirmation_rank = self.confirmation_count;
         }
     }
 
     /// Returns whether a peer has just become late.
     pub fn tick(&mut self) -> bool {
-        self.0
+        self.states
             .values_mut()
             .for_each(|peer| peer.silent_ticks = peer.silent_ticks.saturating_add(1));
-        self.0.values().any(|peer| peer.silent_ticks == MAX_TIMELY_TICKS + 1)
+        self.states.values().any(|peer| peer.silent_ticks == MAX_TIMELY_TICKS + 1)
     }
 
     /// Whether some peer has failed so recently that its groups may still be electing.
     pub fn has_recent_failure(&self) -> bool {
-        self.0.values().any(|peer| !peer.is_timely() && peer.silent_ticks <= FAILOVER_TICKS)
+        self.states.values().any(|peer| !peer.is_timely() && peer.silent_ticks <= FAILOVER_TICKS)
     }
 
     /// Whether some peer is catching up, or has been absent for at most `max_absent_ticks`.
     pub fn expects_catch_up(&self, max_absent_ticks: u32) -> bool {
-        self.0.values().any(|peer| {
+        self.states.values().any(|peer| {
             let is_rejoining = peer.heartbeat.is_some_and(|heartbeat| heartbeat.is_rejoining);
             peer.silent_ticks <= max_absent_ticks && (is_rejoining || !peer.is_timely())
         })
