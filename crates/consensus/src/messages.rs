@@ -11,20 +11,15 @@ use crate::rejoin::{RejoinAnswer, RejoinRequest};
 use crate::wire::{EntryId, WireEntry, are_entries_valid};
 use crate::write_set::WriteSet;
 
-/// Asks a follower to confirm that it has seen no term after `term`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ReadProbe {
-    pub term: u64,
-    pub round: u64,
-    /// Otherwise the probe and its response only share frames that are sent anyway.
-    pub is_required: bool,
-}
-
 #[derive(Serialize, Deserialize)]
 pub enum RaftGroupMessage {
     Raft(WireMessage),
     WriteSet(WriteSet),
-    ReadProbe(ReadProbe),
+    /// Asks a follower to confirm that it has seen no term after `term`.
+    ReadProbe {
+        term: u64,
+        round: u64,
+    },
     ReadProbeResponse {
         round: u64,
     },

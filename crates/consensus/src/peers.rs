@@ -39,8 +39,6 @@ pub struct PeerState {
     pub is_disconnected: bool,
     /// The tick at which `is_disconnected` last became true.
     pub disconnection_tick: u64,
-    /// The highest is that of the peer whose response last reached an unconfirmed ReadIndex round.
-    pub confirmation_rank: u64,
 }
 
 impl PeerState {
@@ -59,46 +57,36 @@ impl PeerState {
 }
 
 #[derive(Default)]
-pub struct Peers {
-    pub states: BTreeMap<NodeId, PeerState>,
-    confirmation_count: u64,
-}
+pub struct Peers(pub BTreeMap<NodeId, PeerState>);
 
 impl Peers {
     pub fn get(&self, node_id: NodeId) -> Option<&PeerState> {
-        self.states.get(&node_id)
+        self.0.get(&node_id)
     }
 
     pub fn set_members(&mut self, node_ids: &BTreeSet<NodeId>) {
-        self.states.retain(|node_id, _| node_ids.contains(node_id));
+        self.0.retain(|node_id, _| node_ids.contains(node_id));
         for node_id in node_ids {
-            self.states.entry(*node_id).or_default();
-        }
-    }
-
-    pub fn record_confirmation(&mut self, node_id: NodeId) {
-        if let Some(peer) = self.states.get_mut(&node_id) {
-            self.confirmation_count += 1;
-            peer.confirmation_rank = self.confirmation_count;
+            self.0.entry(*node_id).or_default();
         }
     }
 
     /// Returns whether a peer has just become late.
     pub fn tick(&mut self) -> bool {
-        self.states
+        self.0
             .values_mut()
             .for_each(|peer| peer.silent_ticks = peer.silent_ticks.saturating_add(1));
-        self.states.values().any(|peer| peer.silent_ticks == MAX_TIMELY_TICKS + 1)
+        self.0.values().any(|peer| peer.silent_ticks == MAX_TIMELY_TICKS + 1)
     }
 
     /// Whether some peer has failed so recently that its groups may still be electing.
     pub fn has_recent_failure(&self) -> bool {
-        self.states.values().any(|peer| !peer.is_timely() && peer.silent_ticks <= FAILOVER_TICKS)
+        self.0.values().any(|peer| !peer.is_timely() && peer.silent_ticks <= FAILOVER_TICKS)
     }
 
     /// Whether some peer is catching up, or has been absent for at most `max_absent_ticks`.
     pub fn expects_catch_up(&self, max_absent_ticks: u32) -> bool {
-        self.states.values().any(|peer| {
+        self.0.values().any(|peer| {
             let is_rejoining = peer.heartbeat.is_some_and(|heartbeat| heartbeat.is_rejoining);
             peer.silent_ticks <= max_absent_ticks && (is_rejoining || !peer.is_timely())
         })

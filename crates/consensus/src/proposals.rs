@@ -101,7 +101,7 @@ impl ProposalQueue {
             return None;
         }
         let now = Instant::now();
-        let mut calls = Vec::with_capacity(self.queued.len().min(MAX_ENTRY_COMMANDS));
+        let mut calls = Vec::new();
         let mut commands = Vec::new();
         let mut byte_count = 0;
         while calls.len() < MAX_ENTRY_COMMANDS

@@ -14,10 +14,8 @@ use std::time::Duration;
 
 use groupstore_runtime::observe_stage;
 use groupstore_types::NodeId;
-use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::peers::Peers;
 use crate::pending_read::PendingRead;
 use crate::protocol::RaftGroupError;
 
@@ -31,7 +29,7 @@ struct Round {
     started_at: Instant,
     calls: Vec<PendingRead>,
     /// The followers that answered this round or a later one.
-    responders: SmallVec<[NodeId; 2]>,
+    responders: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -43,8 +41,8 @@ pub struct ReadQueue {
     running: VecDeque<Round>,
     /// The number of the oldest round that was running at the previous tick.
     oldest_number_at_tick: Option<u64>,
-    /// The followers that have responded since a round was last overdue.
-    responsive_ids: Vec<NodeId>,
+    /// The followers that confirmed the last finished round.
+    previous_responders: Vec<NodeId>,
     confirmed: Vec<PendingRead>,
     /// The index of the leader's first entry in its term.
     term_start_index: u64,
@@ -75,26 +73,15 @@ impl ReadQueue {
         }
         let number = self.last_round_number.wrapping_add(1);
         let calls = std::mem::take(&mut self.queued);
-        self.running.push_back(Round {
-            number,
-            started_at: now,
-            calls,
-            responders: SmallVec::new(),
-        });
+        self.running.push_back(Round { number, started_at: now, calls, responders: Vec::new() });
         self.last_round_number = number;
         Some(number)
     }
 
-    /// Whether a round must ask `voter`. A quorum of the responsive followers is enough. All groups
-    /// prefer the same `peers`, so that their probes share frames.
-    pub fn needs_probe(&self, voter: NodeId, voters: &[NodeId], peers: &Peers) -> bool {
-        if !is_quorum(&self.responsive_ids, voters) {
-            return true;
-        }
-        let get_rank = |id: NodeId| peers.get(id).map(|peer| peer.confirmation_rank);
-        let is_preferred = |id: &&NodeId| voters.contains(id) && get_rank(**id) > get_rank(voter);
-        self.responsive_ids.contains(&voter)
-            && self.responsive_ids.iter().filter(is_preferred).count() < voters.len() / 2
+    /// Whether a round must ask `voter`. The followers that confirmed the previous round are
+    /// enough, until a round is overdue.
+    pub fn needs_probe(&self, voter: NodeId, voters: &[NodeId]) -> bool {
+        self.previous_responders.contains(&voter) || !is_quorum(&self.previous_responders, voters)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,28 +92,18 @@ impl ReadQueue {
     pub fn find_overdue_round(&mut self) -> Option<u64> {
         let oldest_number = self.running.front().map(|round| round.number);
         let previous_number = std::mem::replace(&mut self.oldest_number_at_tick, oldest_number);
-        if oldest_number? != previous_number? {
-            return None;
-        }
-        self.responsive_ids.clear();
-        Some(self.last_round_number)
+        (oldest_number? == previous_number?).then_some(self.last_round_number)
     }
 
     /// The response also counts for the earlier rounds, whose queries arrived before its probe left.
-    /// Returns whether the round was still running.
-    pub fn record_response(&mut self, sender_id: NodeId, round_number: u64) -> bool {
-        if !self.responsive_ids.contains(&sender_id) {
-            self.responsive_ids.push(sender_id);
-        }
-        let Some(index) = self.running.iter().position(|round| round.number == round_number) else {
-            return false;
-        };
-        for round in self.running.range_mut(..=index) {
-            if !round.responders.contains(&sender_id) {
-                round.responders.push(sender_id);
+    pub fn record_response(&mut self, sender_id: NodeId, round_number: u64) {
+        if let Some(index) = self.running.iter().position(|round| round.number == round_number) {
+            for round in self.running.range_mut(..=index) {
+                if !round.responders.contains(&sender_id) {
+                    round.responders.push(sender_id);
+                }
             }
         }
-        true
     }
 
     /// Ends the rounds to which a majority has responded. The leader must be one of `voters`.
@@ -140,6 +117,7 @@ impl ReadQueue {
             );
             observe_stage!("read_index_round", round.started_at);
             self.confirmed.append(&mut round.calls);
+            self.previous_responders = round.responders;
         }
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::RaftGroupId;
-use crate::messages::{RaftGroupMessage, ReadProbe, WireMessage};
+use crate::messages::{RaftGroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat};
 use crate::protocol::{AddressBook, Peer};
 use crate::write_set::WriteSet;
@@ -19,8 +19,6 @@ use crate::write_set::WriteSet;
 const MAX_FRAME_ENTRY_BYTES: usize = 4 << 20;
 /// A read probe does not wait behind more entries than this.
 const MAX_SHARED_FRAME_BYTES: usize = 128 << 10;
-/// For one recipient. Further responses are dropped, which at most makes a round overdue.
-const MAX_DEFERRED_RESPONSE_COUNT: usize = 4096;
 const ADDRESS_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Log replication travels with `IS_DATA`; heartbeats and votes have their own connection.
@@ -59,18 +57,12 @@ struct PendingFrame {
 }
 
 /// A read probe or its response, which shares a frame with appends if there are any.
-struct ReadProbeMessage {
-    group_id: RaftGroupId,
-    recipient_id: NodeId,
-    message: RaftGroupMessage,
+pub struct ReadProbeMessage {
+    pub group_id: RaftGroupId,
+    pub recipient_id: NodeId,
+    pub message: RaftGroupMessage,
     /// Otherwise it is sent only in such a frame.
-    is_required: bool,
-}
-
-/// Answers a probe that was not required. It confirms the round only if another follower is late.
-struct DeferredResponse {
-    group_id: RaftGroupId,
-    round: u64,
+    pub is_required: bool,
 }
 
 pub struct Transport {
@@ -86,8 +78,6 @@ pub struct Transport {
     next_announcements: BTreeMap<NodeId, Instant>,
     frames: BTreeMap<Destination, PendingFrame>,
     read_probes: Vec<ReadProbeMessage>,
-    /// They leave with the next frame to their recipient. A peer gets one at every tick.
-    deferred_responses: BTreeMap<NodeId, Vec<DeferredResponse>>,
     frame_counter: IntCounter,
     /// `MsgSnapshot` messages, which the driver turns into transfers.
     pub snapshot_requests: Vec<(RaftGroupId, Message)>,
@@ -104,7 +94,6 @@ impl Transport {
         Self {
             heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
             read_probes: Vec::new(),
-            deferred_responses: BTreeMap::new(),
             frame_counter: get_event_counter("raft_frame"),
             client,
             local,
@@ -134,38 +123,8 @@ impl Transport {
         self.frames.entry(Destination { recipient_id, is_data: false }).or_default();
     }
 
-    pub fn queue_read_probe(
-        &mut self,
-        group_id: RaftGroupId,
-        recipient_id: NodeId,
-        probe: ReadProbe,
-    ) {
-        let message = RaftGroupMessage::ReadProbe(probe);
-        let is_required = probe.is_required;
-        self.read_probes.push(ReadProbeMessage { group_id, recipient_id, message, is_required });
-    }
-
-    pub fn queue_probe_response(
-        &mut self,
-        group_id: RaftGroupId,
-        recipient_id: NodeId,
-        probe: ReadProbe,
-    ) {
-        let ReadProbe { round, is_required, .. } = probe;
-        if is_required {
-            let message = RaftGroupMessage::ReadProbeResponse { round };
-            self.read_probes.push(ReadProbeMessage {
-                group_id,
-                recipient_id,
-                message,
-                is_required,
-            });
-            return;
-        }
-        let responses = self.deferred_responses.entry(recipient_id).or_default();
-        if responses.len() < MAX_DEFERRED_RESPONSE_COUNT {
-            responses.push(DeferredResponse { group_id, round });
-        }
+    pub fn queue_read_probe(&mut self, probe: ReadProbeMessage) {
+        self.read_probes.push(probe);
     }
 
     /// It follows the appends of its entries on their connection.
@@ -218,13 +177,7 @@ impl Transport {
                 frame.messages.push((group_id, message));
             }
         }
-        while let Some((Destination { recipient_id, is_data }, mut frame)) = self.frames.pop_first()
-        {
-            if let Some(responses) = self.deferred_responses.get_mut(&recipient_id) {
-                for DeferredResponse { group_id, round } in responses.drain(..) {
-                    frame.messages.push((group_id, RaftGroupMessage::ReadProbeResponse { round }));
-                }
-            }
+        while let Some((Destination { recipient_id, is_data }, frame)) = self.frames.pop_first() {
             let Some(address) = self.addresses.get(&recipient_id) else { continue };
             let max_peer_bytes = self.max_queued_bytes / self.peer_count.max(1);
             let mut known_peers = Vec::new();

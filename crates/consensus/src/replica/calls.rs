@@ -4,11 +4,12 @@ use std::io;
 
 use super::Replica;
 use crate::context::Context;
-use crate::messages::{RaftGroupMessage, ReadProbe};
+use crate::messages::RaftGroupMessage;
 use crate::pending_read::PendingRead;
 use crate::proposals::{Call, fail_calls};
 use crate::protocol::{Operation, RaftGroupError};
 use crate::queries::StoredState;
+use crate::transport::ReadProbeMessage;
 
 const MAX_PENDING_WRITES: usize = 256;
 
@@ -124,9 +125,12 @@ impl Replica {
             self.reads.confirm_rounds(voters);
             if let Some(round) = self.reads.start_round() {
                 for peer in voters.iter().filter(|peer| **peer != context.node_id) {
-                    let is_required = self.reads.needs_probe(*peer, voters, &context.peers);
-                    let probe = ReadProbe { term: self.node.raft.term, round, is_required };
-                    context.transport.queue_read_probe(self.group_id, *peer, probe);
+                    context.transport.queue_read_probe(ReadProbeMessage {
+                        group_id: self.group_id,
+                        recipient_id: *peer,
+                        message: RaftGroupMessage::ReadProbe { term: self.node.raft.term, round },
+                        is_required: self.reads.needs_probe(*peer, voters),
+                    });
                 }
                 // A single voter needs no answer.
                 self.reads.confirm_rounds(voters);
@@ -144,12 +148,8 @@ impl Replica {
     /// Asks all voters, on the connection that no append delays.
     pub(super) fn repeat_read_probes(&self, context: &mut Context, round: u64) {
         for peer in self.log().membership.voters.iter().filter(|peer| **peer != context.node_id) {
-            let probe = ReadProbe { term: self.node.raft.term, round, is_required: true };
-            context.transport.queue_message(
-                self.group_id,
-                *peer,
-                RaftGroupMessage::ReadProbe(probe),
-            );
+            let probe = RaftGroupMessage::ReadProbe { term: self.node.raft.term, round };
+            context.transport.queue_message(self.group_id, *peer, probe);
         }
     }
 }

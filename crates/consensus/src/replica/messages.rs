@@ -8,7 +8,8 @@ use raft::eraftpb::{Message, MessageType};
 use super::Replica;
 use crate::context::Context;
 use crate::health::{EpochPair, HealthReport};
-use crate::messages::{RaftGroupMessage, ReadProbe};
+use crate::messages::RaftGroupMessage;
+use crate::transport::ReadProbeMessage;
 use crate::wire::EntryId;
 
 impl Replica {
@@ -34,7 +35,9 @@ impl Replica {
                     None => warn_rate_limited!(%sender_id, "ignored a malformed Raft message"),
                 }
             }
-            RaftGroupMessage::ReadProbe(probe) => self.answer_read_probe(context, sender_id, probe),
+            RaftGroupMessage::ReadProbe { term, round } => {
+                self.answer_read_probe(context, sender_id, term, round)
+            }
             RaftGroupMessage::Leading { term, epoch } => {
                 if !self.is_silent() {
                     let epochs = self.record_leader_epoch(context, sender_id, term, epoch);
@@ -42,9 +45,7 @@ impl Replica {
                 }
             }
             RaftGroupMessage::ReadProbeResponse { round } => {
-                if self.reads.record_response(sender_id, round) {
-                    context.peers.record_confirmation(sender_id);
-                }
+                self.reads.record_response(sender_id, round)
             }
             RaftGroupMessage::LeadershipOffer { leader_count } => {
                 self.answer_leadership_offer(context, sender_id, leader_count)
@@ -56,9 +57,20 @@ impl Replica {
     }
 
     /// The answer promises only that no later term has been seen, so it waits for no sync.
-    pub fn answer_read_probe(&self, context: &mut Context, sender_id: NodeId, probe: ReadProbe) {
-        if !self.is_silent() && self.node.raft.term <= probe.term {
-            context.transport.queue_probe_response(self.group_id, sender_id, probe);
+    pub fn answer_read_probe(
+        &self,
+        context: &mut Context,
+        sender_id: NodeId,
+        term: u64,
+        round: u64,
+    ) {
+        if !self.is_silent() && self.node.raft.term <= term {
+            context.transport.queue_read_probe(ReadProbeMessage {
+                group_id: self.group_id,
+                recipient_id: sender_id,
+                message: RaftGroupMessage::ReadProbeResponse { round },
+                is_required: true,
+            });
         }
     }
 

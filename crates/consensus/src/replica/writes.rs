@@ -9,7 +9,6 @@ use groupstore_commit_log::Position;
 use groupstore_types::NodeId;
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{ProgressState, Ready, StateRole};
-use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::Replica;
@@ -27,9 +26,8 @@ pub struct PendingWrite {
     pub started_at: Instant,
     /// The number of the last `Ready` that waits for this write, or 0.
     ready_number: u64,
-    entry_ids: SmallVec<[EntryId; 1]>,
-    /// A follower's write normally has one, which acknowledges it.
-    messages: SmallVec<[Message; 1]>,
+    entry_ids: Vec<EntryId>,
+    messages: Vec<Message>,
     term: u64,
     commit_index: u64,
     last_index: u64,
@@ -175,7 +173,7 @@ impl Replica {
             started_at: Instant::now(),
             ready_number: 0,
             entry_ids: entries.iter().map(EntryId::from).collect(),
-            messages: SmallVec::new(),
+            messages: Vec::new(),
             term: self.log().hard_state.term,
             commit_index: self.log().hard_state.commit,
             last_index: self.log().get_last_index(),

@@ -15,7 +15,6 @@ use groupstore_types::{codec, compute_crc};
 use raft::Storage;
 use raft::eraftpb::{Entry, HardState};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use self::replay::replay_files;
 use crate::keyspace::RaftGroupMeta;
@@ -25,8 +24,6 @@ use crate::{CorruptionError, RaftGroupId};
 
 const EXTENSION: &str = "raft";
 const MAX_BATCH_BYTES: usize = 16 << 20;
-/// Enough for the ID and the lengths of an encoded entry.
-const ENTRY_OVERHEAD_BYTES: usize = 24;
 const MAX_FETCH_BYTES: usize = 1 << 20;
 const FETCH_LENGTH_HINT: usize = 2 << 10;
 /// Verification shares the driver's thread, and pauses after this many bytes.
@@ -58,9 +55,7 @@ pub fn encode_record(group_id: RaftGroupId, log: &ReplicaLog, new_entries: Vec<E
         base: log.base(),
         last_index: log.get_last_index(),
     };
-    let capacity = new_entries.iter().map(|entry| entry.data.len() + ENTRY_OVERHEAD_BYTES).sum();
-    let entries: SmallVec<[_; 1]> = new_entries.into_iter().map(WireEntry::from).collect();
-    let payload = codec::encode_after(Vec::with_capacity(capacity), &entries);
+    let payload = codec::encode(&Vec::from_iter(new_entries.into_iter().map(WireEntry::from)));
     let payload_crc = compute_crc(&payload);
     Record::new(&header, payload.into(), payload_crc)
 }
