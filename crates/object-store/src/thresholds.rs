@@ -12,6 +12,8 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The part of it that a new request may wait for memory. It may also wait this long for a slot,
 /// however slow the cluster is.
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A request keeps its slot while it waits for its client for at least this long.
+pub const MIN_CLIENT_GRACE: Duration = Duration::from_millis(10);
 /// The longest wait for a slot, and that of an admitted upload for memory.
 pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A download cannot be refused after its head is sent, so it retries each read for this long.
@@ -25,11 +27,13 @@ pub const BYTES_PER_SLOT: usize = 256 << 10;
 /// Each slot after its first may add this much to the latency of a chunk.
 pub const LATENCY_PER_EXTRA_SLOT: Duration = Duration::from_millis(15);
 pub const MIN_LIMIT: f64 = 16.0;
-/// Outside an overload, the limit is computed as if the load were this much higher. So a light load
+/// Without pressure, the limit is computed as if the load were this much higher. So a light load
 /// is still served when something else makes the cluster slow.
 pub const SPARE_SLOT_COUNT: f64 = 32.0;
 /// While no request waits, the limit is at least this.
 pub const IDLE_LIMIT: f64 = 512.0;
+/// While the cluster has no queues, the limit is at least this multiple of the load.
+pub const IDLE_GROWTH_FACTOR: f64 = 3.0;
 /// The limit changes once per window.
 pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(50);
 pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
@@ -48,33 +52,39 @@ pub const BASE_WINDOW_COUNT: u32 = 8;
 /// What queues may add to the latency of one class of requests. They may always add half of it.
 #[derive(Clone, Copy)]
 pub struct QueueDelays {
-    pub normal: Duration,
-    pub overloaded: Duration,
+    /// While the whole demand is served.
+    pub max: Duration,
+    /// From [`UNSERVED_FRACTION_AT_MIN_DELAY`] on.
+    pub min: Duration,
 }
 
 pub const UPLOAD_QUEUE_DELAYS: QueueDelays =
-    QueueDelays { normal: Duration::from_millis(200), overloaded: Duration::from_millis(30) };
+    QueueDelays { max: Duration::from_millis(200), min: Duration::from_millis(28) };
 /// Reads and deletions tolerate more than uploads, so uploads are shed first. At the onset of an
 /// overload of uploads, reads wait for the same saturated cores.
 pub const OTHER_QUEUE_DELAYS: QueueDelays =
-    QueueDelays { normal: MAX_TARGET_LATENCY, overloaded: Duration::from_millis(400) };
+    QueueDelays { max: MAX_TARGET_LATENCY, min: Duration::from_millis(400) };
+/// The work that may wait at a gate. Even under pressure some does, as slots become free in batches.
+pub const GATE_QUEUE_DELAYS: QueueDelays =
+    QueueDelays { max: REQUEST_TIMEOUT, min: Duration::from_millis(8) };
 /// Leaves the slowest admitted requests within [`REQUEST_TIMEOUT`].
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(800);
-
-// Overload
-
-/// The cluster's queues are full at this fraction of the normal target latency.
-pub const FULL_QUEUE_FRACTION: f64 = 0.75;
-/// First attempts and completions are compared over at least this long.
-pub const OVERLOAD_PERIOD: Duration = Duration::from_millis(500);
-/// An overload begins when a saturated cluster has fallen behind by the demand of this long.
-pub const MAX_BACKLOG: Duration = Duration::from_millis(300);
-pub const MAX_BACKLOG_PER_WINDOW: Duration = Duration::from_millis(125);
-/// Full queues make larger batches, and so may serve this multiple of what short ones do.
-pub const FULL_QUEUE_GAIN: f64 = 1.25;
-/// An overload's target is unreachable if the latency stays above this multiple of it for this long.
-pub const UNREACHABLE_TARGET_FACTOR: f64 = 1.2;
-pub const DRAIN_DURATION: Duration = Duration::from_secs(1);
+/// The lowest limit drains a gateway's queues within this time.
+pub const DRAIN_DURATION: Duration = Duration::from_millis(500);
+/// Must exceed the fraction of the throughput that short queues cost, because of smaller batches.
+pub const UNSERVED_FRACTION_AT_MIN_DELAY: f64 = 0.25;
+/// The unserved fraction is a moving average with this time constant.
+pub const DEMAND_TIME_CONSTANT: Duration = Duration::from_millis(500);
+/// The demand has dropped if its average over a time that is this much longer is this much higher.
+pub const EARLIER_DEMAND_TIME_FACTOR: f64 = 6.0;
+pub const DEMAND_NOISE_FACTOR: f64 = 1.1;
+/// A backlog of this many seconds of demand causes no pressure, and twice that may cause any.
+pub const MAX_BURST_SECONDS: f64 = 0.15;
+/// A stall is one long window, which must not dominate that average.
+pub const MAX_WINDOW_WEIGHT: f64 = 0.25;
+/// A standing backlog is at least this long, and changes by less than this fraction of the demand.
+pub const MIN_STANDING_BACKLOG: Duration = Duration::from_millis(30);
+pub const MAX_STANDING_BACKLOG_CHANGE: f64 = 0.02;
 
 // Shedding
 
@@ -82,8 +92,8 @@ pub const DRAIN_DURATION: Duration = Duration::from_secs(1);
 pub const ACCOUNTING_PERIOD: Duration = Duration::from_millis(500);
 /// Shedding ends after a period with at most this fraction of refusals.
 pub const MAX_RECOVERED_REFUSAL_FRACTION: f64 = 0.01;
-/// The fraction of the limit that retries can always use.
-pub const RETRY_SHARE: f64 = 0.08;
+/// The fraction of the limit that retries can always use, which is at least one slot.
+pub const RETRY_SHARE: f64 = 1.0 / MIN_LIMIT;
 /// An access key with less than this fraction of the busiest key's admissions is never shed.
 pub const MAX_QUIET_KEY_USAGE: f32 = 0.25;
 /// The slots that the requests for a failing shard may hold.

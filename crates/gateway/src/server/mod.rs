@@ -10,6 +10,7 @@ mod limits;
 mod metrics;
 mod proxy;
 mod record;
+mod refusals;
 mod scaler;
 mod workers;
 

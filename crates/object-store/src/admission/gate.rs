@@ -16,12 +16,14 @@ use tokio::time::{Instant, timeout_at};
 
 use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
 use super::policy::{Claim, History, Lane, Load};
+use super::pressure::Demand;
 use super::{AdmissionRequest, LatencySource, RequestClass};
 use crate::RefusalReason;
 use crate::context::{RequestContext, convert_partial_deadline};
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    CONTINUATION_TIMEOUT, LATENCY_PER_EXTRA_SLOT, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
+    CONTINUATION_TIMEOUT, LATENCY_PER_EXTRA_SLOT, MIN_CLIENT_GRACE, OTHER_QUEUE_DELAYS,
+    UPLOAD_QUEUE_DELAYS,
 };
 
 pub struct Gate {
@@ -36,12 +38,13 @@ struct State {
     limit: AdaptiveLimit,
     load: Load,
     history: History,
+    demand: Demand,
     /// While shedding, a slow upload whose body has arrived lets another one start, although the
     /// lanes are full. That one's body arrives seconds later, when the cluster would otherwise be idle.
     upload_credit: f64,
     /// Running uploads, and requests that may bypass the backlog. They are served first.
     priority_waiters: VecDeque<Waiter>,
-    /// New requests, oldest first. Empty during an overload.
+    /// New requests, oldest first.
     new_waiters: VecDeque<Waiter>,
 }
 
@@ -64,8 +67,8 @@ pub struct Slot {
     start: Instant,
     /// The slots in use at `start`.
     load: usize,
-    /// How long the slot is kept during waits for the client. Nonzero if others compete for it, so
-    /// that heads whose bodies follow a moment later cannot all pass through one slot.
+    /// How long the slot is kept during waits for the client, so that heads whose bodies follow a
+    /// moment later cannot all pass through one slot. It is longer if others compete for the slot.
     pub client_grace: Duration,
     /// The waits for the client while the slot was held.
     pub excluded_duration: Duration,
@@ -89,10 +92,15 @@ pub enum SlotOutcome {
 impl State {
     /// Once some requests must be refused, those are the oldest, so that the others stay fast.
     fn take_next_waiter(&mut self) -> Option<Waiter> {
-        self.priority_waiters.pop_front().or_else(|| match self.history.is_shedding() {
-            true => self.new_waiters.pop_back(),
-            false => self.new_waiters.pop_front(),
-        })
+        if !self.priority_waiters.is_empty() {
+            return self.priority_waiters.pop_front();
+        }
+        if !self.history.is_shedding() {
+            return self.new_waiters.pop_front();
+        }
+        let has_retry_slot = self.load.has_retry_slot(self.limit.get_limit());
+        std::iter::from_fn(|| self.new_waiters.pop_back())
+            .find(|waiter| has_retry_slot || !waiter.claim.is_retry)
     }
 }
 
@@ -113,6 +121,7 @@ impl Gate {
                 limit: AdaptiveLimit::new(queue_delays),
                 load: Load::new(shard_count),
                 history: History::new(),
+                demand: Demand::default(),
                 upload_credit: 0.0,
                 priority_waiters: VecDeque::new(),
                 new_waiters: VecDeque::new(),
@@ -148,19 +157,13 @@ impl Gate {
             return Err(RefusalReason::ShardBusy);
         }
         state.history.arrival_count += 1;
-        state.limit.first_attempt_count += usize::from(!claim.is_retry);
-        // Waiting would only delay the refusals, and the next arrival takes a free slot.
-        let is_overloaded = state.limit.overload.is_overloaded();
-        if is_overloaded {
-            state.new_waiters.clear();
-        }
+        state.demand.requested_count += usize::from(!claim.is_retry);
         let may_bypass =
             state.load.has_priority(&claim) || state.load.has_bypass_slot(&claim, limit);
         let is_full = state.load.main >= limit;
         let has_credit = is_shedding && state.upload_credit >= 1.0;
-        let has_no_slot = is_overloaded && is_full && !has_credit;
         let has_no_retry_slot = is_shedding && claim.is_retry && !state.load.has_retry_slot(limit);
-        if (has_no_slot || has_no_retry_slot) && !may_bypass {
+        if has_no_retry_slot && !may_bypass {
             state.history.record_refusal(request.object_key, now);
             return Err(state.load.get_refusal_reason(&claim, limit));
         }
@@ -193,7 +196,9 @@ impl Gate {
 
     /// Decides on a chunk of an admitted upload, which is never refused at once.
     pub fn enter_chunk(self: &Arc<Self>, claim: Claim) -> Entry {
-        self.enter_claim(&mut self.state.lock(), claim, false, Instant::now())
+        let mut state = self.state.lock();
+        state.demand.released_count -= 1;
+        self.enter_claim(&mut state, claim, false, Instant::now())
     }
 
     fn enter_claim(
@@ -213,7 +218,8 @@ impl Gate {
         }
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter { claim, sender };
-        match (state.load.has_priority(&claim), is_new) {
+        let has_priority = state.load.has_priority(&claim);
+        match (has_priority, is_new) {
             (true, _) => state.priority_waiters.push_front(waiter),
             (false, false) => state.priority_waiters.push_back(waiter),
             (false, true) => {
@@ -225,7 +231,8 @@ impl Gate {
                 state.new_waiters.drain(..excess_count);
             }
         }
-        let max_wait = if is_new { state.limit.get_max_wait() } else { CONTINUATION_TIMEOUT };
+        let max_wait =
+            if is_new && !has_priority { state.limit.get_max_wait() } else { CONTINUATION_TIMEOUT };
         Entry::Queued { receiver, max_wait }
     }
 
@@ -248,7 +255,7 @@ impl Gate {
             client_grace: if is_contended {
                 state.limit.get_target_latency()
             } else {
-                Duration::ZERO
+                MIN_CLIENT_GRACE
             },
             excluded_duration: Duration::ZERO,
             waits: Waits::default(),
@@ -287,6 +294,8 @@ impl Gate {
         state.history.advance_time(now);
         let load = WindowLoad {
             base_latency: (self.get_cluster_latencies)().compute_base_latency(self.class),
+            demand: std::mem::take(&mut state.demand),
+            has_quiet_key: state.history.shares.has_quiet_key(),
             is_shedding: state.history.is_shedding(),
         };
         state.limit.finish_window(load, now);
@@ -315,6 +324,7 @@ impl Drop for Slot {
         let now = Instant::now();
         let mut state = self.gate.state.lock();
         state.load.remove_claim(&self.claim, self.lane);
+        state.demand.released_count += 1;
         if matches!(self.outcome, SlotOutcome::Success | SlotOutcome::ShardFailure) {
             state.load.set_shard_failing(&self.claim, self.outcome == SlotOutcome::ShardFailure);
         }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::RefusalReason;
-use crate::thresholds::KEY_BURST_DURATION;
+use crate::thresholds::{KEY_BURST_DURATION, MAX_QUIET_KEY_USAGE};
 
 /// Counts each access key's recent admissions. Only authenticated keys get an entry.
 #[derive(Default)]
@@ -24,6 +24,10 @@ impl KeyShares {
     pub fn get_usage(&self, access_key: &str) -> f32 {
         let count = self.counts.get(access_key).copied().unwrap_or(0);
         (count + 1) as f32 / (self.max_count + 1) as f32
+    }
+
+    pub fn has_quiet_key(&self) -> bool {
+        self.counts.keys().any(|access_key| self.get_usage(access_key) < MAX_QUIET_KEY_USAGE)
     }
 
     pub fn record_admission(&mut self, access_key: &str) {

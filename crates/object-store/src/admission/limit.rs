@@ -1,23 +1,18 @@
 //! Finds the concurrency that keeps the cluster busy and its queues short. Performs no I/O.
 //!
-//! The target latency is the time that a request needs for its syncs and round trips, plus a queue
-//! delay. Those are measured directly, so nothing has to be inferred from latencies that include
-//! queues, and all gateways have the same target. After each window, the limit moves to
-//! `load * target / latency + sqrt(load)`. The first term is Little's law. The second makes the
-//! shares of gateways converge.
-//!
-//! The queue delay is long while that may serve the whole demand, and short when nothing would.
+//! After each window, the limit moves to `load * target / latency + sqrt(load)`. The first term is
+//! Little's law. The second makes the shares of gateways converge.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::overload::{OverloadDetector, RequestCounts, WindowOutcome};
+use super::pressure::{Demand, DemandWindow, PressureMeter, scale_delay};
+use super::target::TargetLatency;
 use crate::thresholds::{
-    ADMISSION_TIMEOUT, BASE_WINDOW_COUNT, CONTINUATION_TIMEOUT, FULL_QUEUE_FRACTION, IDLE_LIMIT,
-    MAX_TARGET_LATENCY, MIN_LIMIT, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT,
-    OVERLOAD_GROWTH_DURATION, OVERLOAD_PERIOD, QueueDelays, REQUEST_TIMEOUT, SPARE_SLOT_COUNT,
-    UNREACHABLE_TARGET_FACTOR,
+    ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT, GATE_QUEUE_DELAYS, IDLE_GROWTH_FACTOR, IDLE_LIMIT,
+    MIN_LIMIT, MIN_WINDOW_DURATION, MIN_WINDOW_SAMPLE_COUNT, OVERLOAD_GROWTH_DURATION, QueueDelays,
+    REQUEST_TIMEOUT, SPARE_SLOT_COUNT,
 };
 
 /// One completed request or chunk.
@@ -45,7 +40,9 @@ pub struct Waits {
 pub struct WindowLoad {
     /// The latency of this class of requests without queues.
     pub base_latency: Duration,
+    pub demand: Demand,
     pub is_shedding: bool,
+    pub has_quiet_key: bool,
 }
 
 /// The medians and means of a window's samples.
@@ -60,15 +57,12 @@ struct WindowSummary {
 
 pub struct AdaptiveLimit {
     limit: f64,
-    /// `None` unless the cluster's queues were full in the last window.
+    /// `None` while the limit is still growing toward the cluster's capacity.
     max_waiter_count: Option<usize>,
+    max_wait: Duration,
     queue_delays: QueueDelays,
-    pub overload: OverloadDetector,
-    /// In this window.
-    pub first_attempt_count: usize,
-    base_latency: Duration,
-    /// The highest successes per second of the last few windows.
-    max_success_rate: f64,
+    pressure: PressureMeter,
+    target: TargetLatency,
     target_latency: Duration,
     window_start: Instant,
     last_sample_time: Instant,
@@ -80,12 +74,11 @@ impl AdaptiveLimit {
         Self {
             limit: IDLE_LIMIT,
             max_waiter_count: None,
+            max_wait: CONTINUATION_TIMEOUT,
             queue_delays,
-            overload: OverloadDetector::default(),
-            first_attempt_count: 0,
-            base_latency: Duration::ZERO,
-            max_success_rate: 0.0,
-            target_latency: queue_delays.normal,
+            pressure: PressureMeter::default(),
+            target: TargetLatency::new(queue_delays),
+            target_latency: queue_delays.max,
             window_start: Instant::now(),
             last_sample_time: Instant::now(),
             samples: Vec::new(),
@@ -100,11 +93,9 @@ impl AdaptiveLimit {
         self.target_latency
     }
 
-    /// How long a new request may wait for a slot, and still have time for the cluster's work.
+    /// How long a new request may wait for a slot.
     pub fn get_max_wait(&self) -> Duration {
-        REQUEST_TIMEOUT
-            .saturating_sub(self.compute_target(self.queue_delays.normal).mul_f64(1.5))
-            .clamp(ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT)
+        self.max_wait
     }
 
     /// Returns whether the window is complete, so that [`Self::finish_window`] must be called.
@@ -116,38 +107,41 @@ impl AdaptiveLimit {
     }
 
     pub fn finish_window(&mut self, load: WindowLoad, now: Instant) {
-        // All requests of a batch report the same sync, so one window has few independent samples.
-        self.base_latency = match self.base_latency {
-            Duration::ZERO => load.base_latency,
-            latency => (latency * (BASE_WINDOW_COUNT - 1) + load.base_latency) / BASE_WINDOW_COUNT,
-        };
+        self.target.record_base_latency(load.base_latency);
         let summary = self.summarize_samples(now);
-        self.update_limit(&summary, load.is_shedding);
-        let full_latency = self.compute_target(self.queue_delays.normal);
-        let has_full_queues = summary.latency >= full_latency.mul_f64(FULL_QUEUE_FRACTION);
-        let WindowSummary { success_count, duration, .. } = summary;
-        self.overload.record_window(&WindowOutcome {
-            counts: RequestCounts {
-                duration,
-                first_attempt_count: std::mem::take(&mut self.first_attempt_count),
-                completion_count: self.samples.len(),
-            },
-            is_saturated: has_full_queues || load.is_shedding || !summary.waits.slot.is_zero(),
-            has_min_limit: self.limit == MIN_LIMIT,
-            latency: summary.latency,
+        let WindowSummary { duration, latency, waits, .. } = summary;
+        let WindowLoad { demand, is_shedding, has_quiet_key, .. } = load;
+        self.pressure.record_window(DemandWindow {
+            demand,
+            duration,
+            slot_wait: waits.slot,
+            is_shedding,
+            has_quiet_key,
         });
+        self.target.record_latency(latency, self.limit == MIN_LIMIT, duration);
+        self.target_latency = self.target.compute_target(self.pressure.compute_pressure());
+        self.update_limit(&summary, is_shedding);
+        self.update_queue_bounds(&summary, is_shedding);
         self.samples.clear();
         self.window_start = now;
-
-        // The window that ends a stall has a low rate, and so may any short one.
-        let rate = success_count as f64 / duration.as_secs_f64();
-        let decay = (-duration.min(OVERLOAD_PERIOD).div_duration_f64(OVERLOAD_PERIOD)).exp();
-        self.max_success_rate = rate.max(self.max_success_rate * decay);
-        self.max_waiter_count = has_full_queues
-            .then_some((self.max_success_rate * REQUEST_TIMEOUT.as_secs_f64()) as usize);
     }
 
-    /// More waiters than this would not get a slot in time.
+    fn update_queue_bounds(&mut self, summary: &WindowSummary, is_shedding: bool) {
+        // A request must still have time for the cluster's work.
+        self.max_wait = REQUEST_TIMEOUT
+            .saturating_sub(summary.latency.min(self.target_latency).mul_f64(1.5))
+            .clamp(ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT);
+        // Only the full pressure causes a first refusal. Below it, the backlog may still be absorbed.
+        let pressure = self.pressure.compute_pressure();
+        let pressure = if is_shedding { pressure } else { pressure.floor() };
+        let backlog = scale_delay(GATE_QUEUE_DELAYS, pressure);
+        self.max_waiter_count =
+            (is_shedding || summary.latency >= self.target_latency).then_some(
+                (self.limit * backlog.div_duration_f64(self.target_latency)).ceil() as usize,
+            );
+    }
+
+    /// Beyond this many waiters, the oldest are refused.
     pub fn get_max_waiter_count(&self) -> usize {
         self.max_waiter_count.unwrap_or(usize::MAX)
     }
@@ -160,7 +154,7 @@ impl AdaptiveLimit {
     }
 
     fn summarize_samples(&mut self, now: Instant) -> WindowSummary {
-        let base_latency = self.base_latency;
+        let base_latency = self.target.get_base_latency();
         let get_latency = |sample: &Sample| {
             let latency = sample.latency.saturating_sub(sample.size_allowance);
             latency.max(sample.latency.min(base_latency))
@@ -187,52 +181,44 @@ impl AdaptiveLimit {
         }
     }
 
-    fn compute_target(&self, queue_delay: Duration) -> Duration {
-        MAX_TARGET_LATENCY.min(self.base_latency + queue_delay.max(self.base_latency / 2))
-    }
-
-    /// A target below the latency without queues would refuse requests without making any faster.
-    fn compute_overload_target(&self) -> Duration {
-        let queue_delay = self.queue_delays.overloaded;
-        let target = self.compute_target(queue_delay);
-        match self.overload.get_min_latency() {
-            Some(latency) if latency > target.mul_f64(UNREACHABLE_TARGET_FACTOR) => {
-                latency + queue_delay
-            }
-            _ => target,
+    fn compute_desired_limit(&self, summary: &WindowSummary, ratio: f64) -> f64 {
+        let spare_count = (1.0 - self.pressure.compute_pressure()) * SPARE_SLOT_COUNT;
+        let limit = (summary.load + spare_count) * ratio + summary.load.sqrt();
+        if summary.latency <= 2 * self.target.compute_max_target() {
+            return limit;
         }
+        // The requests that a stall held have a long latency, but then complete at the full rate.
+        let slot_count = summary.success_count as f64 * summary.slot_count;
+        limit.max(slot_count * self.target_latency.div_duration_f64(summary.duration))
     }
 
     fn update_limit(&mut self, summary: &WindowSummary, is_shedding: bool) {
-        let normal_target = self.compute_target(self.queue_delays.normal);
-        let (target_latency, spare_count, min_rate) = if self.overload.is_overloaded() {
-            (self.compute_overload_target().min(normal_target), 0.0, 0.0)
-        } else if summary.latency > 2 * normal_target {
-            // The requests that a stall held have a long latency, but then complete at the full rate.
-            let success_rate = summary.success_count as f64 / summary.duration.as_secs_f64();
-            (normal_target, SPARE_SLOT_COUNT, success_rate)
-        } else {
-            (normal_target, SPARE_SLOT_COUNT, 0.0)
-        };
-        self.target_latency = target_latency;
-        let min_load =
-            min_rate * summary.slot_count * summary.latency.min(normal_target).as_secs_f64();
-        let ratio = target_latency.div_duration_f64(summary.latency.max(Duration::from_millis(1)));
-        let target_load = (summary.load + spare_count) * ratio + summary.load.sqrt();
-        let desired_limit = target_load.max(min_load);
+        let latency = summary.latency.max(Duration::from_millis(1));
+        let ratio = self.target_latency.div_duration_f64(latency);
+        let desired_limit = self.compute_desired_limit(summary, ratio);
         let limit = if desired_limit > self.limit && is_shedding {
             // Read-backs and deletions add their load only some time after an upload. And unless
             // bodies are waiting, a higher limit adds load only after new ones have arrived.
             let has_waiting_bodies = summary.waits.slot > summary.latency;
             let client_lag = if has_waiting_bodies { Duration::ZERO } else { summary.waits.client };
-            let lag = summary.duration + OVERLOAD_GROWTH_DURATION + 4 * client_lag;
+            // A gate with no queue in the cluster is far below its share, and need not wait for them.
+            let read_lag = if self.target.is_near_min_latency(latency) {
+                Duration::ZERO
+            } else {
+                OVERLOAD_GROWTH_DURATION
+            };
+            let lag = summary.duration + read_lag + 4 * client_lag;
             self.limit + (desired_limit - self.limit) * summary.duration.div_duration_f64(lag)
+        } else if ratio > 1.0 && !is_shedding && latency < self.target.get_base_latency() {
+            // The cluster has no queues. With slow syncs, the ratio alone would take seconds to reach the demand.
+            let factor = REQUEST_TIMEOUT.div_duration_f64(latency).min(IDLE_GROWTH_FACTOR);
+            desired_limit.max(summary.load * factor).max(IDLE_LIMIT)
         } else if ratio > 1.0 && !is_shedding && summary.waits.slot.is_zero() {
             desired_limit.max(IDLE_LIMIT)
         } else {
-            // One slightly slow window may be noise.
+            // One slightly slow window may be noise, and so may one very fast window.
             let weight = (ratio / 2.0).min(0.5);
-            weight * self.limit + (1.0 - weight) * desired_limit
+            weight * self.limit + (1.0 - weight) * desired_limit.min(2.0 * self.limit)
         };
         self.limit = limit.max(MIN_LIMIT);
     }

@@ -1,16 +1,17 @@
 //! Admission control: which requests start, which wait, and which are refused.
 //!
-//! Each class of requests has a `gate` with a number of slots. `limit` adapts that number to the
-//! cluster's latency. Requests beyond it wait, which absorbs a burst, a failover or a fixed number
-//! of clients. Once some must be refused, the newest go first and retries last. During an `overload`,
-//! nothing waits and the cluster's queues are kept short. A request holds a
-//! slot from its head to its response, except while it waits for its client (`crate::context`).
+//! Each class of requests has a `gate` with a number of slots. `limit` adapts that number, so that the
+//! cluster's latency stays at a `target`. Requests beyond it wait, which absorbs a burst, a failover or
+//! a fixed number of clients. Once some must be refused, the newest go first and retries last. The
+//! `pressure` of unserved demand shortens the target and the wait. A request holds a slot from its
+//! head to its response, except while it waits for its client (`scope`).
 
 mod gate;
 mod keys;
 mod limit;
-mod overload;
 mod policy;
+mod pressure;
+mod target;
 #[cfg(test)]
 mod tests;
 

@@ -28,6 +28,12 @@ pub struct Claim {
     pub key_usage: f32,
 }
 
+impl Claim {
+    pub fn has_quiet_key(&self) -> bool {
+        self.key_usage < MAX_QUIET_KEY_USAGE
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Main,
@@ -92,7 +98,7 @@ impl Load {
     pub fn is_failing_shard_full(&self, claim: &Claim) -> bool {
         let shard = claim.shard_id.map(|ShardId(index)| self.shards[usize::from(index)]);
         shard.is_some_and(|shard| shard.is_failing && shard.slot_count >= FAILING_SHARD_SLOT_COUNT)
-            && claim.key_usage >= MAX_QUIET_KEY_USAGE
+            && !claim.has_quiet_key()
     }
 
     fn has_majority(&self, shard_id: ShardId) -> bool {
@@ -106,7 +112,7 @@ impl Load {
 
     /// Whether the backlog is due to other access keys or to another shard.
     pub fn has_priority(&self, claim: &Claim) -> bool {
-        claim.key_usage < MAX_QUIET_KEY_USAGE || self.avoids_busy_shard(claim)
+        claim.has_quiet_key() || self.avoids_busy_shard(claim)
     }
 
     /// The less its access key has used, the further a claim may fill the bypass lane.
@@ -117,7 +123,7 @@ impl Load {
 
     /// While shedding, a retry gets a slot only from its own share or if first attempts leave many.
     pub fn has_retry_slot(&self, limit: usize) -> bool {
-        (self.retries as f64) < limit as f64 * RETRY_SHARE || self.main < limit / 2
+        self.retries < (limit as f64 * RETRY_SHARE) as usize || self.main < limit / 2
     }
 
     pub fn get_refusal_reason(&self, claim: &Claim, limit: usize) -> RefusalReason {

@@ -8,6 +8,10 @@ use std::time::Duration;
 use groupstore_types::ShardId;
 use model::{CAPACITY, Clients, Cluster, Costs, SHARD_COUNT, convert_ms};
 
+use super::{AdmissionRequest, RequestClass};
+use crate::RequestContext;
+use crate::thresholds::IDLE_LIMIT;
+
 #[tokio::test(start_paused = true)]
 async fn overload_keeps_goodput_with_marked_and_unmarked_retries_and_ends_within_two_seconds() {
     for marks_retries in [true, false] {
@@ -42,9 +46,8 @@ async fn established_overload_answers_every_request_within_80_ms() {
 async fn refusals_end_at_once_with_an_overload_that_leaves_no_retries() {
     let cluster = Cluster::new(25);
     drop(cluster.start_load(Clients::new(3 * CAPACITY, 4)).await);
-    // Every slot is taken when the overload ends, so each gateway may refuse its next requests.
     let summary = cluster.run_load(Clients::new(CAPACITY * 8 / 10, 1)).await;
-    assert!(summary.refusal_count <= 5, "{summary:?}");
+    assert_eq!(summary.refusal_count, 0, "{summary:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -355,4 +358,82 @@ async fn overload_of_cycles_is_recognized_after_a_higher_rate_of_cheaper_uploads
     let clients = Clients { retry_count: 2, ..Clients::new_cycles(3 * CAPACITY, 10) };
     let summary = cluster.run_load(clients).await;
     assert!(summary.timely_count > 10 * CAPACITY * 30 / 100, "{summary:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn closed_loop_clients_wait_at_the_gate_only_if_a_quiet_key_gains_from_it() {
+    let duration = Duration::from_secs(10);
+    let alone =
+        Cluster::with_costs(Costs::BATCHED_UPLOADS).run_closed_loop(1500, 3, duration).await;
+    assert!(alone.success_count > 12 * CAPACITY, "{alone:?}");
+
+    let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
+    let (flood, quiet) = tokio::join!(cluster.run_closed_loop(1500, 3, duration), async {
+        let quiet = Clients { access_key: "quiet", ..Clients::new(100, 5) };
+        drop(cluster.start_load(quiet).await);
+        cluster.run_load(quiet).await
+    });
+    assert_eq!((flood.refusal_count, quiet.timely_count), (0, 500), "{flood:?} {quiet:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_a_stall_drains_without_refusals_beside_a_quiet_key() {
+    let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
+    let (summary, _, ()) = tokio::join!(
+        cluster.run_load(Clients::new(CAPACITY * 115 / 100, 12)),
+        cluster.run_load(Clients { access_key: "quiet", ..Clients::new(30, 12) }),
+        async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            *cluster.queue_end.lock() += convert_ms(900);
+        },
+    );
+    assert_eq!(summary.refusal_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_gateways_refuse_nothing_on_slow_disks() {
+    // Each gateway needs 2,000 slots, and the first writes also wait for new groups.
+    let cluster = Cluster::new(450);
+    cluster.costs.lock().upload = 0.05;
+    *cluster.queue_end.lock() += convert_ms(100);
+    let summary = cluster.run_load(Clients::new(13_500, 4)).await;
+    assert_eq!(summary.refusal_count, 0, "{summary:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_bursts_cause_no_refusal_at_a_load_that_needs_long_queues() {
+    let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
+    cluster.extra_latency_ms.store(70, Relaxed);
+    let send_bursts = async {
+        let mut refusal_count = 0;
+        for _ in 0..2 {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            refusal_count += cluster.run_load(Clients::new(CAPACITY / 2, 1)).await.refusal_count;
+        }
+        refusal_count
+    };
+    let (summary, refusal_count) =
+        tokio::join!(cluster.run_load(Clients::new(CAPACITY, 14)), send_bursts);
+    assert_eq!(summary.refusal_count + refusal_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn heads_whose_bodies_follow_a_moment_later_keep_their_slots() {
+    let cluster = Cluster::new(25);
+    let request = AdmissionRequest {
+        class: RequestClass::Upload,
+        access_key: "main",
+        object_key: None,
+        is_retry: false,
+    };
+    let start = tokio::time::Instant::now();
+    let is_admitted_at_once = async |_| {
+        let context = &RequestContext::start_now();
+        cluster.get_gateway(0).admit_request(context, request, None).await.unwrap();
+        let has_waited = !start.elapsed().is_zero();
+        context.exclude_from_timeout(tokio::time::sleep(convert_ms(1))).await;
+        !has_waited
+    };
+    let results = futures::future::join_all((0..2000).map(is_admitted_at_once)).await;
+    assert_eq!(results.into_iter().filter(|result| *result).count(), IDLE_LIMIT as usize);
 }

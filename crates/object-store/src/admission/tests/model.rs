@@ -39,6 +39,7 @@ pub struct Costs {
 impl Costs {
     pub const UPLOADS: Self =
         Self { upload: 1.0, read: 0.0, deletion: 0.0, refusal: 0.0, batched_fraction: 0.0 };
+    pub const BATCHED_UPLOADS: Self = Self { batched_fraction: 0.3, ..Self::UPLOADS };
     /// Saturated cores, which run a whole cycle in one unit.
     pub const CYCLES: Self =
         Self { upload: 0.6, read: 0.3, deletion: 0.1, refusal: 0.07, batched_fraction: 0.3 };
@@ -184,7 +185,7 @@ impl Cluster {
         is_stored
     }
 
-    fn get_gateway(&self, client_index: u32) -> &Admission {
+    pub fn get_gateway(&self, client_index: u32) -> &Admission {
         &self.gateways[client_index as usize % GATEWAY_COUNT]
     }
 
