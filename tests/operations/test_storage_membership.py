@@ -118,3 +118,15 @@ def test_status_shows_the_reclamation_hold(tmp_path):
         assert "reclamation is on hold: audit" in cluster.check_output("status")
         cluster.check_output("admin", "release-reclamation")
         assert cluster.get_map()["reclamation_hold"] is None
+
+
+def test_storage_node_logs_a_reclamation_hold_once(tmp_path):
+    with OperatedCluster(tmp_path) as cluster:
+        log_file = Path(cluster.list_nodes("storage")[0]["log_file"])
+        cluster.check_output("admin", "hold-reclamation", "audit")
+        wait_until(lambda: "reclamation is on hold" in log_file.read_text())
+        # A rate-limited warning would be repeated after one second.
+        time.sleep(1.5)
+        cluster.check_output("admin", "release-reclamation")
+        wait_until(lambda: "the reclamation hold has ended" in log_file.read_text())
+        assert log_file.read_text().count("reclamation is on hold") == 1

@@ -44,6 +44,7 @@ pub fn start_maintenance(
     for worker in workers.values() {
         tokio::spawn(worker.clone().run(context.clone()));
     }
+    tokio::spawn(log_hold_changes(context.maps.clone()));
     tokio::spawn(deliver_releases(context.clone()));
     for shard_id in context.index.client.list_shards() {
         tokio::spawn(supervise_shard(context.clone(), node_id, shard_id));
@@ -54,6 +55,18 @@ pub fn start_maintenance(
         tokio::spawn(request_periodic_passes(context.clone(), kind, period));
     }
     add_handlers(router, &(context, workers));
+}
+
+/// Logs the start and the end of each reclamation hold once. `status` reports it in between.
+async fn log_hold_changes(mut maps: MapWatch) {
+    let mut logged_hold = None;
+    while let Ok(map) = maps.wait_for(|map| map.reclamation_hold != logged_hold).await {
+        logged_hold = map.reclamation_hold.clone();
+        match &logged_hold {
+            Some(reason) => tracing::warn!(reason, "reclamation is on hold"),
+            None => tracing::info!("the reclamation hold has ended"),
+        }
+    }
 }
 
 /// Has the shards fence and verify the disks' earlier groups. After a recovery, that waits until the

@@ -98,9 +98,8 @@ impl Scheduler {
     /// Starts jobs whenever one ends, until `end` or a failure.
     pub async fn run_until(&mut self, end: Instant) {
         loop {
-            match &self.context.get_map().reclamation_hold {
-                Some(reason) => warn_rate_limited!(reason, "reclamation is on hold"),
-                None => while self.start_next_job().await {},
+            if self.context.get_map().reclamation_hold.is_none() {
+                while self.start_next_job().await {}
             }
             let output = tokio::select! {
                 biased;
