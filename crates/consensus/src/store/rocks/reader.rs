@@ -49,6 +49,12 @@ impl<'a> RocksReader<'a> {
         reader
     }
 
+    /// Whether this is the long-lived snapshot of a replica move, a backup or the archive. It reads
+    /// each block once, so caching them would only evict the blocks that requests need.
+    fn is_copying_rows(&self) -> bool {
+        self.limit.is_none() && self.snapshot.is_some()
+    }
+
     fn create_options(&self) -> ReadOptions {
         let mut options = ReadOptions::default();
         self.snapshot.iter().for_each(|snapshot| options.set_snapshot(snapshot));
@@ -95,6 +101,7 @@ impl<'a> RocksReader<'a> {
     pub fn create_cursor(&self, end: Option<&[u8]>, max_skip_count: u64) -> DBRawIterator<'a> {
         set_perf_stats(PerfStatsLevel::Disable);
         let mut options = self.create_options();
+        options.fill_cache(!self.is_copying_rows());
         end.into_iter().for_each(|end| options.set_iterate_upper_bound(end));
         options.set_max_skippable_internal_keys(max_skip_count);
         self.database.rocks.raw_iterator_opt(options)
@@ -165,7 +172,7 @@ impl StoreReader for RocksReader<'_> {
             };
         }
         // A long-lived snapshot also skips the rows that are newer, which no compaction drops.
-        if self.limit.is_none() && self.snapshot.is_some() {
+        if self.is_copying_rows() {
             return self.try_scan(&mut position, end, 0, visit).map(drop);
         }
         if self.try_scan(&mut position, end, COMPACTION_SKIP_COUNT, visit)? {

@@ -175,6 +175,18 @@ fn blocks_of_compacted_files_leave_the_cache() {
 }
 
 #[test]
+fn scan_of_a_long_lived_snapshot_caches_no_rows_but_that_of_a_query_does() {
+    let (_directory, store) = create_store();
+    put_rows(&store, 2, b"value");
+    let first_key = generate_keys(1).last();
+    let read_cache = || find_first_key(&*store.create_query_snapshot(ReadLimit::NonBlocking));
+    assert_eq!(find_first_key(&*store.create_snapshot()).unwrap(), first_key);
+    assert_eq!(read_cache().unwrap_err().kind(), io::ErrorKind::WouldBlock);
+    assert_eq!(find_first_key(&*store.create_query_snapshot(ReadLimit::Long)).unwrap(), first_key);
+    assert_eq!(read_cache().unwrap(), first_key);
+}
+
+#[test]
 fn verification_finds_a_flipped_bit_anywhere_in_a_cached_file_and_a_missing_file() {
     let (directory, store) = create_store();
     put_rows(&store, 1000, b"value");
