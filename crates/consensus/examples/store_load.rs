@@ -180,6 +180,13 @@ impl Shard {
     }
 }
 
+/// The bytes that this process has written, nearly all of them in flushes and compactions.
+fn read_written_bytes() -> u64 {
+    let counters = fs::read_to_string("/proc/self/io").expect("the kernel has I/O accounting");
+    let value = counters.lines().find_map(|line| line.strip_prefix("wchar: ")?.parse().ok());
+    value.expect("/proc/self/io has wchar")
+}
+
 struct Load {
     options: Options,
     store: RocksStore,
@@ -193,13 +200,16 @@ impl Load {
         let metas = RaftGroupMeta::load_all(&store)?;
         let create_shard = |shard_id: ShardId| {
             let meta = metas.get(&get_raft_group_id(shard_id)).cloned();
+            // A later run on the same store must generate other keys.
+            let seed =
+                meta.as_ref().map_or(0, |meta| meta.elapsed_ms << 16) | u64::from(shard_id.0);
             Some(Shard {
                 shard_id,
                 shard_count: options.shard_count,
                 is_in_cluster: !metas.is_empty(),
                 meta: if metas.is_empty() { RaftGroupMeta::default() } else { meta? },
                 cache: RowCache::default(),
-                random: SmallRng::seed_from_u64(shard_id.0.into()),
+                random: SmallRng::seed_from_u64(seed),
                 live_numbers: Vec::new(),
             })
         };
@@ -225,6 +235,7 @@ impl Load {
         for first_batch in (0..batch_count).step_by(interval as usize) {
             let start = Instant::now();
             let start_cpu_time = read_clock(ClockId::ProcessCPUTime);
+            let start_written_bytes = read_written_bytes();
             let batches = first_batch..batch_count.min(first_batch + interval);
             let max_duration_us = AtomicU64::new(0);
             let run_thread = |shards: &mut [Shard], batches: Range<u64>| {
@@ -245,10 +256,11 @@ impl Load {
             let count = ((batches.end - batches.start) * operations_per_batch) as f64;
             let cpu_time = read_clock(ClockId::ProcessCPUTime) - start_cpu_time;
             println!(
-                "{name} count={} per_second={:.0} cpu_us={:.1} slowest_batch={:.0?}",
+                "{name} count={} per_second={:.0} cpu_us={:.1} written_bytes={:.0} slowest_batch={:.0?}",
                 batches.end * operations_per_batch,
                 count / start.elapsed().as_secs_f64(),
                 cpu_time.as_secs_f64() * 1e6 / count,
+                (read_written_bytes() - start_written_bytes) as f64 / count,
                 Duration::from_micros(max_duration_us.into_inner()),
             );
         }
