@@ -19,6 +19,7 @@ mod registration;
 mod relink;
 pub mod removal;
 mod requested_erasure;
+mod requested_pass;
 mod service;
 mod shard;
 mod status;
@@ -31,7 +32,6 @@ pub use index_passes::{StorePassProgress, run_store_passes};
 pub use options::MaintenanceOptions;
 pub use registration::{DiskRegistration, bind_directory, fetch_recovery_id};
 pub use requested_erasure::{ReleaseBarrier, erase_dead_records, list_unreached_nodes};
+pub use requested_pass::{PassTracker, request_pass};
 pub use service::{DiskWorkers, start_maintenance};
-pub use status::{
-    MaintenanceProblem, MaintenanceStatus, PassTracker, Progress, fetch_status, request_pass,
-};
+pub use status::{MaintenanceProblem, MaintenanceStatus, Progress, fetch_status};

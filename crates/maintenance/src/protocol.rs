@@ -68,7 +68,15 @@ pub struct RequestPass(pub ScanMode);
 impl Method for RequestPass {
     const ID: u16 = 0x0503;
     const LANE: Lane = Lane::Control;
-    type Response = ();
+    type Response = BTreeMap<DiskId, AcceptedPass>;
+}
+
+/// A disk saves the request only later, so another incarnation may not know it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AcceptedPass {
+    pub incarnation: u32,
+    /// Counts from 1 in each incarnation.
+    pub request_number: u64,
 }
 
 /// Erases the records whose releases arrived before the first request with `request_id`, and those
@@ -140,9 +148,7 @@ pub struct DiskProgress {
     pub group_count: u64,
     /// The groups that a [`RequestPass`] has yet to finish.
     pub requested_group_count: u64,
-    /// The number of the latest [`RequestPass`] since the node's start.
-    pub request_count: u64,
-    /// The number of the oldest unfinished one. It is 0 if that preceded the start.
+    /// The number of the oldest unfinished [`RequestPass`]. It is 0 if that preceded the start.
     pub open_request_number: Option<u64>,
     /// The requested groups whose collection keeps failing.
     pub failing_group_count: u64,

@@ -118,9 +118,11 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
         state,
         |(context, workers), request: Request<RequestPass>| async move {
             *context.last_repair_error.lock() = None;
-            for worker in workers.values() {
-                worker.request_pass(&context, request.message.0).await;
+            let mut passes = BTreeMap::new();
+            for (disk_id, worker) in workers.iter() {
+                passes.insert(*disk_id, worker.request_pass(&context, request.message.0).await);
             }
+            passes
         },
     );
     router.add_async_handler(

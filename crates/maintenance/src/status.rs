@@ -2,18 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use groupstore_controller::{ClusterMap, ControllerClient, DiskEntry, DiskState, NodeEntry, Role};
-use groupstore_index::maintenance::Command;
-use groupstore_storage::ScanMode;
 use groupstore_types::{DiskId, NodeId};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 use crate::MaintenanceIndex;
-use crate::context::start_deadline;
-use crate::error::{MaintenanceError, Result};
-use crate::protocol::{DiskProgress, GetProgress, RecoveryPhase, RequestPass};
+use crate::protocol::{DiskProgress, GetProgress, RecoveryPhase};
 use crate::shard::{ShardProgress, Urgency, needs_evacuation};
 
 #[derive(Debug, Default, Clone, Copy, Serialize)]
@@ -53,6 +49,9 @@ pub struct MaintenanceStatus {
     pub silent_disks: BTreeSet<DiskId>,
     /// The disks whose nodes answered.
     pub disks: BTreeMap<DiskId, DiskProgress>,
+    /// The incarnation with which each of `disks` runs.
+    #[serde(skip)]
+    pub incarnations: BTreeMap<DiskId, u32>,
     /// The storage nodes' latest failures to collect, verify or repair.
     pub errors: Vec<String>,
 }
@@ -228,6 +227,7 @@ pub async fn fetch_status(
                 status.recovering_disks.extend(progress.recovering_disks);
                 // A recovery raises the incarnations, and the scans begin once the nodes have restarted.
                 for (disk_id, incarnation) in progress.incarnations {
+                    status.incarnations.insert(disk_id, incarnation);
                     if map.disks.get(&disk_id).is_some_and(|disk| disk.incarnation > incarnation) {
                         status.recovering_disks.insert(disk_id, RecoveryPhase::Scanning);
                         status.unverified_disks.insert(disk_id);
@@ -266,45 +266,4 @@ pub async fn fetch_status(
         && status.unexamined_chunk_count == 0;
     status.repair = map.disks.values().any(needs_evacuation).then_some(repair);
     status
-}
-
-/// Has every storage node that is up collect all its groups. [`ScanMode::Payloads`] makes that a
-/// scrub, in which the shards also verify their references to those nodes.
-pub async fn request_pass(
-    controller: &ControllerClient,
-    map: &ClusterMap,
-    mode: ScanMode,
-) -> Result {
-    if let Some(reason) = &map.reclamation_hold {
-        return Err(MaintenanceError::ReclamationHeld(reason.clone()));
-    }
-    let client = controller.rpc_client();
-    let request = RequestPass(mode);
-    let calls = list_up_storage_nodes(map)
-        .map(|(_, node)| client.call(&node.address, &request, start_deadline()));
-    try_join_all(calls).await?;
-    if mode == ScanMode::Payloads {
-        let index = MaintenanceIndex::for_operator(controller.create_index_client(map));
-        index.broadcast_command(Command::SetScrubRequest(true)).await?;
-    }
-    Ok(())
-}
-
-/// Tells when the disks have finished a pass, even if later passes keep being requested.
-#[derive(Default)]
-pub struct PassTracker {
-    /// Each disk's request count at its first answer, which includes the tracked request.
-    request_counts: BTreeMap<DiskId, u64>,
-}
-
-impl PassTracker {
-    /// `status` must have been fetched after [`request_pass`] returned. Ignores silent disks.
-    pub fn is_finished(&mut self, status: &MaintenanceStatus) -> bool {
-        for (disk_id, disk) in &status.disks {
-            self.request_counts.entry(*disk_id).or_insert(disk.request_count);
-        }
-        status.disks.iter().all(|(disk_id, disk)| {
-            disk.open_request_number.is_none_or(|number| number > self.request_counts[disk_id])
-        })
-    }
 }

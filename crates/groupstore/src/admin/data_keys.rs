@@ -78,8 +78,8 @@ struct Remains {
 /// Also erases what an interrupted run has left, and the objects that were deleted earlier.
 async fn erase_old_bytes(cluster: &ClusterOptions) -> anyhow::Result<Remains> {
     let pass = Pass::connect(cluster, ScanMode::Headers).await?;
-    pass.start().await?;
-    let status = pass.wait_until_finished().await?;
+    let tracker = pass.start().await?;
+    let status = pass.wait_until_finished(tracker).await?;
     Ok(Remains {
         nodes: pass.find_remains(&status).await?.unreachable_node_names,
         other: [

@@ -155,7 +155,7 @@ impl PassOptions {
     async fn run(self, mode: ScanMode) -> anyhow::Result<()> {
         let pass = Pass::connect(&self.cluster, mode).await?;
         let bytes_before = sum_allocated_bytes(&pass.fetch_status().await);
-        pass.start().await?;
+        let tracker = pass.start().await?;
         if self.no_wait {
             let blockers = pass.poll_index_nodes().await.blockers;
             anyhow::ensure!(blockers.is_empty(), blockers.join("\n"));
@@ -164,7 +164,7 @@ impl PassOptions {
         if self.no_wait {
             return Ok(());
         }
-        let status = pass.wait_until_finished().await?;
+        let status = pass.wait_until_finished(tracker).await?;
         println!(
             "Finished. Disk use went from {bytes_before} to {}.",
             sum_allocated_bytes(&status)
@@ -186,24 +186,27 @@ impl Pass {
         Ok(Self { index, maps: controller.watch_map(map), controller, mode, store_request })
     }
 
-    pub(super) async fn start(&self) -> anyhow::Result<()> {
+    pub(super) async fn start(&self) -> anyhow::Result<PassTracker> {
         let map = self.get_map();
         if self.mode == ScanMode::Headers && map.reclamation_hold.is_none() {
             let removal = self.index.remove_deleted_blobs();
             removal.await.context("cannot remove deleted large objects")?;
         }
-        request_pass(&self.controller, &map, self.mode).await?;
+        let tracker = request_pass(&self.controller, &map, self.mode).await?;
         // An erasure starts on the index nodes only after the storage nodes have finished, because
         // they remove the last rows with deleted names.
         if self.mode == ScanMode::Payloads {
             self.poll_index_nodes().await;
         }
-        Ok(())
+        Ok(tracker)
     }
 
     /// Returns the status at the end of the storage nodes' part. Prints nothing on stdout.
-    pub(super) async fn wait_until_finished(&self) -> anyhow::Result<MaintenanceStatus> {
-        let status = self.wait_for_storage_nodes().await?;
+    pub(super) async fn wait_until_finished(
+        &self,
+        tracker: PassTracker,
+    ) -> anyhow::Result<MaintenanceStatus> {
+        let status = self.wait_for_storage_nodes(tracker).await?;
         self.wait_for_index_nodes().await?;
         Ok(status)
     }
@@ -231,11 +234,13 @@ impl Pass {
         run_store_passes(self.controller.rpc_client(), &self.get_map(), self.store_request).await
     }
 
-    async fn wait_for_storage_nodes(&self) -> anyhow::Result<MaintenanceStatus> {
+    async fn wait_for_storage_nodes(
+        &self,
+        mut tracker: PassTracker,
+    ) -> anyhow::Result<MaintenanceStatus> {
         let progress = create_progress_bar(0, "groups")?;
         let mut timer = FailureTimer::default();
         let initial_map = self.get_map();
-        let mut tracker = PassTracker::default();
         loop {
             let deadline = Instant::now() + REQUEST_TIMEOUT;
             let status = fetch_status(&self.controller, &initial_map, deadline).await;
@@ -249,6 +254,7 @@ impl Pass {
                     return Ok(status);
                 }
             }
+            tracker.repeat_lost_requests(&self.get_map(), &status).await;
             let total_count = group_count.max(progress.length().unwrap_or(0));
             progress.set_length(total_count);
             progress.set_position(total_count - group_count);

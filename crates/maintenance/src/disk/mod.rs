@@ -37,7 +37,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::protocol::{DiskReleases, EraseDeadRecords, GroupReleases, RecoveryPhase};
+use crate::protocol::{AcceptedPass, DiskReleases, EraseDeadRecords, GroupReleases, RecoveryPhase};
 use crate::registration::DiskRegistration;
 use crate::shard::compute_proof_delay;
 
@@ -293,10 +293,11 @@ impl DiskWorker {
     }
 
     /// Schedules every current group for a collection with lookups.
-    pub(crate) async fn request_pass(&self, context: &Context, mode: ScanMode) {
-        self.lock_table(context).start_pass();
+    pub(crate) async fn request_pass(&self, context: &Context, mode: ScanMode) -> AcceptedPass {
+        let request_number = self.lock_table(context).start_pass();
         self.visit_groups(|table, group_id| table.request_collection(group_id, mode)).await;
         self.schedule_save();
+        AcceptedPass { incarnation: self.registration.incarnation, request_number }
     }
 
     /// Starts `request` unless it is the latest one, and returns whether it is finished.

@@ -164,9 +164,10 @@ impl GroupTable {
     }
 
     /// Must precede the calls of [`Self::request_collection`] for one pass. A job that is running
-    /// now does not count toward that pass.
-    pub fn start_pass(&mut self) {
+    /// now does not count toward that pass. Returns the request's number.
+    pub fn start_pass(&mut self) -> u64 {
         self.request_count += 1;
+        self.request_count
     }
 
     pub fn request_collection(&mut self, group_id: GroupId, mode: ScanMode) {
@@ -210,7 +211,6 @@ impl GroupTable {
             has_backlog: self.has_backlog(options),
             group_count: self.groups.get_all().len() as u64,
             requested_group_count: self.groups.get_total(Total::RequestedGroups),
-            request_count: self.request_count,
             open_request_number: (self.groups.iter_queue(Queue::OpenRequest).next())
                 .map(|(_, group)| group.open_request_number),
             failing_group_count: self.groups.get_total(Total::FailingRequestedGroups),

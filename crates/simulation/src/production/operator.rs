@@ -119,7 +119,7 @@ impl Operator {
     pub async fn request_collection(self) -> anyhow::Result<()> {
         let controller = ControllerClient::new(self.0.client, &self.0.index_addresses);
         let map = controller.fetch_map(Instant::now() + REQUEST_TIMEOUT).await?;
-        Ok(request_pass(&controller, &map, ScanMode::Headers).await?)
+        Ok(request_pass(&controller, &map, ScanMode::Headers).await.map(drop)?)
     }
 
     pub async fn fetch_statuses(&self) -> anyhow::Result<Vec<NodeStatus>> {

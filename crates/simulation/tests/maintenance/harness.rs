@@ -24,7 +24,8 @@ use groupstore_index::protocol::{Command, Mutation, Outcome};
 use groupstore_index::rows::{Content, ObjectValue, RequestIdentity};
 use groupstore_maintenance::fsck::{FsckReport, run_fsck};
 use groupstore_maintenance::{
-    MaintenanceIndex, MaintenanceOptions, MaintenanceStatus, fetch_status, request_pass,
+    MaintenanceIndex, MaintenanceOptions, MaintenanceStatus, PassTracker, fetch_status,
+    request_pass,
 };
 use groupstore_rpc::{Client, ClusterSecret, Router};
 use groupstore_runtime::Environment;
@@ -628,9 +629,13 @@ impl Cluster {
         self.hosts.run(async { fetch_status(&self.controller, &map, start_deadline()).await })
     }
 
-    pub fn request_pass(&self, mode: ScanMode) {
+    pub fn request_tracked_pass(&self, mode: ScanMode) -> PassTracker {
         let map = self.fetch_map();
-        self.hosts.run(request_pass(&self.controller, &map, mode)).unwrap();
+        self.hosts.run(request_pass(&self.controller, &map, mode)).unwrap()
+    }
+
+    pub fn request_pass(&self, mode: ScanMode) {
+        self.request_tracked_pass(mode);
     }
 
     pub fn collect_all_groups(&self) {

@@ -9,7 +9,6 @@ use groupstore_consensus::{Reader, Transaction};
 use groupstore_controller::MapChange;
 use groupstore_index::get_raft_group_id;
 use groupstore_index::rows::Content;
-use groupstore_maintenance::PassTracker;
 use groupstore_maintenance::fsck::{FsckState, resume_fsck, run_fsck};
 use groupstore_object_store::{
     BodySource, CopySource, DownloadRequest, ErrorClass, GatewayError, ObjectStore, RefusalReason,
@@ -133,8 +132,7 @@ fn pass_finishes_while_later_passes_keep_being_requested() {
     let cluster = Cluster::start_replicated(4, 3);
     let live: Vec<_> = (0..30).flat_map(|_| cluster.put_objects(7, 20_000)).collect();
     let orphans = cluster.write_bodies(3, 20_000);
-    cluster.request_pass(ScanMode::Headers);
-    let mut tracker = PassTracker::default();
+    let tracker = cluster.request_tracked_pass(ScanMode::Headers);
     loop {
         let status = cluster.fetch_status();
         if tracker.is_finished(&status) {
@@ -145,6 +143,27 @@ fn pass_finishes_while_later_passes_keep_being_requested() {
     }
     assert!(!cluster.has_remains(&orphans));
     cluster.assert_intact(&live);
+}
+
+#[test]
+fn pass_is_unfinished_on_a_node_that_restarted_before_it_saved_the_request() {
+    let cluster = Cluster::start_replicated(4, 3);
+    let hosts = &cluster.hosts;
+    let live = cluster.put_objects(20, 20_000);
+    let orphans = cluster.write_bodies(3, 20_000);
+    hosts.disks[0].set_condition(DiskCondition { hangs_io: true, ..Default::default() });
+    let mut tracker = cluster.request_tracked_pass(ScanMode::Headers);
+    hosts.cut_power(0);
+    hosts.disks[0].set_condition(DiskCondition::default());
+    hosts.start_node(0);
+    cluster.wait_until(|| {
+        let status = cluster.fetch_status();
+        let is_finished = status.disks.len() == 3 && tracker.is_finished(&status);
+        hosts.run(tracker.repeat_lost_requests(&cluster.fetch_map(), &status));
+        is_finished
+    });
+    assert!(!cluster.has_remains(&orphans));
+    cluster.assert_readable(&live);
 }
 
 #[test]
