@@ -40,6 +40,18 @@ pub enum ChecksumAlgorithm {
     Sha256,
 }
 
+impl ChecksumAlgorithm {
+    /// The length of a checksum, in bytes.
+    pub fn get_length(self) -> usize {
+        match self {
+            Self::Crc32 | Self::Crc32c => 4,
+            Self::Crc64Nvme => 8,
+            Self::Sha1 => 20,
+            Self::Sha256 => 32,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChecksumScheme {
     pub algorithm: ChecksumAlgorithm,
@@ -50,8 +62,14 @@ pub struct ChecksumScheme {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checksum {
     pub scheme: ChecksumScheme,
-    /// Big-endian.
+    /// Big-endian. With SSE-C, the index holds the result of [`crate::CustomerKey::seal_checksum`].
     pub value: Vec<u8>,
+}
+
+impl Checksum {
+    pub fn is_sealed(&self) -> bool {
+        self.value.len() > self.scheme.algorithm.get_length()
+    }
 }
 
 /// Sorted by key.

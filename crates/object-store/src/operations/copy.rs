@@ -66,6 +66,7 @@ impl ObjectStore {
         options: CopyOptions,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
         let scope = options.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart);
+        let cipher = &request.create_checksum_cipher();
         let parameters = ("copy", &source, &options);
         let source_version_id = request.source_version_id;
         let identity = match source_version_id {
@@ -83,15 +84,18 @@ impl ObjectStore {
         {
             let mutation = Mutation::ReplaceAttributes { headers, tags, acl };
             let receipt = self.commit_mutation(context, request, identity, mutation);
-            return extract_summary(receipt.await?);
+            return extract_summary(receipt.await?, cipher);
         }
         if let Some(outcome) = self.find_outcome(context, &request.object, identity).await? {
-            return Ok(Written { source_version_id, ..extract_summary(outcome?)? });
+            return Ok(Written { source_version_id, ..extract_summary(outcome?, cipher)? });
         }
         let CopyPlan { value, version_id: source_version_id, range, checksum_algorithm } =
             match self.plan_copy(context, &request, &source, &options).await {
                 Ok(plan) => plan,
-                Err(error) => return self.record_failure(context, request, identity, error).await,
+                Err(error) => {
+                    let receipt = self.record_failure(context, request, identity, error).await?;
+                    return extract_summary(receipt, cipher);
+                }
             };
         let size = range.end - range.start;
         let attributes =
@@ -119,7 +123,7 @@ impl ObjectStore {
             })),
         };
         let receipt = self.commit_mutation(context, request, identity, mutation).await?;
-        Ok(Written { source_version_id, ..extract_summary(receipt)? })
+        Ok(Written { source_version_id, ..extract_summary(receipt, cipher)? })
     }
 
     async fn plan_copy(

@@ -14,7 +14,7 @@ mod write;
 
 pub use buckets::DeletionResult;
 pub use copy::{CopyOptions, CopySource};
-pub use encryption::{Encryption, check_customer_key};
+pub use encryption::{ChecksumCipher, Encryption, check_customer_key};
 use groupstore_index::protocol::{Command, Mutation, Outcome, Receipt, Rejection};
 use groupstore_index::queries::{FindOutcome, ShardQuery};
 use groupstore_index::rows::{ObjectSummary, RequestIdentity};
@@ -51,8 +51,12 @@ impl<T> Written<T> {
 }
 
 /// A receipt without a summary belongs to a different operation with the same fingerprint.
-fn extract_summary(receipt: Receipt) -> Result<Written<ObjectSummary>, GatewayError> {
-    let summary = receipt.clone().into_summary().ok_or(Rejection::RequestIdReused)?;
+fn extract_summary(
+    receipt: Receipt,
+    cipher: &ChecksumCipher,
+) -> Result<Written<ObjectSummary>, GatewayError> {
+    let mut summary = receipt.clone().into_summary().ok_or(Rejection::RequestIdReused)?;
+    cipher.unseal_digest(&mut summary.digest);
     Ok(Written::new(summary, &receipt))
 }
 
@@ -92,11 +96,11 @@ impl ObjectStore {
         request: WriteRequest,
         identity: RequestIdentity,
         error: GatewayError,
-    ) -> Result<Written<ObjectSummary>, GatewayError> {
+    ) -> Result<Receipt, GatewayError> {
         match error {
             GatewayError::Rejected(rejection) if rejection != Rejection::BucketDeleted => {
                 let mutation = Mutation::Reject(rejection);
-                extract_summary(self.commit_mutation(context, request, identity, mutation).await?)
+                self.commit_mutation(context, request, identity, mutation).await
             }
             error => Err(error),
         }

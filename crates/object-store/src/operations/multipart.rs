@@ -10,7 +10,10 @@ use groupstore_types::{CustomerKey, ObjectKey, ReadBody};
 use md5::{Digest, Md5};
 use serde::Serialize;
 
-use super::{BodySource, RequestScope, WriteRequest, Written, check_customer_key, extract_summary};
+use super::{
+    BodySource, ChecksumCipher, RequestScope, WriteRequest, Written, check_customer_key,
+    extract_summary,
+};
 use crate::transfer::checksum::combine_checksums;
 use crate::{GatewayError, ObjectStore, RequestContext};
 
@@ -145,8 +148,9 @@ impl ObjectStore {
             ("part", part, digest.size, digest.etag),
         );
         let mutation = part.create_mutation(request.conceal_digest(digest), body.content);
+        let cipher = request.create_checksum_cipher();
         let receipt = self.commit_mutation(context, request, identity, mutation).await?;
-        Ok(extract_summary(receipt)?.value)
+        Ok(extract_summary(receipt, &cipher)?.value)
     }
 
     pub async fn complete_upload(
@@ -155,7 +159,8 @@ impl ObjectStore {
         mut request: WriteRequest,
         completion: CompletionRequest,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
-        // A completion may repeat the key of its upload, but encrypts nothing.
+        let cipher = request.create_checksum_cipher();
+        // A completion may repeat the key of its upload, but stores no bytes.
         let customer_key = request.customer_key.take();
         let identity = request.create_summary_identity(
             RequestScope::CompleteUpload(completion.upload_id),
@@ -170,13 +175,18 @@ impl ObjectStore {
         );
         let assembled = match parts.await {
             // Combining the CRCs of thousands of parts would stall the other requests of a thread.
-            Ok(parts) => (self.environment())
-                .run_blocking(move || completion.assemble_object(parts))
-                .await
-                .map_err(GatewayError::from),
+            Ok(parts) => {
+                let upload = &parts.upload.summary;
+                if upload.checksum_scheme.is_some() {
+                    check_customer_key(upload.customer_key_check.as_ref(), customer_key.as_ref())?;
+                }
+                let cipher = cipher.clone();
+                let assemble = move || completion.assemble_object(parts, &cipher);
+                self.environment().run_blocking(assemble).await.map_err(GatewayError::from)
+            }
             Err(error @ GatewayError::Rejected(Rejection::NoSuchUpload)) => {
                 if self.find_outcome(context, &request.object, identity).await?.is_none()
-                    && let Some(summary) = self
+                    && let Some(mut summary) = self
                         .find_completed(
                             context,
                             &request.object,
@@ -185,19 +195,21 @@ impl ObjectStore {
                         )
                         .await?
                 {
+                    cipher.unseal_digest(&mut summary.value.digest);
                     return Ok(summary);
                 }
                 Err(error)
             }
             Err(error) => Err(error),
         };
-        match assembled {
+        let receipt = match assembled {
             Ok(completion) => {
                 let mutation = Mutation::CompleteUpload(Box::new(completion));
-                extract_summary(self.commit_mutation(context, request, identity, mutation).await?)
+                self.commit_mutation(context, request, identity, mutation).await?
             }
-            Err(error) => self.record_failure(context, request, identity, error).await,
-        }
+            Err(error) => self.record_failure(context, request, identity, error).await?,
+        };
+        extract_summary(receipt, &cipher)
     }
 
     /// Recognizes the retry of a client that sends no request ID.
@@ -241,13 +253,25 @@ impl CompletionRequest {
         ETag { md5: md5.finalize().into(), part_count: self.parts.len() as u16 }
     }
 
-    fn select_parts(&self, stored: Vec<PartRow>) -> Result<Vec<PartRow>, Rejection> {
+    fn select_parts(
+        &self,
+        stored: Vec<PartRow>,
+        cipher: &ChecksumCipher,
+    ) -> Result<Vec<PartRow>, Rejection> {
         let mut stored = stored.into_iter();
         let select_part = |expected: &CompletedPart| {
             let part_number = expected.part_number;
-            let part = stored.find(|part| part.part_number == part_number).filter(|part| {
-                part.summary.digest.etag.md5 == expected.md5
-                    && is_expected_checksum(&expected.checksum, &part.summary.digest.checksum)
+            let part = stored.find(|part| part.part_number == part_number).and_then(|mut part| {
+                let digest = &mut part.summary.digest;
+                let has_checksum = digest.checksum.is_some();
+                cipher.unseal_digest(digest);
+                // An upload without a checksum algorithm may be completed without its key. The ETag
+                // alone then identifies the part's content.
+                let is_key_missing = has_checksum && digest.checksum.is_none();
+                let is_expected = digest.etag.md5 == expected.md5
+                    && (is_key_missing
+                        || is_expected_checksum(&expected.checksum, &digest.checksum));
+                is_expected.then_some(part)
             });
             part.ok_or(Rejection::InvalidPart { part_number })
         };
@@ -260,10 +284,14 @@ impl CompletionRequest {
         }
     }
 
-    fn assemble_object(self, stored: UploadParts) -> Result<Completion, Rejection> {
+    fn assemble_object(
+        self,
+        stored: UploadParts,
+        cipher: &ChecksumCipher,
+    ) -> Result<Completion, Rejection> {
         let upload = stored.upload;
         let upload_id = self.upload_id;
-        let parts = self.select_parts(stored.parts)?;
+        let parts = self.select_parts(stored.parts, cipher)?;
         let sizes = parts.iter().map(|part| part.extent.size);
         let scheme = upload.summary.checksum_scheme;
         let part_checksums: Vec<_> = parts
@@ -281,13 +309,14 @@ impl CompletionRequest {
         {
             return Err(Rejection::DigestMismatch);
         }
-        let value = ObjectValue {
+        let mut value = ObjectValue {
             digest,
             attributes: upload.attributes,
             customer_key_check: upload.summary.customer_key_check,
             multipart: Some(Box::new(MultipartOrigin { upload_id, part_checksums })),
             content: Content::Blobs(parts.iter().map(|part| part.extent).collect()),
         };
+        cipher.seal_object(&mut value);
         let part_numbers = parts.iter().map(|part| part.part_number).collect();
         Ok(Completion { upload_id, overwrite_count: upload.overwrite_count, part_numbers, value })
     }

@@ -93,9 +93,10 @@ impl ObjectStore {
             RequestScope::PutObject,
             ("put", digest.size, digest.etag, &attributes),
         );
-        let digest = request.conceal_digest(digest);
+        let stored_digest = request.conceal_digest(digest.clone());
+        let digest = BodyDigest { etag: stored_digest.etag, ..digest };
         let value = ObjectValue {
-            digest: digest.clone(),
+            digest: stored_digest,
             attributes,
             multipart: None,
             customer_key_check: self.create_key_check(request.customer_key.as_ref()),

@@ -9,7 +9,7 @@ use groupstore_s3_protocol::{S3Result, s3_error};
 use http::{HeaderMap, StatusCode};
 
 use super::read::{check_conditions, insert_last_modified, list_parts};
-use super::{add_version_id, check_read_key, fetch_row};
+use super::{add_version_id, fetch_row, unseal_row};
 use crate::handlers::listing::limit_page_size;
 use crate::pipeline::response::{create_empty_response, create_xml_response};
 use crate::pipeline::{Request, RequestResult, Service};
@@ -55,8 +55,8 @@ pub async fn get_object_attributes(
     let names = parse_attribute_names(headers)?;
     let marker = parse_value(headers, "x-amz-part-number-marker")?.unwrap_or(0);
     let max_parts = limit_page_size(parse_value(headers, "x-amz-max-parts")?);
-    let row = fetch_row(service, request).await?;
-    check_read_key(request, &row)?;
+    let mut row = fetch_row(service, request).await?;
+    unseal_row(request, &mut row)?;
     if !check_conditions(&request.head, &row)? {
         return Ok(create_empty_response(StatusCode::NOT_MODIFIED));
     }

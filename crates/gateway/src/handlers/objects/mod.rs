@@ -11,7 +11,9 @@ pub mod upload;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{Attributes, DeleteMarker, ObjectRow, VersionRow};
-use groupstore_object_store::{GatewayError, ReadConditions, WriteRequest, check_customer_key};
+use groupstore_object_store::{
+    ChecksumCipher, GatewayError, ReadConditions, WriteRequest, check_customer_key,
+};
 use groupstore_s3_protocol::attributes::{extract_stored_headers, parse_acl, parse_tagging_header};
 use groupstore_s3_protocol::conditions::{
     ConditionHeaders, ConditionSubject, parse_read_conditions,
@@ -81,10 +83,12 @@ pub fn add_version_id(mut response: Response, version_id: Option<VersionId>) -> 
     response
 }
 
-/// Fails unless the request has the customer key of `row`, or both have none.
-fn check_read_key(request: &Request, row: &ObjectRow) -> Result<(), GatewayError> {
+/// Unseals the checksums of `row`. Fails unless the request has its customer key, or both have none.
+fn unseal_row(request: &Request, row: &mut ObjectRow) -> Result<(), GatewayError> {
     let key = request.encryption.customer_key.as_ref();
-    Ok(check_customer_key(row.value.customer_key_check.as_ref(), key)?)
+    check_customer_key(row.value.customer_key_check.as_ref(), key)?;
+    ChecksumCipher::new(key, &request.head.key).unseal_object(&mut row.value);
+    Ok(())
 }
 
 fn extract_attributes(headers: &HeaderMap) -> S3Result<Attributes> {

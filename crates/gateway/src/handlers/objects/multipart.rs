@@ -4,8 +4,8 @@ use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{UploadId, UploadSummary};
 use groupstore_object_store::{
-    CompletedPart, CompletionRequest, CustomerKeyError, GatewayError, MAX_PART_NUMBER, PartTarget,
-    check_customer_key,
+    ChecksumCipher, CompletedPart, CompletionRequest, CustomerKeyError, GatewayError,
+    MAX_PART_NUMBER, PartTarget, check_customer_key,
 };
 use groupstore_s3_protocol::checksums::{
     ExpectedDigest, check_type_header, insert_scheme, parse_scheme, take_checksum, write_checksum,
@@ -175,11 +175,13 @@ pub async fn list_parts(service: &Service, request: &mut Request<'_>) -> Request
     let marker = query.parse_value::<u64>("part-number-marker")?.unwrap_or(0);
     let marker = marker.min(MAX_PART_NUMBER.into()) as u16;
     let object = request.get_object();
-    let stored = service
+    let mut stored = service
         .objects
         .list_parts(request.context, &object, upload_id, marker + 1, max_parts + 1)
         .await?;
     let shows_checksums = has_upload_key(request, &stored.upload.summary)?;
+    let cipher = ChecksumCipher::new(request.encryption.customer_key.as_ref(), &object.key);
+    stored.parts.iter_mut().for_each(|part| cipher.unseal_digest(&mut part.summary.digest));
     let parts = &stored.parts[..max_parts.min(stored.parts.len())];
     Ok(create_xml_response("ListPartsResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);

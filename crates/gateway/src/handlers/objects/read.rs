@@ -18,7 +18,7 @@ use groupstore_types::object::Checksum;
 use http::{HeaderMap, HeaderValue, StatusCode, header};
 
 use super::multipart::check_part_number;
-use super::{check_read_key, fetch_row, parse_conditions};
+use super::{fetch_row, parse_conditions, unseal_row};
 use crate::handlers::buckets::lifecycle::insert_expiration;
 use crate::pipeline::response::insert_etag;
 use crate::pipeline::{Authority, Request, RequestError, RequestResult, Service};
@@ -139,7 +139,7 @@ pub async fn read_object(service: &Service, request: &mut Request<'_>) -> Reques
     if is_public && has_response_overrides(&head.query) {
         Err(s3_error!(InvalidRequest, "Public access cannot override response headers."))?;
     }
-    check_read_key(request, &row)?;
+    unseal_row(request, &mut row)?;
     let mut response = Response::default();
     let headers = response.headers_mut();
     *headers = restore_headers(std::mem::take(&mut row.value.attributes.headers), &head.query)?;
