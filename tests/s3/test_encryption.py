@@ -1,6 +1,7 @@
 """The S3 side of encryption: SSE-S3, SSE-C and a bucket's encryption settings."""
 
 import base64
+import contextlib
 import hashlib
 import random
 import uuid
@@ -25,12 +26,17 @@ SOURCE_KEY = create_key_arguments(1, "CopySource")
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory):
+def https_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("https")
+
+
+@pytest.fixture(scope="module")
+def client(https_directory):
     """Uses HTTPS, and has the bucket `photos`."""
-    directory = tmp_path_factory.mktemp("https")
-    certificate_file, key_file = create_certificate(directory)
+    directory = https_directory / "data"
+    certificate_file, key_file = create_certificate(https_directory)
     arguments = f"--tls-certificate-file {certificate_file} --tls-key-file {key_file}"
-    with LocalCluster(directory / "data", "--shards=1", f"--gateway-args={arguments}") as cluster:
+    with LocalCluster(directory, "--shards=1", f"--gateway-args={arguments}") as cluster:
         with pytest.MonkeyPatch.context() as monkeypatch:
             monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate_file))
             https_client = create_client(cluster)
@@ -251,3 +257,39 @@ def test_parts_reveal_neither_md5_nor_checksum_without_the_key(client):
             client.complete_multipart_upload(**completion)
         assert "ChecksumSHA256" in client.complete_multipart_upload(**completion, **KEY)
     assert read_object(client, "photos", upload["Key"], **KEY) == b"part"
+
+
+def test_no_file_holds_the_checksum_of_a_customer_encrypted_body(client, https_directory):
+    body = random.Random(3).randbytes(100)
+    digest = hashlib.sha256(body).digest()
+    composite_digest = hashlib.sha256(digest).digest()
+    checksum = base64.b64encode(digest).decode()
+    options = KEY | {"ChecksumAlgorithm": "SHA256"}
+    source, copy, assembled = ({"Bucket": "photos", "Key": str(uuid.uuid4())} for _ in range(3))
+    assert client.put_object(**source, Body=body, **options)["ChecksumSHA256"] == checksum
+    response = client.copy_object(**copy, CopySource=source, **SOURCE_KEY, **KEY)
+    assert response["CopyObjectResult"]["ChecksumSHA256"] == checksum
+    upload_id = client.create_multipart_upload(**assembled, **options)["UploadId"]
+    upload = assembled | {"UploadId": upload_id}
+    response = client.upload_part(**upload, PartNumber=1, Body=body, **options)
+    part = {"PartNumber": 1, "ETag": response["ETag"], "ChecksumSHA256": checksum}
+    client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]}, **KEY)
+    for target, expected in [
+        (source, checksum),
+        (copy, checksum),
+        (assembled, base64.b64encode(composite_digest).decode() + "-1"),
+    ]:
+        response = client.head_object(**target, ChecksumMode="ENABLED", **KEY)
+        assert response["ChecksumSHA256"] == expected
+
+    def is_stored(value):
+        for path in https_directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                if path.is_file() and value in path.read_bytes():
+                    return True
+        return False
+
+    assert not is_stored(digest)
+    assert not is_stored(composite_digest)
+    client.put_object(**source, Body=body, ChecksumAlgorithm="SHA256")
+    assert is_stored(digest)
