@@ -1,6 +1,8 @@
 """Erasures and undeletes that an access key requests through a gateway, and their queue."""
 
 import json
+import os
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -324,3 +326,17 @@ def test_erasure_survives_crashes_and_is_overdue_while_a_node_is_down(tmp_path):
         wait_until(lambda: get_gauge("overdue") == get_gauge("pending") == 0)
         cluster.restart_node(cluster.list_nodes("gateway")[0])
         assert list_keys(client, bucket) == ["kept/photo"]
+
+
+def test_waiting_command_outlasts_a_pause_of_all_index_nodes(tmp_path):
+    with FeedCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        scope = f"{cluster.create_bucket()}/users/"
+        receipt = executor.submit(cluster.read_json, "admin", "erase", scope, "--deadline=20s")
+        wait_until(lambda: receipt.done() or cluster.get_status()["erasures"]["pending_count"])
+        pids = [node["pid"] for node in cluster.list_nodes("index")]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(11)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        assert receipt.result()["state"] == "erased"

@@ -143,6 +143,17 @@ def test_sigterm_leaves_the_cluster_healthy_and_lets_a_long_upload_finish(tmp_pa
         assert gateway["name"] not in [node["name"] for node in status["nodes"]]
 
 
+def test_incomplete_head_does_not_delay_the_shutdown(tmp_path):
+    with (
+        start_cluster(tmp_path, "--stall-timeout 1h") as (cluster, client),
+        open_connection(client) as connection,
+    ):
+        pid = cluster.list_nodes("gateway")[0]["pid"]
+        connection.sendall(b"GET /photos")
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_running(pid), timeout_seconds=20)
+
+
 def test_shutdown_timeout_ends_a_running_upload(tmp_path):
     with (
         start_cluster(tmp_path, "--shutdown-timeout 1s") as (cluster, client),

@@ -32,6 +32,8 @@ const SHORT_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At shutdown, busy clients get this long to see `Connection: close` before idle connections are
 /// closed, which could race with their next request.
 const CLOSE_NOTICE_DURATION: Duration = Duration::from_millis(500);
+/// Replaces the stall timeout at shutdown, for a handshake or a request's head. Neither is a transfer.
+const SHUTDOWN_HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Allows one connection without a slot.
 pub struct OverflowPermit {
@@ -162,9 +164,10 @@ impl ConnectionLimits {
     /// Closes connections as they become idle, and returns after the last.
     pub async fn drain_connections(&self) {
         while self.count_connections() > 0 {
-            self.slots.expire_waits(Instant::now(), |kind, duration| {
-                matches!(kind, WaitKind::Idle | WaitKind::Discard)
-                    && duration >= CLOSE_NOTICE_DURATION
+            self.slots.expire_waits(Instant::now(), |kind, duration| match kind {
+                WaitKind::Idle | WaitKind::Discard => duration >= CLOSE_NOTICE_DURATION,
+                WaitKind::Head => duration >= SHUTDOWN_HEAD_TIMEOUT,
+                WaitKind::BodyStart | WaitKind::Body | WaitKind::Response => false,
             });
             sleep(EVICTION_INTERVAL).await;
         }

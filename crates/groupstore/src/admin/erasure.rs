@@ -4,20 +4,22 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use groupstore_controller::Role;
+use groupstore_controller::catalog::{Bucket, Query};
 use groupstore_controller::erasures::{Blockers, DEFAULT_DEADLINE, MAX_DEADLINE, Removal, Request};
+use groupstore_controller::{Role, protocol};
 use groupstore_erasure::receipt::Receipt;
 use groupstore_erasure::{DEFAULT_DELIVERY_TIMEOUT, ErasureClient};
 use groupstore_index::erasure::{ErasureId, PrefixSet};
-use groupstore_object_store::{Catalog, RequestContext};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::access::{AccessOptions, GatewayClient};
 use super::buckets::Scope;
-use super::maintenance::{FailureTimer, POLL_INTERVAL, REQUEST_TIMEOUT};
+use super::maintenance::{FailureTimer, POLL_INTERVAL};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
+/// Outlasts a restart of all index nodes.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -141,7 +143,7 @@ impl Client {
             return Ok(Self::Gateway(gateway.into()));
         }
         let (controller, _) = access.cluster.connect().await?;
-        let get_deadline = || Instant::now() + REQUEST_TIMEOUT;
+        let get_deadline = || Instant::now() + CONTROLLER_TIMEOUT;
         Ok(Self::Cluster(ErasureClient { controller, get_deadline }))
     }
 
@@ -164,13 +166,14 @@ impl Client {
                     .await;
             }
         };
-        let bucket = Catalog::new(client.controller.clone())
-            .fetch_bucket(&RequestContext::start_now(), bucket_name)
-            .await?;
+        let query = protocol::Query::Catalog(Query::GetBucket(bucket_name.into()));
+        let (_, bucket): (u64, Option<Bucket>) =
+            client.controller.run_query(&query, (client.get_deadline)()).await?;
         let bucket = bucket.with_context(|| format!("bucket={bucket_name:?} does not exist"))?;
         let default_deadline = if options.no_wait { DEFAULT_DEADLINE } else { Duration::ZERO };
+        let id = ErasureId(client.controller.rpc_client().environment().generate_bytes());
         let request = Request {
-            id: ErasureId(client.controller.rpc_client().environment().generate_bytes()),
+            id,
             bucket_name: bucket_name.into(),
             key_name: None,
             deadline: options.deadline.unwrap_or(default_deadline),
@@ -180,7 +183,9 @@ impl Client {
                 delivery_timeout: *options.delivery_timeout,
             },
         };
-        let erasure = client.request_erasure(request).await?;
+        let erasure = client.request_erasure(request).await.with_context(|| {
+            format!("the outcome is unknown; see `groupstore admin get-erasure {id}`")
+        })?;
         let erasure = erasure.context("the queue of erasures is full; see `groupstore status`")?;
         Ok(json!(Receipt::from(erasure)))
     }
@@ -190,9 +195,9 @@ impl Client {
             Self::Gateway(gateway) => gateway.send_request(&format!("/?erasure={id}"), None).await,
             Self::Cluster(client) => {
                 let erasure = client.fetch_erasure(id).await?;
-                Ok(json!(Receipt::from(
-                    erasure.with_context(|| format!("no erasure has id={id}"))?
-                )))
+                Ok(json!(Receipt::from(erasure.with_context(|| format!(
+                    "no erasure has id={id}, or its receipt has expired"
+                ))?)))
             }
         }
     }
@@ -200,7 +205,7 @@ impl Client {
     /// Returns what keeps an erasure from its next state. A gateway does not reveal that.
     async fn find_blocker(&self, is_removed: bool) -> anyhow::Result<Option<String>> {
         let Self::Cluster(client) = self else { return Ok(None) };
-        let map = client.controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
+        let map = client.controller.refresh_map((client.get_deadline)()).await?;
         if !map.list_nodes(Role::Storage).any(|(_, node)| node.is_up) {
             return Ok(Some("no storage node is up".into()));
         }
