@@ -20,6 +20,7 @@ mod barrier;
 mod file;
 mod frame;
 mod journal;
+mod leader_changes;
 mod mirror;
 mod placement;
 mod protocol;

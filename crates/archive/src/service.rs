@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ArchiveError;
+use crate::leader_changes::LeaderChanges;
 use crate::mirror::{Copier, CopierHandle, Mirror, add_mirror_handlers, compare_mirrors};
 use crate::protocol::{ArchiveGoal, GoalStatus, WaitForGoal, wait_for_group};
 use crate::writer::{Writer, WriterHandle};
@@ -27,8 +28,8 @@ use crate::writer::{Writer, WriterHandle};
 /// The age of the least recent archive or mirror among the groups that the node leads.
 pub const LAG_GAUGE_NAME: &str = "index_archive_lag_ms";
 const PROBLEM_NAME: &str = "index_archive_lag";
-/// Longer than the replacement of a failed leader or disk takes.
-const PROBLEM_LAG: Duration = Duration::from_secs(15);
+/// The most that a restore is promised to lose.
+const MAX_LAG_MS: u128 = 5000;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A caller then learns the reason, and asks the current leader again.
 const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -57,16 +58,25 @@ impl Leadership {
         self.writer.get_lag().max(mirror_lag.unwrap_or_default())
     }
 
-    /// Returns `None` while the writer and the copier work normally.
+    /// Returns `None` while the writer and the copier progress. A lag is no blocker: it grows
+    /// throughout a first snapshot, which can take hours.
     fn find_blocker(&self) -> Option<String> {
         (self.writer.get_last_error())
             .or_else(|| self.copier.as_ref()?.progress.borrow().last_error.clone())
-            .or_else(|| {
-                (self.writer.get_lag() >= PROBLEM_LAG).then(|| "it is being written".into())
-            })
-            .or_else(|| {
-                (self.get_lag() >= PROBLEM_LAG).then(|| "it is being copied to the mirror".into())
-            })
+            .or_else(|| self.writer.is_stalled().then(|| "its writer is stalled".into()))
+    }
+
+    fn explain_lag(&self) -> String {
+        self.find_blocker().unwrap_or_else(|| {
+            // The mirror's lag includes the writer's.
+            let is_writer_slower = 2 * self.writer.get_lag() > self.get_lag();
+            if is_writer_slower {
+                "it is being written"
+            } else {
+                "it is being copied to the mirror"
+            }
+            .into()
+        })
     }
 
     async fn wait_for_goal(&self, request: WaitForGoal) {
@@ -87,6 +97,8 @@ struct RunningLeadership {
 pub struct Archiver {
     resources: Arc<Resources>,
     leaderships: Mutex<BTreeMap<RaftGroupId, RunningLeadership>>,
+    /// Present while an erasure pass waits for the archive.
+    leader_changes: Mutex<Option<LeaderChanges>>,
 }
 
 impl Archiver {
@@ -102,7 +114,11 @@ impl Archiver {
         add_mirror_handlers(router, mirror.clone());
         let resources =
             Arc::new(Resources { controller, consensus, store, snapshot_permits, mirror });
-        let archiver = Arc::new(Self { resources, leaderships: Mutex::default() });
+        let archiver = Arc::new(Self {
+            resources,
+            leaderships: Mutex::default(),
+            leader_changes: Mutex::default(),
+        });
         tokio::spawn(archiver.clone().supervise_writers());
         if let Some(mirror) = archiver.resources.mirror.clone() {
             let controller = archiver.resources.controller.clone();
@@ -135,6 +151,11 @@ impl Archiver {
             let led =
                 status.replicas.iter().filter(|group| group.leader_id == Some(status.node_id));
             self.update_writers(led.map(|group| (group.group_id, group.term)).collect());
+            if let Some(changes) = &mut *self.leader_changes.lock() {
+                for group in status.replicas.iter().filter(|group| group.leader_id.is_some()) {
+                    changes.record_term(group.group_id, group.term, Instant::now());
+                }
+            }
             self.resources.consensus.change_log().expire_changes();
             self.report_lag();
         }
@@ -167,13 +188,13 @@ impl Archiver {
         let slowest = leaderships.max_by_key(|(_, leadership)| leadership.get_lag());
         let lag = slowest.map_or(Duration::ZERO, |(_, leadership)| leadership.get_lag());
         get_state_gauge(LAG_GAUGE_NAME).set(lag.as_millis() as i64);
-        match slowest.filter(|_| lag >= PROBLEM_LAG) {
+        match slowest.filter(|_| lag.as_millis() > MAX_LAG_MS) {
             Some((group_id, leadership)) => {
                 let description = format!(
                     "the index archive of {} is {} s behind: {}",
                     group_id.describe(),
                     lag.as_secs(),
-                    leadership.find_blocker().unwrap_or_default()
+                    leadership.explain_lag()
                 );
                 raise_problem(PROBLEM_NAME, "", description);
             }
@@ -207,6 +228,7 @@ impl Archiver {
             result.map_err(io::Error::other)?;
             return Ok(HookStatus::Finished);
         }
+        self.leader_changes.lock().get_or_insert_default();
         let deadline = Instant::now() + ERASURE_TIMEOUT;
         let map = controller.refresh_map(deadline).await.map_err(io::Error::other)?;
         let groups = controller.raft_group_client();
@@ -221,12 +243,21 @@ impl Archiver {
             )
         });
         let mut status = HookStatus::Finished;
-        for result in join_all(waits).await {
+        let results = join_all(waits).await;
+        let mut changes = self.leader_changes.lock();
+        let is_unstable =
+            |id| changes.as_ref().is_some_and(|changes| changes.is_unstable(id, Instant::now()));
+        for result in results {
             match result {
+                Err(ArchiveError::InProgress(group_id)) if is_unstable(group_id) => {
+                    let reason = "its leader changes before a snapshot is complete".into();
+                    return Err(io::Error::other(ArchiveError::Behind { group_id, reason }));
+                }
                 Err(ArchiveError::InProgress(_)) => status = HookStatus::InProgress,
                 result => result.map_err(io::Error::other)?,
             }
         }
+        changes.take_if(|_| matches!(status, HookStatus::Finished));
         Ok(status)
     }
 }

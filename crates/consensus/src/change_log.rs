@@ -90,6 +90,14 @@ impl ChangeLog {
         self.state.lock().groups.get(&group_id).map_or(0, |group| group.last_index)
     }
 
+    /// When the replica applied the first retained entry from `min_index` on.
+    pub fn find_change_time(&self, group_id: RaftGroupId, min_index: u64) -> Option<Instant> {
+        let state = self.state.lock();
+        let queue = &state.groups.get(&group_id)?.queue;
+        let start = queue.partition_point(|old| old.write_set.last_entry.index < min_index);
+        Some(queue.get(start)?.recorded_at)
+    }
+
     /// Returns changes that include the first of `indexes`, or `None` if those were discarded. Adds
     /// later ones of `indexes` until it has `max_bytes`.
     pub fn merge_changes(

@@ -17,6 +17,9 @@ use crate::placement::WRITE_TIMEOUT;
 use crate::protocol::{ArchiveGoal, FileCopy, Listing, WaitForGoal};
 use crate::reader::FileReader;
 
+/// A step writes the pending changes and one page, and each of its requests has a shorter timeout.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
 #[derive(Default, Clone, Copy)]
 pub struct Demands {
     pub archived_index: u64,
@@ -68,6 +71,7 @@ pub struct WriterHandle {
     pub(super) progress: watch::Sender<Progress>,
     /// A restore would include every change that was applied before this time.
     pub(super) current_at: Mutex<Instant>,
+    pub(super) step_finished_at: Mutex<Instant>,
     pub(super) last_error: Mutex<Option<String>>,
     /// The snapshot and then the change files that a restore would read.
     pub(super) files: Mutex<Vec<ArchiveFile>>,
@@ -82,10 +86,15 @@ impl WriterHandle {
             wakeup: Notify::new(),
             progress: watch::Sender::default(),
             current_at: Mutex::new(Instant::now()),
+            step_finished_at: Mutex::new(Instant::now()),
             last_error: Mutex::default(),
             files: Mutex::default(),
             is_mirrored: false.into(),
         }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.step_finished_at.lock().elapsed() >= STALL_TIMEOUT
     }
 
     pub fn get_lag(&self) -> Duration {

@@ -126,6 +126,7 @@ impl Writer {
         };
         let mut has_resumed = false;
         loop {
+            *writer.handle.step_finished_at.lock() = Instant::now();
             let map = writer.resources.controller.get_cached_map();
             let Some(map) = map.clone().filter(|map| !map.disks.is_empty()) else {
                 let map_version = map.map_or(0, |map| map.version);
@@ -196,6 +197,14 @@ impl Writer {
         let chain =
             self.find_chain(&listing).await.filter(|chain| chain.last_index <= applied_index);
         self.start_chain(chain.unwrap_or(Chain::new(applied_index)));
+        // The lag of earlier leaders continues.
+        let change_log = self.resources.consensus.change_log();
+        if let Some(applied_at) =
+            change_log.find_change_time(self.group_id, self.chain.last_index + 1)
+        {
+            let mut current_at = self.handle.current_at.lock();
+            *current_at = applied_at.min(*current_at);
+        }
         let previous_mirror_id = self.chain.list_files().last().and_then(|file| file.mirror_id);
         let mirror_id = self.resources.mirror.as_ref().map(|mirror| mirror.id);
         self.handle.is_mirrored.store(previous_mirror_id == mirror_id, Relaxed);

@@ -1,11 +1,9 @@
 //! Which key encrypts an object, and whether a request has it.
 
-use groupstore_index::rows::{
-    BodyDigest, Checksum, Content, CustomerKeyCheck, ObjectSummary, ObjectValue,
-};
+use groupstore_index::rows::{BodyDigest, Checksum, Content, CustomerKeyCheck, ObjectValue};
 use groupstore_types::{CustomerKey, ObjectKey};
 
-use super::{WriteRequest, Written};
+use super::WriteRequest;
 use crate::{CustomerKeyError, GatewayError, ObjectStore, RequestContext};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -3,12 +3,17 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use groupstore_consensus::RaftGroupId;
+use groupstore_consensus::protocol::{GetStatus, MembershipChange};
+use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::erasures::{
     Command, Erasure, MAX_REMOVING_COUNT, PassOutcome, Removal, Request,
 };
 use groupstore_controller::protocol;
 use groupstore_erasure::ErasureClient;
 use groupstore_index::erasure::{ErasureId, PrefixSet};
+use groupstore_maintenance::{StorePassProgress, run_store_passes};
+use groupstore_simulation::disk::DiskCondition;
 use groupstore_types::BucketId;
 
 use crate::harness::{Body, Cluster, create_options, start_deadline};
@@ -122,4 +127,69 @@ fn full_queue_refuses_a_new_erasure_but_answers_a_retry() {
     (0..NODE_COUNT).for_each(|index| cluster.hosts.start_node(index));
     cluster.wait_until(|| cluster.hosts.run(client.fetch_summary()).unwrap().pending_count == 0);
     assert!(cluster.hosts.run(is_accepted(MAX_REMOVING_COUNT)));
+}
+
+fn poll_index_pass(cluster: &Cluster) -> StorePassProgress {
+    let trigger = PassTrigger::Requested { request_id: 1 };
+    let request = RunStorePass { kind: PassKind::Erase, trigger };
+    let map = cluster.fetch_map();
+    cluster.hosts.run(run_store_passes(cluster.controller.rpc_client(), &map, request))
+}
+
+fn set_disk_latency(cluster: &Cluster, latency_ms: u64) {
+    let extra_latency = Duration::from_millis(latency_ms);
+    let condition = DiskCondition { extra_latency, ..Default::default() };
+    cluster.hosts.disks.iter().for_each(|disk| disk.set_condition(condition));
+}
+
+#[test]
+fn long_first_snapshots_do_not_block_a_pass() {
+    let cluster = Cluster::start_with_shards(0, 128);
+    set_disk_latency(&cluster, 100);
+    let mut second_count = 0;
+    loop {
+        let progress = poll_index_pass(&cluster);
+        assert!(progress.blockers.is_empty(), "{:?}", progress.blockers);
+        if progress.unfinished_node_count == 0 {
+            break;
+        }
+        cluster.hosts.advance_time(1000);
+        second_count += 1;
+        if second_count == 35 {
+            set_disk_latency(&cluster, 0);
+        }
+    }
+    assert!(second_count >= 35, "second_count={second_count}");
+}
+
+#[test]
+fn leaders_that_change_before_a_snapshot_is_complete_block_a_pass() {
+    let cluster = Cluster::start_with_index_nodes(0, 3, 3, 1, create_options());
+    cluster.delete_objects(&cluster.put_objects(20, 100));
+    set_disk_latency(&cluster, 200);
+    let groups = cluster.controller.raft_group_client();
+    let group_id = RaftGroupId(1);
+    for peer in cluster.hosts.list_index_peers().iter().cycle() {
+        if poll_index_pass(&cluster).blockers.concat().contains("its leader changes before") {
+            break;
+        }
+        let transfer = async {
+            let status = groups
+                .rpc_client()
+                .call(&peer.address, &GetStatus, start_deadline())
+                .await
+                .unwrap();
+            let replica =
+                status.replicas.iter().find(|replica| replica.group_id == group_id).unwrap();
+            let change = MembershipChange::TransferLeadership(peer.node_id);
+            groups
+                .change_membership(group_id, replica.membership_index, change, start_deadline())
+                .await
+        };
+        // The nodes may be moving the leadership themselves.
+        let _result = cluster.hosts.run(transfer).unwrap();
+        cluster.hosts.advance_time(900);
+    }
+    set_disk_latency(&cluster, 0);
+    cluster.wait_until(|| poll_index_pass(&cluster).unfinished_node_count == 0);
 }
