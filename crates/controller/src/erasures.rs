@@ -6,17 +6,19 @@
 //! | Key | Row |
 //! |---|---|
 //! | `t`, erasure ID | [`Erasure`] |
-//! | `u`, erasure ID | [`Removal`] |
+//! | `u`, erasure ID and number | [`Removal`] |
 //! | `v`, [`Queue`], time, erasure ID | [`QueueEntry`] |
 //! | `w` | [`Summary`] |
+//! | `w`, erasure number | [`ErasureId`] |
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
-use groupstore_index::erasure::{ErasureId, ErasureRecord, PrefixSet};
+use groupstore_index::erasure::{ErasureId, ErasureKey, ErasureRecord, PrefixSet};
 use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,9 @@ pub const MAX_DEADLINE: Duration = Duration::from_hours(365 * 24);
 pub const MAX_REMOVING_COUNT: u64 = 1000;
 /// The limit for the prefixes of all erasures that have no receipt.
 pub const MAX_PENDING_PREFIX_COUNT: u64 = 1_000_000;
+/// How long a receipt can be read after its erasure has finished.
+pub const RECEIPT_RETENTION: Duration = Duration::from_hours(30 * 24);
+const MAX_EXPIRIES_PER_COMMAND: usize = 128;
 const MAX_PAGE_LENGTH: usize = 1000;
 const SUMMARY_KEY: &[u8] = b"w";
 
@@ -52,7 +57,7 @@ pub struct Removal {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Erasure {
-    pub id: ErasureId,
+    pub key: ErasureKey,
     pub bucket_name: String,
     pub key_name: Option<String>,
     pub prefix_count: u64,
@@ -111,7 +116,7 @@ pub enum Queue {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct QueueEntry {
     pub unix_time_ms: u64,
-    pub id: ErasureId,
+    pub key: ErasureKey,
 }
 
 /// What keeps each of the worker's two tasks from finishing.
@@ -129,6 +134,10 @@ pub struct Summary {
     /// The pending erasures whose objects may still be readable.
     pub removing_count: u64,
     pub blockers: Blockers,
+    /// The numbers of the erasures that have not expired.
+    pub retained_numbers: Range<u64>,
+    /// When the first of them expires. `None` until it has finished.
+    pub next_expiry_unix_ms: Option<u64>,
 }
 
 /// Each may be repeated.
@@ -137,15 +146,17 @@ pub enum Command {
     /// Returns `Option<Erasure>`, which may have existed before. It is `None` at a limit.
     Request(Request),
     FinishRemoval {
-        id: ErasureId,
+        key: ErasureKey,
         result: RemovalResult,
     },
-    /// The pass must have started after the removals of `ids` were finished.
+    /// The pass must have started after the removals of `keys` were finished.
     FinishPass {
-        ids: Vec<ErasureId>,
+        keys: Vec<ErasureKey>,
         outcome: PassOutcome,
     },
     SetBlockers(Blockers),
+    /// Deletes a bounded number of the receipts that are older than [`RECEIPT_RETENTION`].
+    ExpireReceipts,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -153,7 +164,7 @@ pub enum Query {
     /// Returns `Option<Erasure>`.
     GetErasure(ErasureId),
     /// Returns `Option<Removal>`.
-    GetRemoval(ErasureId),
+    GetRemoval(ErasureKey),
     /// Returns one page, as a `Vec<QueueEntry>`.
     ListQueue { queue: Queue, after: Option<QueueEntry>, max_count: usize },
     /// Returns [`Summary`].
@@ -164,24 +175,37 @@ fn encode_erasure_key(id: ErasureId) -> Vec<u8> {
     [&b"t"[..], &id.0].concat()
 }
 
-fn encode_removal_key(id: ErasureId) -> Vec<u8> {
-    [&b"u"[..], &id.0].concat()
+fn encode_removal_key(key: ErasureKey) -> Vec<u8> {
+    [&b"u"[..], &key.id.0, &key.number.to_be_bytes()].concat()
+}
+
+fn encode_number_key(number: u64) -> Vec<u8> {
+    [SUMMARY_KEY, &number.to_be_bytes()].concat()
+}
+
+fn find_erasure(transaction: &Transaction, key: ErasureKey) -> io::Result<Option<Erasure>> {
+    let erasure: Option<Erasure> = transaction.get(&encode_erasure_key(key.id))?;
+    Ok(erasure.filter(|erasure| erasure.key == key))
 }
 
 impl QueueEntry {
     fn encode_key(self, queue: Queue) -> Vec<u8> {
-        [&[b'v', queue as u8][..], &self.unix_time_ms.to_be_bytes(), &self.id.0].concat()
+        [&[b'v', queue as u8][..], &self.unix_time_ms.to_be_bytes(), &self.key.id.0].concat()
     }
 }
 
 impl Erasure {
+    fn compute_expiry_unix_ms(&self) -> Option<u64> {
+        Some(self.completion.as_ref()?.unix_time_ms + RECEIPT_RETENTION.as_millis() as u64)
+    }
+
     fn create_entry(&self, queue: Queue) -> QueueEntry {
         let unix_time_ms = match queue {
             Queue::Removal => self.requested_unix_ms,
             Queue::Pass => self.pass_unix_ms,
             Queue::Deadline => self.deadline_unix_ms,
         };
-        QueueEntry { unix_time_ms, id: self.id }
+        QueueEntry { unix_time_ms, key: self.key }
     }
 
     fn join_queue(&self, transaction: &mut Transaction, queue: Queue) {
@@ -197,7 +221,7 @@ impl Erasure {
 pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::GetErasure(id) => encode_success(reader.get::<Erasure>(&encode_erasure_key(id))?),
-        Query::GetRemoval(id) => encode_success(reader.get::<Removal>(&encode_removal_key(id))?),
+        Query::GetRemoval(key) => encode_success(reader.get::<Removal>(&encode_removal_key(key))?),
         Query::GetSummary => {
             encode_success(reader.get::<Summary>(SUMMARY_KEY)?.unwrap_or_default())
         }
@@ -228,37 +252,63 @@ pub(crate) fn apply_command(
         Command::Request(request) => {
             response = encode_success(add_erasure(transaction, &mut summary, time, request)?);
         }
-        Command::FinishRemoval { id, result } => {
-            let erasure: Option<Erasure> = transaction.get(&encode_erasure_key(id))?;
+        Command::FinishRemoval { key, result } => {
+            let erasure = find_erasure(transaction, key)?;
             if let Some(mut erasure) = erasure.filter(|erasure| erasure.removal.is_none()) {
                 erasure.removal = Some(result);
                 erasure.leave_queue(transaction, Queue::Removal);
                 erasure.join_queue(transaction, Queue::Pass);
-                transaction.delete(encode_removal_key(id));
-                transaction.put(encode_erasure_key(id), &erasure);
+                transaction.delete(encode_removal_key(key));
+                transaction.put(encode_erasure_key(key.id), &erasure);
                 summary.removing_count -= 1;
             }
         }
-        Command::FinishPass { ids, outcome } => {
+        Command::FinishPass { keys, outcome } => {
             let completion = Completion { unix_time_ms: time.unix_time_ms, outcome };
-            for id in ids {
-                let erasure = transaction.get(&encode_erasure_key(id))?;
+            for key in keys {
+                let erasure = find_erasure(transaction, key)?;
                 if let Some(mut erasure @ Erasure { removal: Some(_), completion: None, .. }) =
                     erasure
                 {
                     erasure.completion = Some(completion.clone());
+                    if key.number == summary.retained_numbers.start {
+                        summary.next_expiry_unix_ms = erasure.compute_expiry_unix_ms();
+                    }
                     erasure.leave_queue(transaction, Queue::Pass);
                     erasure.leave_queue(transaction, Queue::Deadline);
-                    transaction.put(encode_erasure_key(id), &erasure);
+                    transaction.put(encode_erasure_key(key.id), &erasure);
                     summary.pending_count -= 1;
                     summary.pending_prefix_count -= erasure.prefix_count;
                 }
             }
         }
         Command::SetBlockers(blockers) => summary.blockers = blockers,
+        Command::ExpireReceipts => expire_receipts(transaction, &mut summary, time)?,
     }
     transaction.put(SUMMARY_KEY.to_vec(), &summary);
     Ok(response)
+}
+
+/// Receipts expire in the order of their numbers, so that one number tells the shards which have.
+fn expire_receipts(
+    transaction: &mut Transaction,
+    summary: &mut Summary,
+    time: LogTime,
+) -> io::Result<()> {
+    for number in summary.retained_numbers.clone().take(MAX_EXPIRIES_PER_COMMAND) {
+        let id = transaction.get(&encode_number_key(number))?.expect("a retained number has a row");
+        let erasure: Erasure =
+            transaction.get(&encode_erasure_key(id))?.expect("a retained erasure has a row");
+        summary.next_expiry_unix_ms = erasure.compute_expiry_unix_ms();
+        if summary.next_expiry_unix_ms.is_none_or(|unix_ms| unix_ms > time.unix_time_ms) {
+            break;
+        }
+        transaction.delete(encode_number_key(number));
+        transaction.delete(encode_erasure_key(id));
+        summary.retained_numbers.start += 1;
+    }
+    summary.next_expiry_unix_ms.take_if(|_| summary.retained_numbers.is_empty());
+    Ok(())
 }
 
 fn add_erasure(
@@ -278,8 +328,11 @@ fn add_erasure(
     let deadline = deadline.min(MAX_DEADLINE);
     removal.delivery_timeout = removal.delivery_timeout.min(MAX_DEADLINE);
     let add_delay = |delay: Duration| time.unix_time_ms.saturating_add(delay.as_millis() as u64);
+    let key = ErasureKey { number: summary.retained_numbers.end, id };
+    summary.retained_numbers.end += 1;
+    transaction.put(encode_number_key(key.number), &id);
     let erasure = Erasure {
-        id,
+        key,
         bucket_name,
         key_name,
         prefix_count,
@@ -293,8 +346,8 @@ fn add_erasure(
     };
     erasure.join_queue(transaction, Queue::Removal);
     erasure.join_queue(transaction, Queue::Deadline);
-    transaction.put(encode_removal_key(id), &removal);
-    transaction.put(encode_erasure_key(id), &erasure);
+    transaction.put(encode_removal_key(key), &removal);
+    transaction.put(encode_erasure_key(key.id), &erasure);
     summary.pending_count += 1;
     summary.pending_prefix_count += prefix_count;
     summary.removing_count += 1;

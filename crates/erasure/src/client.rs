@@ -6,7 +6,7 @@ use groupstore_controller::erasures::{
     Command, Erasure, Query, Queue, QueueEntry, Request, Summary,
 };
 use groupstore_controller::{ControllerClient, ControllerError, protocol};
-use groupstore_index::erasure::ErasureId;
+use groupstore_index::erasure::{ErasureId, ErasureKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -54,18 +54,18 @@ impl<D: Fn() -> Instant> ErasureClient<D> {
     }
 
     /// Returns the erasures whose time in `queue` is at most `max_unix_ms`, earliest first.
-    pub async fn list_queue(&self, queue: Queue, max_unix_ms: u64) -> Result<Vec<ErasureId>> {
-        let mut ids = Vec::new();
+    pub async fn list_queue(&self, queue: Queue, max_unix_ms: u64) -> Result<Vec<ErasureKey>> {
+        let mut keys = Vec::new();
         let mut after = None;
         loop {
             // Most calls find nothing due, and read one entry.
-            let query = Query::ListQueue { queue, after, max_count: 1 + 16 * ids.len() };
+            let query = Query::ListQueue { queue, after, max_count: 1 + 16 * keys.len() };
             let page: Vec<QueueEntry> = self.run_query(query).await?;
             let is_due = |entry: &&QueueEntry| entry.unix_time_ms <= max_unix_ms;
-            ids.extend(page.iter().filter(is_due).map(|entry| entry.id));
+            keys.extend(page.iter().filter(is_due).map(|entry| entry.key));
             after = page.last().filter(is_due).copied();
             if after.is_none() {
-                return Ok(ids);
+                return Ok(keys);
             }
         }
     }

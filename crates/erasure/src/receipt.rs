@@ -102,7 +102,7 @@ impl From<Erasure> for Receipt {
             }
         };
         Self {
-            id: erasure.id.to_string(),
+            id: erasure.key.id.to_string(),
             bucket: erasure.bucket_name,
             state,
             prefix_count: erasure.prefix_count,

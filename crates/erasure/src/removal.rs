@@ -8,12 +8,10 @@ use groupstore_controller::erasures::{PrefixResult, Removal, RemovalResult};
 use groupstore_feed::{SubscriptionKind, Subscriptions};
 use groupstore_index::IndexClient;
 use groupstore_index::erasure::{
-    ErasureId, ErasureStep, FindOpenErasures, FindUsedPrefixes, GetPrefixRows, ListPrefixTasks,
-    PrefixDigest, PrefixRow, PrefixSet,
+    ErasureKey, ErasureStep, FindOpenErasures, GetPrefixRows, ListPrefixTasks, ListVersionPages,
+    PrefixDigest, PrefixRow, PrefixSet, PrefixVersions,
 };
-use groupstore_index::protocol::{
-    Command, KeyVersion, ListPage, ListQuery, Query, Receipt, Rejection,
-};
+use groupstore_index::protocol::{Command, KeyVersion, ListPage, ListQuery, Receipt};
 use groupstore_index::queries::ShardQuery;
 use groupstore_index::rows::VersionSummary;
 use groupstore_types::{BucketId, ShardId};
@@ -28,7 +26,7 @@ const MAX_PREFIXES_PER_QUERY: usize = 32;
 
 pub async fn remove_prefixes(
     subscriptions: &Subscriptions,
-    erasure_id: ErasureId,
+    erasure: ErasureKey,
     Removal { bucket_id, prefixes, delivery_timeout }: Removal,
 ) -> Result<RemovalResult> {
     let index = &subscriptions.index;
@@ -41,14 +39,14 @@ pub async fn remove_prefixes(
     let mut results = vec![PrefixResult::default(); digests.len()];
     let mut shards = stream::iter(index.list_shards())
         .map(|shard_id| {
-            ShardRemoval { index, shard_id, erasure_id, bucket_id, prefixes, digests }.run()
+            ShardRemoval { index, shard_id, erasure, bucket_id, prefixes, digests }.run()
         })
         .buffer_unordered(MAX_CONCURRENT_SHARDS);
     while let Some(rows) = shards.try_next().await? {
         for (result, row) in results.iter_mut().zip(rows) {
             let Some(row) = row else { continue };
             result.removed += row.removed;
-            result.has_own_removals |= row.erasure_id == erasure_id;
+            result.has_own_removals |= row.erasure == erasure;
         }
     }
     let site_names = (subscriptions.fetch_settings().await?.list_subscriptions(bucket_id))
@@ -63,7 +61,7 @@ pub async fn remove_prefixes(
 struct ShardRemoval<'a> {
     index: &'a IndexClient,
     shard_id: ShardId,
-    erasure_id: ErasureId,
+    erasure: ErasureKey,
     bucket_id: BucketId,
     prefixes: &'a PrefixSet,
     /// One for each prefix.
@@ -73,7 +71,7 @@ struct ShardRemoval<'a> {
 impl ShardRemoval<'_> {
     /// Returns the shard's row of each prefix.
     async fn run(self) -> Result<Vec<Option<PrefixRow>>> {
-        if !self.run_query(FindOpenErasures(vec![self.erasure_id])).await?.is_empty() {
+        if !self.run_query(FindOpenErasures(vec![self.erasure])).await?.is_empty() {
             self.remove_all_versions().await?;
             self.finish_tasks().await?;
             self.run_step(ErasureStep::Close).await?;
@@ -90,48 +88,39 @@ impl ShardRemoval<'_> {
     }
 
     async fn run_step(&self, step: ErasureStep) -> Result<Receipt> {
-        let command = Command::Erase { erasure_id: self.erasure_id, step };
+        let command = Command::Erase { erasure: self.erasure, step };
         Ok(self.index.run_command(self.shard_id, &command, start_deadline()).await??)
     }
 
+    /// One query and one command serve many prefixes, because a shard has few versions of each.
     async fn remove_all_versions(&self) -> Result {
-        let batches = self.prefixes.as_slice().chunks(MAX_PREFIXES_PER_QUERY);
-        for (prefixes, digests) in batches.zip(self.digests.chunks(MAX_PREFIXES_PER_QUERY)) {
-            let query = FindUsedPrefixes { bucket_id: self.bucket_id, prefixes: prefixes.into() };
-            for index in self.run_query(query).await? {
-                self.remove_versions(&prefixes[index], digests[index]).await?;
+        let bucket_id = self.bucket_id;
+        let mut prefix_index = 0;
+        let mut start = Vec::new();
+        let mut latest_versions = Vec::new();
+        while prefix_index < self.digests.len() {
+            let names =
+                self.prefixes.as_slice()[prefix_index..].iter().take(MAX_PREFIXES_PER_QUERY);
+            let mut queries = Vec::from_iter(
+                names.map(|prefix| ListQuery::new(bucket_id, prefix, MAX_VERSIONS_PER_COMMAND)),
+            );
+            queries[0].start = std::mem::take(&mut start);
+            let mut prefixes = Vec::new();
+            for page in self.run_query(ListVersionPages(queries)).await? {
+                let digest = self.digests[prefix_index];
+                match page.items.last().filter(|_| page.is_truncated) {
+                    Some(item) => start = item.get_successor(),
+                    None => prefix_index += 1,
+                }
+                let versions = select_versions(page, &mut latest_versions);
+                prefixes
+                    .extend((!versions.is_empty()).then_some(PrefixVersions { digest, versions }));
+            }
+            if !prefixes.is_empty() {
+                self.run_step(ErasureStep::RemoveVersions { bucket_id, prefixes }).await?;
             }
         }
         Ok(())
-    }
-
-    /// Removes a key's latest version last. Otherwise a deleted one would become readable again.
-    async fn remove_versions(&self, prefix: &str, digest: PrefixDigest) -> Result {
-        let bucket_id = self.bucket_id;
-        let mut list_query = ListQuery::new(bucket_id, prefix, MAX_VERSIONS_PER_COMMAND);
-        let mut latest_versions = Vec::<KeyVersion>::new();
-        loop {
-            let query = Query::ListVersions(list_query.clone());
-            let page: std::result::Result<ListPage<VersionSummary>, Rejection> =
-                self.index.run_query(self.shard_id, &query, start_deadline()).await?;
-            let ListPage { items, is_truncated } = page?;
-            let last_item = items.last().filter(|_| is_truncated);
-            let unfinished_key = last_item.map(|item| item.name.clone());
-            let next_start = last_item.map(|item| item.get_successor());
-            let mut versions = Vec::new();
-            for item in items {
-                let Some(summary) = item.summary else { continue };
-                let list = if summary.is_latest { &mut latest_versions } else { &mut versions };
-                list.push(KeyVersion { key: item.name, version_id: summary.version.id });
-            }
-            versions.extend(
-                latest_versions
-                    .extract_if(.., |latest| Some(&latest.key) != unfinished_key.as_ref()),
-            );
-            self.run_step(ErasureStep::RemoveVersions { digest, bucket_id, versions }).await?;
-            let Some(start) = next_start else { return Ok(()) };
-            list_query.start = start;
-        }
     }
 
     /// Aborts the uploads, and removes their parts and all unreferenced blobs without a download grace.
@@ -158,4 +147,24 @@ impl ShardRemoval<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the versions to remove, with each key's latest one last. Otherwise a deleted version would
+/// become readable again. `latest_versions` keeps that of a key which continues on the next page.
+fn select_versions(
+    page: ListPage<VersionSummary>,
+    latest_versions: &mut Vec<KeyVersion>,
+) -> Vec<KeyVersion> {
+    let unfinished_key =
+        page.items.last().filter(|_| page.is_truncated).map(|item| item.name.clone());
+    let mut versions = Vec::new();
+    for item in page.items {
+        let Some(summary) = item.summary else { continue };
+        let list = if summary.is_latest { &mut *latest_versions } else { &mut versions };
+        list.push(KeyVersion { key: item.name, version_id: summary.version.id });
+    }
+    versions.extend(
+        latest_versions.extract_if(.., |latest| Some(&latest.key) != unfinished_key.as_ref()),
+    );
+    versions
 }

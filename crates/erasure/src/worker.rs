@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join3;
+use futures::future::join4;
 use futures::stream::FuturesUnordered;
 use groupstore_controller::erasures::{Blockers, Command, PassOutcome, Query, Queue, Summary};
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
 use groupstore_feed::Subscriptions;
-use groupstore_index::erasure::{ErasureId, FindOpenErasures};
+use groupstore_index::erasure::{ErasureKey, FindOpenErasures};
+use groupstore_index::protocol::{self, Receipt};
 use groupstore_maintenance::MaintenanceIndex;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::NodeId;
@@ -31,6 +32,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REMOVALS: usize = 8;
 /// A command rewrites the row of each erasure, which has up to 30 KB.
 const MAX_ERASURES_PER_COMMAND: usize = 128;
+/// Each round of expiries sends a command to every shard.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(30);
 
 pub fn start_deadline() -> Instant {
     Instant::now() + REQUEST_TIMEOUT
@@ -47,7 +50,7 @@ pub async fn run_erasure_worker(controller: ControllerClient, mut maps: MapWatch
         tokio::select! {
             biased;
             result = maps.wait_for(|map| !is_first(map)) => if result.is_err() { return },
-            _ = join3(worker.track_summary(), worker.run_removals(), worker.run_passes()) => {}
+            _ = join4(worker.track_summary(), worker.run_removals(), worker.run_passes(), worker.run_expiries()) => {}
         }
     }
 }
@@ -60,7 +63,7 @@ struct Worker {
     /// As the controller had it at the last poll.
     summary: Mutex<Summary>,
     /// The running removals, each with its last error if it has failed repeatedly.
-    removals: Mutex<BTreeMap<ErasureId, Option<Failure>>>,
+    removals: Mutex<BTreeMap<ErasureKey, Option<Failure>>>,
     pass_blocker: Mutex<Option<String>>,
 }
 
@@ -117,27 +120,28 @@ impl Worker {
                 while tasks.next().await.is_some() {}
                 std::future::pending().await
             };
-            let id = tokio::select! {
+            let key = tokio::select! {
                 biased;
-                id = next_id => id,
+                key = next_id => key,
                 never = run_tasks => never,
             };
-            self.removals.lock().insert(id, None);
-            tasks.push(self.retry_removal(id));
+            self.removals.lock().insert(key, None);
+            tasks.push(self.retry_removal(key));
         }
     }
 
     /// Waits for a free slot, and for a removal that is not running.
-    async fn find_next_removal(&self) -> ErasureId {
+    async fn find_next_removal(&self) -> ErasureKey {
         loop {
             let running_count = self.removals.lock().len();
             let removing_count = self.summary.lock().removing_count as usize;
             if running_count < removing_count.min(MAX_CONCURRENT_REMOVALS) {
                 match self.client.list_queue(Queue::Removal, u64::MAX).await {
-                    Ok(ids) => {
+                    Ok(keys) => {
                         let removals = self.removals.lock();
-                        if let Some(id) = ids.into_iter().find(|id| !removals.contains_key(id)) {
-                            return id;
+                        if let Some(key) = keys.into_iter().find(|key| !removals.contains_key(key))
+                        {
+                            return key;
                         }
                     }
                     Err(error) => warn_rate_limited!(%error, "cannot list the erasures"),
@@ -147,26 +151,59 @@ impl Worker {
         }
     }
 
-    async fn retry_removal(&self, id: ErasureId) {
+    async fn retry_removal(&self, key: ErasureKey) {
         for attempt_index in 0_u64.. {
             let start = Instant::now();
-            let Err(error) = self.run_removal(id).await else { break };
-            warn_rate_limited!(%id, %error, "the removal of an erasure will be retried");
+            let Err(error) = self.run_removal(key).await else { break };
+            warn_rate_limited!(id = %key.id, %error, "the removal of an erasure will be retried");
             let expires_at =
                 Instant::now() + start.elapsed().min(REQUEST_TIMEOUT) + 4 * POLL_INTERVAL;
             let failure = Failure { expires_at, message: error.to_string() };
-            self.removals.lock().insert(id, (attempt_index > 0).then_some(failure));
+            self.removals.lock().insert(key, (attempt_index > 0).then_some(failure));
             sleep(POLL_INTERVAL).await;
         }
-        self.removals.lock().remove(&id);
+        self.removals.lock().remove(&key);
     }
 
-    async fn run_removal(&self, id: ErasureId) -> Result {
-        let Some(removal) = self.client.run_query(Query::GetRemoval(id)).await? else {
+    async fn run_removal(&self, key: ErasureKey) -> Result {
+        let Some(removal) = self.client.run_query(Query::GetRemoval(key)).await? else {
             return Ok(());
         };
-        let result = remove_prefixes(&self.subscriptions, id, removal).await?;
-        Ok(self.client.run_command(Command::FinishRemoval { id, result }).await?)
+        let result = remove_prefixes(&self.subscriptions, key, removal).await?;
+        Ok(self.client.run_command(Command::FinishRemoval { key, result }).await?)
+    }
+
+    async fn run_expiries(&self) {
+        let mut announced_number = 0;
+        loop {
+            sleep(EXPIRY_INTERVAL).await;
+            match self.expire_erasures(announced_number).await {
+                Ok(min_number) => announced_number = min_number,
+                Err(error) => warn_rate_limited!(%error, "cannot expire the receipts of erasures"),
+            }
+        }
+    }
+
+    /// Returns the number below which no shard has a row. `announced_number` is the previous result.
+    async fn expire_erasures(&self, announced_number: u64) -> Result<u64> {
+        let client = &self.client;
+        let mut summary = self.summary.lock().clone();
+        while summary
+            .next_expiry_unix_ms
+            .is_some_and(|unix_ms| unix_ms <= client.get_unix_time_ms())
+        {
+            client.run_command::<()>(Command::ExpireReceipts).await?;
+            sleep(POLL_INTERVAL).await;
+            summary = client.fetch_summary().await?;
+        }
+        let min_number = summary.retained_numbers.start;
+        let command = protocol::Command::ExpireErasures { min_number };
+        let index = &self.index.client;
+        for shard_id in index.list_shards().filter(|_| min_number > announced_number) {
+            while index.run_command(shard_id, &command, start_deadline()).await?? != Receipt::Done {
+            }
+        }
+        Ok(min_number)
     }
 
     async fn run_passes(&self) {
@@ -189,14 +226,14 @@ impl Worker {
         {
             return Ok(());
         }
-        let ids = client.list_queue(Queue::Pass, u64::MAX).await?;
+        let keys = client.list_queue(Queue::Pass, u64::MAX).await?;
         let set_blocker = &|blocker| *self.pass_blocker.lock() = blocker;
         let Self { index, maps, .. } = self;
         let pass = Pass { controller: &client.controller, index, maps, set_blocker };
         let outcome = PassOutcome::Erased { unreachable_node_names: pass.run().await? };
-        for ids in ids.chunks(MAX_ERASURES_PER_COMMAND) {
+        for keys in keys.chunks(MAX_ERASURES_PER_COMMAND) {
             // Returning the error would repeat the whole pass.
-            while let Err(error) = self.finish_erasures(ids, &outcome).await {
+            while let Err(error) = self.finish_erasures(keys, &outcome).await {
                 set_blocker(Some(error.to_string()));
                 sleep(POLL_INTERVAL).await;
             }
@@ -205,17 +242,18 @@ impl Worker {
     }
 
     /// A shard closes an erasure after its last step, so one that is open again has lost steps.
-    async fn finish_erasures(&self, ids: &[ErasureId], outcome: &PassOutcome) -> Result {
+    async fn finish_erasures(&self, keys: &[ErasureKey], outcome: &PassOutcome) -> Result {
         let index = &self.index.client;
-        let mut open_ids = BTreeSet::new();
+        let mut open_keys = BTreeSet::new();
         for shard_id in index.list_shards() {
-            let query = FindOpenErasures(ids.into());
-            open_ids.extend(index.query(shard_id, query, start_deadline()).await?);
+            let query = FindOpenErasures(keys.into());
+            open_keys.extend(index.query(shard_id, query, start_deadline()).await?);
         }
-        let (rolled_back, erased) = ids.iter().partition::<Vec<_>, _>(|id| open_ids.contains(id));
-        for (ids, outcome) in [(rolled_back, &PassOutcome::RolledBack), (erased, outcome)] {
-            if !ids.is_empty() {
-                let command = Command::FinishPass { ids, outcome: outcome.clone() };
+        let (rolled_back, erased) =
+            keys.iter().partition::<Vec<_>, _>(|key| open_keys.contains(key));
+        for (keys, outcome) in [(rolled_back, &PassOutcome::RolledBack), (erased, outcome)] {
+            if !keys.is_empty() {
+                let command = Command::FinishPass { keys, outcome: outcome.clone() };
                 self.client.run_command::<()>(command).await?;
             }
         }

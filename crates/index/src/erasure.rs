@@ -1,8 +1,8 @@
 //! A shard's part in an erasure: what it finds, what it has removed, and whether it is finished.
 //!
 //! Invariant: a record changes in the same command as the rows that it counts, so each is counted
-//! once, however often a command is repeated. No record holds a key or a prefix. A closed erasure
-//! removes nothing, so a delayed worker cannot remove what is written after the erasure.
+//! once, however often a command is repeated. No record holds a key or a prefix. A closed or
+//! expired erasure removes nothing, so a delayed worker cannot remove what is written after the erasure.
 
 use std::io;
 use std::ops::AddAssign;
@@ -12,21 +12,42 @@ use groupstore_consensus::store::ScanStep;
 use groupstore_types::{BlobId, BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{CLEANUP_TAG, RowTag, Table, decode_cleanup_key, encode_blob_key};
+use crate::keys::{CLEANUP_TAG, RowTag, decode_cleanup_key, encode_blob_key};
+use crate::listing::list_versions;
 pub use crate::prefix_set::{MAX_PREFIX_LENGTH, PrefixSet, PrefixSetError};
-use crate::protocol::{self, KeyVersion};
+use crate::protocol::{self, KeyVersion, ListPage, ListQuery};
 use crate::queries::ShardQuery;
-use crate::rows::{BlobRow, CleanupKey, CleanupTask};
+use crate::rows::{BlobRow, CleanupKey, CleanupTask, VersionSummary};
 use crate::scan::{ScanPage, scan_prefix};
 
 /// Identifies one request to erase some prefixes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ErasureId(pub [u8; 16]);
 
-impl ErasureId {
-    /// The row exists once the erasure is closed.
-    pub(crate) fn encode_key(self) -> Vec<u8> {
-        [&[RowTag::FeedState as u8, 5][..], &self.0].concat()
+/// An ID can be requested again once its receipt has expired, and then has another number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ErasureKey {
+    /// The controller numbers the erasures in the order of their requests.
+    pub number: u64,
+    pub id: ErasureId,
+}
+
+/// Its row is the lowest number that has not expired.
+pub(crate) const MIN_NUMBER_KEY: &[u8] = &[RowTag::FeedState as u8, 6];
+
+/// The rows of all erasures with a lower number precede it.
+pub(crate) fn encode_number_bound(number: u64) -> Vec<u8> {
+    [&[RowTag::FeedState as u8, 5][..], &number.to_be_bytes()].concat()
+}
+
+impl ErasureKey {
+    /// The row holds `digest`. With `None` it exists once the erasure is closed, and otherwise if the
+    /// erasure has written that [`PrefixRow`].
+    pub(crate) fn encode_key(self, digest: Option<PrefixDigest>) -> Vec<u8> {
+        let mut key = encode_number_bound(self.number);
+        key.extend(self.id.0);
+        key.extend(digest.iter().flat_map(|digest| digest.0));
+        key
     }
 }
 
@@ -58,12 +79,18 @@ impl PrefixDigest {
 /// A step counts what it removes in the [`PrefixRow`] of `digest`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ErasureStep {
-    /// Removes those of `versions` that exist.
-    RemoveVersions { digest: PrefixDigest, bucket_id: BucketId, versions: Vec<KeyVersion> },
+    /// Removes the versions that exist, in their order.
+    RemoveVersions { bucket_id: BucketId, prefixes: Vec<PrefixVersions> },
     /// Does a bounded amount of these tasks, at any age. Answers `Done` once all are finished.
     FinishTasks { digest: PrefixDigest, keys: Vec<CleanupKey> },
     /// Every later step of this erasure does nothing.
     Close,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PrefixVersions {
+    pub digest: PrefixDigest,
+    pub versions: Vec<KeyVersion>,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,16 +126,14 @@ impl AddAssign for ErasureRecord {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct PrefixRow {
     pub removed: ErasureRecord,
-    /// The latest erasure that removed something.
-    pub erasure_id: ErasureId,
+    /// The latest erasure that removed something. The row expires with it.
+    pub erasure: ErasureKey,
 }
 
-/// The indexes of those of `prefixes` that have a version or a delete marker.
+/// One page for each of the first queries. It ends with a truncated page, or once the pages together
+/// have `max_items`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FindUsedPrefixes {
-    pub bucket_id: BucketId,
-    pub prefixes: Vec<String>,
-}
+pub struct ListVersionPages(pub Vec<ListQuery>);
 
 /// The cleanup tasks that must run before no row names a key with one of `prefixes`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -130,7 +155,7 @@ pub struct GetPrefixRows(pub Vec<PrefixDigest>);
 
 /// Those of the erasures that the shard has not closed.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FindOpenErasures(pub Vec<ErasureId>);
+pub struct FindOpenErasures(pub Vec<ErasureKey>);
 
 macro_rules! define_queries {
     ($($name:ident -> $response:ty,)+) => {
@@ -159,26 +184,27 @@ macro_rules! define_queries {
 }
 
 define_queries! {
-    FindUsedPrefixes -> Vec<usize>,
+    ListVersionPages -> Vec<ListPage<VersionSummary>>,
     ListPrefixTasks -> ScanPage<PrefixTask>,
     GetPrefixRows -> Vec<Option<PrefixRow>>,
-    FindOpenErasures -> Vec<ErasureId>,
+    FindOpenErasures -> Vec<ErasureKey>,
 }
 
-impl FindUsedPrefixes {
-    fn run(self, reader: &Reader) -> io::Result<Vec<usize>> {
-        let mut indexes = Vec::new();
-        for (index, prefix) in self.prefixes.iter().enumerate() {
-            for table in [Table::Objects, Table::Versions] {
-                let range = table.encode_range(self.bucket_id, prefix);
-                reader.scan(&range.start, &range.end, &mut |_, _| {
-                    indexes.push(index);
-                    Ok(ScanStep::Stop)
-                })?;
+impl ListVersionPages {
+    fn run(self, reader: &Reader) -> io::Result<Vec<ListPage<VersionSummary>>> {
+        let mut pages = Vec::new();
+        let mut item_count = 0;
+        for query in self.0 {
+            let max_items @ 1.. = query.max_items.saturating_sub(item_count) else { break };
+            let page = list_versions(reader, &ListQuery { max_items, ..query }, None)?;
+            item_count += page.items.len();
+            let is_truncated = page.is_truncated;
+            pages.push(page);
+            if is_truncated {
+                break;
             }
         }
-        indexes.dedup();
-        Ok(indexes)
+        Ok(pages)
     }
 }
 
@@ -215,11 +241,13 @@ impl GetPrefixRows {
 }
 
 impl FindOpenErasures {
-    fn run(self, reader: &Reader) -> io::Result<Vec<ErasureId>> {
-        let mut open_ids = Vec::new();
-        for id in self.0 {
-            open_ids.extend(reader.get::<()>(&id.encode_key())?.is_none().then_some(id));
+    fn run(self, reader: &Reader) -> io::Result<Vec<ErasureKey>> {
+        let mut open_keys = Vec::new();
+        for key in self.0 {
+            open_keys.extend(
+                reader.get::<Option<PrefixDigest>>(&key.encode_key(None))?.is_none().then_some(key),
+            );
         }
-        Ok(open_ids)
+        Ok(open_keys)
     }
 }

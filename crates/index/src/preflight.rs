@@ -31,6 +31,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::Expire { .. }
         | Command::EraseVersions { .. }
         | Command::Erase { .. }
+        | Command::ExpireErasures { .. }
         | Command::ConfigureBucket { .. }
         | Command::CountObjects
         | Command::FinishTasks(_)

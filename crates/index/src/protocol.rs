@@ -6,7 +6,7 @@ use groupstore_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::erasure::{ErasureId, ErasureStep};
+use crate::erasure::{ErasureKey, ErasureStep};
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
 pub use crate::outcome::{Outcome, Receipt, Rejection, VersionReceipt};
 pub use crate::rows::KeyVersion;
@@ -70,10 +70,13 @@ pub enum Command {
     FinishTasks(Vec<CleanupKey>),
     /// Changes the consumers of a bucket's feed, or trims it.
     Feed(crate::feed::Command),
-    /// Removes versions or uploads, and counts them in the record of `erasure_id`.
-    Erase { erasure_id: ErasureId, step: ErasureStep },
+    /// Removes versions or uploads, and counts them in the record of `erasure`.
+    Erase { erasure: ErasureKey, step: ErasureStep },
     /// Removes the versions and parts that contain a lost chunk.
     RemoveUnreadable(crate::maintenance::UnreadableRemoval),
+    /// Removes a bounded number of the rows of the erasures below `min_number`. Answers `Done` once
+    /// none remains.
+    ExpireErasures { min_number: u64 },
 }
 
 /// A change that is applied at most once per request ID.

@@ -125,8 +125,9 @@ impl<'a, 'store> Applier<'a, 'store> {
             Command::EraseVersions { bucket_id, versions } => {
                 self.erase_versions(bucket_id, versions)?;
             }
-            Command::Erase { erasure_id, step } => {
-                return Ok(self.apply_erasure_step(erasure_id, step)?);
+            Command::ExpireErasures { min_number } => return Ok(self.expire_erasures(min_number)?),
+            Command::Erase { erasure, step } => {
+                return Ok(self.apply_erasure_step(erasure, step)?);
             }
             Command::CountObjects => {
                 if !self.buckets.continue_count(self.transaction)? {

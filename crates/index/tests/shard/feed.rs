@@ -1,7 +1,8 @@
 //! The change feed: its entries, cursors, trimming and gaps.
 
 use groupstore_index::erasure::{
-    ErasureId, ErasureStep, FindOpenErasures, GetPrefixRows, PrefixDigest, PrefixRow, PrefixSet,
+    ErasureId, ErasureKey, ErasureStep, FindOpenErasures, GetPrefixRows, PrefixDigest, PrefixRow,
+    PrefixSet, PrefixVersions,
 };
 use groupstore_index::feed::{
     self, Action, Checkpoint, ConsumerId, Cursor, DeadLetter, DeadLetterChange, DeadLetterId,
@@ -253,12 +254,15 @@ fn erasure_spares_a_key_that_exists_and_fences_an_owner_that_read_an_erased_entr
     assert_eq!((shard.find_erased_entries("ph"), shard.list_letters().len()), (vec![], 1));
 
     // The second command finds nothing, as after a lost response.
-    let erasure_id = ErasureId([1; 16]);
+    let erasure = create_erasure_key(1);
     let versions = vec![KeyVersion { key: "photo".into(), version_id: VersionId::Null }];
     let digest = PrefixDigest([2; 16]);
-    let step = ErasureStep::RemoveVersions { digest, bucket_id: BUCKET_ID, versions };
+    let step = ErasureStep::RemoveVersions {
+        bucket_id: BUCKET_ID,
+        prefixes: vec![PrefixVersions { digest, versions }],
+    };
     for _ in 0..2 {
-        shard.run_command(Command::Erase { erasure_id, step: step.clone() }).unwrap();
+        shard.run_command(Command::Erase { erasure, step: step.clone() }).unwrap();
     }
     let rows: Vec<Option<PrefixRow>> = shard.run_query(GetPrefixRows(vec![digest]).into_query());
     let record = rows[0].map(|row| row.removed);
@@ -281,20 +285,55 @@ fn erasure_spares_a_key_that_exists_and_fences_an_owner_that_read_an_erased_entr
 #[test]
 fn delayed_step_of_a_closed_erasure_keeps_a_later_object() {
     let mut shard = Shard::default();
-    let [closed_id, open_id] = [1, 2].map(|byte| ErasureId([byte; 16]));
-    shard.run_command(Command::Erase { erasure_id: closed_id, step: ErasureStep::Close }).unwrap();
-    let open_ids: Vec<ErasureId> =
+    let [closed_id, open_id] = [1, 2].map(create_erasure_key);
+    shard.run_command(Command::Erase { erasure: closed_id, step: ErasureStep::Close }).unwrap();
+    let open_ids: Vec<ErasureKey> =
         shard.run_query(FindOpenErasures(vec![closed_id, open_id]).into_query());
     assert_eq!(open_ids, [open_id]);
     shard.put_sizes([1]);
     let versions = vec![KeyVersion { key: "photo".into(), version_id: VersionId::Null }];
     let step = ErasureStep::RemoveVersions {
-        digest: PrefixDigest([0; 16]),
         bucket_id: BUCKET_ID,
-        versions,
+        prefixes: vec![PrefixVersions { digest: PrefixDigest([0; 16]), versions }],
     };
-    for (erasure_id, expected_row_count) in [(closed_id, 1), (open_id, 0)] {
-        shard.run_command(Command::Erase { erasure_id, step: step.clone() }).unwrap();
+    for (erasure, expected_row_count) in [(closed_id, 1), (open_id, 0)] {
+        shard.run_command(Command::Erase { erasure, step: step.clone() }).unwrap();
         assert_eq!(shard.count_rows(b"o"), expected_row_count);
     }
+}
+
+fn create_erasure_key(number: u64) -> ErasureKey {
+    ErasureKey { number, id: ErasureId([1; 16]) }
+}
+
+#[test]
+fn expired_erasure_leaves_no_row_and_removes_nothing() {
+    let digest = PrefixDigest([0; 16]);
+    let mut sizes = 1..=u8::MAX;
+    let mut put_and_erase = |shard: &mut Shard, number| {
+        shard.put_sizes(sizes.next());
+        let versions = vec![KeyVersion { key: "photo".into(), version_id: VersionId::Null }];
+        let prefixes = vec![PrefixVersions { digest, versions }];
+        for step in
+            [ErasureStep::RemoveVersions { bucket_id: BUCKET_ID, prefixes }, ErasureStep::Close]
+        {
+            shard
+                .run_command(Command::Erase { erasure: create_erasure_key(number), step })
+                .unwrap();
+        }
+    };
+    let expire_erasures = |shard: &mut Shard, min_number| {
+        while shard.run_command(Command::ExpireErasures { min_number }).unwrap() != Receipt::Done {}
+        let rows: Vec<Option<PrefixRow>> =
+            shard.run_query(GetPrefixRows(vec![digest]).into_query());
+        rows[0].map(|row| row.removed.version_count)
+    };
+    let shard = &mut Shard::default();
+    (0..200).for_each(|number| put_and_erase(shard, number));
+    assert_eq!(expire_erasures(shard, 199), Some(200));
+    assert_eq!(expire_erasures(shard, 200), None);
+    // Only the lowest unexpired number remains, and a delayed expiry does not lower it.
+    expire_erasures(shard, 1);
+    put_and_erase(shard, 199);
+    assert_eq!([shard.count_rows(b"e"), shard.count_rows(b"o")], [1, 1]);
 }

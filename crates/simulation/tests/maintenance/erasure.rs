@@ -7,7 +7,7 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{GetStatus, MembershipChange};
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::erasures::{
-    Command, Erasure, MAX_REMOVING_COUNT, PassOutcome, Removal, Request,
+    Command, Erasure, MAX_REMOVING_COUNT, PassOutcome, RECEIPT_RETENTION, Removal, Request,
 };
 use groupstore_controller::protocol;
 use groupstore_erasure::ErasureClient;
@@ -102,7 +102,7 @@ fn removal_that_a_shard_lacks_gets_no_receipt() {
     cluster.hosts.pause_node(0, || {
         request_erasure(&cluster, &bodies);
         let command = protocol::Command::Erasure(Command::FinishRemoval {
-            id: ERASURE_ID,
+            key: fetch_erasure(&cluster).key,
             result: Default::default(),
         });
         let finish =
@@ -192,4 +192,29 @@ fn leaders_that_change_before_a_snapshot_is_complete_block_a_pass() {
     }
     set_disk_latency(&cluster, 0);
     cluster.wait_until(|| poll_index_pass(&cluster).unfinished_node_count == 0);
+}
+
+#[test]
+fn receipt_expires_with_its_counts_and_its_id_can_then_erase_again() {
+    let cluster = Cluster::start_replicated(1, 3);
+    let hosts = &cluster.hosts;
+    let client = create_client(&cluster);
+    let erase_bucket = |object_count| {
+        let bodies = cluster.put_objects(object_count, 1000);
+        hosts
+            .run(client.request_erasure(create_request(ERASURE_ID, vec![String::new()])))
+            .unwrap()
+            .unwrap();
+        wait_for_outcome(&cluster);
+        assert!(!cluster.has_remains(&bodies));
+        fetch_erasure(&cluster).removal.unwrap().prefixes[0].removed.version_count
+    };
+    let has_receipt = || hosts.run(client.fetch_erasure(ERASURE_ID)).unwrap().is_some();
+    assert_eq!(erase_bucket(2), 2);
+    hosts.step_clocks(RECEIPT_RETENTION - Duration::from_secs(40));
+    hosts.advance_time(35_000);
+    assert!(has_receipt());
+    cluster.wait_until(|| !has_receipt());
+    hosts.advance_time(1000);
+    assert_eq!(erase_bucket(3), 3);
 }

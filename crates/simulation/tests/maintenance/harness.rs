@@ -343,6 +343,11 @@ impl Hosts {
         }
     }
 
+    /// Moves every wall clock forward, but no timer.
+    pub fn step_clocks(&self, duration: Duration) {
+        self.system.unix_time_ms.fetch_add(duration.as_millis() as u64, Ordering::Relaxed);
+    }
+
     pub fn advance_time(&self, duration_ms: u64) {
         self.run(async { sleep(Duration::from_millis(duration_ms)).await });
     }
