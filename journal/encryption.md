@@ -99,3 +99,11 @@ cannot be moved or truncated, because the key binds the chunk's length and the n
 Two observations were left. The ETag of an SSE-C object is the MD5 of its plaintext, so whoever may list a bucket can confirm a guess
 of such an object's contents. And a gateway that cannot reach the controller keeps sealing with the previous key, so after a leak
 `encrypt-objects --rekey` is complete only once every gateway has seen the rotation.
+
+## Checksums of SSE-C objects
+
+The index held them in plaintext. A keyed hash, as for the ETag, cannot be returned to the client. A mask of the same length has no room for a nonce, so two versions
+would reveal the XOR of their checksums. A synthetic IV costs 16 bytes, is equal in every attempt, and lets the length tell a sealed checksum from one of format 3.
+
+Two digests without the key remain. The request record of a completion, kept for 24 hours, hashes the part checksums that the client sent. A logged PUT
+has the fingerprint of format 3, which hashes the body's MD5.

@@ -36,6 +36,26 @@ prefixes have rows. Prefixes may not cover each other, so a key's prefix is a bi
 
 The worker runs on a storage node, because `admin erase` has never needed a gateway. An undelete is not queued: its caller waits for the objects.
 
+`admin reclaim` sent its request once, and a disk saves it only at its next poll. After a crash in between, "no open request" read as
+"finished". Saving before the answer would fail on a full disk, which is when the command is needed. So an answer now names the disk's
+incarnation, and the command asks any other incarnation again. That node then repeats its part, even if it had saved the request.
+
+## What blocks a pass
+
+One threshold of 15 s decided both when the archive's lag is a problem and when it blocks an erasure. It was too high for the first, whose promise is 5 s,
+and wrong for the second, because the lag grows throughout a first snapshot. A blocker is now an error, a writer without a step in 15 s, or three leader
+changes during one wait. The waiting node counts those, because each leader by itself sees only progress.
+
+## Expiry
+
+Besides the controller's receipt, an erasure left a closing row in every shard, and a row of counts under a keyed hash of each prefix.
+
+| Option | Result |
+|---|---|
+| Expire only the receipt | Not built. The shards keep most of the state. An ID that is requested again finds its closing rows, and gets a receipt without a removal |
+| Expire the shards' rows by their age | Not built. A worker that was paused for longer removes new objects, so safety would depend on a clock |
+| **Number the erasures, expire them in order, and keep the lowest live number in each shard** | One row fences all expired erasures. An unfinished erasure delays the expiry of later ones |
+
 ## Bytes written
 
 `scripts/benchmark erasure --rate=0 --load=small --other-objects=300000`, on a disk: 310,000 objects, accounts of ten 8 KiB objects. One run each,
