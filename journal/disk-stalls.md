@@ -94,3 +94,30 @@ latencies of disks. A session first writes back all dirty pages, and each test's
 large. Deferring the removals to the end was rejected, because it needs the space of all tests at once.
 
 The 695 Python tests of that day passed on the disk at their first attempt, at a load average above 100, and partly beside the XFS runs.
+
+## Thirty minutes of uniform deletes
+
+Two runs of uniform deletes had once been seconds behind ([total-gain.md](total-gain.md#uniform-deletes-at-half-of-goodput)).
+[docs/scaling.md](../docs/scaling.md#thirty-minutes-of-uniform-deletes) has three runs of 30 minutes, on three 8-core virtual machines with
+ext4, no journal and `discard`. They had an eighth of that rate, and a real disk instead of tmpfs, so they do not repeat it exactly.
+In 30 s trials, one machine sustained 1,700 photos/s, one stalled at 1,200 and one collapsed at 2,200.
+
+Each second had a sample of `/proc/stat`, the device's counters and every node's resident size. A separate process overwrote one allocated block with
+`O_DIRECT` and synced it every 20 ms. A second counts as slow if its PUT p99 was above 500 ms, or if none of its PUTs succeeded.
+
+| Slow seconds | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| The probe's sync took 100 to 947 ms, at most 2 s earlier or later | 116 | 17 | 12 |
+| Otherwise, CPU steal was 4 to 5 of the 8 cores | 20 | 0 | 0 |
+| Neither | 0 | 0 | 0 |
+| For comparison: the share of the other seconds with such a sync | 8% | 4% | 1% |
+
+- **The device slowed down without being asked for more.** In the worst stall of run 2, it completed 291 writes of 113 MiB in a second, at 216 ms each, and 89
+  discards. An ordinary second had about 7,500 writes of 330 MiB at 1.3 ms, and 6,300 discards. The cores were mostly idle. The longest stage of the logged slow
+  requests was `commit` or `append` in 577 of 624.
+- **The stalls follow the machine, not the run's clock.** The three runs had equal loads, and their stalls came at different times. Their number follows the CPU steal.
+  The host was not visible, so a delayed cost of our own discards is not excluded.
+- **One second was probably ours.** Second 914 of run 3 had a p99 of 514 ms. Just before, the index nodes' CPU use doubled and writes rose by 70 MiB, and then the mean
+  discard tripled in size. That fits a compaction on all three replicas, which here share one disk. Nothing was changed for it.
+- **Fresh memory is slow on these machines.** Touching 24 GiB once took 73 to 81 s. That supports the guess about the original stall, whose data was on tmpfs, and does not prove it.
+  Here the memory was touched before the runs.

@@ -65,3 +65,18 @@ budget, 384 MiB, with a paused follower, a slow one, stalled disks and a saturat
 
 On 32 index nodes with a budget of 8 GiB and 120,000 cycles/s, the largest resident size was 485, 824, 1,044, 1,219 and 1,478 MiB in successive minutes, and stayed at
 1,550 MiB once the load fell. That build drops the blocks of removed files, and has the index archive. So levelling off below the budget's feedback was not shown.
+
+## Thirty minutes with three budgets
+
+These are the runs of [disk-stalls.md](disk-stalls.md#thirty-minutes-of-uniform-deletes), with 1.8 million cycles each. The figures are the largest index node's resident MiB.
+
+| Budget | Minute 1 | 5 | 10 | 15 | 20 | 25 | 30 | Peak |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 384 MiB | 139 | 195 | 235 | 309 | 321 | 327 | 328 | 333 |
+| 512 MiB | 144 | 195 | 261 | 339 | 399 | 411 | 425 | 425 |
+| 2 GiB, the default | 156 | 230 | 290 | 342 | 423 | 494 | 533 | 540 |
+
+All three grow by about 13 MiB per minute until three quarters of the budget, and by 1 to 3 afterward. At this rate the default would need two hours to get there.
+In another run, an index of 40 million rows filled the default's cache in 40 s, and then stayed at 1,506 to 1,526 MiB for the remaining 40 s.
+
+**Snapshots filled that cache.** The archive reads each block once, as do backups and replica moves, and each block was cached. Those scans now bypass the cache.
