@@ -80,3 +80,4 @@ All three grow by about 13 MiB per minute until three quarters of the budget, an
 In another run, an index of 40 million rows filled the default's cache in 40 s, and then stayed at 1,506 to 1,526 MiB for the remaining 40 s.
 
 **Snapshots filled that cache.** The archive reads each block once, as do backups and replica moves, and each block was cached. Those scans now bypass the cache.
+With that, and a budget of 768 MiB, a node with as many rows had 246 MiB after the first minute, and 433 after twelve.

@@ -125,3 +125,5 @@ No local change could remove half of that, and none was tried. At the lower rate
 Compaction took 35% of two later profiles. The guess that the generator had left a backlog was not confirmed: a store that was then opened without load was idle after three minutes.
 Every run was within a minute of a start, with cold caches, so the steady state may be cheaper. A longer run with the index archive was stopped while the first snapshot
 was still being written, at about 27 MB/s per node, because its copies filled the host's memory.
+
+[index-aging.md](index-aging.md) has the steady state.

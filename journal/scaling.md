@@ -251,3 +251,30 @@ After the kills, it found 102 of 410,492 chunks with a copy on the dead node, an
 
 **Overload.** With capped disks, the admission of 64a29dd served 1,200 photos/s before the kills, at a median of 207-252 ms. That of aa25b21 served 1,076/s at 124-135 ms. Neither kept
 requests within 100 ms, but the median is already 87 ms at 1,000/s on such disks. With saturated gateway threads, nothing was refused, and requests queued for a median of 174 ms.
+
+## Disk use at the peak
+
+**The unfenced groups do not explain 2.47.** Each storage node wrote 51 MB/s, and so filled a group in 5.3 s. A sealed group waits another 3.25 s for its proofs, and an object lived for 26.7 s
+on average. So those groups held 0.12 to 0.32 times the live bytes, and their dead records at most 0.05. The other 0.75 or more above the target of 1.4 was a backlog.
+
+5ebd5b7 lets other jobs run while one waits for the archive. Two runs with it had the same rate and live bytes per storage node, on three storage nodes and one index node:
+
+| | Disk use over live copies |
+|---|---|
+| tmpfs, four shared cores, two minutes | 1.34-1.52 |
+| ext4, eight cores, five minutes | 1.39-1.46 in the first minute, and 1.52-1.60 in the last |
+| Of that, one node's groups, sampled every 3 s | About 1.35 without a trend; 1.27-1.52, with the peak during 25% CPU steal |
+| Its archive files | 0.04, rising to 0.21 |
+| Its record lists, and unfinished packed copies | 0.02, and up to 0.13 |
+
+So packing keeps up, and nothing more was changed. The archive's growth fits the request records, which are kept for a day while these objects live for seconds. There was no control
+run without 5ebd5b7, and one host has shorter round trips and rounds than sixty machines.
+
+**Not built: freeing while a shard has no leader.** A disk waits for the archive of all shards, because its lists of dead records do not say which shard proved each, and a scan needs every shard's fence. The forwarder
+could instead wait for its own shard's archive before it delivers a proof. That wait takes a second, so its rounds would have to overlap, and the model of the proofs would change.
+
+## Packet loss and overload
+
+A firewall rule in a private network namespace dropped a random 1% of all packets, including the client's. In 43 s of 2,000 small cycles/s, within 2.5 minutes under that rule, none of the 33 groups changed
+its leader, and no PUT failed. The p99 rose from 215 to 320 ms on four busy cores, and the slowest PUT took 1.8 s. Without loss, 20,000 cycles/s were then offered
+for 25 s on 4,000 connections. 2,760 were served, and again there was no election. Each is one run.
