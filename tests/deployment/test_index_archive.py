@@ -107,8 +107,10 @@ def test_scrub_replaces_a_damaged_copy_and_a_restore_refuses_damage_in_all(clust
 
 
 def test_restore_reads_the_archive_and_its_journal_from_read_only_filesystems(cluster):
-    cluster.client.put_object(Bucket=BUCKET, Key="photo", Body=b"photo")
+    # No file is removed after this pass, so no checkpoint takes the PUT from the journals.
     cluster.run_admin("reclaim")
+    cluster.client.put_object(Bucket=BUCKET, Key="photo", Body=b"photo")
+    time.sleep(MAX_LOSS_SECONDS)
     cluster.remove_index()
     script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
     for name in cluster.storage_names:
