@@ -140,11 +140,35 @@ A directory or an S3 bucket can hold one more copy. These options were also comp
 | What does a restore read? | Both copies together | A later file with a gap before it makes a usable mirror incomplete | One of them, by `--from-mirror` |
 | A bucket with versioning | Remove each version | More permissions and code | Refused |
 
+With MinIO on loopback, the tests of erasure, damage and a restore under load also passed, once each. So did a restore of 16,060 objects
+from 32 MB in 69 parts and markers. The mirror's CPU cost was not measured.
+
 ## Unwritable disks
 
 A first append created its file before its journal entry failed, so each retry left an empty file until the next snapshot. A disk now
 removes those before it creates another. A restore also needed a checkpoint, so a full, failing or read-only disk hid its copies.
 The journal's entries are now applied in memory in that case. Ignoring them would lose acknowledged deletions after a power loss.
+
+## CPU cost
+
+The target is 3% of goodput. 8cf9e50 alternated with a build of it that has no change log, writers or wait before a free, both without LTO.
+`scripts/benchmark lifecycle` ran for 20 s on four cores of a loaded machine, with up to 15% steal. The noise exceeds the effect, so the last
+column uses the gateway, which does no archive work, as a control.
+
+| Load | Archive | CPU per cycle, us | (Index + storage) / gateway |
+|---|---|---|---|
+| 3,000 small cycles/s, 40,000 objects | With | 918; 1,112; 1,009 | 2.33; 2.10; 2.30 |
+| | Without | 931; 1,093; 919 | 2.20; 1.97; 2.17 |
+| 900 photo cycles/s, 8,000 objects | With | 2,966; 3,786; 2,851 | 1.84; 1.71; 1.77 |
+| | Without | 3,107; 3,580; 3,268 | 1.71; 1.68; 1.69 |
+
+By that control the archive adds 4.0-4.3% of CPU for small objects, and 0.9-4.8% for photos, so **the target is missed at these rates**.
+Goodput at saturation was not measured. The archive's own functions have 0.2% of a profile's samples. The rest is probably messages whose number does
+not follow the load: each storage node asks every group for its read index and its archive up to five times per second.
+
+Tried and not kept: the controller's leader runs that wait for all storage nodes. Its only runs were overloaded, so its gain is unknown. With its timing,
+the test of a nearly full disk saw a write of 50 KB beyond the capacity, in 37 of 40 seeds. The copy of a record list, which does not check the
+free space, is a suspect, but the test still failed with such a check.
 
 ## Measurements
 
