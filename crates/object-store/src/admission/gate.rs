@@ -218,8 +218,7 @@ impl Gate {
         }
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter { claim, sender };
-        let has_priority = state.load.has_priority(&claim);
-        match (has_priority, is_new) {
+        match (state.load.has_priority(&claim), is_new) {
             (true, _) => state.priority_waiters.push_front(waiter),
             (false, false) => state.priority_waiters.push_back(waiter),
             (false, true) => {
@@ -231,8 +230,7 @@ impl Gate {
                 state.new_waiters.drain(..excess_count);
             }
         }
-        let max_wait =
-            if is_new && !has_priority { state.limit.get_max_wait() } else { CONTINUATION_TIMEOUT };
+        let max_wait = if is_new { state.limit.get_max_wait() } else { CONTINUATION_TIMEOUT };
         Entry::Queued { receiver, max_wait }
     }
 

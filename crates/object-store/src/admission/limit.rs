@@ -117,6 +117,8 @@ impl AdaptiveLimit {
             slot_wait: waits.slot,
             is_shedding,
             has_quiet_key,
+            has_cluster_queues: latency >= self.target.get_base_latency().min(self.target_latency)
+                || summary.success_count < self.samples.len(),
         });
         self.target.record_latency(latency, self.limit == MIN_LIMIT, duration);
         self.target_latency = self.target.compute_target(self.pressure.compute_pressure());

@@ -4,7 +4,7 @@
 //! if it serves everyone. So every tolerated delay falls continuously as the pressure rises from 0 to 1.
 //!
 //! The pressure is 1 at an unserved fraction that exceeds the throughput which short queues cost. So the
-//! refusals that a short delay causes are never enough to keep it that short.
+//! refusals that a short delay causes cannot keep it that short on all gateways.
 
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub struct DemandWindow {
     pub slot_wait: Duration,
     pub is_shedding: bool,
     pub has_quiet_key: bool,
+    /// If the cluster has none, requests wait only because the limit is still growing.
+    pub has_cluster_queues: bool,
 }
 
 /// Rates are moving averages, per second.
@@ -49,7 +51,7 @@ pub struct PressureMeter {
 
 impl PressureMeter {
     pub fn record_window(&mut self, window: DemandWindow) {
-        let DemandWindow { demand, duration, slot_wait, is_shedding, has_quiet_key } = window;
+        let DemandWindow { demand, duration, slot_wait, is_shedding, has_quiet_key, .. } = window;
         let weight = duration.div_duration_f64(DEMAND_TIME_CONSTANT).min(MAX_WINDOW_WEIGHT);
         let update_average =
             |average: &mut f64, value: f64| *average += weight * (value - *average);
@@ -61,8 +63,8 @@ impl PressureMeter {
         self.earlier_requested_rate +=
             weight / EARLIER_DEMAND_TIME_FACTOR * (requested_rate - self.earlier_requested_rate);
 
-        if is_shedding || !slot_wait.is_zero() {
-            let excess_fraction = self.compute_demand_fraction(excess_rate);
+        if window.has_cluster_queues && (is_shedding || !slot_wait.is_zero()) {
+            let excess_fraction = self.compute_demand_fraction(excess_rate).min(1.0);
             let growth_seconds = excess_fraction * weight * DEMAND_TIME_CONSTANT.as_secs_f64();
             self.backlog_seconds =
                 (self.backlog_seconds + growth_seconds).clamp(0.0, 3.0 * MAX_BURST_SECONDS);

@@ -1,6 +1,7 @@
 //! The admission policy of several gateways, in simulated time.
 
 mod model;
+mod windows;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
