@@ -180,9 +180,9 @@ goodput within 100 ms and in all. Other cores of the host were busy, and the sam
 | The same as a running sum, with a pause of 15 s if the target is unreachable, on Intel | 1,200 | 11%; 110% | 7%; 109% | 1.8 s; none | No |
 | An unreachable target is raised instead, and a window that looks idle shrinks the sum (64a29dd) | 950 | 33%; 143% | 6%; 126% | 1.8 s; none | No |
 | 0.3.0, on Intel | 1,100 | 56%; 119% | 50%; 91% | 1.2 s; none | |
-| Only requests that are served shrink the sum (aa25b21) | 1,100 | 150%; 150% | 49%; 95% | 1.1 s; none | Yes |
+| Only requests that are served shrink the sum (aa25b21) | 1,100 | 150%; 150% | 49%; 95% | 1.1 s; none | Until 8cf9e50 |
 
-The two rejected Intel rows were less optimized builds. The kept policy got 46% and 80% at 3x in such a build. Its figure at 1.5x only says that
+The two rejected Intel rows were less optimized builds. The last policy got 46% and 80% at 3x in such a build. Its figure at 1.5x only says that
 the cluster could serve that load: the next run, a minute later, also refused nothing, but had 50% within 100 ms.
 
 Every rejected policy with two targets passed the model, and each failed on real cores in the same way. **One gateway kept the long
@@ -197,9 +197,79 @@ queue and starved the other.**
 
 Damping the limit's decreases like its increases gave 41% and 75% at 3x, and failed a test of recovery.
 
-**What remains.** The gate still has two targets, so it is not free of modes. One target cannot both serve a load that needs long
-queues and keep an overload fast. Gateways do not tell each other of an overload, so one that serves its whole demand slowly can still keep the
-latency high for one that sheds. Sending that state through the storage nodes was not built, because one hot gateway would then make all others refuse.
-At 3x, reading refused bodies takes most of the gateways' CPU, and admitted requests wait behind them in their worker.
-
 Over HTTPS, a refused request with `Expect: 100-continue` and a short body now gets its 100, has its body discarded and keeps its connection.
+
+## A continuous pressure
+
+**Problem.** The last policy above latched an overload state, with two targets. A cold gateway refused for 2-4 s on slow disks. At about
+ten times goodput, two cores served 36-44 PUT/s, answers took 3.1-3.6 s and read-backs 7.6-8.0 s, and 129 failed in one of two runs.
+
+**Design.** The pressure is the unserved fraction of first attempts, divided by a quarter. The cluster's queue delay (200 to 28 ms) and
+the gate's backlog (1.5 s to 8 ms) fall geometrically with it. Whether requests were refused recently still decides the order of the waiters.
+
+| Tried | Result in the model, unless stated | Kept |
+|---|---|---|
+| Pressure only after the first refusal | At 1.5x, 7 s of slow requests came first: 56% within 100 ms | No |
+| Pressure from the wait at the gate | After a stall, noise made one gateway shed a load that was draining | No: it needs a backlog that keeps growing |
+| Each gateway leaves an overload by its own unserved fraction | Two of three left. The third bore the whole cost of short queues, and kept refusing a third of a sustainable load. | No: a drop in demand also lowers the pressure |
+| An unreachable target rises by three times the miss | On real cores, one slow half second left a target of 170 ms for 10 s: 19% within 100 ms at 3x | No: by the miss plus at most 28 ms |
+| No wait at the gate under pressure | Up to 5 refusals after the overload's end | No: a backlog of 8 ms leaves none |
+| A shortest queue delay of 18 ms | Real: 62% at 1.5x and 77% at 3x without retries, against 81% and 83% | No |
+| A cluster without queues gets three times its load, a longer wait and no pressure | Real, 3,500 PUT/s on a cold gateway with syncs of 100 ms: 0, 0, 0 and 509 refusals, against 2,206 in one run before | Yes |
+| A constant backlog beside a quiet key is pressure | The quiet key stays within 100 ms. **No gain was shown on real cores**; see below. | Yes |
+
+### Refusals in a worker
+
+6,000 cycles/s on two cores, and 3x on four, with two retries for 15 s. A refused photo costs a gateway about 80-100 us, judging from the
+gateways' CPU time in the runs in which almost every attempt was refused. Decrypting and copying the body are the largest parts.
+
+| Refusals per round of a worker's tasks | Two cores: PUT/s; slowest answer; failed read-backs | Four cores: within 100 ms |
+|---|--:|--:|
+| All, with the latched policy | 36, 44; 3.1, 3.6 s; 129, 0 | 33-66% |
+| 2, newest first, and all after 1 s | 374; 3.6 s; 0 | 18% |
+| 8, the same | 300; 3.9 s; 11 | 23% |
+| 32, oldest first | 707; 3.8 s; 0 | 43% |
+| 32 and an eighth of the backlog | 220, 243; 3.3, 3.4 s; 0 | 19%, 66% |
+| From here, heads keep their slots for 10 ms. 32 and the whole backlog | 97, 110; 2.2, 2.8 s; 0 | 50-54% |
+| 32 and a quarter | 198; 1.8 s; 0 | 31-55% |
+| 192 and a quarter, which is kept | 120, 132; 2.5, 2.8 s; 0 | 46-69% |
+
+Running refusals only after other work was a wrong guess. Uploads take their CPU time, the clients' connections all end up waiting, and
+first attempts are sent late. The slowest answers come at the onset. There, a head gave up its slot as soon as its body was incomplete, so
+1,858 heads passed a limit of 512. A wait for the worker still counts as a wait for the client, which the timeout excludes.
+
+### Measurements
+
+Four server cores, `scripts/benchmark overload --goodput 1600 --live-objects 8000`. The search found a goodput of 1,050 under 10% CPU steal, but 1,571
+cycles/s were then served with a p99 of 60-310 ms in most seconds, so the harder figure is used. The machine's speed varied by a third between runs, with up to 10% steal.
+The continuous policy was built without LTO, and the latched one with it. Figures are the shares of goodput within 100 ms and in all.
+
+| Load | Syncs of 2-10 ms, 30 s | Slowest answer; read-back | 30-100 ms, 20 s, in all | Slowest answer; read-back |
+|---|--:|--:|--:|--:|
+| 1.15x, none refused | 94%; 115% | 0.6 s; 0.5 s | 114% | 0.7 s; 0.3 s |
+| 1.5x | 76%; 99% | 0.8 s; 0.6 s | 124% | 1.5 s; 0.6 s |
+| 3x, no retries | 79%; 94% | 0.9 s; 0.5 s | 117% | 1.2 s; 0.7 s |
+| 3x | 66%; 90% | 1.0 s; 0.9 s | 104% | 1.2 s; 0.5 s |
+| 3x, unmarked | 65%; 88% | 0.9 s; 0.5 s | 127% | 1.2 s; 0.7 s |
+| 3x, `Expect: 100-continue` | 56%; 82% | 1.1 s; 0.6 s | 112% | 1.7 s; 1.2 s |
+| 6x, for 15 s | 2%; 27% | 0.7 s; 1.1 s | | |
+
+No read-back failed. At 6x the latched policy had 2% and 36%. Alternating runs of 15 s do not separate the two policies:
+
+| Policy | 1.5x | 3x |
+|---|--:|--:|
+| Latched | 14%; 144% and 58%; 109% | 33%; 65% and 58%; 89% |
+| Continuous | 59%; 122% and 62%; 104% | 69%; 96% and 46%; 111% |
+
+Beside 3,000 clients that each ran a full TLS handshake per request, 800 photos/s on established connections had no failure, at a p99 of 96 and 124 ms.
+One handshake per round instead of eight gave 88 ms and 12% fewer new connections in one run, and was not kept.
+
+### What remains
+
+- **One gateway can still starve another.** Any target that rises with a gateway's own served fraction favors the gateway that is ahead. On real
+  cores the one behind also reads more refused bodies, and so is slower. Only a signal that gateways share can end that. For the same reason, a gateway
+  may keep refusing when an overload ends through more capacity, if the others keep the latency slightly above its target.
+- **A quiet key misses 100 ms.** Beside 750 closed-loop clients on two cores its p99 was 684 ms, and nothing was refused. The latched policy refused
+  4,124 of those clients' PUTs, and had 118 ms. Runs of 8 s gave 26-807 ms for the two policies, but are invalid: the quiet client seems to start 7 s late, and
+  a tmpfs of 16 GiB reaches the index's reserve. The test for a constant backlog is probably too narrow for real noise.
+- The model's bound of 80 ms on every answer of an established overload holds for its seed, but for none of three others.
