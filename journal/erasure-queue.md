@@ -92,3 +92,20 @@ Removing from 2 shards at a time instead of 8 (`MAX_CONCURRENT_SHARDS`) was trie
 | 65 ms | 72 ms | 100 ms | 86 ms |
 
 It seems to halve the removal's effect, but other work on the host varied, and the runs did not alternate. It is not adopted until a quiet host confirms it.
+
+### Many prefixes per command
+
+The removal sent a query and a command for each prefix in each shard. One of each now serves 32 prefixes. At 150 cycles per second on 4 cores,
+without LTO, in windows of 5 s:
+
+| Build | Removed; erased | Index CPU meanwhile, with the load | PUT p99: before; removal; pass; after | GET p99: before; worst | Audit lookups |
+|---|--:|--:|--:|--:|--:|
+| A command per prefix | 15; 23 s | 14.4 s | 33; 37; 43 ms; not measured | 6.0; 6.3 ms | 3,882 |
+| **32 prefixes per command** | 2; 11 s | 5.9 s | 34; 41; 43; 35 ms | 4.9; 7.6 ms | 15,918 |
+| The same, on a host that became busy | 3; 13 s | 10.3 s | 34; 115; 103; 118 ms | 7.1; 86 ms | 16,535 |
+
+In the third run the load generator's own CPU time rose by half, and the old build's second run then exceeded its time limit. So there is one comparison.
+
+The removal ends seven times sooner, but its one window is a little worse. The worst window belongs to the pass in both builds, so the p99 still rises. The
+benchmark asks for that pass at once; by default it replaces a periodic one. The extra lookups probably follow from proofs that the burst of releases drops.
+Neither that nor the pass's slow step was isolated.
