@@ -200,6 +200,12 @@ that commit is reverted. The limit is probably the disks, at about 110 MB/s; tha
 Reads worked as soon as a gateway had started. The new archive's first snapshots took over 2 minutes. The search for moved fragments looked up 316 million records
 in about 21 minutes. The verification that follows it was not awaited, so `fsck` has no result at this size.
 
+## An unmounted mirror
+
+The first directory mirror failed only if its directory was absent. An independent check replaced it by an empty one, as an unmount does. The mirror continued there,
+reclamation followed it, and a restore from the real one left 178 of 573 chunks unreadable. The files are now in a subdirectory that only the operator creates.
+A marker file would do too, but an unmount could fall between its check and the write.
+
 ## What remains
 
 - The simulation does not run the mirror.

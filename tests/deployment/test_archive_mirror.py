@@ -28,9 +28,10 @@ MIRROR_PREFIX = "sites/first/"
 
 class DirectoryMirror:
     def __init__(self, directory):
-        self.root = directory / "mirror"
-        self.root.mkdir()
-        self.settings = {"archive_mirror": str(self.root)}
+        self.mount_point = directory / "mirror"
+        self.root = self.mount_point / "index-archive"
+        self.root.mkdir(parents=True)
+        self.settings = {"archive_mirror": str(self.mount_point)}
 
     def list_keys(self):
         return {str(path.relative_to(self.root)) for path in self.root.glob("*/*")}
@@ -229,19 +230,19 @@ def test_unavailable_mirror_is_a_problem_and_no_bytes_that_it_references_are_fre
 ):
     with MirroredCluster(tmp_path, directory_mirror) as site:
         bodies = site.create_populated_cluster()
-        moved_root = directory_mirror.root.rename(tmp_path / "unmounted")
+        mount_point = directory_mirror.mount_point
+        unmounted_directory = mount_point.rename(tmp_path / "unmounted")
+        mount_point.mkdir()
         for key in bodies:
             site.client.delete_object(Bucket=BUCKET, Key=key)
         site.restart_index_nodes()
         site.run_admin("reclaim", "--no-wait")
-        wait_until(
-            lambda: site.has_problem(f"archive_mirror={directory_mirror.root}: No such file")
-        )
+        wait_until(lambda: site.has_problem(f"archive_mirror={mount_point}: No such file"))
         assert site.get_status()["archive_lag_ms"] > 1000 * MAX_LOSS_SECONDS
 
         site.destroy_index()
         site.expect_refusal("No such file")
-        moved_root.rename(directory_mirror.root)
+        unmounted_directory.rename(mount_point)
         site.restore_index("--from-mirror")
         assert read_bodies(site.client) == bodies
 
@@ -297,7 +298,7 @@ def test_second_cluster_leaves_the_mirror_of_the_first_unchanged(tmp_path, direc
 def test_index_node_with_another_directory_is_a_problem(tmp_path, directory_mirror):
     with MirroredCluster(tmp_path, directory_mirror) as site:
         site.create_cluster()
-        (tmp_path / "local").mkdir()
+        (tmp_path / "local/index-archive").mkdir(parents=True)
         site.kill_nodes("index-2")
         site.start_nodes("index-2", archive_mirror=str(tmp_path / "local"))
         wait_until(lambda: site.has_problem("index-2 cannot read its archive_mirror"))

@@ -15,6 +15,9 @@ use tokio::time::timeout;
 
 use super::MirrorTarget;
 
+/// The operator creates this subdirectory. A mount point without its filesystem lacks it, so writes
+/// fail there, instead of letting reclamation run ahead of the real mirror.
+const ROOT_NAME: &str = "index-archive";
 /// Bounds the threads that a hung mount can block.
 const MAX_CONCURRENT_OPERATIONS: usize = 16;
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,8 +36,8 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 impl DirectoryTarget {
-    /// Never creates `root`, whose absence can mean that its filesystem is not mounted.
-    pub fn new(root: PathBuf) -> Self {
+    pub fn new(directory: &Path) -> Self {
+        let root = directory.join(ROOT_NAME);
         Self { root, permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)) }
     }
 
@@ -43,12 +46,18 @@ impl DirectoryTarget {
         key: &str,
         operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let path = self.root.join(key);
+        let root = self.root.clone();
+        let path = root.join(key);
         let run = async {
             let permit = self.permits.clone().acquire_owned().await;
             spawn_blocking(move || {
                 let _permit = permit;
-                operation(&path)
+                operation(&path).map_err(|error| match root.try_exists() {
+                    Ok(false) => {
+                        io::Error::other(format!("{error}; mount or create {}", root.display()))
+                    }
+                    _ => error,
+                })
             })
             .await?
         };

@@ -31,6 +31,9 @@ A restore undoes everything after the backup:
 const ARCHIVE_WARNING: &str = "\
 A restore undoes the changes that the archive lacks, normally those of the last seconds before the
 index failed. A retry of such a request is applied again.";
+const MIRROR_WARNING: &str = "\
+If the mirror was failing, the storage nodes have a newer archive, which this restore replaces. To see
+its times, run the command without --from-mirror and --accept-data-loss.";
 const SHARDS_WARNING: &str = "\
 The index nodes that held these shards must never start again with their old directories. If any can
 be started, do that instead. The storage nodes restart once.";
@@ -274,6 +277,9 @@ impl RecoveryOptions {
             format_unix_time(min_archived_unix_ms),
             format_unix_time(backup.manifest.started_unix_ms)
         );
+        if from_mirror {
+            println!("{MIRROR_WARNING}");
+        }
         print_missing_nodes(&missing_node_names);
         self.import_backup(&client, &backup, ARCHIVE_WARNING).await?;
         print_listing_hint(min_archived_unix_ms, "");
@@ -303,6 +309,9 @@ impl RecoveryOptions {
                 "{}: no voter survives; last archived at {archived_at}",
                 copy.group_id.describe()
             );
+        }
+        if from_mirror {
+            println!("{MIRROR_WARNING}");
         }
         print_missing_nodes(&shards.missing_node_names);
         self.require_confirmation(&format!("{ARCHIVE_WARNING}\n{SHARDS_WARNING}"))?;

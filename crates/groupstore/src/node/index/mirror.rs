@@ -48,7 +48,7 @@ impl MirrorOptions {
             "a directory takes no --archive-mirror-credential-file"
         );
         let path = PathBuf::from_iter(path.components());
-        Ok(Mirror::new(path.display().to_string(), Box::new(DirectoryTarget::new(path))))
+        Ok(Mirror::new(path.display().to_string(), Box::new(DirectoryTarget::new(&path))))
     }
 
     fn create_s3_mirror(&self, scheme: &str, remainder: &str) -> anyhow::Result<Mirror> {
