@@ -8,7 +8,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use groupstore_commit_log::{Disk, format_file_name, is_media_error, list_file_ids};
+use bytes::Bytes;
+use groupstore_commit_log::{Disk, DiskFile, format_file_name, is_media_error, list_file_ids};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::GroupId;
 use parking_lot::Mutex;
@@ -113,14 +114,23 @@ impl ListStore {
         };
         let _guard = self.write_lock.lock().await;
         while let Some(UnwrittenList { group_id, builder, .. }) = take_list() {
-            let write = async {
-                let file = self.disk.create_file(&format_list_name(group_id)).await?;
-                file.write_at(0, builder.encode(group_id)).await
-            };
-            if let Err(error) = write.await {
+            let name = format_list_name(group_id);
+            if let Err(error) = self.write_file(&name, builder.encode(group_id)).await {
                 warn_rate_limited!(?group_id, %error, "cannot write a record list; the group will be scanned");
             }
         }
+    }
+
+    /// Fails without writing unless `segments` fit. A list is optional, and a part of one would take
+    /// the last space from compaction.
+    async fn write_file(&self, name: &str, segments: Vec<Bytes>) -> io::Result<Arc<dyn DiskFile>> {
+        let length: usize = segments.iter().map(Bytes::len).sum();
+        if self.disk.get_space().await?.available_bytes < length as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let file = self.disk.create_file(name).await?;
+        file.write_at(0, segments).await?;
+        Ok(file)
     }
 
     pub async fn read_table(&self, group_id: GroupId) -> io::Result<Option<ExtentTable>> {
@@ -158,8 +168,7 @@ impl ListStore {
         }
         builder.end_offset = end_offset;
         let replace = async {
-            let copy = self.disk.create_file(&copy_name).await?;
-            copy.write_at(0, builder.encode(group_id)).await?;
+            let copy = self.write_file(&copy_name, builder.encode(group_id)).await?;
             copy.sync_data().await?;
             self.disk.rename_file(&copy_name, &format_list_name(group_id)).await
         };
