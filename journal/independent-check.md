@@ -431,3 +431,48 @@ An append to a silent disk takes 3 s to time out, which probably explains the lo
 
 By reading, it found that `restore` derived the `--since` of `list-lost-writes` from the newest shard, so the lost keys of a lagging shard were omitted. It now uses the oldest.
 That fix, which changes only what the command prints, came after this check.
+
+### With the mirror, the merged LIST and continuous admission
+
+A sixth model checked these changes, with its own recorder and checker. 33 to 55 clients over HTTP, a quarter of them slow, sent PUT, GET, HEAD, DELETE,
+paginated LIST with delimiters, and replayed request IDs, to an unversioned and a versioned bucket with a webhook. Another client erased prefixes.
+
+| Build | Faults | Requests | Acknowledged writes | Slowest refusal, ms | Violations |
+|---|---|--:|--:|--:|--:|
+| a086a7f | 7 kills and pauses | 14,727 | 5,419 | 1,551 | 0 |
+| 8adba32, with 64 shards and an overload | 24 | 18,992 | 5,179 | 1,672 | 0 |
+| 36a1cf7, the same | 19 | 16,779 | 4,512 | 1,683 | 0 |
+| **With the mirror's fix, on 14 machines** | 2 power losses, of all servers and of all index nodes; 3 partitions; 4 pauses; 1 kill | 114,962 | 41,649 | 1,531 | 0 |
+
+The checker detected 19 of 19 falsified histories in each of the first three runs. In the last, 75 requests to a gateway that was paused or lost power
+took over 2 s, and are excluded. Three more nodes then lost power, and every key and version was read. 12 of 36 erasures had no receipt yet.
+
+**Restores from a directory mirror,** after the loss of every index directory under load with deletes and reclamation:
+
+| The mirror in the last 25 s | Oldest lost write, s | Unreadable chunks |
+|---|--:|--:|
+| Working, in two runs | 0.95; 0.63 | 0 |
+| Absent | 25.7 | 0 |
+| Replaced by an empty directory | 25.8 | **178 of 573** |
+
+The last row is a violation. Its [fix](index-archive.md#an-unmounted-mirror) and that fix's test were read, but the run was not repeated.
+
+**The overload on the 14 machines missed P5.** CPU steal reached 34%, and no tried rate had a p99 within 100 ms: it was 299 ms at 3,000 small-object cycles/s.
+7,000/s were served for 5 s without a refusal, so 9,000 clients offered 10,500/s for 60 s, with two retries, to two gateways of one thread. A storage node and an
+index node were killed after about 10 s, and restarted after 46 s.
+
+| Served | Offered PUTs within 100 ms | PUT p50 | Refusal p99 | Slowest answer | Read-back p50 | Failed read-backs |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4,885/s | 27% | 88 ms | **2.5 s** | **24.8 s** | 1.0 s | 0 |
+
+38% of the PUTs found no free connection. In the first 30 s, every PUT attempt was answered within 1.9 s. Only one gateway was slow, and the requests that it logged took at
+most 0.8 s there, so the late ones probably waited in sockets or in the network's tunnel. That is not proved, and no earlier build was run.
+
+Twice on five saturated cores, admission served 100-250 of 500 cycles/s for 17 s or more after a stall, although it had served all before. Faults continued
+meanwhile, and this was not separated from CPU starvation.
+
+**Changed tests,** judged by reading, are as strict, and one is stricter. The exception is the test that noisy windows neither hide an overload nor start one:
+it was removed with the overload state, and has no equivalent.
+
+**Not covered:** the S3 mirror, any mirror or restore on separate machines, the power loss of a single node under the recorder, `restore-shards`, HTTPS, SSE-C,
+multipart uploads, copies, conditional writes, replication, and wiped or rolled-back disks.
