@@ -71,3 +71,30 @@ fn backlog_causes_pressure_only_if_the_cluster_has_queues() {
         assert_eq!(meter.compute_pressure(), expected_pressure);
     }
 }
+
+/// On saturated cores, requests complete in bursts, and some windows look idle.
+fn measure_max_pressure(released_counts: [isize; 2]) -> f64 {
+    let mut meter = PressureMeter::default();
+    let pressures = (0..200).map(|window_index| {
+        let is_saturated = window_index % 3 != 0;
+        meter.record_window(DemandWindow {
+            demand: Demand {
+                requested_count: 100,
+                released_count: released_counts[window_index % 2],
+            },
+            duration: convert_ms(50),
+            slot_wait: convert_ms(if is_saturated { 100 } else { 0 }),
+            is_shedding: false,
+            has_cluster_queues: true,
+            has_quiet_key: false,
+        });
+        meter.compute_pressure()
+    });
+    pressures.fold(0.0, f64::max)
+}
+
+#[test]
+fn noisy_windows_neither_hide_an_overload_nor_start_one() {
+    assert_eq!(measure_max_pressure([20, 120]), 1.0);
+    assert_eq!(measure_max_pressure([20, 180]), 0.0);
+}
