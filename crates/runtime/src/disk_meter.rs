@@ -82,6 +82,13 @@ impl OperationTimer {
         operation.await
     }
 
+    /// Runs an operation whose own duration is not recorded. One that waits behind it is then not timed.
+    pub async fn track_operation<F: Future>(&self, operation: F) -> F::Output {
+        let mut running = self.start_operation();
+        running.start = None;
+        operation.await
+    }
+
     pub fn take_reading(&self) -> TimerReading {
         let mut state = lock_state(&self.0);
         let completed_count = std::mem::take(&mut state.completed_count);
