@@ -17,7 +17,7 @@ use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
 use super::memory::{MemoryPool, Stage};
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    ABUNDANT_SIXTEENTHS, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
+    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
     NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
 };
 use crate::{GatewayError, RequestContext};
@@ -122,6 +122,10 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     /// Falls from a whole chunk to one unit as partial chunks approach the level at which new
     /// uploads would wait. So only the longest are stored early, and no more of them than needed.
     fn compute_max_partial_length(&self) -> usize {
+        // The waits for its blocks add up. A new chunk has a new timeout, so the upload is not cut.
+        if Instant::now() >= self.context.get_partial_deadline(ADMISSION_TIMEOUT) {
+            return self.unit_length;
+        }
         let [start, end] = [MAX_PARTIAL_CHUNK_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS - 1]
             .map(|count| self.pool.get_sixteenths(count));
         let excess = self.pool.partial_bytes.load(Relaxed).clamp(start, end) - start;
@@ -177,6 +181,7 @@ mod tests {
     use tokio::time::{Interval, interval};
 
     use super::*;
+    use crate::thresholds::RUNNING_TRANSFER_SIXTEENTHS;
 
     const CHUNK_LENGTH: u32 = 4 << 20;
 
@@ -236,6 +241,35 @@ mod tests {
         let chunk_counts = join_all(uploads).await;
         assert_eq!((pool.get_used_bytes(), pool.partial_bytes.load(Relaxed)), (0, 0));
         chunk_counts
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_that_waits_for_each_of_its_blocks_is_not_refused() {
+        let pool = &MemoryPool::new(64 << 20);
+        let mut other_uploads =
+            pool.force_reserve_bytes(pool.get_sixteenths(RUNNING_TRANSFER_SIXTEENTHS));
+        pool.partial_bytes.store(pool.get_sixteenths(ABUNDANT_SIXTEENTHS), Relaxed);
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(Duration::from_millis(150)).await;
+                other_uploads.shrink_to(other_uploads.get_length() - MIN_BLOCK_LENGTH);
+            }
+        });
+        let unsent = &vec![0; 20 * MIN_BLOCK_LENGTH];
+        let mut body = PacedBody {
+            unsent,
+            piece_length: usize::MAX,
+            ticks: interval(Duration::from_millis(1)),
+        };
+        let context = &RequestContext::start_now();
+        let mut reader = ChunkReader::new(context, &mut body, None, pool, CHUNK_LENGTH);
+        // As if it had stored a chunk, and so is running.
+        reader.returned_size = 1;
+        let mut chunks = Vec::new();
+        while !chunks.last().is_some_and(|chunk: &ReceivedChunk| chunk.is_last) {
+            chunks.push(reader.read_chunk().await.unwrap());
+        }
+        assert_eq!(chunks.iter().map(|chunk| chunk.data.len()).sum::<usize>(), unsent.len());
     }
 
     #[tokio::test(start_paused = true)]
