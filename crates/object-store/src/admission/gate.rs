@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use groupstore_controller::PressureReport;
 use groupstore_runtime::metrics::{IntGauge, get_state_gauge};
 use groupstore_types::ShardId;
 use parking_lot::{Mutex, MutexGuard};
@@ -46,6 +47,8 @@ struct State {
     priority_waiters: VecDeque<Waiter>,
     /// New requests, oldest first.
     new_waiters: VecDeque<Waiter>,
+    /// True from a refusal until `new_waiters` has drained.
+    serves_newest_first: bool,
 }
 
 struct Waiter {
@@ -95,10 +98,13 @@ impl State {
         if !self.priority_waiters.is_empty() {
             return self.priority_waiters.pop_front();
         }
-        if !self.history.is_shedding() {
+        let is_shedding = self.history.is_shedding();
+        self.serves_newest_first =
+            is_shedding || self.serves_newest_first && !self.new_waiters.is_empty();
+        if !self.serves_newest_first {
             return self.new_waiters.pop_front();
         }
-        let has_retry_slot = self.load.has_retry_slot(self.limit.get_limit());
+        let has_retry_slot = !is_shedding || self.load.has_retry_slot(self.limit.get_limit());
         std::iter::from_fn(|| self.new_waiters.pop_back())
             .find(|waiter| has_retry_slot || !waiter.claim.is_retry)
     }
@@ -125,6 +131,7 @@ impl Gate {
                 upload_credit: 0.0,
                 priority_waiters: VecDeque::new(),
                 new_waiters: VecDeque::new(),
+                serves_newest_first: false,
             }),
             get_cluster_latencies,
             limit_gauge: get_state_gauge(&format!("{name}_limit")),
@@ -283,6 +290,14 @@ impl Gate {
         }
         self.state.lock().history.record_refusal(object_key, Instant::now());
         Err(RefusalReason::ClusterBusy)
+    }
+
+    pub fn create_pressure_report(&self) -> PressureReport {
+        self.state.lock().limit.create_pressure_report(Instant::now())
+    }
+
+    pub fn set_pressure_of_others(&self, others: PressureReport) {
+        self.state.lock().limit.set_pressure_of_others(others);
     }
 
     fn record_sample(&self, state: &mut State, sample: Sample, now: Instant) {
