@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_controller::PressureReport;
 use groupstore_runtime::metrics::{IntGauge, get_state_gauge};
 use groupstore_types::ShardId;
 use parking_lot::{Mutex, MutexGuard};
@@ -47,8 +46,6 @@ struct State {
     priority_waiters: VecDeque<Waiter>,
     /// New requests, oldest first.
     new_waiters: VecDeque<Waiter>,
-    /// True from a refusal until `new_waiters` has drained.
-    serves_newest_first: bool,
 }
 
 struct Waiter {
@@ -98,13 +95,10 @@ impl State {
         if !self.priority_waiters.is_empty() {
             return self.priority_waiters.pop_front();
         }
-        let is_shedding = self.history.is_shedding();
-        self.serves_newest_first =
-            is_shedding || self.serves_newest_first && !self.new_waiters.is_empty();
-        if !self.serves_newest_first {
+        if !self.history.is_shedding() {
             return self.new_waiters.pop_front();
         }
-        let has_retry_slot = !is_shedding || self.load.has_retry_slot(self.limit.get_limit());
+        let has_retry_slot = self.load.has_retry_slot(self.limit.get_limit());
         std::iter::from_fn(|| self.new_waiters.pop_back())
             .find(|waiter| has_retry_slot || !waiter.claim.is_retry)
     }
@@ -131,7 +125,6 @@ impl Gate {
                 upload_credit: 0.0,
                 priority_waiters: VecDeque::new(),
                 new_waiters: VecDeque::new(),
-                serves_newest_first: false,
             }),
             get_cluster_latencies,
             limit_gauge: get_state_gauge(&format!("{name}_limit")),
@@ -290,14 +283,6 @@ impl Gate {
         }
         self.state.lock().history.record_refusal(object_key, Instant::now());
         Err(RefusalReason::ClusterBusy)
-    }
-
-    pub fn create_pressure_report(&self) -> PressureReport {
-        self.state.lock().limit.create_pressure_report(Instant::now())
-    }
-
-    pub fn set_pressure_of_others(&self, others: PressureReport) {
-        self.state.lock().limit.set_pressure_of_others(others);
     }
 
     fn record_sample(&self, state: &mut State, sample: Sample, now: Instant) {

@@ -8,8 +8,6 @@
 
 use std::time::Duration;
 
-use groupstore_controller::PressureReport;
-
 use crate::thresholds::{
     DEMAND_NOISE_FACTOR, DEMAND_TIME_CONSTANT, EARLIER_DEMAND_TIME_FACTOR, MAX_BURST_SECONDS,
     MAX_STANDING_BACKLOG_CHANGE, MAX_WINDOW_WEIGHT, MIN_STANDING_BACKLOG, QueueDelays,
@@ -49,8 +47,6 @@ pub struct PressureMeter {
     /// The fraction of the time in which a quiet key met a backlog of constant length. That is a fixed
     /// number of clients, who can wait at the gate instead of delaying the quiet key in the cluster.
     standing_backlog_fraction: f64,
-    /// The sum of the other gateways' reports.
-    pub others: PressureReport,
 }
 
 impl PressureMeter {
@@ -83,20 +79,7 @@ impl PressureMeter {
         update_average(&mut self.standing_backlog_fraction, delays_quiet_key.into());
     }
 
-    /// The mean over all gateways, weighted by their demand. With its own pressure alone, a gateway
-    /// that serves its whole demand would keep long queues, and so starve the others.
     pub fn compute_pressure(&self) -> f64 {
-        let sum = self.create_report() + self.others;
-        (sum.weighted_pressure / sum.requested_rate.max(1.0)).min(1.0)
-    }
-
-    pub fn create_report(&self) -> PressureReport {
-        let weighted_pressure = self.requested_rate * self.compute_own_pressure();
-        PressureReport { requested_rate: self.requested_rate, weighted_pressure }
-    }
-
-    /// Can exceed 1, up to 2.
-    pub fn compute_own_pressure(&self) -> f64 {
         // All gateways see the demand fall, and return to long queues together. One that stayed
         // behind would bear the whole cost of the short queues, and so keep its pressure.
         let demand_drop =
@@ -106,7 +89,10 @@ impl PressureMeter {
         let max_pressure = self.backlog_seconds / MAX_BURST_SECONDS - 1.0;
         // A backlog that is draining looks constant in some windows, but not in half of them.
         let min_pressure = (2.0 * self.standing_backlog_fraction - 1.0).max(0.0);
-        (unserved_fraction / UNSERVED_FRACTION_AT_MIN_DELAY).min(max_pressure).max(min_pressure)
+        (unserved_fraction / UNSERVED_FRACTION_AT_MIN_DELAY)
+            .min(max_pressure)
+            .max(min_pressure)
+            .min(1.0)
     }
 
     fn compute_demand_fraction(&self, rate: f64) -> f64 {

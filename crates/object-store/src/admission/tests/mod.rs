@@ -44,22 +44,6 @@ async fn established_overload_answers_every_request_within_80_ms() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn gateway_that_can_serve_its_demand_with_long_queues_does_not_starve_another() {
-    let cluster = Cluster::with_costs(Costs::BATCHED_UPLOADS);
-    let create_clients = |index, rate, seconds| Clients {
-        gateway_index: Some(index),
-        ..Clients::new(rate, seconds)
-    };
-    let later_load = async {
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        cluster.run_load(create_clients(1, CAPACITY * 3 / 4, 10)).await
-    };
-    let (_, summary) =
-        tokio::join!(cluster.run_load(create_clients(0, CAPACITY * 9 / 10, 13)), later_load);
-    assert!(summary.timely_count > 10 * CAPACITY * 4 / 10, "{summary:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn refusals_end_at_once_with_an_overload_that_leaves_no_retries() {
     let cluster = Cluster::new(25);
     drop(cluster.start_load(Clients::new(3 * CAPACITY, 4)).await);
