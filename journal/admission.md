@@ -264,6 +264,25 @@ No read-back failed. At 6x the latched policy had 2% and 36%. Alternating runs o
 Beside 3,000 clients that each ran a full TLS handshake per request, 800 photos/s on established connections had no failure, at a p99 of 96 and 124 ms.
 One handshake per round instead of eight gave 88 ms and 12% fewer new connections in one run, and was not kept.
 
+### Sixteen cores
+
+CPU family 26, 20,000 live photos and an assumed goodput of 5,500/s. A search under 5-25% steal found 4,640. Overloads of 20 s alternated, and the figures are as above.
+
+| Policy | 1.5x | 3x | Steal, % | A quiet key's p99; the flood's PUT/s |
+|---|---|---|---|---|
+| Latched (8cf9e50) | 76; 102, 74; 107, 78; 100 | 62; 78, 48; 62, 59; 75 | 2, 4, 3 | 305 ms; 7,256 |
+| Continuous | 62; 84, 68; 102, 59; 102 | 50; 63, 64; 76, 57; 70 | 9, 4, 4 | 142 ms; 5,090 |
+| Continuous, without LTO | 66; 135 | 59; 73 | 3 | |
+| The same with a shared pressure (4ebe5e8) | 82; 98 | 46; 59 | 3 | |
+
+**The continuous policy is about 13 points worse at 1.5x**, equal at 3x, and better for a quiet key and at 10x. It stays, because it has no latched state.
+
+In 4ebe5e8, gateways exchange their pressures through an index node every 100 ms, and all take their target from the mean. Its one run was better at 1.5x
+and worse at 3x. In the model it failed the test of a slight overload, in which a third of the successes became slow, and did worse in a new test of starvation. So it is reverted.
+
+With syncs of 30-100 ms and overloads of 20 s, the six rows served 93, 90, 83, 82, 72 and 81% of 5,500/s. The slowest answer took 1.7 s, and the slowest read-back 0.8 s.
+No read-back failed. At 3x, 1-3% of the PUTs counted as errors; in the other runs those were PUTs that found no free connection.
+
 ### What remains
 
 - **One gateway can still starve another.** Any target that rises with a gateway's own served fraction favors the gateway that is ahead. On real

@@ -472,7 +472,7 @@ Twice on five saturated cores, admission served 100-250 of 500 cycles/s for 17 s
 meanwhile, and this was not separated from CPU starvation.
 
 **Changed tests,** judged by reading, are as strict, and one is stricter. The exception is the test that noisy windows neither hide an overload nor start one:
-it was removed with the overload state, and has no equivalent.
+it was removed with the overload state, and was ported after this check.
 
 **Not covered:** the S3 mirror, any mirror or restore on separate machines, the power loss of a single node under the recorder, `restore-shards`, HTTPS, SSE-C,
 multipart uploads, copies, conditional writes, replication, and wiped or rolled-back disks.

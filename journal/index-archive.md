@@ -163,12 +163,21 @@ column uses the gateway, which does no archive work, as a control.
 | | Without | 3,107; 3,580; 3,268 | 1.71; 1.68; 1.69 |
 
 By that control the archive adds 4.0-4.3% of CPU for small objects, and 0.9-4.8% for photos, so **the target is missed at these rates**.
-Goodput at saturation was not measured. The archive's own functions have 0.2% of a profile's samples. The rest is probably messages whose number does
+The archive's own functions have 0.2% of a profile's samples. The rest is probably messages whose number does
 not follow the load: each storage node asks every group for its read index and its archive up to five times per second.
 
-Tried and not kept: the controller's leader runs that wait for all storage nodes. Its only runs were overloaded, so its gain is unknown. With its timing,
-the test of a nearly full disk saw a write of 50 KB beyond the capacity, in 37 of 40 seeds. The copy of a record list, which does not check the
-free space, is a suspect, but the test still failed with such a check.
+Tried and not kept: the controller's leader runs that wait for all storage nodes. It is the last row below.
+
+**Near saturation the archive costs little CPU, but doubles the p99.** Three builds without LTO alternated on 16 cores of CPU family 26, at 6,000 photos/s for 15 s.
+The first is an hour of commits newer than the others. There were only 20,000 live photos, a third of the reference load's, so the bytes that wait for the archive are a large share.
+
+| Build | p99, ms | CPU per cycle, us | Disk use | Steal, % |
+|---|---|---|---|---|
+| With the archive | 344; 200; 174 | 2,164; 2,148; 2,145 | 1.92; 1.89; 1.98 | 10; 1; 4 |
+| Without | 83; 72; 92 | 2,129; 2,027; 2,131 | 1.39; 1.38; 1.41 | 2; 2; 5 |
+| With one wait for all storage nodes | 266; 147; 186 | 2,083; 2,100; 2,136 | 1.86; 1.87; 1.82 | 5; 1; 2 |
+
+The cause is not known. Suspects are frees that still come in bursts, and [first touches](slow-seconds.md) of the additional memory.
 
 ## Measurements
 
@@ -209,6 +218,8 @@ A marker file would do too, but an unmount could fall between its check and the 
 ## What remains
 
 - The simulation does not run the mirror.
+- A restore wrongly refuses a mirror as outdated if a group had no change since the mirror was added or the index was restored, and then wrote a file
+  under a new leader while the mirror was failing.
 - If an operator names an abandoned mirror again, and no storage node has a later archive file, nothing shows that it is outdated but its printed times.
 - A PUT that reaches the mirror after its timeout can bring back a removed part, until the next listing a minute later.
 - A new leader needs the controller once, for the recovery ID. A shard without a leader holds back all reclamation.

@@ -95,3 +95,11 @@ was memory that mimalloc keeps for a second after it is freed.
 
 The peak was at most 50 MiB plus 1.9 times the upload pool, which fits a budget of about 300 MiB or more. Larger budgets keep the delay, because every purged page
 must be faulted in again. That cost was not measured.
+
+## Waits for memory that add up
+
+Beside 200 paused uploads, a fast one was often refused after 1 s. It got each block after a short wait, but stayed below the length at which a chunk is stored early,
+so its waits shared one timeout. Now an upload that has used 500 ms of its timeout stores its prefix, and so gets a new one.
+
+With disks capped at 25 MB/s, 4 of 8 such PUTs failed before, and 3 of 8 beside them afterward; a later series had 0 of 8. The remaining ones probably wait too long for their first block.
+Two other changes showed no clear gain, and were not kept: storing every chunk of 256 KiB while anything waits, and letting new uploads go before those that have already waited.

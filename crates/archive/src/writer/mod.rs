@@ -205,9 +205,16 @@ impl Writer {
             let mut current_at = self.handle.current_at.lock();
             *current_at = applied_at.min(*current_at);
         }
-        let previous_mirror_id = self.chain.list_files().last().and_then(|file| file.mirror_id);
         let mirror_id = self.resources.mirror.as_ref().map(|mirror| mirror.id);
-        self.handle.is_mirrored.store(previous_mirror_id == mirror_id, Relaxed);
+        let is_mirrored = match self.chain.list_files().last() {
+            Some(file) => file.mirror_id == mirror_id,
+            // A new index has freed nothing yet.
+            None => {
+                self.lineage.recovery_id.is_none()
+                    && listing.list_files(self.group_id).next().is_none()
+            }
+        };
+        self.handle.is_mirrored.store(is_mirrored, Relaxed);
         self.audit_at = Instant::now() + FLUSH_INTERVAL;
         let is_complete = self.audit_files(map, &listing).await;
         self.audited_disks = is_complete.then(|| list_available_disks(map));
