@@ -230,3 +230,5 @@ The new timing made three of 20,000 seeds fail, each for an older reason.
 Only 2 of the 200 fixed seeds still caught `apply-ignores-fence`, because frees now come later. The first repair made the suspension across a collection 2 s longer, and let
 half of them take all gateways: 5 of 170 seeds caught it. A second model judged that weaker, because fewer runs then had one gateway suspended while the others served.
 That fault is restored. `SuspensionOfAllGateways` has a round of its own, and 7 of 90 seeds catch the defect. On 6144fd9, seeds 0 to 9,999 pass.
+
+Seeds 0-10,007 pass on f9665c2, which has the merged LIST and the continuous admission policy.
