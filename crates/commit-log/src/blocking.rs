@@ -90,7 +90,7 @@ pub struct ThreadLimit {
 }
 
 impl ThreadLimit {
-    fn new(thread_count: usize) -> Self {
+    pub fn new(thread_count: usize) -> Self {
         Self { permits: Arc::new(Semaphore::new(thread_count)) }
     }
 

@@ -4,13 +4,11 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use groupstore_commit_log::ThreadLimit;
 use tokio::time::timeout;
 
 use super::MirrorTarget;
@@ -24,7 +22,7 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct DirectoryTarget {
     root: PathBuf,
-    permits: Arc<Semaphore>,
+    threads: ThreadLimit,
 }
 
 fn get_parent(path: &Path) -> &Path {
@@ -38,7 +36,7 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 impl DirectoryTarget {
     pub fn new(directory: &Path) -> Self {
         let root = directory.join(ROOT_NAME);
-        Self { root, permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)) }
+        Self { root, threads: ThreadLimit::new(MAX_CONCURRENT_OPERATIONS) }
     }
 
     async fn run_operation<T: Send + 'static>(
@@ -48,19 +46,14 @@ impl DirectoryTarget {
     ) -> io::Result<T> {
         let root = self.root.clone();
         let path = root.join(key);
-        let run = async {
-            let permit = self.permits.clone().acquire_owned().await;
-            spawn_blocking(move || {
-                let _permit = permit;
-                operation(&path).map_err(|error| match root.try_exists() {
-                    Ok(false) => {
-                        io::Error::other(format!("{error}; mount or create {}", root.display()))
-                    }
-                    _ => error,
-                })
+        let run = self.threads.run(move || {
+            operation(&path).map_err(|error| match root.try_exists() {
+                Ok(false) => {
+                    io::Error::other(format!("{error}; mount or create {}", root.display()))
+                }
+                _ => error,
             })
-            .await?
-        };
+        });
         timeout(OPERATION_TIMEOUT, run).await?
     }
 }
