@@ -38,6 +38,13 @@ class ArchivedCluster(ConfiguredCluster):
         run_command("admin", "prepare-restore", "--secret-file", self.secret_file)
         self.start_nodes(*self.INDEX_NAMES)
 
+    def rotate_keys_and_reclaim(self, duration_seconds):
+        started_at = time.monotonic()
+        while time.monotonic() < started_at + duration_seconds:
+            self.run_admin("rotate-data-key")
+            self.run_admin("encrypt-objects", "--rekey")
+            self.run_admin("reclaim")
+
     def start_waiting_storage_nodes(self):
         self.spawn_nodes(*self.storage_names)
         for name in self.storage_names:

@@ -151,11 +151,7 @@ def test_index_that_is_destroyed_under_load_is_rebuilt_from_the_mirror_alone(tmp
         try:
             # Each group's new leader continues its predecessor's mirror.
             site.restart_index_nodes()
-            started_at = time.monotonic()
-            while time.monotonic() < started_at + 2 * MAX_LOSS_SECONDS:
-                site.run_admin("rotate-data-key")
-                site.run_admin("encrypt-objects", "--rekey")
-                site.run_admin("reclaim")
+            site.rotate_keys_and_reclaim(2 * MAX_LOSS_SECONDS)
             recovery_point = time.monotonic() - MAX_LOSS_SECONDS
             site.kill_nodes(*site.INDEX_NAMES)
         finally:

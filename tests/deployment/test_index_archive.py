@@ -57,11 +57,7 @@ def test_index_that_is_destroyed_under_load_is_rebuilt_from_the_storage_nodes(cl
             shutil.rmtree(cluster.directory / "storage-0")
             wait_until(lambda: "nodes down: storage-0" in cluster.get_status()["problems"])
             cluster.run_admin("drain", "--no-wait", "storage-0")
-            started_at = time.monotonic()
-            while time.monotonic() < started_at + 2 * MAX_LOSS_SECONDS:
-                cluster.run_admin("rotate-data-key")
-                cluster.run_admin("encrypt-objects", "--rekey")
-                cluster.run_admin("reclaim")
+            cluster.rotate_keys_and_reclaim(2 * MAX_LOSS_SECONDS)
             cluster.run_admin("drain", "--no-wait", "storage-1")
             cluster.run_admin("rotate-data-key")
             recovery_point = time.monotonic() - MAX_LOSS_SECONDS
