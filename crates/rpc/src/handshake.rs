@@ -10,7 +10,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MAGIC: [u8; 4] = *b"GSRP";
-const PROTOCOL_VERSION: u32 = 3;
+const PROTOCOL_VERSION: u32 = 4;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What every process of one cluster shares. Not `Debug`, which keeps it out of logs.
