@@ -15,8 +15,14 @@ SATURATING_TESTS := tests/test_bench_command.py tests/test_durability.py \
 	$(addprefix tests/faults/,test_index_memory.py test_memory_budgets.py test_slow_replica.py test_storage_limits.py)
 # These need programs from conda-forge, and so micromamba.
 MINIO_TESTS := $(wildcard tests/feed/test_minio_*.py)
+# These need root, for namespaces, firewall rules and loop devices.
+PRIVILEGED_TESTS := tests/privileged
+# Most of them only wait. A saturating one needs up to 6 cores and 20 GiB.
+PRIVILEGED_WORKER_COUNT ?= $(call count_workers,1,3)
+SATURATING_WORKER_COUNT ?= $(call count_workers,6,20)
+CASE_BIN := target/cases/bin
 
-.PHONY: build run test quick-test test-minio check-defects check-fuzz-targets lint audit optimized package system-packages test-packages
+.PHONY: build run test quick-test test-minio test-privileged check-defects check-fuzz-targets lint audit optimized package system-packages test-packages
 
 build: system-packages
 	cargo build --release --locked
@@ -27,7 +33,7 @@ run: build
 test: build .venv/installed $(PYTHON_BIN)/prometheus $(JAVASCRIPT_TESTS)/node_modules
 	cargo test --release --locked --workspace
 	$(PYTHON_BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist loadfile \
-		$(addprefix --ignore ,$(SATURATING_TESTS) $(MINIO_TESTS))
+		$(addprefix --ignore ,$(SATURATING_TESTS) $(MINIO_TESTS) $(PRIVILEGED_TESTS))
 	$(PYTHON_BIN)/pytest $(SATURATING_TESTS)
 
 # The S3 API and the crates' own tests, without faults or the simulation.
@@ -43,6 +49,34 @@ test-minio: build .venv/installed target/minio/bin/minio
 target/minio/bin/minio:
 	micromamba create --yes --prefix $(CURDIR)/target/minio --override-channels --channel conda-forge \
 		minio-server=2025.01.20.14.49.07 minio-client=2025.08.13.08.35.41 rclone=1.73.3
+
+# Faults that need root, and the known issues. Unlike `load`, `loadgroup` gives the longest tests to different workers.
+test-privileged: build .venv/cases/installed target/minio/bin/minio $(CASE_BIN)/aws $(CASE_BIN)/nginx
+	@$(call ensure_packages,PATH=$$PATH:/usr/sbin:/sbin which debugfs ip jq mkfs.xfs nft openssl,e2fsprogs iproute2 jq xfsprogs nftables openssl)
+	$(SUDO) $(PYTHON_BIN)/pytest --numprocesses $(PRIVILEGED_WORKER_COUNT) --dist loadgroup -m 'not saturating' $(PRIVILEGED_TESTS)
+	@# Exit code 5 means that no test has the marker.
+	$(SUDO) $(PYTHON_BIN)/pytest --numprocesses $(SATURATING_WORKER_COUNT) --dist loadgroup -m saturating $(PRIVILEGED_TESTS) || [ $$? = 5 ]
+
+# The number of workers with $(1) cores and $(2) GiB each that fit on this machine, and at least 1.
+count_workers = $(shell awk -v cores=$$(nproc) '/^MemTotal/ { n = cores / $(1); m = $$2 / 2^20 / $(2); \
+	if (m < n) n = m; print (n < 1 ? 1 : int(n)) }' /proc/meminfo)
+
+# Version 2 has the CRT client, and is not on PyPI.
+$(CASE_BIN)/aws:
+	micromamba create --yes --prefix $(CURDIR)/target/awscli --override-channels --channel conda-forge awscli=2.36.47
+	mkdir -p $(@D) && ln -sf $(CURDIR)/target/awscli/bin/aws $@
+
+# Only the program is unpacked, because installing the package would start a network service.
+$(CASE_BIN)/nginx:
+	mkdir -p $(@D)
+	command -v nginx >/dev/null && ln -sf "$$(command -v nginx)" $@ || ( \
+		$(SUDO) apt-get update && cd $(@D) && apt-get download nginx && \
+		dpkg-deb --fsys-tarfile nginx_*.deb | tar -x --strip-components=3 ./usr/sbin/nginx && \
+		rm nginx_*.deb )
+
+.venv/cases/installed: $(PRIVILEGED_TESTS)/requirements.txt | .venv/installed
+	$(PYTHON_BIN)/pip install --quiet --no-deps --upgrade --target $(@D) -r $<
+	touch $@
 
 # The simulation's fixed seeds must catch each planted defect.
 check-defects: system-packages

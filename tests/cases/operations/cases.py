@@ -1,0 +1,128 @@
+"""Shared set-up of the cases in this directory."""
+
+import json
+import os
+import signal
+import sys
+import tempfile
+import threading
+import traceback
+import urllib.request
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from botocore.exceptions import ClientError
+from support import Cluster, wait_until
+from verdict import report_verdict
+
+os.environ["RUST_BACKTRACE"] = "0"
+IS_CONTROL = "--control" in sys.argv
+SMALL_CLUSTER = ("--storage-nodes=3", "--gateways=1", "--shards=4")
+
+
+class LocalCluster(Cluster):
+    """A `Cluster` that can be opened again on the same directory."""
+
+    def __enter__(self):
+        self.manifest_file.unlink(missing_ok=True)
+        try:
+            return super().__enter__()
+        except BaseException:
+            self.__exit__()
+            raise
+
+    def run_checked(self, *arguments):
+        result = self.run_command(*arguments)
+        if result.returncode != 0:
+            raise RuntimeError(f"arguments={arguments} failed: {result.stderr[-600:]}")
+        return result.stdout
+
+    def run_json(self, *arguments):
+        return json.loads(self.run_checked(*arguments))
+
+    def wait_until_healthy(self, timeout_seconds=90):
+        wait_until(lambda: self.get_status()["health"] == "healthy", timeout_seconds)
+
+    def restart_node(self, node, *extra_arguments, environment=None):
+        self.stop_node(node, signal.SIGTERM)
+        node["command"] += extra_arguments
+        self.start_node(node, environment)
+        wait_until(lambda: is_ready(node))
+
+
+def is_ready(node):
+    try:
+        return (
+            urllib.request.urlopen(f"http://{node['metrics_address']}/readyz", timeout=2).status
+            == 200
+        )
+    except OSError:
+        return False
+
+
+def read_object(client, bucket, key, **parameters):
+    """Returns the body, or the error code."""
+    try:
+        return client.get_object(Bucket=bucket, Key=key, **parameters)["Body"].read()
+    except ClientError as error:
+        return error.response["Error"]["Code"]
+
+
+def find_files_with(directory, needle):
+    """Returns the files of the storage and index directories that contain `needle`."""
+    paths = []
+    for path in Path(directory).glob("[si]*-*/**/*"):
+        try:
+            if path.is_file() and needle in path.read_bytes():
+                paths.append(str(path.relative_to(directory)))
+        except FileNotFoundError:
+            pass
+    return sorted(paths)
+
+
+class Webhook:
+    """Answers each POST with `status`, and keeps the accepted documents."""
+
+    def __init__(self, status=200):
+        self.status, self.documents = status, []
+        webhook = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self):
+                document = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                status = webhook.status
+                if status == 200:
+                    webhook.documents.append(document)
+                self.send_response(status)
+                self.send_header("Content-Length", "0")
+                self.end_headers()
+
+            def log_message(self, *_):
+                pass
+
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self.server.server_port}/events"
+        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+
+    def subscribe_bucket(self, client, bucket, name="worker"):
+        rule = {
+            "QueueArn": f"arn:groupstore:target:::{name}",
+            "Events": ["s3:ObjectCreated:*", "s3:ObjectRemoved:*"],
+        }
+        client.put_bucket_notification_configuration(
+            Bucket=bucket, NotificationConfiguration={"QueueConfigurations": [rule]}
+        )
+
+
+def run_case(check):
+    """`check(directory)` returns (is_correct, observation). Exits with 0, 1, or 2
+    after an exception.
+    """
+    try:
+        with tempfile.TemporaryDirectory() as directory:
+            is_correct, observation = check(Path(directory))
+    except Exception as error:
+        traceback.print_exc()
+        print(f"SET-UP FAILED: {error!r}")
+        sys.exit(2)
+    sys.exit(report_verdict(is_correct, observation))

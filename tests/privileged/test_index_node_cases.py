@@ -1,0 +1,34 @@
+"""Runs the cases of index nodes."""
+
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("consensus/full_index_disk_never_resumes", 84, TIMING_BUG),
+    Case("storage/index_full_never_resumes", 94, TIMING_BUG),
+    Case("consensus/unreadable_index_sector", 111, TIMING_BUG),
+    Case("storage/index_bad_sector", 91, TIMING_BUG),
+    Case("operations/started_copy_loses_original_writes", 52, TIMING_BUG),
+    Case("consensus/copied_index_directory_votes_twice", 56, TIMING_BUG),
+    Case("cluster/moved_disk_shares_node_id", 77, TIMING_BUG),
+    Case("consensus/sigterm_restart_with_slow_peer", 53, TIMING_BUG),
+    Case("cluster/sigterm_restart_with_late_peer", 37, TIMING_BUG),
+    Case("consensus/index_nodes_with_new_addresses", 57, TIMING_BUG),
+    Case("consensus/damaged_node_leaves_without_majority", 64, TIMING_BUG),
+    Case("operations/refused_init_creates_raft_groups", 38, TIMING_BUG),
+    Case("consensus/old_directory_of_drained_node", 28, TIMING_BUG),
+    Case("consensus/removed_node_is_still_a_voter", 39, TIMING_BUG),
+    Case("consensus/sigterm_restart_after_custodian_crash", 40, TIMING_BUG),
+    Case("cluster/index_node_absent_after_clean_stop", 43, TIMING_BUG),
+    Case("consensus/corrupt_store_is_not_rebuilt", 2, TIMING_BUG),
+    Case("cluster/index_restart_on_full_disk", 40, TIMING_BUG),
+    Case("consensus/old_directory_on_idle_shards", 91, TIMING_BUG),
+    Case("overload/slow_index_link", 60, TIMING_BUG),
+    Case("cluster/index_node_unreachable_by_gateways", 53, TIMING_BUG),
+    Case("cluster/unreachable_node_is_never_replaced", 69, TIMING_BUG),
+    Case("cluster/unreachable_storage_node_is_never_rebuilt", 59, TIMING_BUG),
+    Case("cluster/full_learner_blocks_replacement", 88, TIMING_BUG),
+    Case("cluster/lag_outlasts_throttle", 32, TIMING_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)

@@ -1,0 +1,33 @@
+"""Runs the cases of memory budgets and overload."""
+
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("overload/spike_stalls_writes", 60, TIMING_BUG),
+    Case("overload/late_answers_when_saturated", 60, TIMING_BUG),
+    Case("access/batch_delete_memory", 32, TIMING_BUG),
+    Case("history/batch_deletes_exceed_memory", 28, TIMING_BUG),
+    Case("overload/batch_deletes_overload", 60, TIMING_BUG),
+    Case("access/anonymous_query_memory", 16, TIMING_BUG),
+    Case("overload/download_collapse", 60, TIMING_BUG),
+    Case("history/downloads_cut_after_stall", 76, TIMING_BUG),
+    Case("overload/paused_downloads_block_reads", 60, TIMING_BUG),
+    Case("history/running_uploads_cut_for_memory", 25, TIMING_BUG),
+    Case("overload/upload_cut_for_memory", 60, TIMING_BUG),
+    Case("overload/large_puts_never_finish", 60, TIMING_BUG),
+    Case("overload/single_copy_refused", 60, TIMING_BUG),
+    Case("access/unread_response_memory", 37, TIMING_BUG),
+    Case("overload/list_exceeds_memory_budget", 60, TIMING_BUG),
+    Case("access/policy_condition_blocks_gateway", 35, TIMING_BUG),
+    Case("access/document_pool_starvation", 43, TIMING_BUG),
+    Case("access/anonymous_forms_hold_slots", 87, TIMING_BUG),
+    Case("history/download_cut_after_node_removals", 59, TIMING_BUG),
+    Case("storage/download_during_removal", 49, TIMING_BUG),
+    Case("known/download_cut_after_overwrite", 35, TIMING_BUG),
+    Case("overload/quiet_key_shed", 60, TIMING_BUG),
+    Case("overload/gateway_starves_another", 60, TIMING_BUG),
+    Case("overload/connection_limit_resets", 60, TIMING_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)

@@ -1,0 +1,30 @@
+"""Runs the cases of recovery and the index archive."""
+
+from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("recovery/full_cluster_never_reclaims", 60, TIMING_BUG),
+    Case("recovery/former_replica_replaces_archive", 60, TIMING_BUG),
+    Case("operations/rekey_ignores_old_release_backup", 60, KNOWN_BUG),
+    Case("recovery/restore_forgets_the_backup", 60, KNOWN_BUG),
+    Case("known/reclamation_stops_until_disks_fill", 60, TIMING_BUG),
+    Case("known/index_rollback_frees_live_bytes", 60, TIMING_BUG),
+    Case("known/recreated_mirror_directory", 60, TIMING_BUG),
+    Case("known/abandoned_mirror_is_restored", 60, TIMING_BUG),
+    Case("known/good_mirror_refused", 60, TIMING_BUG),
+    Case("recovery/archive_stops_during_first_snapshot", 60, TIMING_BUG),
+    Case("known/full_disks_free_unarchived_deletions", 60, TIMING_BUG),
+    Case("known/archive_with_fewer_copies", 60, TIMING_BUG),
+    Case("recovery/deleted_bucket_returns_unusable", 60, TIMING_BUG),
+    Case("recovery/deleted_bucket_keeps_objects", 60, TIMING_BUG),
+    Case("recovery/recovered_controller_ignores_newer_shards", 60, TIMING_BUG),
+    Case("recovery/lost_empty_put_is_not_listed", 60, TIMING_BUG),
+    Case("known/lost_completion_is_not_listed", 60, TIMING_BUG),
+    Case("known/scrub_skips_mirror_groups", 60, TIMING_BUG),
+    Case("known/status_healthy_with_different_mirror", 60, TIMING_BUG),
+    Case("recovery/interrupted_restore_leaves_keys", 60, TIMING_BUG),
+    Case("known/disk_id_issued_twice", 60, TIMING_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)

@@ -1,0 +1,37 @@
+"""Runs the cases of retries, copies and S3 responses."""
+
+from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("clients/mc_move_loses_object", 16, TIMING_BUG),
+    Case("clients/nginx_copy_cut_short", 14, TIMING_BUG),
+    Case("clients/crt_retry_applied_twice", 13, TIMING_BUG),
+    Case("clients/retry_signed_earlier", 6, TIMING_BUG),
+    Case("clients/conditional_self_copy", 18, TIMING_BUG),
+    Case("known/forked_sdk_write_not_applied", 6, TIMING_BUG),
+    Case("known/resent_bucket_operations", 6, KNOWN_BUG),
+    Case("operations/batch_delete_retry_after_upgrade", 1, KNOWN_BUG),
+    Case("known/retry_gets_quota_exceeded", 8, TIMING_BUG),
+    Case("known/copy_retry_without_source_bucket", 8, TIMING_BUG),
+    Case("history/copy_retry_after_bucket_recreation", 6, KNOWN_BUG),
+    Case("history/completion_outcome_not_recorded", 4, KNOWN_BUG),
+    Case("clients/conditional_marker_delete", 6, KNOWN_BUG),
+    Case("history/copy_retry_source_version", 7, TIMING_BUG),
+    Case("known/slow_copy_lacks_version_id", 35, TIMING_BUG),
+    Case("history/upload_listing_with_nul_key", 22, KNOWN_BUG),
+    Case("history/lifecycle_blocked_by_nul_key", 70, TIMING_BUG),
+    Case("clients/small_wrong_answers", 5, KNOWN_BUG),
+    Case("history/marker_deletions_stall_shard", 87, TIMING_BUG),
+    Case("history/versions_repeat_common_prefix", 14, KNOWN_BUG),
+    Case("api/key_rotation_retry_gets_400", 65, TIMING_BUG),
+    Case("api/rejected_copy_applied_when_resent", 5, KNOWN_BUG),
+    Case("api/empty_version_id_deletes", 6, KNOWN_BUG),
+    Case("api/empty_headers_are_ignored", 5, KNOWN_BUG),
+    Case("api/completion_retry_gets_404", 10, TIMING_BUG),
+    Case("api/copy_to_empty_key", 6, KNOWN_BUG),
+    Case("api/checksums_answered_wrongly", 6, KNOWN_BUG),
+    Case("cluster/retried_completion_lacks_encryption", 6, KNOWN_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)

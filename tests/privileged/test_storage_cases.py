@@ -1,0 +1,29 @@
+"""Runs the cases of storage disks and maintenance."""
+
+from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("storage/remove_unreadable_failing_disks", 16, TIMING_BUG),
+    Case("storage/dead_disk_without_uploads", 80, TIMING_BUG),
+    Case("operations/status_healthy_with_dead_file_system", 76, TIMING_BUG),
+    Case("storage/restart_loop_blocks_repair", 60, TIMING_BUG),
+    Case("storage/rack_labels_added_later", 28, TIMING_BUG),
+    Case("operations/may_stop_after_rack_labels", 44, TIMING_BUG),
+    Case("storage/drain_without_space", 60, TIMING_BUG),
+    Case("operations/impossible_drain_fills_disks", 40, TIMING_BUG),
+    Case("storage/full_disk_restart", 23, TIMING_BUG),
+    Case("storage/corrupt_identity_stops_node", 7, KNOWN_BUG),
+    Case("storage/scrub_reads_page_cache", 7, TIMING_BUG),
+    Case("storage/hold_keeps_freeing", 60, TIMING_BUG),
+    Case("storage/live_copy_rollback", 27, TIMING_BUG),
+    Case("storage/unmounted_while_running", 60, TIMING_BUG),
+    Case("storage/hung_disk_blocks_passes", 60, TIMING_BUG),
+    Case("operations/scrub_succeeds_with_lost_disk", 60, TIMING_BUG),
+    Case("storage/remove_unreadable_says_readable", 8, TIMING_BUG),
+    Case("storage/dead_data_not_counted", 60, TIMING_BUG),
+    Case("cluster/fsck_on_slow_disks", 60, TIMING_BUG),
+    Case("cluster/fsck_lists_uploaded_again_key", 60, TIMING_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)
