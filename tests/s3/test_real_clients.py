@@ -40,6 +40,17 @@ def test_forked_pyarrow_workers_repeat_invocation_ids(cluster, writer, bucket, c
                 assert read_object(writer, bucket, "lock") == b"worker"
 
 
+def test_forked_pyarrow_delete_is_applied_or_fails(cluster, writer, bucket):
+    """Within one second, the workers' requests are identical to the last byte."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with start_client(cluster, "forked_pyarrow.py", bucket, **pipes) as process:
+        for _ in range(10):
+            writer.put_object(Bucket=bucket, Key="lock", Body=b"other client")
+            print("delete", file=process.stdin, flush=True)
+            is_acknowledged = process.stdout.readline() == "0\n"
+            assert list_keys(writer, bucket) == ([] if is_acknowledged else ["lock"])
+
+
 @pytest.mark.parametrize("size", [0, 30 << 20])
 def test_crt_client_uploads_and_downloads(cluster, reader, bucket, tmp_path, size):
     source, copy = tmp_path / "source", tmp_path / "copy"

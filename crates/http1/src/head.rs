@@ -111,6 +111,8 @@ fn convert_head(parser: &httparse::Request, input: &[u8]) -> http::Result<Parts>
         None => Bytes::new(),
     };
     let (mut head, ()) = Request::new(()).into_parts();
+    head.version =
+        if parser.version == Some(1) { http::Version::HTTP_11 } else { http::Version::HTTP_10 };
     head.method = Method::try_from(parser.method.unwrap_or_default())?;
     head.uri = Uri::from_maybe_shared(share_slice(parser.path.unwrap_or_default().as_bytes()))?;
     head.headers.reserve(parser.headers.len());

@@ -25,6 +25,9 @@ use crate::requests::RequestTable;
 use crate::rows::{Attempt, ObjectRow, RequestIdentity, mix_into_id};
 
 const LATEST_RETRY_ALIAS: u64 = u64::MAX;
+/// A gateway accepts signatures from 15 minutes ahead to 15 minutes behind, so a client's clock can
+/// go back by this much between a first attempt and its retry.
+const MAX_CLOCK_STEP_SECONDS: u32 = 30 * 60;
 
 /// A record to write to the request table.
 pub struct Alias {
@@ -66,7 +69,13 @@ impl RequestRow {
         match self.attempt {
             Attempt::Unmarked => has_same_content,
             Attempt::First { .. } => has_same_content && self.attempt == request.attempt,
-            Attempt::Retry { signed_unix_seconds: retry_time } => signed_unix_seconds <= retry_time,
+            Attempt::Retry { signed_unix_seconds: retry_time } => {
+                let may_be_own_retry = has_same_content
+                    && request.format_5.is_some()
+                    && matches!(request.attempt, Attempt::First { .. });
+                let margin = if may_be_own_retry { MAX_CLOCK_STEP_SECONDS } else { 0 };
+                signed_unix_seconds <= retry_time.saturating_add(margin)
+            }
         }
     }
 

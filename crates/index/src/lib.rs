@@ -28,6 +28,7 @@ mod request_row;
 mod requests;
 pub mod rows;
 pub mod scan;
+mod upload_listing;
 mod versions;
 
 use std::io;
@@ -36,6 +37,7 @@ pub use client::IndexClient;
 use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transaction};
 use groupstore_types::{ShardId, codec};
 pub use listing::{Listable, encode_versions_start};
+pub use upload_listing::encode_uploads_start;
 
 /// Group 0 is the controller.
 pub fn get_raft_group_id(shard_id: ShardId) -> RaftGroupId {

@@ -7,7 +7,7 @@
 use std::io;
 
 use groupstore_consensus::Reader;
-use groupstore_consensus::store::ScanStep;
+use groupstore_consensus::store::{RowVisitor, ScanStep};
 use groupstore_types::{ObjectKey, codec};
 use serde::de::DeserializeOwned;
 
@@ -17,6 +17,7 @@ use crate::protocol::{ListItem, ListPage, ListQuery, Query};
 use crate::rows::{
     ObjectSummary, UploadSummary, VersionRow, VersionSummary, decode_leading_fields,
 };
+use crate::upload_listing::{UploadScanner, decode_uploads_start, encode_uploads_start};
 use crate::versions::RowSource;
 
 /// For a short listing whose keys are spread evenly over the shards.
@@ -57,7 +58,7 @@ impl Listable for UploadSummary {
     }
 
     fn encode_successor(&self, name: &str) -> Vec<u8> {
-        format!("{name}\0{}\0", self.upload_id).into()
+        encode_uploads_start(name, &self.upload_id.to_string())
     }
 }
 
@@ -126,7 +127,14 @@ pub fn list_uploads(
     let summarize = |_: &str, row: &[u8]| decode_leading_fields(row);
     // An upload's row key continues with a NUL, so it may follow such a name that its key precedes.
     let end_name = end_name.filter(|name| !name.contains('\0'));
-    list_rows(reader, Table::Uploads, query, Vec::new(), end_name, summarize)
+    let mut key_query = query.clone();
+    if let Some((name, _)) = decode_uploads_start(&query.start) {
+        key_query.start = [name, b"\0"].concat();
+    }
+    let scan = |start: &[u8], end: &[u8], visit: &mut RowVisitor| {
+        UploadScanner::new(reader, query).scan_rows(start, end, visit)
+    };
+    list_scanned_rows(reader, Table::Uploads, &key_query, Vec::new(), end_name, summarize, scan)
 }
 
 /// Merges the object rows with the version rows.
@@ -141,7 +149,11 @@ pub fn list_versions(
     let mut min_version_key = Vec::new();
     if let Some((name, max_sequence)) = decode_versions_start(&query.start) {
         let object = create_object(name);
-        key_query.start = name.into();
+        // minio-go keeps an earlier version marker if a page ends with a common prefix.
+        let is_in_common_prefix = !query.delimiter.is_empty()
+            && name.strip_prefix(&query.prefix).is_some_and(|rest| rest.contains(&query.delimiter));
+        key_query.start =
+            if is_in_common_prefix { format!("{name}\0").into() } else { name.into() };
         min_version_key = encode_version_key(&object, max_sequence);
         let current = reader.find_current(&object)?;
         if current.is_some_and(|row| row.get_version().sequence > max_sequence) {
@@ -178,7 +190,21 @@ fn list_rows<T>(
     query: &ListQuery,
     min_row_key: Vec<u8>,
     end_name: Option<&str>,
+    summarize: impl FnMut(&str, &[u8]) -> io::Result<T>,
+) -> io::Result<ListPage<T>> {
+    let scan = |start: &[u8], end: &[u8], visit: &mut RowVisitor| reader.scan(start, end, visit);
+    list_scanned_rows(reader, table, query, min_row_key, end_name, summarize, scan)
+}
+
+/// `scan` must visit the rows in the order of their object keys.
+fn list_scanned_rows<T>(
+    reader: &Reader,
+    table: Table,
+    query: &ListQuery,
+    min_row_key: Vec<u8>,
+    end_name: Option<&str>,
     mut summarize: impl FnMut(&str, &[u8]) -> io::Result<T>,
+    scan: impl FnOnce(&[u8], &[u8], &mut RowVisitor) -> io::Result<()>,
 ) -> io::Result<ListPage<T>> {
     let ListQuery { bucket_id, prefix, delimiter, start, max_items } = query;
     let range = table.encode_range(*bucket_id, prefix);
@@ -189,7 +215,7 @@ fn list_rows<T>(
     if start_key >= end_key || is_known_empty(reader, *bucket_id, table)? {
         return Ok(page);
     }
-    reader.scan(&start_key, &end_key, &mut |row_key, value| {
+    scan(&start_key, &end_key, &mut |row_key, value| {
         let key = table.decode_key(row_key)?;
         let Some(rest) = key.strip_prefix(prefix) else { return Ok(ScanStep::Next) };
         let delimiter_index = if delimiter.is_empty() { None } else { rest.find(delimiter) };

@@ -20,6 +20,11 @@ pub enum Receipt {
     CleanupPending,
     /// Replaces `Done` and `Stored` if the object has a version ID.
     Version(VersionReceipt),
+    /// Wraps the receipt of a copy whose source has a version ID.
+    Copied {
+        source_version_id: VersionId,
+        receipt: Box<Receipt>,
+    },
 }
 
 /// The version that a mutation created, changed or removed.
@@ -32,10 +37,18 @@ pub struct VersionReceipt {
 }
 
 impl Receipt {
+    pub(crate) fn with_source_version(self, version_id: Option<VersionId>) -> Self {
+        match version_id {
+            Some(source_version_id) => Self::Copied { source_version_id, receipt: self.into() },
+            None => self,
+        }
+    }
+
     pub fn into_summary(self) -> Option<ObjectSummary> {
         match self {
             Self::Stored(summary) => Some(summary),
             Self::Version(receipt) => receipt.summary,
+            Self::Copied { receipt, .. } => receipt.into_summary(),
             _ => None,
         }
     }
@@ -85,6 +98,29 @@ pub enum Rejection {
     NoSuchVersion,
     #[error("the version is a delete marker")]
     DeleteMarker,
+    #[error(
+        "an identical request with this invocation ID was applied, and the key has changed since; \
+         this one was not applied, because it may be a retry or come from a forked process; \
+         read the key, and send a new request if the write is still needed"
+    )]
+    AmbiguousDuplicate,
+    #[error("the object changed while it was copied onto itself; retry")]
+    SourceChanged,
+    #[error(transparent)]
+    CustomerKey(CustomerKeyError),
+    #[error("the checksum cannot be verified; name its algorithm in CreateMultipartUpload")]
+    UnverifiableChecksum,
+}
+
+/// A request's encryption key does not fit the object or the upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum CustomerKeyError {
+    #[error("The object is encrypted with a customer key, and the request has none.")]
+    Missing,
+    #[error("The object is encrypted with a different customer key.")]
+    Wrong,
+    #[error("The request has a customer key, and the object is not encrypted with one.")]
+    Unexpected,
 }
 
 /// A rejection answers the command. An I/O error stops the node.

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::erasure::{ErasureKey, ErasureStep};
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
-pub use crate::outcome::{Outcome, Receipt, Rejection, VersionReceipt};
+pub use crate::outcome::{CustomerKeyError, Outcome, Receipt, Rejection, VersionReceipt};
+pub use crate::request_row::create_object_receipt;
 pub use crate::rows::KeyVersion;
 use crate::rows::{
     Attributes, BodyDigest, BucketState, CannedAcl, ChecksumScheme, CleanupKey, CleanupKind,
@@ -119,6 +120,8 @@ pub enum Mutation {
     },
     /// Adds a version with the bytes and the attributes of an existing one.
     RestoreVersion(VersionId),
+    /// Records a success that changes nothing, so that its duplicates get it too.
+    Confirm(Receipt),
 }
 
 impl Mutation {

@@ -40,13 +40,14 @@ pub fn create_receipt(
 /// The response to the request that wrote `row`.
 pub fn create_object_receipt(row: &ObjectRow) -> Receipt {
     let receipt = create_receipt(row.request, row.modified_unix_ms, &row.value.digest);
-    match row.version.filter(|version| *version != Version::UNVERSIONED) {
+    let receipt = match row.version.filter(|version| *version != Version::UNVERSIONED) {
         None => receipt,
         Some(Version { id: version_id, .. }) => {
             let summary = receipt.into_summary();
             Receipt::Version(VersionReceipt { version_id, is_delete_marker: false, summary })
         }
-    }
+    };
+    receipt.with_source_version(row.request.source_version_id)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use groupstore_blob::{BlobError, BlobErrorKind};
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::{ControllerError, catalog, protocol};
+pub use groupstore_index::protocol::CustomerKeyError;
 use groupstore_index::protocol::Rejection;
 use groupstore_runtime::{TraceId, warn_rate_limited};
 
@@ -93,17 +94,6 @@ impl RefusalReason {
     }
 }
 
-/// A request's encryption key does not fit the object or the upload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum CustomerKeyError {
-    #[error("The object is encrypted with a customer key, and the request has none.")]
-    Missing,
-    #[error("The object is encrypted with a different customer key.")]
-    Wrong,
-    #[error("The request has a customer key, and the object is not encrypted with one.")]
-    Unexpected,
-}
-
 impl GatewayError {
     pub fn classify(&self) -> ErrorClass {
         match self {
@@ -176,9 +166,11 @@ fn classify_rejection(rejection: Rejection) -> ErrorClass {
         Rejection::PartOverwritten
         | Rejection::BucketFenced
         | Rejection::LocationFenced
+        | Rejection::SourceChanged
         | Rejection::Conflict => ErrorClass::Refused(RefusalReason::Conflict),
         Rejection::MalformedContent | Rejection::NotYetExpired => ErrorClass::Internal,
         Rejection::CustomerKeyRequired => ErrorClass::CustomerKey(CustomerKeyError::Missing),
+        Rejection::CustomerKey(error) => ErrorClass::CustomerKey(error),
         rejection => ErrorClass::Rejected(rejection),
     }
 }

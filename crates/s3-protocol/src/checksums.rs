@@ -132,11 +132,13 @@ fn decode_checksum(text: &[u8]) -> S3Result<Vec<u8>> {
 
 /// Takes the checksum of a part that a completion lists. Some clients send empty elements for the
 /// other algorithms.
-pub fn take_checksum(part: &mut Children) -> S3Result<Option<Vec<u8>>> {
+pub fn take_checksum(part: &mut Children) -> S3Result<Option<(ChecksumAlgorithm, Vec<u8>)>> {
     let mut checksum = None;
     for algorithm in ALGORITHMS {
         let text = part.take_text(get_element_name(algorithm))?.unwrap_or_default();
-        if !text.is_empty() && checksum.replace(decode_checksum(text.as_bytes())?).is_some() {
+        if !text.is_empty()
+            && checksum.replace((algorithm, decode_checksum(text.as_bytes())?)).is_some()
+        {
             return Err(s3_error!(InvalidRequest, "A part has more than one checksum."));
         }
     }

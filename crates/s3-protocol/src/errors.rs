@@ -56,7 +56,7 @@ define_error_codes! {
         NoSuchLifecycleConfiguration NoSuchPublicAccessBlockConfiguration NoSuchTagSet NoSuchUpload
         NoSuchVersion,
     METHOD_NOT_ALLOWED: MethodNotAllowed,
-    CONFLICT: BucketNotEmpty,
+    CONFLICT: BucketNotEmpty OperationAborted,
     LENGTH_REQUIRED: MissingContentLength,
     PRECONDITION_FAILED: PreconditionFailed,
     RANGE_NOT_SATISFIABLE: InvalidRange,

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::net::Ipv4Addr;
 
 use http::request::Parts;
-use http::{HeaderMap, Method, header};
+use http::{HeaderMap, Method, Version, header};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 use crate::headers::{get_text, parse_header};
@@ -43,6 +43,7 @@ impl Domains {
 
 pub struct Head<'a> {
     pub method: &'a Method,
+    pub version: Version,
     /// The path as it was sent.
     pub encoded_path: &'a str,
     pub query: Query<'a>,
@@ -87,7 +88,8 @@ impl<'a> Head<'a> {
         let query = Query::parse(parts.uri.query().unwrap_or_default())?;
         copy_parameters_to_headers(&query, &mut headers)?;
         let method = &parts.method;
-        Ok(Self { method, encoded_path, query, headers, bucket, key, is_bucket_in_host })
+        let version = parts.version;
+        Ok(Self { method, version, encoded_path, query, headers, bucket, key, is_bucket_in_host })
     }
 
     /// Whether the values of the header `name` come from the query.

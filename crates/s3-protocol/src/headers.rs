@@ -39,6 +39,11 @@ const UNSUPPORTED_HEADERS: [UnsupportedHeader; 11] = [
     refuse_except("write-offset-bytes", &[]),
 ];
 
+/// Prefixes, after `x-amz-`, of the headers that restrict a request. Ignoring an empty one would
+/// make the request do more than its sender meant.
+const NONEMPTY_HEADERS: [&str; 4] =
+    ["copy-source-range", "expected-bucket-owner", "if-match-", "source-expected-bucket-owner"];
+
 /// An empty value reads as absent, and one that is not ASCII as invalid for every purpose.
 pub fn get_text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
     let value = headers.get(name).filter(|value| !value.is_empty())?;
@@ -83,6 +88,12 @@ pub fn check_headers(operation: Operation, head: &Head) -> S3Result {
             .replace((name, value))
             .is_some_and(|other| other.0 == name && other.1 != value);
         if let Some(suffix) = name.as_str().strip_prefix("x-amz-") {
+            if value.is_empty()
+                && (suffix == "copy-source"
+                    || NONEMPTY_HEADERS.iter().any(|prefix| suffix.starts_with(prefix)))
+            {
+                return Err(s3_error!(InvalidArgument, "The header {name} must not be empty."));
+            }
             if suffix.starts_with("meta-") || suffix == "object-attributes" || value.is_empty() {
                 continue;
             }
@@ -117,6 +128,9 @@ fn check_amz_header(operation: Operation, suffix: &str, value: &[u8]) -> S3Resul
             return Err(s3_error!(AccessDenied, "The owner of every bucket is {OWNER_ID}."));
         }
         "copy-source-range" => operation == Operation::UploadPartCopy,
+        _ if suffix == "copy-source" || suffix.starts_with("copy-source-if-") => {
+            matches!(operation, Operation::CopyObject | Operation::UploadPartCopy)
+        }
         "if-match-last-modified-time" | "if-match-size" => operation == Operation::DeleteObject,
         "server-side-encryption" => !operation.is_read(),
         _ => true,

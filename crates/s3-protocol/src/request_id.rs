@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, header};
 
 use crate::headers::get_text;
 use crate::signing::{Mechanism, Proof};
@@ -21,8 +21,9 @@ const ATTEMPT_HEADER: HeaderName = HeaderName::from_static("amz-sdk-request");
 pub enum ClientRequestId<'a> {
     /// Means exactly one request.
     Exact(Cow<'a, [u8]>),
-    /// An SDK keeps this across its retries. Some share it among the steps of a multipart upload,
-    /// and forked processes repeat it.
+    /// An SDK keeps this across its retries. Some share it among the steps of a multipart upload.
+    /// `attempt_number` is set only if forked processes of the SDK repeat the ID. Otherwise the ID
+    /// alone decides, because clients count their attempts and keep their clocks unreliably.
     Invocation { id: Cow<'a, [u8]>, attempt_number: Option<u32> },
 }
 
@@ -57,7 +58,8 @@ pub fn find_request_id<'a>(
         })));
     }
     if let Some(id) = find_header(INVOCATION_ID) {
-        let attempt_number = parse_attempt_number(&head.headers).filter(|_| delegation.is_none());
+        let attempt_number = parse_attempt_number(&head.headers)
+            .filter(|_| delegation.is_none() && is_cpp_sdk(&head.headers));
         return Ok(Some(ClientRequestId::Invocation {
             id: limit_to_delegation(id),
             attempt_number,
@@ -67,6 +69,18 @@ pub fn find_request_id<'a>(
         id: limit_to_delegation(id),
         attempt_number: None,
     }))
+}
+
+/// Whether the AWS C++ SDK's own HTTP client sent the request. Its random generator survives `fork`.
+/// An application can replace its user agent, but not its `x-amz-api-version` and uppercase IDs.
+pub fn is_cpp_sdk(headers: &HeaderMap) -> bool {
+    let user_agent = get_text(headers, header::USER_AGENT).unwrap_or_default();
+    let is_uppercase = |id: &str| !id.bytes().any(|byte| byte.is_ascii_lowercase());
+    let is_sdk = user_agent.contains("aws-sdk-cpp")
+        || headers.contains_key("x-amz-api-version")
+            && get_text(headers, INVOCATION_ID).is_some_and(is_uppercase);
+    // The CRT signs each retry again, and may mark all as first attempts.
+    is_sdk && !user_agent.contains("CRTS3NativeClient")
 }
 
 /// Reads `amz-sdk-request`, such as `attempt=2; max=3`. The first attempt is 1.

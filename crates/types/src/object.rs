@@ -139,4 +139,16 @@ pub enum Condition {
     OtherETag(String),
     Size(u64),
     ModifiedUnixSeconds(u64),
+    /// Concerns the source of a copy onto itself, which may be a noncurrent version.
+    SourceUnchanged(Box<SourceState>),
+}
+
+/// Identifies the row that a copy read, and those of its copied fields that can change in place.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    /// `None` selects the current object.
+    pub version_id: Option<crate::VersionId>,
+    pub request_id: crate::RequestId,
+    pub modified_unix_ms: u64,
+    pub tags: Tags,
 }

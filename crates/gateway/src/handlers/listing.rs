@@ -2,9 +2,9 @@
 
 use base64_simd::URL_SAFE_NO_PAD;
 use groupstore_http1::Response;
-use groupstore_index::Listable;
 use groupstore_index::protocol::{ListItem, ListPage, ListQuery};
 use groupstore_index::rows::{ObjectSummary, UploadSummary, VersionSummary};
+use groupstore_index::{Listable, encode_uploads_start};
 use groupstore_s3_protocol::checksums::write_scheme;
 use groupstore_s3_protocol::versions::parse_version_id;
 use groupstore_s3_protocol::xml::XmlWriter;
@@ -228,12 +228,12 @@ pub async fn list_multipart_uploads(
     let key_marker = request.head.query.get_text("key-marker")?;
     let upload_id_marker = request.head.query.get_text("upload-id-marker")?;
     let start = match (key_marker, upload_id_marker) {
-        ("", _) => String::new(),
-        (key, "") => format!("{key}\x01"),
-        (key, upload_id) => format!("{key}\0{upload_id}\0"),
+        ("", _) => Vec::new(),
+        (key, "") => compute_start_after(key),
+        (key, upload_id) => encode_uploads_start(key, upload_id),
     };
     let listing: Listing<UploadSummary> =
-        fetch_listing(service, request, start.into(), "max-uploads").await?;
+        fetch_listing(service, request, start, "max-uploads").await?;
     Ok(create_xml_response("ListMultipartUploadsResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);
         listing.write_parameters(xml, "MaxUploads");

@@ -18,6 +18,8 @@ use groupstore_s3_protocol::Operation::*;
 
 use self::buckets::{cors, lifecycle, policy, settings, versioning};
 use self::objects::{attributes, copy, delete, multipart, read, tagging, upload};
+pub use objects::multipart::parse_part_target;
+
 use crate::pipeline::{Request, RequestResult, Service};
 
 /// The box keeps the largest handler's state out of every connection's task.

@@ -54,6 +54,10 @@ pub async fn undelete_objects(
     // In a task of its own, each call has its own deadline instead of the request's.
     let (task, mut result) = undelete.remote_handle();
     tokio::spawn(task);
+    // Over HTTP/1.0, an aborted body of unknown length looks complete.
+    if request.head.version == http::Version::HTTP_10 {
+        return Ok(create_json_response(&result.await?));
+    }
     if let Ok(report) = timeout(RESPONSE_DELAY, &mut result).await {
         return Ok(create_json_response(&report?));
     }
@@ -66,7 +70,7 @@ pub async fn undelete_objects(
             json!({ "error": error.code().get_name(), "message": error.message() })
         }
     });
-    let chunks = stream_whitespace(document.map(|document| format!("{document}\n").into()));
-    *response.body_mut() = ResponseBody::Chunked(chunks.map(Ok).boxed());
+    let chunks = stream_whitespace(document.map(|document| Ok(format!("{document}\n").into())));
+    *response.body_mut() = ResponseBody::Chunked(chunks.boxed());
     Ok(response)
 }

@@ -62,6 +62,7 @@ impl From<GatewayError> for RequestError {
 fn convert_rejection(rejection: Rejection) -> ErrorCode {
     match rejection {
         Rejection::RequestIdReused => ErrorCode::IdempotencyParameterMismatch,
+        Rejection::AmbiguousDuplicate => ErrorCode::OperationAborted,
         Rejection::BlobClosed => ErrorCode::RequestTimeout,
         Rejection::NoSuchKey => ErrorCode::NoSuchKey,
         Rejection::NoSuchVersion => ErrorCode::NoSuchVersion,
@@ -73,12 +74,15 @@ fn convert_rejection(rejection: Rejection) -> ErrorCode {
         Rejection::DigestMismatch => ErrorCode::BadDigest,
         Rejection::InvalidRange { .. } => ErrorCode::InvalidRange,
         Rejection::CustomerKeyRequired
+        | Rejection::CustomerKey(_)
+        | Rejection::UnverifiableChecksum
         | Rejection::WrongChecksumAlgorithm { .. }
         | Rejection::SourceTooLarge { .. } => ErrorCode::InvalidRequest,
         Rejection::BucketDeleted => ErrorCode::NoSuchBucket,
         Rejection::PartOverwritten
         | Rejection::BucketFenced
         | Rejection::LocationFenced
+        | Rejection::SourceChanged
         | Rejection::Conflict => ErrorCode::SlowDown,
         Rejection::MalformedContent | Rejection::NotYetExpired => ErrorCode::InternalError,
     }

@@ -131,7 +131,7 @@ impl Service {
         let result = async {
             self.authorize_request(&mut request).await?;
             self.check_options(&mut request)?;
-            let _upload_guard = self.quotas.admit_upload(&request).await?;
+            let _upload_guard = self.quotas.admit_upload(self, &request).await?;
             self.admit_request(&request).await?;
             request.read_document(&self.objects).await?;
             match dispatch_request(self, &mut request).await {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use groupstore_controller::catalog::Quota;
 use groupstore_index::rows::Usage;
-use groupstore_object_store::{Catalog, ObjectStore, RequestContext};
+use groupstore_object_store::{Catalog, ObjectStore, RequestContext, RequestScope};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_s3_protocol::headers::parse_value;
 use groupstore_s3_protocol::operation::{AdmissionClass, BodyKind};
@@ -19,7 +19,8 @@ use groupstore_types::BucketId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout_at};
 
-use super::Request;
+use super::{Request, RequestResult, Service};
+use crate::handlers::parse_part_target;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -118,6 +119,20 @@ impl Drop for UploadGuard<'_> {
     }
 }
 
+/// Whether an upload gets a recorded outcome, and so adds nothing.
+async fn is_duplicate(service: &Service, request: &Request<'_>) -> RequestResult<bool> {
+    let scope = match request.operation {
+        Operation::CopyObject => RequestScope::CopyObject,
+        Operation::CreateMultipartUpload => RequestScope::CreateUpload,
+        Operation::UploadPart | Operation::UploadPartCopy => {
+            RequestScope::UploadPart(parse_part_target(&request.head.query)?)
+        }
+        _ => RequestScope::PutObject,
+    };
+    let write = request.create_write(service)?;
+    Ok(service.objects.is_duplicate(request.context, &write, scope).await?)
+}
+
 impl QuotaMonitor {
     pub fn start(objects: Arc<ObjectStore>, catalog: Weak<Catalog>) -> Arc<Self> {
         let monitor =
@@ -171,7 +186,11 @@ impl QuotaMonitor {
 
     /// Refuses an upload whose bucket has reached its quota, or whose usage is unknown. The guard
     /// must live until the request has ended.
-    pub async fn admit_upload(&self, request: &Request<'_>) -> S3Result<Option<UploadGuard<'_>>> {
+    pub async fn admit_upload(
+        &self,
+        service: &Service,
+        request: &Request<'_>,
+    ) -> RequestResult<Option<UploadGuard<'_>>> {
         let adds_data = request.operation.get_admission_class() == AdmissionClass::Upload;
         if !adds_data && request.operation != Operation::CreateMultipartUpload {
             return Ok(None);
@@ -189,8 +208,13 @@ impl QuotaMonitor {
                 "usage_unknown",
                 "The usage of the bucket's quota is unknown. Retry.",
             )
-        })?;
-        usage.check_quota(quota)?;
+        });
+        if let Err(error) = usage.and_then(|usage| usage.check_quota(quota)) {
+            return match Box::pin(is_duplicate(service, request)).await? {
+                true => Ok(None),
+                false => Err(error.into()),
+            };
+        }
         let max_usage = QuotaUsage::estimate_upload(request);
         Ok(adds_data.then(|| UploadGuard { monitor: self, bucket_id: bucket.id, max_usage }))
     }

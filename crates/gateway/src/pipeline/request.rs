@@ -164,14 +164,9 @@ impl<'a> Request<'a> {
             RequestId(compute_digest(&(self.caller.get_access_key(), &*self.head.bucket, key, id)))
         };
         let token = match find_request_id(&self.head, proof)? {
-            // A random ID covers the gateway's own retries. As a first attempt, it spares the index
-            // the search of its older records.
-            None => RequestToken::Invocation {
+            None => RequestToken::Generated {
                 id: RequestId(service.objects.environment().generate_bytes()),
-                attempt: Attempt::First {
-                    signed_unix_seconds: (service.get_unix_time_ms() / 1000) as u32,
-                    signature_digest: 0,
-                },
+                unix_seconds: (service.get_unix_time_ms() / 1000) as u32,
             },
             Some(ClientRequestId::Exact(id)) => RequestToken::Exact(scope_id(&id)),
             Some(ClientRequestId::Invocation { id, attempt_number }) => {

@@ -1,5 +1,6 @@
 //! Builds responses.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use http::{HeaderMap, HeaderValue, StatusCode, header};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::RequestResult;
-use crate::server::{DocumentError, RequestRecord};
+use crate::server::{BodyError, RequestRecord};
 
 /// Lets a request that fails at its deadline report that in its status.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
@@ -60,44 +61,48 @@ pub struct LateResult {
     pub headers: HeaderMap,
 }
 
-/// Answers with the result of `operation`. If that is still making progress after `deadline`, sends
-/// `200` and whitespace so that the client keeps waiting. The document that follows
-/// may then be an error, as on AWS.
+impl LateResult {
+    pub fn into_response(self) -> Response {
+        let mut response = convert_document(self.document);
+        response.headers_mut().extend(self.headers);
+        response
+    }
+}
+
+/// Answers with the result of `operation`. If that is still making progress after `head_deadline`,
+/// sends `200` and whitespace so that the client keeps waiting. A later failure aborts the response,
+/// because some clients take any complete `200` for a success, and then delete a copy's source.
 pub async fn answer_with_keep_alive(
     request_id: TraceId,
-    deadline: Instant,
+    head_deadline: Option<Instant>,
     operation: impl Future<Output = RequestResult<LateResult>> + Send + 'static,
 ) -> RequestResult<Response> {
     let mut operation = Box::pin(operation);
-    if let Ok(result) = timeout_at(deadline + DEADLINE_MARGIN, &mut operation).await {
-        let LateResult { document, headers } = result?;
-        let mut response = convert_document(document);
-        response.headers_mut().extend(headers);
-        return Ok(response);
+    let result = match head_deadline {
+        Some(deadline) => timeout_at(deadline + DEADLINE_MARGIN, &mut operation).await.ok(),
+        None => Some((&mut operation).await),
+    };
+    if let Some(result) = result {
+        return Ok(result?.into_response());
     }
-    let mut response = create_typed_response("application/xml", ResponseBody::default());
-    let document_error = DocumentError::attach_to(&mut response);
-    let operation = operation.map(move |result| match result {
-        Ok(result) => result.document,
-        Err(error) => {
-            document_error.set_error(&error);
-            error.create_document(request_id)
-        }
+    let operation = operation.map(|result| match result {
+        Ok(result) => Ok(result.document.into_root_element()),
+        Err(error) => Err(BodyError::from(&*error).into()),
     });
-    let operation = TraceId::enter_scope(Some(request_id), operation);
-    let remainder = stream_whitespace(operation.map(Document::into_root_element));
-    let chunks = stream::iter([Bytes::from_static(DECLARATION.as_bytes())]).chain(remainder);
-    *response.body_mut() = ResponseBody::Chunked(chunks.map(Ok).boxed());
-    Ok(response)
+    let remainder = stream_whitespace(TraceId::enter_scope(Some(request_id), operation));
+    let chunks = stream::iter([Ok(Bytes::from_static(DECLARATION.as_bytes()))]).chain(remainder);
+    Ok(create_typed_response("application/xml", ResponseBody::Chunked(chunks.boxed())))
 }
 
 /// Yields whitespace until `document` is ready, and then the document.
-pub fn stream_whitespace(document: impl Future<Output = Bytes>) -> impl Stream<Item = Bytes> {
+pub fn stream_whitespace(
+    document: impl Future<Output = io::Result<Bytes>>,
+) -> impl Stream<Item = io::Result<Bytes>> {
     stream::unfold(Some(Box::pin(document)), |document| async move {
         let mut document = document?;
         Some(match timeout(KEEP_ALIVE_INTERVAL, &mut document).await {
             Ok(bytes) => (bytes, None),
-            Err(_) => (Bytes::from_static(b" "), Some(document)),
+            Err(_) => (Ok(Bytes::from_static(b" ")), Some(document)),
         })
     })
 }
@@ -129,25 +134,25 @@ pub fn write_owner(xml: &mut XmlWriter) {
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn only_a_late_failure_follows_a_200() {
-    use futures::TryStreamExt;
-    use groupstore_s3_protocol::xml::Element;
-
     let answer_after = |seconds| {
         let operation = async move {
             tokio::time::sleep(Duration::from_secs(seconds)).await;
             Err(S3Error::create_refusal("test", "Retry.").into())
         };
         let request_id = TraceId(std::num::NonZeroU64::MIN);
-        answer_with_keep_alive(request_id, groupstore_object_store::create_deadline(), operation)
+        answer_with_keep_alive(
+            request_id,
+            Some(groupstore_object_store::create_deadline()),
+            operation,
+        )
     };
     assert!(answer_after(1).await.is_err());
-    let mut response = answer_after(5).await.unwrap();
-    let document_error = response.extensions_mut().remove::<DocumentError>().unwrap();
-    let ResponseBody::Chunked(chunks) = response.into_body() else {
+    let ResponseBody::Chunked(chunks) = answer_after(5).await.unwrap().into_body() else {
         panic!("a late response has no length");
     };
-    let chunks: Vec<_> = chunks.try_collect().await.unwrap();
-    assert_eq!(chunks.iter().filter(|chunk| *chunk == " ").count(), 6);
-    assert!(Element::parse(&chunks.concat(), &["Error"]).is_ok());
-    assert_eq!(document_error.get_error().unwrap().refusal_reason, Some("test"));
+    let mut chunks: Vec<_> = chunks.collect().await;
+    let error = BodyError::from_io_error(&chunks.pop().unwrap().unwrap_err());
+    assert_eq!(error.unwrap().refusal_reason, Some("test"));
+    let chunks: Vec<_> = chunks.into_iter().map(Result::unwrap).collect();
+    assert_eq!(chunks.concat(), format!("{DECLARATION}{}", " ".repeat(6)).as_bytes());
 }

@@ -7,12 +7,23 @@ use std::io;
 
 use groupstore_types::ObjectKey;
 
+use super::versions::OpenKey;
 use super::{Applier, ApplyError, ApplyResult};
 use crate::duplicates::{Alias, RequestHistory, create_retry_alias, find_history};
+use crate::keys::encode_upload_key;
 use crate::protocol::{Condition, Mutation, Outcome, Receipt, Rejection};
 use crate::request_row::RequestRow;
 use crate::requests::{compute_applied_minute, is_recent_first_attempt};
-use crate::rows::{ObjectRow, RequestIdentity};
+use crate::rows::{ObjectRow, RequestIdentity, UploadRow, VersionRow};
+
+/// Whether `request` cannot overcome `rejection` by being sent again.
+fn is_final(rejection: Rejection, request: RequestIdentity) -> bool {
+    match rejection {
+        Rejection::PartOverwritten | Rejection::SourceChanged => false,
+        Rejection::CustomerKeyRequired => request.format_5.is_some(),
+        _ => true,
+    }
+}
 
 impl Applier<'_, '_> {
     pub(super) fn mutate_object(
@@ -43,6 +54,11 @@ impl Applier<'_, '_> {
                 if let Some(alias) = create_retry_alias(request, &outcome, find_row)? {
                     self.record_duplicate_retry(current, request, alias)?;
                 }
+                if request.format_5.is_some_and(|options| options.may_share_id)
+                    && !self.is_outcome_current(&key, &mutation, &outcome)?
+                {
+                    return Err(Rejection::AmbiguousDuplicate.into());
+                }
                 return Ok(outcome?);
             }
         };
@@ -62,12 +78,7 @@ impl Applier<'_, '_> {
         }
         let outcome = match result {
             Ok(receipt) => Ok(receipt),
-            Err(ApplyError::Rejected(rejection))
-                if !matches!(
-                    rejection,
-                    Rejection::PartOverwritten | Rejection::CustomerKeyRequired
-                ) =>
-            {
+            Err(ApplyError::Rejected(rejection)) if is_final(rejection, request) => {
                 let record = RequestRow::new(request, Err(rejection));
                 self.requests.store_record(self.transaction, request.id, &record);
                 Err(rejection)
@@ -75,7 +86,9 @@ impl Applier<'_, '_> {
             unrecorded => return unrecorded,
         };
         assert!(
-            key.current.as_ref().is_some_and(|row| row.request == request)
+            key.current
+                .as_ref()
+                .is_some_and(|row| row.request == RequestIdentity { format_5: None, ..request })
                 || self.requests.has_current_record(self.transaction, request.id)?,
             "outcome={outcome:?} of request={request:?} was not recorded"
         );
@@ -83,6 +96,55 @@ impl Applier<'_, '_> {
             self.record_repeated_id(earlier_request, request, &outcome)?;
         }
         Ok(outcome?)
+    }
+
+    /// Whether `key` is as a client would expect it after `mutation` was answered with `outcome`.
+    /// Then that answer is right both for a retry and for an identical request of another process.
+    fn is_outcome_current(
+        &self,
+        key: &OpenKey,
+        mutation: &Mutation,
+        outcome: &Outcome,
+    ) -> io::Result<bool> {
+        let version = self.find_version(key, mutation.get_version_id())?;
+        let stored = version.as_ref().and_then(VersionRow::as_object).map(|row| &row.value);
+        Ok(match (mutation, outcome) {
+            // The gateway reports the deletion of an absent key as a success.
+            (Mutation::Delete | Mutation::DeleteVersion(_), Ok(_) | Err(Rejection::NoSuchKey)) => {
+                version.is_none()
+            }
+            (_, Err(_)) => true,
+            (_, Ok(Receipt::UploadCreated(upload_id))) => {
+                let row_key = encode_upload_key(key.object, *upload_id);
+                self.transaction.get::<UploadRow>(&row_key)?.is_some()
+            }
+            (Mutation::Put(value), _) => stored.is_some_and(|stored| {
+                stored.digest.etag == value.digest.etag && stored.attributes == value.attributes
+            }),
+            (Mutation::SetTags(tags) | Mutation::SetVersionTags { tags, .. }, _) => {
+                stored.is_some_and(|stored| stored.attributes.tags == *tags)
+            }
+            (Mutation::SetAcl(acl) | Mutation::SetVersionAcl { acl, .. }, _) => {
+                stored.is_some_and(|stored| stored.attributes.acl == *acl)
+            }
+            (Mutation::ReplaceAttributes { headers, tags, acl }, _) => {
+                stored.is_some_and(|stored| {
+                    let attributes = stored.attributes.clone();
+                    attributes.replace_fields(headers.clone(), tags.clone(), *acl)
+                        == stored.attributes
+                })
+            }
+            // These name an upload, whose ID no later upload has.
+            (
+                Mutation::PutPart(_)
+                | Mutation::CompleteUpload(_)
+                | Mutation::AbortUpload(_)
+                | Mutation::Confirm(_)
+                | Mutation::Reject(Rejection::NoSuchUpload),
+                _,
+            ) => true,
+            _ => false,
+        })
     }
 
     /// The delayed first attempt of `request` reads `alias` only if it finds a recent record.

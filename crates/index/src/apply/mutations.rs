@@ -24,6 +24,16 @@ impl Applier<'_, '_> {
         mutation: Mutation,
     ) -> ApplyResult<Receipt> {
         let object = key.object;
+        // The completion that lost a race with an identical one must not fail on its own object.
+        if request.format_5.is_some()
+            && let Mutation::CompleteUpload(completion) = &mutation
+            && let Some(row) = &key.current
+            && row.is_completion_of(completion.upload_id, completion.value.digest.etag)
+        {
+            let receipt = create_object_receipt(&ObjectRow { request, ..row.clone() });
+            return self.apply_mutation(key, request, &[], Mutation::Confirm(receipt));
+        }
+        self.check_source(key, conditions)?;
         match mutation.get_version_id().filter(|_| !conditions.is_empty()) {
             None => check_conditions(conditions, key.current.as_ref())?,
             version_id => {
@@ -81,18 +91,31 @@ impl Applier<'_, '_> {
             Mutation::PutPart(part) => {
                 let receipt = create_receipt(request, self.time.unix_time_ms, &part.digest);
                 self.put_part(object, *part)?;
-                receipt
+                receipt.with_source_version(request.source_version_id)
             }
             Mutation::AbortUpload(upload_id) => {
                 let upload = self.get_upload(object, upload_id)?;
                 self.close_upload(object, &upload, Vec::new())?;
                 Receipt::Done
             }
+            Mutation::Confirm(receipt) => receipt,
             Mutation::Reject(rejection) => return Err(rejection.into()),
         };
         let record = RequestRow::new(request, Ok(receipt.clone()));
         self.requests.store_record(self.transaction, request.id, &record);
         Ok(receipt)
+    }
+
+    fn check_source(&self, key: &OpenKey, conditions: &[Condition]) -> ApplyResult {
+        for condition in conditions {
+            let Condition::SourceUnchanged(expected) = condition else { continue };
+            let row =
+                self.find_version(key, expected.version_id)?.and_then(VersionRow::into_object);
+            if row.is_none_or(|row| row.describe_as_source(expected.version_id) != **expected) {
+                return Err(Rejection::SourceChanged.into());
+            }
+        }
+        Ok(())
     }
 
     fn put_object(
@@ -162,7 +185,7 @@ impl Applier<'_, '_> {
         Ok(ObjectRow {
             modified_unix_ms: self.time.unix_time_ms,
             value,
-            request,
+            request: RequestIdentity { format_5: None, ..request },
             version,
             history: Default::default(),
         })
@@ -247,6 +270,8 @@ pub fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -
         let is_met = match (condition, current) {
             (Condition::Absent, _) => current.is_none(),
             (Condition::OtherETag(etag), _) => !current.is_some_and(|row| has_etag(row, etag)),
+            // `check_source` tests it against another row.
+            (Condition::SourceUnchanged(_), _) => true,
             (_, None) => return Err(Rejection::NoSuchKey.into()),
             (Condition::Exists, _) => true,
             (Condition::ETag(etag), Some(row)) => has_etag(row, etag),

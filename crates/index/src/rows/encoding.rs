@@ -1,18 +1,18 @@
-//! Encodes the fields that formats 3 and 4 added to the rows and commands of earlier formats.
+//! Encodes the fields that formats 3 to 5 added to the rows and commands of earlier formats.
 //!
 //! Each follows a new value of an existing tag, so a row without it is encoded as before.
 
 use std::io;
 
-use groupstore_types::RequestId;
 use groupstore_types::object::RequestSource;
+use groupstore_types::{RequestId, VersionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
     Attempt, Attributes, BodyDigest, ChecksumScheme, Content, CustomerKeyCheck, Format3Identity,
-    MultipartOrigin, ObjectRow, ObjectValue, RequestIdentity, UploadId, UploadSummary, Version,
-    VersionHistory,
+    Format5Options, MultipartOrigin, ObjectRow, ObjectValue, RequestIdentity, UploadId,
+    UploadSummary, Version, VersionHistory,
 };
 
 /// Decodes a summary from the start of its row.
@@ -125,6 +125,14 @@ enum IdentityDetails {
     },
     /// The row of a version that has been noncurrent.
     WithHistory(FullDetails, VersionHistory),
+    /// A command of format 5, or the row of a copy that read a version.
+    Format5 {
+        full: FullDetails,
+        history: VersionHistory,
+        format_3: Option<Format3Identity>,
+        format_5: Option<Format5Options>,
+        source_version_id: Option<VersionId>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -155,9 +163,14 @@ impl From<DecodedIdentity> for EncodedIdentity {
             applied_minute,
             source,
             format_3,
+            format_5,
+            source_version_id,
         } = request;
         let full = FullDetails { needs_summary, scope, attempt, applied_minute, source, version };
         let details = match (format_3, applied_minute) {
+            _ if format_5.is_some() || source_version_id.is_some() => {
+                IdentityDetails::Format5 { full, history, format_3, format_5, source_version_id }
+            }
             (Some(format_3), _) => {
                 IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 }
             }
@@ -207,6 +220,12 @@ impl From<EncodedIdentity> for DecodedIdentity {
                 RequestIdentity { needs_summary, scope, attempt, source, format_3, ..base }.into()
             }
             IdentityDetails::WithHistory(full, history) => decode_full(full, history),
+            IdentityDetails::Format5 { full, history, format_3, format_5, source_version_id } => {
+                let decoded = decode_full(full, history);
+                let request =
+                    RequestIdentity { format_3, format_5, source_version_id, ..decoded.request };
+                Self { request, ..decoded }
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What identifies a mutation, so that it is applied at most once.
 
-use groupstore_types::RequestId;
 use groupstore_types::object::RequestSource;
+use groupstore_types::{RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// A signature's digest only tells the first attempts with one ID apart, and each record holds it.
@@ -26,6 +26,16 @@ pub struct RequestIdentity {
     pub source: RequestSource,
     /// `None` in rows, and in the commands of formats 1 to 3.
     pub format_3: Option<Format3Identity>,
+    /// `None` in rows, and in the commands of formats 1 to 4, which replay by their own rules.
+    pub format_5: Option<Format5Options>,
+    /// The version that a copy read, which its duplicates report too.
+    pub source_version_id: Option<VersionId>,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Format5Options {
+    /// Whether another process may have sent a different request with the same ID and content.
+    pub may_share_id: bool,
 }
 
 /// How formats 1 to 3 recorded the same request. Their fingerprints omit some options, and all
@@ -38,7 +48,7 @@ pub struct Format3Identity {
     pub has_customer_key: bool,
 }
 
-/// What an SDK's `amz-sdk-request` header says about a request.
+/// What `amz-sdk-request` says about a request, if its SDK repeats invocation IDs.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Attempt {
     /// Every request with the ID is the same request.
@@ -70,6 +80,8 @@ impl RequestIdentity {
             applied_minute,
             source,
             format_3: None,
+            format_5: None,
+            source_version_id: None,
         }
     }
 
@@ -82,7 +94,7 @@ impl RequestIdentity {
     }
 
     /// The identity with which formats 1 to 3 recorded this request.
-    pub(crate) fn convert_to_format_3(&self) -> Option<Self> {
+    pub fn convert_to_format_3(&self) -> Option<Self> {
         let Format3Identity { fingerprint, scope, .. } = self.format_3?;
         let id = mix_into_id(self.get_unscoped_id(), scope);
         Some(Self { id, fingerprint, scope, format_3: None, ..*self })

@@ -12,6 +12,7 @@ use std::fmt;
 use std::num::NonZeroU64;
 
 pub use crate::keys::is_listed_row;
+use groupstore_types::object::SourceState;
 pub use groupstore_types::object::{
     BodyDigest, CannedAcl, Checksum, ChecksumAlgorithm, ChecksumScheme, ETag, Tags,
 };
@@ -22,7 +23,7 @@ pub use self::buckets::{BucketRow, BucketState, Usage};
 pub(crate) use self::encoding::decode_leading_fields;
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
-pub use self::identity::{Attempt, Format3Identity, RequestIdentity};
+pub use self::identity::{Attempt, Format3Identity, Format5Options, RequestIdentity};
 pub use self::versions::{
     DeleteMarker, KeyVersion, Version, VersionHistory, VersionRow, VersionSummary,
 };
@@ -55,6 +56,22 @@ pub struct ObjectRow {
 }
 
 impl ObjectRow {
+    /// Whether a completion of `upload_id`, with the parts that yield `etag`, wrote these bytes.
+    pub fn is_completion_of(&self, upload_id: UploadId, etag: ETag) -> bool {
+        self.value.multipart.as_ref().is_some_and(|origin| origin.upload_id == upload_id)
+            && self.value.digest.etag == etag
+    }
+
+    /// `version_id` is what a copy named to select this row.
+    pub fn describe_as_source(&self, version_id: Option<VersionId>) -> SourceState {
+        SourceState {
+            version_id,
+            request_id: self.request.get_unique_id(),
+            modified_unix_ms: self.modified_unix_ms,
+            tags: self.value.attributes.tags.clone(),
+        }
+    }
+
     pub fn get_version(&self) -> Version {
         self.version.unwrap_or(Version::UNVERSIONED)
     }

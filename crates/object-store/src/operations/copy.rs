@@ -2,19 +2,25 @@
 //!
 //! The fingerprint covers the request and not the source's content, so a retry gets the original
 //! response after the source has changed or is gone.
+//!
+//! Invariant: a copy onto itself commits only if the row that it read is unchanged, so it never
+//! reverts a concurrent write.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt, stream};
-use groupstore_index::protocol::{Mutation, Rejection};
-use groupstore_index::rows::{CannedAcl, ChecksumAlgorithm, ObjectSummary, ObjectValue, Tags};
-use groupstore_types::{ObjectKey, StreamReader, VersionId};
+use groupstore_index::protocol::{Condition, Mutation, Receipt, Rejection};
+use groupstore_index::rows::{
+    CannedAcl, ChecksumAlgorithm, ObjectRow, ObjectSummary, ObjectValue, RequestIdentity, Tags,
+};
+use groupstore_types::{ObjectKey, StreamReader};
 use serde::Serialize;
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
 use super::{
-    BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written, extract_summary,
+    BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written,
+    check_customer_key, extract_summary,
 };
 use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, RequestContext};
 
@@ -22,6 +28,9 @@ const MAX_COPY_SIZE: u64 = 5 << 30;
 
 #[derive(Serialize)]
 pub struct CopySource {
+    /// Unlike the ID in `object`, it outlives a deletion and re-creation of the bucket.
+    #[serde(skip)]
+    pub bucket_name: String,
     pub object: ObjectKey,
     pub range: Option<Range<u64>>,
     pub conditions: ReadConditions,
@@ -40,8 +49,7 @@ pub struct CopyOptions {
 }
 
 struct CopyPlan {
-    value: ObjectValue,
-    version_id: Option<VersionId>,
+    row: ObjectRow,
     range: Range<u64>,
     checksum_algorithm: Option<ChecksumAlgorithm>,
 }
@@ -57,6 +65,60 @@ fn limit_each_read<T>(
     }))
 }
 
+impl CopyOptions {
+    fn get_scope(&self) -> RequestScope {
+        self.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart)
+    }
+}
+
+impl WriteRequest {
+    fn create_copy_identity(&self, source: &CopySource, options: &CopyOptions) -> RequestIdentity {
+        let CopySource { bucket_name, object, range, conditions } = source;
+        let parameters = ("copy by name", bucket_name, &object.key, range, conditions, options);
+        self.create_summary_identity(options.get_scope(), parameters)
+    }
+
+    /// Formats 1 to 4 recorded the ID of the source's bucket instead of its name.
+    fn create_format_4_copy_identity(
+        &self,
+        source: &CopySource,
+        options: &CopyOptions,
+    ) -> RequestIdentity {
+        let scope = options.get_scope();
+        let parameters = ("copy", source, options);
+        match self.source_version_id {
+            Some(version_id) => self.create_summary_identity(scope, (parameters, version_id)),
+            None => self.create_summary_identity(scope, parameters),
+        }
+    }
+
+    fn convert_copy_receipt(
+        &self,
+        receipt: Receipt,
+    ) -> Result<Written<ObjectSummary>, GatewayError> {
+        let written = extract_summary(receipt, &self.create_checksum_cipher())?;
+        let source_version_id = written.source_version_id.or(self.source_version_id);
+        Ok(Written { source_version_id, ..written })
+    }
+
+    /// The mutation of a copy onto itself that stores no bytes.
+    fn find_attribute_change(
+        &self,
+        source: &CopySource,
+        options: &CopyOptions,
+    ) -> Option<Mutation> {
+        let keeps_content = source.object == self.object
+            && self.source_version_id.is_none()
+            && !self.rewrites_data
+            && self.customer_key.is_none()
+            && self.source_customer_key.is_none()
+            && options.part.is_none()
+            && options.checksum_algorithm.is_none();
+        let CopyOptions { headers, tags, acl, .. } = keeps_content.then(|| options.clone())?;
+        Some(Mutation::ReplaceAttributes { headers, tags, acl })
+    }
+}
+
 impl ObjectStore {
     pub async fn copy_object(
         self: &Arc<Self>,
@@ -65,38 +127,82 @@ impl ObjectStore {
         source: CopySource,
         options: CopyOptions,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
-        let scope = options.part.map_or(RequestScope::CopyObject, RequestScope::UploadPart);
-        let cipher = &request.create_checksum_cipher();
-        let parameters = ("copy", &source, &options);
-        let source_version_id = request.source_version_id;
-        let identity = match source_version_id {
-            Some(version_id) => request.create_summary_identity(scope, (parameters, version_id)),
-            None => request.create_summary_identity(scope, parameters),
-        };
-        if source.object == request.object
-            && source_version_id.is_none()
-            && !request.rewrites_data
-            && request.customer_key.is_none()
-            && request.source_customer_key.is_none()
-            && source.conditions == ReadConditions::default()
-            && let CopyOptions { part: None, checksum_algorithm: None, headers, tags, acl } =
-                options
-        {
-            let mutation = Mutation::ReplaceAttributes { headers, tags, acl };
-            let receipt = self.commit_mutation(context, request, identity, mutation);
-            return extract_summary(receipt.await?, cipher);
-        }
-        if let Some(outcome) = self.find_outcome(context, &request.object, identity).await? {
-            return Ok(Written { source_version_id, ..extract_summary(outcome?, cipher)? });
-        }
-        let CopyPlan { value, version_id: source_version_id, range, checksum_algorithm } =
-            match self.plan_copy(context, &request, &source, &options).await {
-                Ok(plan) => plan,
-                Err(error) => {
-                    let receipt = self.record_failure(context, request, identity, error).await?;
-                    return extract_summary(receipt, cipher);
+        let retry_deadline = context.get_deadline();
+        loop {
+            match self.attempt_copy(context, request.clone(), &source, options.clone()).await {
+                Err(GatewayError::Rejected(Rejection::SourceChanged))
+                    if Instant::now() < retry_deadline => {}
+                Err(error @ GatewayError::Rejected(Rejection::RequestIdReused)) => {
+                    let written = self.find_copy_result(context, &request, &source, &options);
+                    return written.await?.ok_or(error);
                 }
+                result => return request.convert_copy_receipt(result?),
+            }
+        }
+    }
+
+    /// Returns the recorded result of a copy, or `None` if it has none. Does not read its source.
+    pub async fn find_copy_result(
+        &self,
+        context: &RequestContext,
+        request: &WriteRequest,
+        source: &CopySource,
+        options: &CopyOptions,
+    ) -> Result<Option<Written<ObjectSummary>>, GatewayError> {
+        for identity in [
+            request.create_copy_identity(source, options),
+            request.create_format_4_copy_identity(source, options),
+        ] {
+            let outcome = self.find_original_outcome(context, &request.object, identity).await?;
+            if let Some(receipt) = outcome.transpose()? {
+                if request.token.may_share_id() {
+                    return Err(Rejection::AmbiguousDuplicate.into());
+                }
+                return request.convert_copy_receipt(receipt).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    async fn attempt_copy(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        mut request: WriteRequest,
+        source: &CopySource,
+        options: CopyOptions,
+    ) -> Result<Receipt, GatewayError> {
+        let mut identity = request.create_copy_identity(source, &options);
+        let mut attribute_change = request.find_attribute_change(source, &options);
+        if let Some(mutation) =
+            attribute_change.take_if(|_| source.conditions == ReadConditions::default())
+        {
+            return self.commit_mutation(context, request, identity, mutation).await;
+        }
+        // Another process's success answers this request only if it copied the same bytes.
+        if (options.part.is_some() || !request.token.may_share_id())
+            && let Some(outcome) = self.find_outcome(context, &request.object, identity).await?
+        {
+            return Ok(outcome?);
+        }
+        let CopyPlan { row, range, checksum_algorithm } =
+            match self.plan_copy(context, &request, source, &options).await {
+                Ok(plan) => plan,
+                // The fingerprint covers both keys, so no attempt of this request has others.
+                Err(GatewayError::CustomerKey(error)) => {
+                    let error = Rejection::CustomerKey(error).into();
+                    return self.record_failure(context, request, identity, error).await;
+                }
+                Err(error) => return self.record_failure(context, request, identity, error).await,
             };
+        identity.source_version_id = row.get_version_id();
+        if source.object == request.object && options.part.is_none() {
+            let state = row.describe_as_source(request.source_version_id);
+            request.conditions.push(Condition::SourceUnchanged(state.into()));
+        }
+        if let Some(mutation) = attribute_change {
+            return self.commit_mutation(context, request, identity, mutation).await;
+        }
+        let value = row.value;
         let size = range.end - range.start;
         let attributes =
             value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
@@ -104,7 +210,7 @@ impl ObjectStore {
         let blocks = self
             .open_download(
                 context,
-                DownloadRequest { object: source.object, value, range, customer_key },
+                DownloadRequest { object: source.object.clone(), value, range, customer_key },
             )
             .await?;
         let reader = StreamReader::new(limit_each_read(context, blocks));
@@ -122,8 +228,7 @@ impl ObjectStore {
                 content,
             })),
         };
-        let receipt = self.commit_mutation(context, request, identity, mutation).await?;
-        Ok(Written { source_version_id, ..extract_summary(receipt, cipher)? })
+        self.commit_mutation(context, request, identity, mutation).await
     }
 
     async fn plan_copy(
@@ -152,11 +257,10 @@ impl ObjectStore {
         };
         let checksum_algorithm =
             options.checksum_algorithm.or(scheme.map(|scheme| scheme.algorithm));
-        Ok(CopyPlan {
-            version_id: row.get_version_id(),
-            value: row.value,
-            range,
-            checksum_algorithm,
-        })
+        check_customer_key(
+            row.value.customer_key_check.as_ref(),
+            request.source_customer_key.as_ref(),
+        )?;
+        Ok(CopyPlan { row, range, checksum_algorithm })
     }
 }

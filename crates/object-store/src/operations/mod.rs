@@ -17,12 +17,11 @@ pub use copy::{CopyOptions, CopySource};
 pub use encryption::{ChecksumCipher, Encryption, check_customer_key};
 use groupstore_index::protocol::{Command, Mutation, Outcome, Receipt, Rejection};
 use groupstore_index::queries::{FindOutcome, ShardQuery};
-use groupstore_index::rows::{ObjectSummary, RequestIdentity};
+use groupstore_index::rows::{Attempt, ObjectSummary, RequestIdentity};
 use groupstore_types::{ObjectKey, VersionId};
 pub use multipart::{CompletedPart, CompletionRequest, MAX_PART_NUMBER, PartTarget};
 pub use read::{ConditionFailure, ReadConditions};
-use request::RequestScope;
-pub use request::{BatchEntry, RequestToken, WriteRequest, compute_digest};
+pub use request::{BatchEntry, RequestScope, RequestToken, WriteRequest, compute_digest};
 pub use versions::{UndeleteError, UndeleteProgress, UndeleteReport, UndeleteRequest};
 pub use write::BodySource;
 
@@ -36,7 +35,7 @@ pub struct Written<T> {
     /// `None` if the bucket was never versioned.
     pub version_id: Option<VersionId>,
     pub is_delete_marker: bool,
-    /// The version that a copy read. The duplicate of a copy knows only one that it names itself.
+    /// The version that a copy read.
     pub source_version_id: Option<VersionId>,
 }
 
@@ -44,6 +43,10 @@ impl<T> Written<T> {
     fn new(value: T, receipt: &Receipt) -> Self {
         let (version_id, is_delete_marker) = match receipt {
             Receipt::Version(receipt) => (Some(receipt.version_id), receipt.is_delete_marker),
+            Receipt::Copied { source_version_id, receipt } => {
+                let source_version_id = Some(*source_version_id);
+                return Self { source_version_id, ..Self::new(value, receipt) };
+            }
             _ => (None, false),
         };
         Self { value, version_id, is_delete_marker, source_version_id: None }
@@ -85,6 +88,12 @@ impl ObjectStore {
         scope: RequestScope,
         mutation: Mutation,
     ) -> Result<Receipt, GatewayError> {
+        if let Some(identity) = request.create_format_2_identity(scope, &mutation)
+            && let Some(outcome) =
+                Box::pin(self.find_original_outcome(context, &request.object, identity)).await?
+        {
+            return Ok(outcome?);
+        }
         let identity = request.create_identity(scope, ("bodiless", &mutation));
         self.commit_mutation(context, request, identity, mutation).await
     }
@@ -116,6 +125,29 @@ impl ObjectStore {
         let response = self.index().query(shard_id, query, context.get_deadline()).await?;
         context.record_work(&[RequestClass::Read]);
         Ok(response)
+    }
+
+    /// Whether the ID of `request` has a record in `scope`, so that it cannot be applied any more.
+    pub async fn is_duplicate(
+        &self,
+        context: &RequestContext,
+        request: &WriteRequest,
+        scope: RequestScope,
+    ) -> Result<bool, GatewayError> {
+        let identity = request.create_identity(scope, ());
+        Ok(!matches!(identity.attempt, Attempt::First { .. })
+            && self.find_outcome(context, &request.object, identity).await?.is_some())
+    }
+
+    /// Like [`Self::find_outcome`], but ignores a record with another fingerprint.
+    async fn find_original_outcome(
+        &self,
+        context: &RequestContext,
+        object: &ObjectKey,
+        request: RequestIdentity,
+    ) -> Result<Option<Outcome>, GatewayError> {
+        let outcome = self.find_outcome(context, object, request).await?;
+        Ok(outcome.filter(|outcome| *outcome != Err(Rejection::RequestIdReused)))
     }
 
     async fn find_outcome(

@@ -1,10 +1,13 @@
 //! Multipart uploads.
 
-use groupstore_index::protocol::{Completion, Mutation, NewPart, Receipt, Rejection, UploadParts};
+use groupstore_index::protocol::{
+    Completion, Mutation, NewPart, Receipt, Rejection, UploadParts, create_object_receipt,
+};
 use groupstore_index::queries::{GetUpload, GetVersion};
 use groupstore_index::rows::{
-    Attempt, Attributes, BodyDigest, Checksum, ChecksumScheme, Content, ETag, MultipartOrigin,
-    ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId, VersionRow,
+    Attempt, Attributes, BodyDigest, Checksum, ChecksumAlgorithm, ChecksumScheme, Content, ETag,
+    MultipartOrigin, ObjectRow, ObjectSummary, ObjectValue, PartRow, RequestIdentity, UploadId,
+    VersionRow,
 };
 use groupstore_types::{CustomerKey, ObjectKey, ReadBody};
 use md5::{Digest, Md5};
@@ -38,6 +41,8 @@ pub struct CompletedPart {
     pub part_number: u16,
     pub md5: [u8; 16],
     pub checksum: Option<Vec<u8>>,
+    #[serde(skip)]
+    pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
 #[derive(Clone, Serialize)]
@@ -49,6 +54,8 @@ pub struct CompletionRequest {
     pub min_part_size: u64,
     pub expected_size: Option<u64>,
     pub expected_checksum: Option<Vec<u8>>,
+    #[serde(skip)]
+    pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
 impl ObjectStore {
@@ -162,54 +169,50 @@ impl ObjectStore {
         let cipher = request.create_checksum_cipher();
         // A completion may repeat the key of its upload, but stores no bytes.
         let customer_key = request.customer_key.take();
-        let identity = request.create_summary_identity(
-            RequestScope::CompleteUpload(completion.upload_id),
-            ("complete", &completion),
-        );
-        let parts = self.list_parts(
-            context,
-            &request.object,
-            completion.upload_id,
-            1,
-            MAX_PART_NUMBER.into(),
-        );
-        let assembled = match parts.await {
+        let scope = RequestScope::CompleteUpload(completion.upload_id);
+        let full_identity = request.create_summary_identity(scope, ("complete", &completion));
+        // A hash of the checksums of SSE-C content would let its reader test guesses of that content.
+        let mut identity =
+            request.create_summary_identity(scope, ("complete", completion.omit_checksums()));
+        let object = &request.object;
+        let parts =
+            self.list_parts(context, object, completion.upload_id, 1, MAX_PART_NUMBER.into());
+        let mutation = match parts.await {
             // Combining the CRCs of thousands of parts would stall the other requests of a thread.
             Ok(parts) => {
                 let upload = &parts.upload.summary;
                 if upload.checksum_scheme.is_some() {
                     check_customer_key(upload.customer_key_check.as_ref(), customer_key.as_ref())?;
                 }
+                if upload.customer_key_check.is_none() {
+                    identity = full_identity;
+                }
                 let cipher = cipher.clone();
                 let assemble = move || completion.assemble_object(parts, &cipher);
-                self.environment().run_blocking(assemble).await.map_err(GatewayError::from)
+                let result = self.environment().run_blocking(assemble).await;
+                result.map_or_else(Mutation::Reject, |value| Mutation::CompleteUpload(value.into()))
             }
-            Err(error @ GatewayError::Rejected(Rejection::NoSuchUpload)) => {
-                if self.find_outcome(context, &request.object, identity).await?.is_none()
-                    && let Some(mut summary) = self
-                        .find_completed(
-                            context,
-                            &request.object,
-                            &completion,
-                            customer_key.as_ref(),
-                        )
-                        .await?
+            Err(GatewayError::Rejected(Rejection::NoSuchUpload)) => {
+                if let Some(outcome) =
+                    self.find_original_outcome(context, object, full_identity).await?
                 {
-                    cipher.unseal_digest(&mut summary.value.digest);
-                    return Ok(summary);
+                    return extract_summary(outcome?, &cipher);
                 }
-                Err(error)
+                match self
+                    .find_completed(context, object, &completion, customer_key.as_ref())
+                    .await?
+                {
+                    Some(row) => {
+                        // The conditions concerned the object that this very upload replaced.
+                        request.conditions.clear();
+                        completion.confirm_object(ObjectRow { request: identity, ..row }, &cipher)
+                    }
+                    None => Mutation::Reject(Rejection::NoSuchUpload),
+                }
             }
-            Err(error) => Err(error),
+            Err(error) => return Err(error),
         };
-        let receipt = match assembled {
-            Ok(completion) => {
-                let mutation = Mutation::CompleteUpload(Box::new(completion));
-                self.commit_mutation(context, request, identity, mutation).await?
-            }
-            Err(error) => self.record_failure(context, request, identity, error).await?,
-        };
-        extract_summary(receipt, &cipher)
+        extract_summary(self.commit_mutation(context, request, identity, mutation).await?, &cipher)
     }
 
     /// Recognizes the retry of a client that sends no request ID.
@@ -219,35 +222,79 @@ impl ObjectStore {
         object: &ObjectKey,
         completion: &CompletionRequest,
         customer_key: Option<&CustomerKey>,
-    ) -> Result<Option<Written<ObjectSummary>>, GatewayError> {
+    ) -> Result<Option<ObjectRow>, GatewayError> {
         let query = GetVersion { object: object.clone(), version_id: None };
         let row = self.query_shard(context, object, query).await?;
-        let row = row.ok().and_then(VersionRow::into_object).filter(|row| {
-            row.value.multipart.as_ref().map(|origin| origin.upload_id)
-                == Some(completion.upload_id)
-                && row.value.digest.etag == completion.compute_etag()
-        });
+        let row = (row.ok().and_then(VersionRow::into_object))
+            .filter(|row| row.is_completion_of(completion.upload_id, completion.compute_etag()));
         // As in the first attempt, a checksum is shown only to the holder of the customer key.
         if let Some(row) = row.as_ref().filter(|row| row.value.digest.checksum.is_some()) {
             check_customer_key(row.value.customer_key_check.as_ref(), customer_key)?;
         }
-        Ok(row.map(|row| Written {
-            version_id: row.get_version_id(),
-            value: ObjectSummary {
-                modified_unix_ms: row.modified_unix_ms,
-                digest: row.value.digest,
-            },
-            is_delete_marker: false,
-            source_version_id: None,
-        }))
+        Ok(row)
     }
 }
 
-fn is_expected_checksum(expected: &Option<Vec<u8>>, actual: &Option<Checksum>) -> bool {
-    expected.is_none() || expected.as_ref() == actual.as_ref().map(|checksum| &checksum.value)
+fn is_expected_checksum(
+    expected: &Option<Vec<u8>>,
+    algorithm: Option<ChecksumAlgorithm>,
+    actual: Option<&Checksum>,
+) -> bool {
+    expected.as_ref().is_none_or(|expected| {
+        actual.is_some_and(|actual| {
+            actual.value == *expected && Some(actual.scheme.algorithm) == algorithm
+        })
+    })
 }
 
 impl CompletionRequest {
+    fn omit_checksums(&self) -> Self {
+        let omit_checksum = |part: &CompletedPart| CompletedPart { checksum: None, ..*part };
+        Self {
+            parts: self.parts.iter().map(omit_checksum).collect(),
+            expected_checksum: None,
+            ..*self
+        }
+    }
+
+    fn check_digest(&self, size: u64, checksum: Option<&Checksum>) -> Result<(), Rejection> {
+        let is_expected = self.expected_size.is_none_or(|expected| expected == size)
+            && (checksum.is_none()
+                || is_expected_checksum(
+                    &self.expected_checksum,
+                    self.checksum_algorithm,
+                    checksum,
+                ));
+        is_expected.then_some(()).ok_or(Rejection::DigestMismatch)
+    }
+
+    /// The mutation that answers a repetition of the completion that wrote `row`.
+    fn confirm_object(&self, row: ObjectRow, cipher: &ChecksumCipher) -> Mutation {
+        let mut digest = row.value.digest.clone();
+        cipher.unseal_digest(&mut digest);
+        match self.check_digest(digest.size, digest.checksum.as_ref()) {
+            Ok(()) => Mutation::Confirm(create_object_receipt(&row)),
+            Err(rejection) => Mutation::Reject(rejection),
+        }
+    }
+
+    /// Computes the full-object CRC that the request expects of an upload without an algorithm.
+    fn combine_part_crcs(&self, parts: &[PartRow]) -> Result<Checksum, Rejection> {
+        use ChecksumAlgorithm::{Sha1, Sha256};
+        let algorithm = self.checksum_algorithm.filter(|name| !matches!(name, Sha1 | Sha256));
+        let algorithm = algorithm.ok_or(Rejection::UnverifiableChecksum)?;
+        let checksums = parts.iter().map(|part| {
+            let checksum = part.summary.digest.checksum.as_ref()?;
+            (checksum.scheme.algorithm == algorithm).then_some((checksum, part.extent.size))
+        });
+        let checksums: Vec<_> =
+            checksums.collect::<Option<_>>().ok_or(Rejection::UnverifiableChecksum)?;
+        Ok(combine_checksums(
+            ChecksumScheme { algorithm, is_composite: false },
+            checksums.into_iter(),
+        ))
+    }
+
     fn compute_etag(&self) -> ETag {
         let md5 = self.parts.iter().fold(Md5::new(), |md5, part| md5.chain_update(part.md5));
         ETag { md5: md5.finalize().into(), part_count: self.parts.len() as u16 }
@@ -270,7 +317,11 @@ impl CompletionRequest {
                 let is_key_missing = has_checksum && digest.checksum.is_none();
                 let is_expected = digest.etag.md5 == expected.md5
                     && (is_key_missing
-                        || is_expected_checksum(&expected.checksum, &digest.checksum));
+                        || is_expected_checksum(
+                            &expected.checksum,
+                            expected.checksum_algorithm,
+                            digest.checksum.as_ref(),
+                        ));
                 is_expected.then_some(part)
             });
             part.ok_or(Rejection::InvalidPart { part_number })
@@ -304,11 +355,11 @@ impl CompletionRequest {
             checksum: scheme
                 .map(|scheme| combine_checksums(scheme, part_checksums.iter().zip(sizes))),
         };
-        if self.expected_size.is_some_and(|size| size != digest.size)
-            || !is_expected_checksum(&self.expected_checksum, &digest.checksum)
-        {
-            return Err(Rejection::DigestMismatch);
-        }
+        let checksum = match (&digest.checksum, &self.expected_checksum) {
+            (None, Some(_)) => Some(self.combine_part_crcs(&parts)?),
+            (checksum, _) => checksum.clone(),
+        };
+        self.check_digest(digest.size, checksum.as_ref())?;
         let mut value = ObjectValue {
             digest,
             attributes: upload.attributes,

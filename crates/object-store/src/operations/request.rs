@@ -3,9 +3,9 @@
 //! Invariant: the fingerprint covers every input that changes the outcome. Records hold
 //! fingerprints, so the encoding of an existing input never changes.
 
-use groupstore_index::protocol::Condition;
+use groupstore_index::protocol::{Condition, Mutation};
 use groupstore_index::rows::{
-    Attempt, ChecksumAlgorithm, Format3Identity, RequestIdentity, UploadId,
+    Attempt, ChecksumAlgorithm, Format3Identity, Format5Options, RequestIdentity, UploadId,
 };
 use groupstore_types::object::RequestSource;
 use groupstore_types::{CustomerKey, ObjectKey, RequestId, VersionId, codec};
@@ -26,9 +26,19 @@ pub fn compute_digest<const N: usize>(value: &impl Serialize) -> [u8; N] {
 pub enum RequestToken {
     /// The ID means exactly one request: it is an `Idempotency-Key`, or random.
     Exact(RequestId),
-    /// An SDK's invocation ID. Some SDKs share one among the steps of a multipart upload, and
-    /// forked processes repeat it.
+    /// An SDK's invocation ID. Some SDKs share one among the steps of a multipart upload. `attempt`
+    /// is [`Attempt::Unmarked`] unless forked processes of the SDK repeat the ID.
     Invocation { id: RequestId, attempt: Attempt },
+    /// A random ID for a client that sends none, which covers the gateway's own retries. Its time
+    /// spares the index the search of its older records.
+    Generated { id: RequestId, unix_seconds: u32 },
+}
+
+impl RequestToken {
+    /// Whether different requests may have this ID and the same content.
+    pub fn may_share_id(self) -> bool {
+        matches!(self, Self::Invocation { attempt, .. } if attempt != Attempt::Unmarked)
+    }
 }
 
 impl From<RequestId> for RequestToken {
@@ -39,8 +49,8 @@ impl From<RequestId> for RequestToken {
 
 /// Requests in different scopes are different, even if they have the same invocation ID.
 /// Recorded IDs depend on the order of the variants.
-#[derive(Serialize)]
-pub(super) enum RequestScope {
+#[derive(Clone, Copy, Serialize)]
+pub enum RequestScope {
     PutObject,
     DeleteObject,
     SetTags,
@@ -145,6 +155,9 @@ impl WriteRequest {
         let options: Vec<_> = options.into_iter().flatten().collect();
         let (id, attempt, operation_scope) = match (*token, scope) {
             (RequestToken::Exact(id), _) => (id, Attempt::Unmarked, 0),
+            (RequestToken::Generated { id, unix_seconds }, _) => {
+                (id, Attempt::First { signed_unix_seconds: unix_seconds, signature_digest: 0 }, 0)
+            }
             (RequestToken::Invocation { id, attempt }, RequestScope::PutObject) => (id, attempt, 0),
             (RequestToken::Invocation { id, attempt }, scope) => {
                 (id, attempt, u64::from_le_bytes(compute_digest(&scope)))
@@ -154,18 +167,45 @@ impl WriteRequest {
             true => 0,
             false => u64::from_le_bytes(compute_digest(&("batch entry", batch_entry))),
         };
-        let format_3 = Format3Identity {
+        let mut format_3 = Format3Identity {
             fingerprint: compute_digest(&(parameters, conditions)),
             scope: operation_scope,
             has_customer_key: customer_key.is_some(),
         };
         let fingerprint = compute_digest(&(format_3.fingerprint, options));
+        if format_3.has_customer_key {
+            // The log must not hold a hash of the plaintext's MD5 that omits the customer key.
+            format_3.fingerprint = fingerprint;
+        }
         let identity = RequestIdentity {
+            format_5: Some(Format5Options { may_share_id: token.may_share_id() }),
             source: *source,
             format_3: Some(format_3),
             ..RequestIdentity::new(id, fingerprint, false)
         };
         identity.with_scope(operation_scope ^ entry_scope, attempt)
+    }
+
+    /// Formats 1 and 2 recorded a mutation of the null version as one of the current object. Returns
+    /// that identity, if a client can have sent this request then.
+    pub(super) fn create_format_2_identity(
+        &self,
+        scope: RequestScope,
+        mutation: &Mutation,
+    ) -> Option<RequestIdentity> {
+        if self.version_id? != VersionId::Null
+            || matches!(self.token, RequestToken::Generated { .. })
+        {
+            return None;
+        }
+        let mutation = match mutation {
+            Mutation::DeleteVersion(_) => Mutation::Delete,
+            Mutation::SetVersionTags { tags, .. } => Mutation::SetTags(tags.clone()),
+            Mutation::SetVersionAcl { acl, .. } => Mutation::SetAcl(*acl),
+            _ => return None,
+        };
+        let request = Self { version_id: None, batch_entry: BatchEntry::default(), ..self.clone() };
+        request.create_identity(scope, ("bodiless", &mutation)).convert_to_format_3()
     }
 
     pub(super) fn create_summary_identity(

@@ -3,9 +3,9 @@
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use groupstore_index::protocol::Mutation;
+use groupstore_index::protocol::{Mutation, Rejection};
 use groupstore_index::rows::{
-    Attributes, BodyDigest, CannedAcl, ChecksumAlgorithm, ETag, ObjectValue, Tags,
+    Attributes, BodyDigest, CannedAcl, ChecksumAlgorithm, ETag, ObjectValue, Tags, VersionRow,
 };
 use groupstore_types::{ReadBody, StreamReader};
 
@@ -113,9 +113,21 @@ impl ObjectStore {
         request: WriteRequest,
     ) -> Result<Written<()>, GatewayError> {
         let mutation = request.version_id.map_or(Mutation::Delete, Mutation::DeleteVersion);
-        let receipt =
-            self.commit_bodiless(context, request, RequestScope::DeleteObject, mutation).await?;
-        Ok(Written::new((), &receipt))
+        let conditional_version = (request.version_id.filter(|_| !request.conditions.is_empty()))
+            .map(|version_id| (request.object.clone(), version_id));
+        let result =
+            self.commit_bodiless(context, request, RequestScope::DeleteObject, mutation).await;
+        // A delete marker meets no condition. Unlike an absent version, it does not count as deleted.
+        if let Err(GatewayError::Rejected(Rejection::NoSuchKey)) = result
+            && let Some((object, version_id)) = conditional_version
+        {
+            match Box::pin(self.get_version(context, &object, Some(version_id))).await {
+                Ok(VersionRow::DeleteMarker(_)) => Err(Rejection::PreconditionFailed)?,
+                Ok(_) | Err(GatewayError::Rejected(Rejection::NoSuchVersion)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Written::new((), &result?))
     }
 
     pub async fn set_acl(

@@ -163,6 +163,7 @@ impl Gateway {
                 let if_match = write.change.compute_etag().map(|etag| vec![etag.to_string()]);
                 let conditions = ReadConditions { if_match, ..ReadConditions::default() };
                 let source = CopySource {
+                    bucket_name: "source".into(),
                     object: self.resolve_key(context, source_key, true).await?,
                     range: None,
                     conditions,
@@ -175,12 +176,14 @@ impl Gateway {
             Change::Delete => self.objects.delete_object(context, request).await.map(drop),
             Change::CompleteUpload { upload_id, parts } => {
                 let describe_part = |(part_number, body)| CompletedPart {
+                    checksum_algorithm: None,
                     part_number,
                     md5: Md5::digest(body).into(),
                     checksum: None,
                 };
                 let parts = (1..).zip(parts).map(describe_part).collect();
                 let completion = CompletionRequest {
+                    checksum_algorithm: None,
                     upload_id,
                     parts,
                     expected_size: None,

@@ -92,7 +92,12 @@ impl Gateway {
             }
             VersionedAction::Copy { source_version_id } => {
                 let request = WriteRequest { source_version_id, ..request };
-                let source = CopySource { object, range: None, conditions: Default::default() };
+                let source = CopySource {
+                    bucket_name: "source".into(),
+                    object,
+                    range: None,
+                    conditions: Default::default(),
+                };
                 let copy =
                     self.objects.copy_object(context, request, source, CopyOptions::default());
                 copy.await.map(|written| describe_write(&written, Some(&written.value.digest)))

@@ -235,8 +235,12 @@ fn absent_chunk_row_is_a_loss_for_copies_and_downloads_until_its_object_is_repla
                 .await
         };
         let copy = async {
-            let source =
-                CopySource { object: object.clone(), range: None, conditions: Default::default() };
+            let source = CopySource {
+                bucket_name: "source".into(),
+                object: object.clone(),
+                range: None,
+                conditions: Default::default(),
+            };
             let context = &RequestContext::start_now();
             let copy = store.copy_object(context, create_write("copy"), source, Default::default());
             copy.await.map(drop)

@@ -1,11 +1,12 @@
 //! CopyObject and UploadPartCopy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use groupstore_controller::catalog::Bucket;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_index::rows::VersionRow;
+use groupstore_index::rows::{ObjectSummary, VersionRow};
 use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest, Written};
 use groupstore_s3_protocol::checksums::{
     parse_algorithm_header, write_checksum, write_object_checksum,
@@ -15,20 +16,27 @@ use groupstore_s3_protocol::conditions::{
 };
 use groupstore_s3_protocol::headers::get_text;
 use groupstore_s3_protocol::policy::RequestOption;
+use groupstore_s3_protocol::request_id::is_cpp_sdk;
 use groupstore_s3_protocol::versions::{insert_new_version_id, insert_source_version_id};
 use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
-use groupstore_types::{ObjectKey, VersionId};
-use http::HeaderMap;
+use groupstore_types::{BucketId, ObjectKey, VersionId, Versioning};
+use http::{HeaderMap, Version};
+use tokio::time::Instant;
 
 use super::multipart::parse_part_target;
 use super::{extract_attributes, parse_conditions};
 use crate::pipeline::response::{LateResult, answer_with_keep_alive, write_etag, write_time};
 use crate::pipeline::{Authority, OptionTarget, Request, RequestResult, Service, create_denial};
 
+/// How much longer the head of a response waits if it has version IDs. The sum stays below the Java
+/// SDK's read timeout of 30 s.
+const VERSIONED_HEAD_DELAY: Duration = Duration::from_secs(25);
+
 struct ResolvedSource {
     source: CopySource,
-    bucket: Arc<Bucket>,
+    /// `None` if it does not exist.
+    bucket: Option<Arc<Bucket>>,
     version_id: Option<VersionId>,
 }
 
@@ -37,20 +45,23 @@ async fn resolve_source(service: &Service, request: &Request<'_>) -> RequestResu
     let headers = &request.head.headers;
     let protocol::CopySource { bucket: bucket_name, key, version_id } =
         protocol::CopySource::parse(headers)?;
-    let Some(bucket) = service.catalog.find_bucket(request.context, &bucket_name).await? else {
-        let caller = request.caller.key.as_ref();
-        return Err(match caller.is_some_and(|caller| caller.is_bucket_visible(&bucket_name)) {
-            true => s3_error!(NoSuchBucket, "The source's bucket does not exist.").into(),
-            false => create_denial().into(),
-        });
+    let bucket = service.catalog.find_bucket(request.context, &bucket_name).await?;
+    let is_permitted = match &bucket {
+        Some(bucket) => {
+            let operation = Operation::GetObject;
+            let access = service.check_version_access(request, operation, bucket, &key, version_id);
+            access.await? != Authority::ObjectAcl
+        }
+        None => request.caller.key.as_ref().is_some_and(|key| key.is_bucket_visible(&bucket_name)),
     };
-    let access =
-        service.check_version_access(request, Operation::GetObject, &bucket, &key, version_id);
-    if access.await? == Authority::ObjectAcl {
+    if !is_permitted {
         return Err(create_denial().into());
     }
+    // No bucket has the ID 0.
+    let bucket_id = bucket.as_ref().map_or(BucketId(0), |bucket| bucket.id);
     let source = CopySource {
-        object: ObjectKey { bucket_id: bucket.id, key },
+        bucket_name,
+        object: ObjectKey { bucket_id, key },
         range: parse_copy_range(headers)?,
         conditions: parse_conditions(headers, ConditionSubject::CopySource)?,
     };
@@ -77,6 +88,57 @@ async fn authorize_source_tags(
     }
 }
 
+fn describe_copy(written: Written<ObjectSummary>, is_part: bool) -> LateResult {
+    let Written { value: summary, version_id, source_version_id, .. } = written;
+    let mut headers = HeaderMap::new();
+    insert_new_version_id(&mut headers, version_id);
+    insert_source_version_id(&mut headers, source_version_id);
+    let document =
+        Document::create(if is_part { "CopyPartResult" } else { "CopyObjectResult" }, |xml| {
+            write_time(xml, "LastModified", summary.modified_unix_ms);
+            write_etag(xml, summary.digest.etag);
+            match is_part {
+                true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
+                false => write_object_checksum(xml, &summary.digest),
+            }
+        });
+    LateResult { document, headers }
+}
+
+/// When to send `200` although the copy has not ended. Never over HTTP/1.0, where the receiver cannot
+/// tell an aborted body of unknown length from a complete one.
+fn choose_head_deadline(request: &Request, source_bucket: &Bucket) -> Option<Instant> {
+    let has_version_ids = [source_bucket, request.get_bucket()]
+        .iter()
+        .any(|bucket| bucket.settings.versioning != Versioning::Unversioned);
+    // The C++ SDK gives up after 3 s without a byte.
+    let can_wait = has_version_ids && !is_cpp_sdk(&request.head.headers);
+    let delay = if can_wait { VERSIONED_HEAD_DELAY } else { Duration::ZERO };
+    (request.head.version != Version::HTTP_10).then(|| request.context.get_deadline() + delay)
+}
+
+/// Only the duplicate of a recorded copy needs no source.
+async fn answer_without_source_bucket(
+    service: &Service,
+    request: &Request<'_>,
+    write: &WriteRequest,
+    source: &CopySource,
+    options: CopyOptions,
+) -> RequestResult<Response> {
+    // The original request has these options if its caller was not permitted to copy tags.
+    let untagged =
+        CopyOptions { tags: options.tags.clone().or(Some(Vec::new())), ..options.clone() };
+    for options in [options, untagged] {
+        let result = service.objects.find_copy_result(request.context, write, source, &options);
+        if let Some(written) = result.await? {
+            let mut response = describe_copy(written, options.part.is_some()).into_response();
+            request.encryption.insert_headers(response.headers_mut());
+            return Ok(response);
+        }
+    }
+    Err(s3_error!(NoSuchBucket, "The source's bucket does not exist.").into())
+}
+
 async fn run_copy(
     service: &Service,
     request: &Request<'_>,
@@ -86,6 +148,9 @@ async fn run_copy(
     let ResolvedSource { source, bucket: source_bucket, version_id } =
         resolve_source(service, request).await?;
     write.source_version_id = version_id;
+    let Some(source_bucket) = source_bucket else {
+        return answer_without_source_bucket(service, request, &write, &source, options).await;
+    };
     let is_onto_itself =
         source.object == write.object && options.part.is_none() && version_id.is_none();
     let has_changes = options != CopyOptions::default()
@@ -108,6 +173,7 @@ async fn run_copy(
     let catalog = service.catalog.clone();
     let is_part = options.part.is_some();
     let context = request.context.clone();
+    let head_deadline = choose_head_deadline(request, &source_bucket);
     let copy = async move {
         let result = objects.copy_object(&context, write, source, options).await;
         match result {
@@ -123,23 +189,9 @@ async fn run_copy(
             }
             _ => {}
         }
-        let Written { value: summary, version_id, source_version_id, .. } = result?;
-        let mut headers = HeaderMap::new();
-        insert_new_version_id(&mut headers, version_id);
-        insert_source_version_id(&mut headers, source_version_id);
-        let document =
-            Document::create(if is_part { "CopyPartResult" } else { "CopyObjectResult" }, |xml| {
-                write_time(xml, "LastModified", summary.modified_unix_ms);
-                write_etag(xml, summary.digest.etag);
-                match is_part {
-                    true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
-                    false => write_object_checksum(xml, &summary.digest),
-                }
-            });
-        Ok(LateResult { document, headers })
+        Ok(describe_copy(result?, is_part))
     };
-    let mut response =
-        answer_with_keep_alive(request.request_id, request.context.get_deadline(), copy).await?;
+    let mut response = answer_with_keep_alive(request.request_id, head_deadline, copy).await?;
     if is_encrypted {
         request.encryption.insert_headers(response.headers_mut());
     }

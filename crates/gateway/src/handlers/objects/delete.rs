@@ -83,7 +83,7 @@ fn parse_target(object: &mut Children) -> S3Result<Target> {
     let modified_date = object.take_text("LastModifiedTime")?;
     let size = object.take_value("Size")?;
     conditions.extend(create_delete_conditions(modified_date.as_deref().map(str::trim), size)?);
-    let version_id = object.take_text("VersionId")?.filter(|id| !id.is_empty());
+    let version_id = object.take_text("VersionId")?;
     Ok(Target { key: object.require_text("Key")?, version_id, conditions })
 }
 

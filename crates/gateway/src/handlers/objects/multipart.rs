@@ -2,10 +2,10 @@
 
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_index::rows::{UploadId, UploadSummary};
+use groupstore_index::rows::{ObjectSummary, UploadId, UploadSummary};
 use groupstore_object_store::{
     ChecksumCipher, CompletedPart, CompletionRequest, CustomerKeyError, GatewayError,
-    MAX_PART_NUMBER, PartTarget, check_customer_key,
+    MAX_PART_NUMBER, PartTarget, Written, check_customer_key,
 };
 use groupstore_s3_protocol::checksums::{
     ExpectedDigest, check_type_header, insert_scheme, parse_scheme, take_checksum, write_checksum,
@@ -74,7 +74,8 @@ fn parse_completed_part(part: &mut Children) -> S3Result<CompletedPart> {
     // Some clients return the elements of ListParts. The ETag already determines the part.
     part.take_text("Size")?;
     part.take_text("LastModified")?;
-    Ok(CompletedPart { part_number, md5, checksum: take_checksum(part)? })
+    let (checksum_algorithm, checksum) = take_checksum(part)?.unzip();
+    Ok(CompletedPart { part_number, md5, checksum, checksum_algorithm })
 }
 
 fn parse_completed_parts(xml: &[u8]) -> S3Result<Vec<CompletedPart>> {
@@ -92,12 +93,12 @@ fn parse_completed_parts(xml: &[u8]) -> S3Result<Vec<CompletedPart>> {
 }
 
 /// Checks the customer key and the checksum type that a completion may repeat from its upload.
-/// Returns whether the request's headers describe the upload's encryption.
+/// Returns whether the request's headers describe the upload's encryption, if the upload exists.
 async fn check_upload(
     service: &Service,
     request: &Request<'_>,
     upload_id: UploadId,
-) -> RequestResult<bool> {
+) -> RequestResult<Option<bool>> {
     let upload = match service
         .objects
         .list_parts(request.context, &request.get_object(), upload_id, 0, 0)
@@ -105,7 +106,7 @@ async fn check_upload(
     {
         Ok(stored) => stored.upload.summary,
         // The request may be the retry of a completion.
-        Err(GatewayError::Rejected(Rejection::NoSuchUpload)) => return Ok(false),
+        Err(GatewayError::Rejected(Rejection::NoSuchUpload)) => return Ok(None),
         Err(error) => return Err(error.into()),
     };
     check_type_header(&request.head.headers, upload.checksum_scheme)?;
@@ -114,7 +115,26 @@ async fn check_upload(
     if !has_key && upload.checksum_scheme.is_some() {
         Err(GatewayError::from(CustomerKeyError::Missing))?;
     }
-    Ok(has_key)
+    Ok(Some(has_key))
+}
+
+/// Whether the request's headers describe the encryption of the object that `upload_id` became.
+async fn has_object_key(
+    service: &Service,
+    request: &Request<'_>,
+    upload_id: UploadId,
+    written: &Written<ObjectSummary>,
+) -> RequestResult<bool> {
+    let object = request.get_object();
+    match service.objects.get_version(request.context, &object, written.version_id).await {
+        Ok(row) => Ok(row.as_object().is_some_and(|row| {
+            let key = request.encryption.customer_key.as_ref();
+            row.is_completion_of(upload_id, written.value.digest.etag)
+                && check_customer_key(row.value.customer_key_check.as_ref(), key).is_ok()
+        })),
+        Err(GatewayError::Rejected(_)) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Whether the request has the customer key of `upload`, or both have none. Fails for a wrong key.
@@ -131,17 +151,24 @@ pub async fn complete_multipart_upload(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let head = &request.head;
+    let mut expected_digest = ExpectedDigest::parse(&head.headers)?;
+    let upload_id = parse_upload_id(&head.query)?;
     let completion = CompletionRequest {
-        upload_id: parse_upload_id(&head.query)?,
+        upload_id,
         parts: parse_completed_parts(request.get_document())?,
         min_part_size: MIN_PART_SIZE,
         expected_size: parse_value(&head.headers, "x-amz-mp-object-size")?,
-        expected_checksum: ExpectedDigest::parse(&head.headers)?.take_object_checksum()?,
+        checksum_algorithm: expected_digest.algorithm(),
+        expected_checksum: expected_digest.take_object_checksum()?,
     };
     let mut write = request.create_write(service)?;
     write.conditions = parse_write_conditions(&head.headers)?;
-    let is_encryption_known = check_upload(service, request, completion.upload_id).await?;
+    let has_key = check_upload(service, request, upload_id).await?;
     let written = service.objects.complete_upload(request.context, write, completion).await?;
+    let is_encryption_known = match has_key {
+        Some(has_key) => has_key,
+        None => has_object_key(service, request, upload_id, &written).await?,
+    };
     let mut response = create_xml_response("CompleteMultipartUploadResult", |xml| {
         xml.write_text("Location", head.format_object_url(request.is_https));
         xml.write_text("Bucket", &head.bucket);

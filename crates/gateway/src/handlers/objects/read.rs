@@ -11,7 +11,7 @@ use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::{ByteRange, ConditionSubject};
 use groupstore_s3_protocol::headers::{format_header_value, get_text};
 use groupstore_s3_protocol::policy::RequestOption;
-use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
+use groupstore_s3_protocol::timestamps::format_http_date;
 use groupstore_s3_protocol::versions::insert_version_id;
 use groupstore_s3_protocol::{Head, Operation, S3Result, s3_error};
 use groupstore_types::object::Checksum;
@@ -52,10 +52,8 @@ struct Selection<'a> {
 
 fn select_bytes<'a>(head: &Head, row: &'a ObjectRow) -> S3Result<Selection<'a>> {
     let digest = &row.value.digest;
-    let is_unchanged = |validator: &str| {
-        validator.trim_matches('"') == digest.etag.to_string()
-            || parse_date(validator) == Some(row.modified_unix_ms / 1000)
-    };
+    // A date is no strong validator, because two versions can be written within one second.
+    let is_unchanged = |validator: &str| validator.trim_matches('"') == digest.etag.to_string();
     // HTTP ignores a range that the server cannot parse.
     let range_text = get_text(&head.headers, header::RANGE).unwrap_or_default();
     match (head.query.parse_value("partNumber")?, ByteRange::parse(range_text)) {

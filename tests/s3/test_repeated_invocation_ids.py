@@ -1,0 +1,102 @@
+"""A duplicate is never applied, and never acknowledged if it may be another process's write."""
+
+import datetime
+import uuid
+
+import botocore.auth
+import pytest
+
+from request_headers import add_headers
+from s3_clients import create_client, expect_error, list_keys, read_object
+
+CPP_USER_AGENT = "aws-sdk-cpp/1.11.500"
+
+
+@pytest.fixture
+def target(bucket):
+    return {"Bucket": bucket, "Key": "photo"}
+
+
+@pytest.fixture
+def send_attempt(cluster, target):
+    """Sends requests that share one invocation ID, signed at a chosen offset from a fixed time."""
+    client = create_client(cluster)
+    invocation_id = str(uuid.uuid4())
+    start_time = botocore.auth.get_current_datetime()
+
+    def send_request(operation, user_agent, attempt_number=1, offset_seconds=0, **arguments):
+        headers = {
+            "User-Agent": user_agent,
+            "amz-sdk-invocation-id": invocation_id,
+            "amz-sdk-request": f"attempt={attempt_number}",
+        }
+        signed_time = start_time + datetime.timedelta(seconds=offset_seconds)
+        with pytest.MonkeyPatch.context() as monkeypatch, add_headers(client, headers):
+            monkeypatch.setattr(botocore.auth, "get_current_datetime", lambda: signed_time)
+            return getattr(client, operation)(**target, **arguments)
+
+    return send_request
+
+
+@pytest.mark.parametrize("user_agent", ["aws-cli/2", f"{CPP_USER_AGENT} CRTS3NativeClient/0.1.x"])
+def test_retry_marked_as_first_attempt_is_not_applied(
+    send_attempt, writer, bucket, target, user_agent
+):
+    etag = send_attempt("put_object", user_agent, Body=b"old")["ETag"]
+    writer.put_object(**target, Body=b"new")
+    assert send_attempt("put_object", user_agent, offset_seconds=1, Body=b"old")["ETag"] == etag
+    assert read_object(writer, bucket, "photo") == b"new"
+
+
+def test_first_attempt_signed_after_its_retry_is_not_applied(send_attempt, writer, bucket, target):
+    send_attempt("put_object", "Boto3", attempt_number=2, Body=b"old")
+    writer.put_object(**target, Body=b"new")
+    send_attempt("put_object", "Boto3", offset_seconds=5, Body=b"old")
+    assert read_object(writer, bucket, "photo") == b"new"
+
+
+def test_cpp_first_attempt_signed_after_a_retry_is_refused(send_attempt, writer, bucket, target):
+    send_attempt("put_object", CPP_USER_AGENT, attempt_number=2, Body=b"old")
+    writer.put_object(**target, Body=b"new")
+    with expect_error("OperationAborted"):
+        send_attempt("put_object", CPP_USER_AGENT, offset_seconds=5, Body=b"old")
+    assert read_object(writer, bucket, "photo") == b"new"
+
+
+@pytest.mark.parametrize("attempt_number", [1, 2])
+@pytest.mark.parametrize(
+    "operation", ["put_object", "delete_object", "copy_object", "put_object_tagging"]
+)
+def test_cpp_duplicate_succeeds_only_while_its_effect_holds(
+    send_attempt, writer, bucket, target, operation, attempt_number
+):
+    arguments = {
+        "put_object": {"Body": b"old"},
+        "copy_object": {"CopySource": f"{bucket}/source"},
+        "put_object_tagging": {"Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}},
+    }.get(operation, {})
+    for key in "source", "photo":
+        writer.put_object(Bucket=bucket, Key=key, Body=b"initial")
+    send_attempt(operation, CPP_USER_AGENT, **arguments)
+    send_attempt(operation, CPP_USER_AGENT, attempt_number, **arguments)
+    writer.put_object(**target, Body=b"new")
+    with expect_error("OperationAborted"):
+        send_attempt(operation, CPP_USER_AGENT, attempt_number, **arguments)
+    assert read_object(writer, bucket, "photo") == b"new"
+
+
+def test_cpp_duplicate_copy_of_a_changed_source_is_refused(send_attempt, writer, bucket):
+    writer.put_object(Bucket=bucket, Key="source", Body=b"old")
+    send_attempt("copy_object", CPP_USER_AGENT, CopySource=f"{bucket}/source")
+    writer.put_object(Bucket=bucket, Key="source", Body=b"new")
+    with expect_error("OperationAborted"):
+        send_attempt("copy_object", CPP_USER_AGENT, CopySource=f"{bucket}/source")
+    assert read_object(writer, bucket, "photo") == b"old"
+
+
+def test_cpp_duplicate_gets_no_closed_upload(send_attempt, writer, bucket, target):
+    upload_id = send_attempt("create_multipart_upload", CPP_USER_AGENT)["UploadId"]
+    writer.abort_multipart_upload(**target, UploadId=upload_id)
+    with expect_error("OperationAborted"):
+        send_attempt("create_multipart_upload", CPP_USER_AGENT)
+    assert list_keys(writer, bucket) == []
