@@ -18,7 +18,9 @@ from typing import Any, Self
 REPOSITORY = Path(__file__).resolve().parent.parent
 BINARY = os.environ.get("GROUPSTORE_BINARY", str(REPOSITORY / "target/release/groupstore"))
 FIRST_EPHEMERAL_PORT = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-BASE_PORTS = range(10_000, FIRST_EPHEMERAL_PORT - 500, 500)
+# The released fixtures store ports just above multiples of 500. A node does not start while another
+# copy of its fixture runs there.
+BASE_PORTS = range(10_250, FIRST_EPHEMERAL_PORT - 500, 500)
 
 Node = dict[str, Any]
 

@@ -1,6 +1,6 @@
 """Runs the cases of storage disks and maintenance."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -13,7 +13,6 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("storage/drain_without_space", 60, TIMING_BUG),
     Case("operations/impossible_drain_fills_disks", 40, TIMING_BUG),
     Case("storage/full_disk_restart", 23, TIMING_BUG),
-    Case("storage/corrupt_identity_stops_node", 7, KNOWN_BUG),
     Case("storage/scrub_reads_page_cache", 7, TIMING_BUG),
     Case("storage/hold_keeps_freeing", 60, TIMING_BUG),
     Case("storage/live_copy_rollback", 27, TIMING_BUG),

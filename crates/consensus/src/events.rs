@@ -46,7 +46,7 @@ pub enum Event {
     StoreFlushed {
         end_file_id: u64,
     },
-    /// A read found damage in the store. The node keeps running until it can be rebuilt.
+    /// An operation found damage in the store. The node keeps running until it can be rebuilt.
     StoreDamaged(CorruptionError),
     /// A read found damage in a log file.
     LogDamaged {
@@ -117,13 +117,17 @@ impl EventSender {
         tokio::spawn(async move { events.send_result(work.await) });
     }
 
-    /// Like [`Self::spawn_critical`], for work that blocks.
+    /// Like [`Self::spawn_critical`], for work that blocks on the store. Damage does not stop the
+    /// node, whose log may still be needed for a quorum.
     pub fn spawn_blocking(
         &self,
         environment: &Environment,
         work: impl FnOnce() -> io::Result<Option<Event>> + Send + 'static,
     ) {
         let events = self.clone();
-        environment.system.spawn_blocking(Box::new(move || events.send_result(work())));
+        environment.system.spawn_blocking(Box::new(move || match work() {
+            Err(error) if events.report_if_corrupt(&error) => {}
+            result => events.send_result(result),
+        }));
     }
 }

@@ -42,6 +42,8 @@ pub struct HealthReport {
     /// The follower discards appends until its disk or store has caught up.
     pub is_congested: bool,
     pub can_lead: bool,
+    /// The follower's log is below its floor, so it may lack entries that it once acknowledged.
+    pub is_rejoining: bool,
     /// The number of groups that the follower's node leads.
     pub leader_count: usize,
     /// Present if the follower accepts the leader.

@@ -20,6 +20,7 @@ mod messages;
 mod node;
 mod peers;
 mod pending_read;
+mod processes;
 mod proposals;
 pub mod protocol;
 mod queries;
@@ -48,6 +49,7 @@ pub use keyspace::{RaftGroupMeta, Reader, RowPrefix};
 pub use node::{
     ConsensusNode, HookStatus, NodeCondition, NodeOptions, NodeResources, PassHook, StorePasses,
 };
+pub use processes::FencedError;
 pub use row_cache::RowCache;
 use serde::{Deserialize, Serialize};
 pub use snapshot::{compute_next_key, read_page};

@@ -46,6 +46,14 @@ impl PeerState {
         self.silent_ticks <= MAX_TIMELY_TICKS && !self.is_disconnected
     }
 
+    pub fn is_absent(&self) -> bool {
+        self.silent_ticks > FAILOVER_TICKS
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        self.heartbeat.is_some_and(|heartbeat| heartbeat.is_rejoining)
+    }
+
     /// Frames that arrive meanwhile were probably sent by a process that has since died.
     pub fn has_just_disconnected(&self, tick_count: u64) -> bool {
         self.is_disconnected && tick_count <= self.disconnection_tick + LATE_FRAME_TICKS
@@ -81,14 +89,13 @@ impl Peers {
 
     /// Whether some peer has failed so recently that its groups may still be electing.
     pub fn has_recent_failure(&self) -> bool {
-        self.0.values().any(|peer| !peer.is_timely() && peer.silent_ticks <= FAILOVER_TICKS)
+        self.0.values().any(|peer| !peer.is_timely() && !peer.is_absent())
     }
 
     /// Whether some peer is catching up, or has been absent for at most `max_absent_ticks`.
     pub fn expects_catch_up(&self, max_absent_ticks: u32) -> bool {
         self.0.values().any(|peer| {
-            let is_rejoining = peer.heartbeat.is_some_and(|heartbeat| heartbeat.is_rejoining);
-            peer.silent_ticks <= max_absent_ticks && (is_rejoining || !peer.is_timely())
+            peer.silent_ticks <= max_absent_ticks && (peer.is_rejoining() || !peer.is_timely())
         })
     }
 }

@@ -74,6 +74,9 @@ pub struct ReplicaLog {
     pub applied: EntryId,
     /// Entries up to this index are applied and synced, so `raft` needs them only for followers.
     pub released_index: u64,
+    /// Committed entries up to this index have left the cache unapplied, because the store is
+    /// damaged. 0 if none has. `raft` treats them as applied.
+    pub abandoned_index: u64,
     /// The entry before the first one.
     base: EntryId,
     entry_count: usize,
@@ -127,8 +130,9 @@ impl ReplicaLog {
     }
 
     pub fn list_memberships(&self) -> KnownMemberships {
-        let uncommitted =
-            self.list_entries_after(self.applied.index).filter_map(Membership::from_entry);
+        let uncommitted = self
+            .list_entries_after(self.applied.index.max(self.abandoned_index))
+            .filter_map(Membership::from_entry);
         KnownMemberships {
             committed: self.membership.clone(),
             uncommitted: uncommitted.filter(|later| later.index > self.membership.index).collect(),
@@ -205,6 +209,11 @@ impl ReplicaLog {
         if self.cache.capacity() > MIN_CACHE_CAPACITY.max(4 * self.cache.len()) {
             self.cache.shrink_to(MIN_CACHE_CAPACITY.max(2 * self.cache.len()));
         }
+    }
+
+    pub fn abandon_entries(&mut self, last_index: u64) {
+        self.abandoned_index = self.abandoned_index.max(last_index);
+        while self.evict_oldest(last_index) {}
     }
 
     fn evict_oldest(&mut self, max_index: u64) -> bool {

@@ -1,6 +1,6 @@
 //! Delivers Raft messages, coalesced across groups into one frame per peer and lane.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use groupstore_rpc::{Client, Lane, Method};
@@ -12,7 +12,8 @@ use tokio::time::Instant;
 
 use crate::RaftGroupId;
 use crate::messages::{RaftGroupMessage, WireMessage};
-use crate::peers::{Epoch, NodeHeartbeat};
+use crate::peers::{Epoch, NodeHeartbeat, Peers};
+use crate::processes::{ProcessId, ProcessTable};
 use crate::protocol::{AddressBook, Peer};
 use crate::write_set::WriteSet;
 
@@ -34,13 +35,23 @@ impl<const IS_DATA: bool> Method for Deliver<IS_DATA> {
 #[derive(Serialize, Deserialize)]
 pub struct MessageBatch {
     pub sender: Peer,
+    pub process_id: ProcessId,
+    /// Sent with `known_peers`, and in every frame while a peer of the sender is rejoining.
+    pub fenced_ids: Vec<ProcessId>,
     pub recipient_id: NodeId,
     pub heartbeat: NodeHeartbeat,
     /// The sender's own wall clock.
     pub unix_time_ms: u64,
     /// Periodically the sender's address book, through which new members become known.
-    pub known_peers: Vec<Peer>,
+    pub known_peers: Vec<KnownPeer>,
     pub messages: Vec<(RaftGroupId, RaftGroupMessage)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct KnownPeer {
+    pub peer: Peer,
+    /// The sender currently receives frames that state this address.
+    pub is_timely: bool,
 }
 
 /// One of the two connections to a peer.
@@ -68,6 +79,10 @@ pub struct ReadProbeMessage {
 pub struct Transport {
     pub client: Client,
     local: Peer,
+    pub process_id: ProcessId,
+    pub processes: ProcessTable,
+    pub has_rejoining_peer: bool,
+    timely_peer_ids: BTreeSet<NodeId>,
     /// Bounds the unsent entries of all peers together.
     max_queued_bytes: usize,
     /// The nodes that share a group with this one. `addresses` also keeps all former ones.
@@ -93,6 +108,10 @@ impl Transport {
         let epoch = Epoch(u64::from_le_bytes(client.environment().generate_bytes()));
         Self {
             heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
+            process_id: ProcessId(epoch.0.to_le_bytes()),
+            processes: ProcessTable::default(),
+            has_rejoining_peer: false,
+            timely_peer_ids: BTreeSet::new(),
             read_probes: Vec::new(),
             frame_counter: get_event_counter("raft_frame"),
             client,
@@ -103,6 +122,32 @@ impl Transport {
             next_announcements: BTreeMap::new(),
             frames: BTreeMap::new(),
             snapshot_requests: Vec::new(),
+        }
+    }
+
+    pub fn observe_peers(&mut self, peers: &Peers) {
+        self.has_rejoining_peer = peers.0.values().any(|peer| peer.is_rejoining());
+        let timely_peers = peers.0.iter().filter(|(_, peer)| peer.is_timely());
+        self.timely_peer_ids = timely_peers.map(|(node_id, _)| *node_id).collect();
+    }
+
+    /// All other frames for `peer.node_id` go to the address of the process that replaced it.
+    pub fn notify_fenced_process(&self, peer: &Peer, process_id: ProcessId) {
+        let batch =
+            MessageBatch { fenced_ids: vec![process_id], ..self.create_batch(peer.node_id) };
+        drop(self.client.send(&peer.address, &Deliver::<false>(batch), usize::MAX));
+    }
+
+    fn create_batch(&self, recipient_id: NodeId) -> MessageBatch {
+        MessageBatch {
+            sender: self.local.clone(),
+            process_id: self.process_id,
+            fenced_ids: Vec::new(),
+            recipient_id,
+            unix_time_ms: self.client.environment().system.get_unix_time_ms(),
+            heartbeat: self.heartbeat,
+            known_peers: Vec::new(),
+            messages: Vec::new(),
         }
     }
 
@@ -187,20 +232,20 @@ impl Transport {
                 if *next_announcement <= now {
                     *next_announcement = now + ADDRESS_ANNOUNCEMENT_INTERVAL;
                     let addresses = self.addresses.clone().into_iter();
-                    known_peers
-                        .extend(addresses.map(|(node_id, address)| Peer { node_id, address }));
+                    known_peers.extend(addresses.map(|(node_id, address)| KnownPeer {
+                        peer: Peer { node_id, address },
+                        is_timely: self.timely_peer_ids.contains(&node_id),
+                    }));
                 }
             }
             data_frame_count += u32::from(is_data);
             self.frame_counter.inc();
-            let batch = MessageBatch {
-                sender: self.local.clone(),
-                recipient_id,
-                unix_time_ms: self.client.environment().system.get_unix_time_ms(),
-                heartbeat: self.heartbeat,
-                known_peers,
-                messages: frame.messages,
-            };
+            let mut batch = self.create_batch(recipient_id);
+            if self.has_rejoining_peer || !known_peers.is_empty() {
+                batch.fenced_ids = self.processes.list_fenced_ids();
+            }
+            batch.known_peers = known_peers;
+            batch.messages = frame.messages;
             let result = if is_data {
                 self.client.send(address, &Deliver::<true>(batch), max_peer_bytes)
             } else {

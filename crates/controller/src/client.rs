@@ -92,6 +92,11 @@ impl ControllerClient {
         self.groups.set_replicas(CONTROLLER_RAFT_GROUP_ID, peers);
     }
 
+    pub fn remove_seed_address(&self, address: &str) {
+        self.shared.seed_addresses.lock().retain(|seed| seed != address);
+        self.add_seed_addresses(&[]);
+    }
+
     /// Returns a client on other connections, which shares this one's present and future seeds.
     pub fn with_rpc_client(&self, client: Client) -> Self {
         let shared =

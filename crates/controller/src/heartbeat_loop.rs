@@ -125,5 +125,10 @@ fn is_registration_obsolete(
                 || disk.state != DiskState::Active && !disk.is_draining && !report.has_failed
         })
     };
-    !map.nodes.contains_key(&node_id) || reports.iter().any(needs_incarnation)
+    // An index node's earlier process is fenced by its peers instead.
+    let is_replaced =
+        map.nodes.get(&node_id).zip(initial_map.nodes.get(&node_id)).is_some_and(|(node, own)| {
+            node.role == Role::Storage && node.registered_version > own.registered_version
+        });
+    is_replaced || !map.nodes.contains_key(&node_id) || reports.iter().any(needs_incarnation)
 }

@@ -6,6 +6,7 @@
 
 mod queue;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -36,6 +37,8 @@ struct PoolState {
     jobs: JobQueue,
     /// Indexed by priority.
     worker_counts: [usize; 2],
+    /// The groups of batches that failed. Their later jobs are dropped.
+    failed_group_ids: BTreeSet<RaftGroupId>,
 }
 
 /// One store write, and what is reported after it.
@@ -139,13 +142,20 @@ impl ApplyPool {
         self.submitted_jobs.push(SubmittedJob { group_id, job, priority: Priority::Foreground });
     }
 
+    /// Whether no further entry of `group_id` will ever be applied.
+    pub fn has_failed(&self, group_id: RaftGroupId) -> bool {
+        self.workers.state.lock().failed_group_ids.contains(&group_id)
+    }
+
     pub fn dispatch_jobs(&mut self, is_tick: bool) {
         if self.submitted_jobs.is_empty() && !is_tick {
             return;
         }
         let mut state = self.workers.state.lock();
         for SubmittedJob { group_id, job, priority } in self.submitted_jobs.drain(..) {
-            state.jobs.push_job(group_id, job, priority);
+            if !state.failed_group_ids.contains(&group_id) {
+                state.jobs.push_job(group_id, job, priority);
+            }
         }
         drop(state);
         for priority in Priority::ALL {
@@ -188,8 +198,13 @@ impl Workers {
             self.start_worker(state, Priority::Foreground);
             let start = Instant::now();
             let mut output = Output::default();
-            batch.iter_mut().try_for_each(|work| self.run_jobs(work, &mut output))?;
-            self.write_output(output)?;
+            let result = batch.iter_mut().try_for_each(|work| self.run_jobs(work, &mut output));
+            if let Err(error) = result.and_then(|()| self.write_output(output)) {
+                let mut state = self.state.lock();
+                state.worker_counts[priority as usize] -= 1;
+                state.failed_group_ids.extend(batch.iter().map(|work| work.group_id));
+                return Err(error);
+            }
             match priority {
                 Priority::Foreground => observe_stage!("index_apply", start),
                 Priority::Background => observe_stage!("index_follower_apply", start),

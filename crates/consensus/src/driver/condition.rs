@@ -31,8 +31,13 @@ impl Driver {
         self.context.disk_delay = compute_age(oldest_io);
         let applies = self.replicas.list_awake().filter_map(Replica::find_oldest_unfinished_apply);
         let stall = compute_age(applies.chain(oldest_io).chain(self.log_files.flush_start).min());
+        let is_disk_full = !self.context.budget.accepts_snapshots();
+        if std::mem::replace(&mut self.condition.is_disk_full, is_disk_full) != is_disk_full {
+            self.space_freed_at = (!is_disk_full).then(Instant::now);
+        }
+        // The time that an I/O waited for space does not show a hung disk.
+        let stall = self.space_freed_at.map_or(stall, |time| stall.min(time.elapsed()));
         self.condition.disk_stall = (stall >= self.disk_timeout).then_some(stall);
-        self.condition.is_disk_full = !self.context.budget.accepts_snapshots();
         let is_degraded =
             self.condition.disk_stall.is_some() || self.condition.corruption.is_some();
         if std::mem::replace(&mut self.context.is_degraded, is_degraded) != is_degraded {

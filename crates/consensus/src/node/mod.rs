@@ -49,7 +49,7 @@ use crate::{
 };
 
 const HAND_OFF_TIMEOUT: Duration = Duration::from_secs(2);
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// What a call is charged besides its input.
 const CALL_OVERHEAD_BYTES: usize = 256;
@@ -367,7 +367,7 @@ impl ConsensusNode {
     }
 
     /// Prepares for a shutdown, which must follow: transfers the leaderships, and leaves each
-    /// replica's floor with a peer. Returns within three seconds.
+    /// replica's floor with a peer. Returns within seven seconds.
     pub async fn hand_off_leadership(&self) {
         self.transfer_leaderships().await;
         let continue_handovers = |driver: &mut Driver| {
@@ -381,7 +381,11 @@ impl ConsensusNode {
                 sleep(HANDOVER_POLL_INTERVAL).await;
             }
         };
-        if timeout(HANDOVER_TIMEOUT, hand_over).await.is_err() {
+        timeout(HANDOVER_TIMEOUT, hand_over).await.ok();
+        let is_incomplete = self.driver.request_answer(|driver, sender| {
+            sender.send(driver.replicas.list_all().any(Replica::is_handover_incomplete)).ok();
+        });
+        if is_incomplete.await.unwrap_or(true) {
             tracing::warn!("after its restart, this node needs all other replicas of some shards");
         }
     }

@@ -210,7 +210,7 @@ impl StorePasses {
             PassKind::Verify => Vec::new(),
             PassKind::Erase => self.fetch_read_indexes().await?,
         };
-        // A compaction that meets damage stops the node at once, even if its groups need it.
+        // A compaction that meets damage stops all writes to the store.
         self.run_task(StoreTask::Verify, Some(kind)).await?;
         match kind {
             PassKind::Verify => drop(self.node.verify_log().await?),

@@ -35,8 +35,9 @@ impl Replica {
     /// A congested leader proposes nothing. A congested follower discards appends and asks its
     /// leader to send none. True only while the local disk or store has work that ends the congestion.
     pub(super) fn is_congested(&self) -> bool {
-        let has_backlog = self.node.raft.raft_log.committed > self.log().applied.index
-            || !self.pending_writes.is_empty();
+        let finished_index = self.log().applied.index.max(self.log().abandoned_index);
+        let has_backlog =
+            self.node.raft.raft_log.committed > finished_index || !self.pending_writes.is_empty();
         (has_backlog && self.log().exceeds_memory_quota())
             || self.pending_writes.len() >= MAX_PENDING_WRITES
     }
@@ -82,6 +83,19 @@ impl Replica {
             let replicated_index =
                 followers.fold(u64::MAX, |index, (_, peer)| index.min(peer.matched));
             self.log_mut().evict_released_entries(replicated_index, context.max_released_bytes);
+        }
+        // Its group may need it for a quorum, or as the only possible leader,
+        // so it must not stay congested.
+        if context.is_degraded
+            && self.node.raft.state != raft::StateRole::Leader
+            && self.log().exceeds_memory_quota()
+            && context.apply_pool.has_failed(self.group_id)
+        {
+            let last_index = self.submitted_index.min(self.node.raft.raft_log.persisted);
+            self.log_mut().abandon_entries(last_index);
+            if last_index > self.node.raft.raft_log.applied {
+                self.node.advance_apply_to(last_index);
+            }
         }
         self.log_mut().charge_memory(&context.log_memory);
     }

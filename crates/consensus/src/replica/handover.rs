@@ -10,7 +10,7 @@ use crate::peers::PeerState;
 use crate::rejoin::Floor;
 use crate::rejoin::handover::HandoverMessage;
 
-/// A replica has at most one in its process's lifetime, and so only one custodian.
+/// `custodian_id` is final once `is_silent` is set, so only one peer ever receives the floor.
 pub struct Handover {
     custodian_id: NodeId,
     /// Set by the first challenge, and never cleared.
@@ -25,18 +25,50 @@ impl Replica {
             && self.log().list_memberships().allows_handover([context.node_id, peer])
     }
 
-    /// Sends the next request of a stopping replica. Returns false once there is none.
+    /// The voters that can take this replica's floor and may be running, best first.
+    fn list_custodians<'a>(&self, context: &'a Context) -> Vec<(NodeId, &'a PeerState)> {
+        let voters = self.log().membership.voters.iter().copied();
+        let mut custodians: Vec<_> = (voters.filter(|id| self.can_hand_over(context, *id)))
+            .filter_map(|id| Some((id, context.peers.get(id)?)))
+            .filter(|(_, peer)| !peer.is_disconnected)
+            .collect();
+        custodians.sort_by_key(|(id, peer)| {
+            (!peer.is_timely(), self.get_leader_id() != Some(*id), peer.is_rejoining())
+        });
+        custodians
+    }
+
+    /// Whether the group allows a handover, and no custodian has confirmed this replica's floor.
+    pub fn is_handover_incomplete(&self) -> bool {
+        self.log().membership.voters.len() == 3
+            && !self.handover.as_ref().is_some_and(|handover| handover.is_stored)
+    }
+
+    /// Sends the next request of a stopping replica. Returns false once the floor is stored, or no
+    /// running peer can store it.
     pub fn continue_handover(&mut self, context: &mut Context) -> bool {
-        if self.handover.is_none() && self.leader_term.is_none() {
-            let is_timely = |id: &NodeId| context.peers.get(*id).is_some_and(PeerState::is_timely);
-            let voters = self.log().membership.voters.iter().copied();
-            self.handover = (self.get_leader_id().into_iter().chain(voters))
-                .find(|id| is_timely(id) && self.can_hand_over(context, *id))
-                .map(|custodian_id| Handover { custodian_id, is_silent: false, is_stored: false });
-        }
-        let Some(Handover { custodian_id, is_stored: false, .. }) = self.handover else {
-            return false;
+        let custodians = self.list_custodians(context);
+        let custodian_id = match self.handover {
+            Some(Handover { custodian_id, is_silent: true, is_stored }) => {
+                if is_stored || custodians.iter().all(|(id, _)| *id != custodian_id) {
+                    return false;
+                }
+                custodian_id
+            }
+            _ => {
+                let Some(&(custodian_id, peer)) = custodians.first() else { return false };
+                if !peer.is_timely() {
+                    return true;
+                }
+                self.handover = Some(Handover { custodian_id, is_silent: false, is_stored: false });
+                custodian_id
+            }
         };
+        // No follower took the leadership in time.
+        if let Some(term) = self.leader_term {
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+            self.observe_leadership();
+        }
         let request = HandoverMessage::Request { membership_index: self.log().membership.index };
         context.transport.queue_message(
             self.group_id,

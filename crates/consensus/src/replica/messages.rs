@@ -52,7 +52,12 @@ impl Replica {
             }
             RaftGroupMessage::LeadershipAcceptance => self.transfer_for_balance(sender_id),
             RaftGroupMessage::WriteSet(write_set) => self.receive_write_set(write_set),
-            RaftGroupMessage::Health(report) => self.health.record_report(sender_id, report),
+            RaftGroupMessage::Health(report) => {
+                self.health.record_report(sender_id, report);
+                if report.is_rejoining {
+                    self.probe_follower_log(sender_id);
+                }
+            }
         }
     }
 
@@ -142,6 +147,7 @@ impl Replica {
             peak_delay_ms: self.health.peak_delay_ms(),
             is_congested: self.is_congested(),
             can_lead: self.can_lead(context) && !context.is_degraded,
+            is_rejoining: self.is_rejoining(),
             leader_count: context.leader_count,
             epochs,
         };
@@ -166,6 +172,18 @@ impl Replica {
         let log = &self.node.raft.raft_log;
         let index = heartbeat.commit.min(log.last_index());
         if log.match_term(index, heartbeat.term) { index } else { 0 }
+    }
+
+    /// `raft` sends nothing to a follower that has acknowledged the whole log. One that has lost
+    /// entries rejects this empty append.
+    fn probe_follower_log(&mut self, follower_id: NodeId) {
+        let raft = &mut self.node.raft;
+        let last_index = raft.raft_log.last_index();
+        if self.leader_term.is_some()
+            && raft.prs().get(follower_id.0).is_some_and(|progress| progress.matched == last_index)
+        {
+            raft.send_append(follower_id.0);
+        }
     }
 
     /// `raft` ignores a rejection of what a follower has acknowledged, and would never repair it.

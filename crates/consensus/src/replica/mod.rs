@@ -30,6 +30,7 @@ use self::handover::Handover;
 use self::rejoining::Barrier;
 use self::steady::SteadyState;
 use self::writes::PendingWrite;
+use crate::RaftGroupId;
 use crate::context::Context;
 use crate::events::{Event, RaftGroupEvent};
 use crate::health::HealthTracker;
@@ -41,7 +42,6 @@ use crate::replica_log::ReplicaLog;
 use crate::snapshot::ChunkId;
 use crate::throttle::ThrottleState;
 use crate::wire::{EntryId, Membership};
-use crate::{RaftGroupId, ReplicaThrottle};
 
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 const MAX_IN_FLIGHT_MESSAGES: usize = 32;
@@ -154,10 +154,6 @@ impl Replica {
 
     pub fn log_mut(&mut self) -> &mut ReplicaLog {
         self.node.mut_store()
-    }
-
-    pub fn set_throttle(&mut self, settings: ReplicaThrottle) {
-        self.throttle = ThrottleState::new(settings);
     }
 
     /// Whether an effect other than an apply will still report back.

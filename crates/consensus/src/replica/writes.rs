@@ -7,15 +7,17 @@ use std::io;
 
 use groupstore_commit_log::Position;
 use groupstore_types::NodeId;
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{ProgressState, Ready, StateRole};
 use tokio::time::Instant;
 
 use super::Replica;
+use crate::ReplicaThrottle;
 use crate::context::Context;
 use crate::events::{Event, RaftGroupEvent};
 use crate::messages::RaftGroupMessage;
 use crate::shared_log::encode_record;
+use crate::throttle::ThrottleState;
 use crate::wire::{EntryId, Membership};
 
 /// Further messages that wait for one write are dropped, and Raft retransmits them.
@@ -61,7 +63,7 @@ impl Replica {
                 self.scanned_index
             );
             // Only barriers, memberships and a leader's first entry have no commands.
-            if entry.data.is_empty() {
+            if entry.data.is_empty() && !self.is_first_entry_of_leader(entry) {
                 self.custodian.discard_floors();
             }
             self.log_mut().append_entry(entry.clone());
@@ -93,6 +95,19 @@ impl Replica {
             None => self.node.on_persist_ready(ready_number),
         }
         memberships.into_iter().try_for_each(|membership| self.activate_membership(membership))
+    }
+
+    /// A leader appends this entry as it is elected, so it is never a barrier.
+    fn is_first_entry_of_leader(&self, entry: &Entry) -> bool {
+        let previous_term = self.node.raft.raft_log.term(entry.index - 1);
+        entry.entry_type == EntryType::EntryNormal
+            && previous_term.is_ok_and(|term| (1..entry.term).contains(&term))
+    }
+
+    /// Replaces the throttle, also for the writes that the previous one still delays.
+    pub fn set_throttle(&mut self, settings: ReplicaThrottle) {
+        self.throttle = ThrottleState::new(settings);
+        self.pending_writes.iter_mut().for_each(|write| write.throttled_until = None);
     }
 
     /// Returns the newly committed memberships. `Ready` would offer an entry only after the local

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use super::manifest::NodePlan;
 use crate::node::lifecycle::REMOVED_EXIT_CODE;
 
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct NodeExit {
     pub name: String,

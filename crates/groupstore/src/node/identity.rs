@@ -1,5 +1,6 @@
 //! The identity that ties a data directory to its node and cluster.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -7,7 +8,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures::future::join_all;
 use groupstore_commit_log::{
-    DEFAULT_IO_TIMEOUT, Disk, FORMAT_VERSION, LocalDisk, read_state_file, write_state_file,
+    CorruptFileError, DEFAULT_IO_TIMEOUT, Disk, FORMAT_VERSION, LocalDisk, read_state_file,
+    write_state_file,
 };
 use groupstore_controller::{DiskLocations, Role};
 use groupstore_runtime::Environment;
@@ -20,9 +22,10 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::Node;
+use super::discovery::check_unique_process;
 use super::mounts::{NotMounted, is_unmounted};
 use super::quarantine::{is_foreign_entry, is_quarantine_entry};
-use super::seeds::{SEEDS_FILE_NAME, track_index_addresses};
+use super::seeds::{SEEDS_FILE_NAME, read_addresses, track_index_addresses};
 use crate::status::{find_disk_location, record_disk_locations};
 
 const FILE_NAME: &str = "identity";
@@ -43,6 +46,7 @@ pub fn generate_node_id(environment: &Environment) -> NodeId {
 fn is_disk_failure(error: &anyhow::Error) -> bool {
     error.is::<NotMounted>()
         || error.is::<Elapsed>()
+        || error.downcast_ref().is_some_and(CorruptFileError::is_cause_of)
         || error.downcast_ref().and_then(io::Error::raw_os_error).is_some()
 }
 
@@ -140,6 +144,13 @@ impl Node {
         for error in disk_errors {
             ensure!(opened.iter().any(|(_, identity)| identity.is_some()), error);
             raise_problem("unopened_disk", &error, format!("{error:#}; it runs without this disk"));
+        }
+
+        if let Some(node_id) = node_id {
+            let mut addresses = BTreeSet::from_iter(self.controller.list_seed_addresses());
+            let reads = opened.iter().map(|(disk, _)| read_addresses(&**disk, SEEDS_FILE_NAME));
+            addresses.extend(join_all(reads).await.into_iter().flatten());
+            check_unique_process(self.client(), node_id, &Vec::from_iter(addresses)).await?;
         }
 
         let node_id = node_id.unwrap_or_else(|| generate_node_id(environment));

@@ -11,21 +11,22 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use groupstore_archive::Archiver;
+use groupstore_commit_log::CorruptFileError;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::store::RocksStore;
 use groupstore_consensus::store::passes::PassKind;
 use groupstore_consensus::{
-    ConsensusNode, CorruptionError, HookStatus, NodeCondition, NodeOptions as ConsensusOptions,
-    NodeResources, PassHook, RowCache, StorePasses,
+    ConsensusNode, CorruptionError, FencedError, HookStatus, NodeCondition,
+    NodeOptions as ConsensusOptions, NodeResources, PassHook, RowCache, StorePasses,
 };
 use groupstore_controller::{
     ControllerClient, ControllerService, Role, ServiceOptions, add_space_handler,
 };
-use groupstore_rpc::Router;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
 
 use self::memory::MemoryBudget;
 use self::mirror::MirrorOptions;
+use super::discovery::search_for_peers;
 use super::faults::{FaultInjector, FaultOptions};
 use super::quarantine::{
     begin_quarantine, expire_quarantined_files, finish_quarantine, remove_quarantined_files,
@@ -33,6 +34,8 @@ use super::quarantine::{
 use super::{NodeOptions, lifecycle};
 use crate::status::watch_disk;
 
+const STORE_NAME: &str = "store";
+const RESTART_DELAY: Duration = Duration::from_secs(1);
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Longer than an election or a leadership transfer.
 const UNREADY_DELAY: Duration = Duration::from_secs(5);
@@ -97,23 +100,30 @@ impl Options {
         finish_quarantine(&directory)
             .with_context(|| format!("cannot open data directory {}", directory.display()))?;
         match self.serve_directory(&directory).await {
-            Err(error) if error.downcast_ref().is_some_and(CorruptionError::is_cause_of) => {
+            Err(error) if is_directory_damaged(&directory, &error) => {
                 tracing::error!("{error:#}");
                 lifecycle::schedule_restart();
                 Ok(begin_quarantine(&directory)?)
+            }
+            Err(error) if error.downcast_ref().is_some_and(is_resolved_by_restart) => {
+                tracing::warn!("restarting: {error:#}");
+                lifecycle::schedule_restart();
+                tokio::time::sleep(RESTART_DELAY).await;
+                Ok(())
             }
             result => result,
         }
     }
 
     async fn serve_directory(self, directory: &Path) -> anyhow::Result<()> {
-        let (node, listener) = self.node.bind_node(Role::Index).await?;
+        let node = self.node.create_node(Role::Index)?;
         let (disk, identity) = node.open_directories(&[directory]).await?.remove(0);
-        let mut router = Router::default();
+        let mut router = node.create_router(identity.node_id);
         add_space_handler(&mut router, disk.clone());
         let mut injector = FaultInjector::new(self.faults);
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
-        let store = Arc::new(RocksStore::open(&directory.join("store"), budget.store_bytes)?);
+        let store = Arc::new(RocksStore::open(&directory.join(STORE_NAME), budget.store_bytes)?);
+        let listener = node.bind_rpc_port().await?;
         store.compact_bulk_deletions(groupstore_index::rows::is_listed_row);
         tokio::spawn(budget.limit_store_memory(store.clone()));
         RowCache::set_filter_memory_limit(budget.filter_bytes);
@@ -167,6 +177,7 @@ impl Options {
         // A removed index node exits through `service` instead of registering again.
         let shutdown = lifecycle::listen_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
+        tokio::spawn(search_for_peers(node.controller.clone(), consensus.clone()));
         tokio::spawn(expire_quarantined_files(directory.to_owned(), node.controller.clone()));
 
         // A rolling restart may stop the next node only once every replica here votes again.
@@ -193,6 +204,18 @@ impl Options {
             }
         }
     }
+}
+
+/// A directory with a corrupt identity counts as an index node's only if it has a store.
+fn is_directory_damaged(directory: &Path, error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error| {
+        CorruptionError::is_cause_of(error)
+            || CorruptFileError::is_cause_of(error) && directory.join(STORE_NAME).is_dir()
+    })
+}
+
+fn is_resolved_by_restart(error: &std::io::Error) -> bool {
+    FencedError::is_cause_of(error) || error.kind() == std::io::ErrorKind::StorageFull
 }
 
 fn report_condition(condition: NodeCondition) {

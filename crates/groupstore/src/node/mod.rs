@@ -1,6 +1,7 @@
 //! Runs one role on the real network and disks.
 
 mod checks;
+mod discovery;
 pub mod faults;
 mod feed;
 pub mod gateway;
@@ -16,10 +17,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use groupstore_consensus::protocol::Peer;
 use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
 use groupstore_rpc::{Client, Router};
 use groupstore_runtime::Listener;
 use groupstore_tls::{StatusTlsOptions, is_loopback_address};
+use groupstore_types::NodeId;
 
 use crate::logging::LogFormat;
 use crate::security::SecretOptions;
@@ -76,8 +79,10 @@ fn parse_label(text: &str) -> Result<String, String> {
     Ok(text.into())
 }
 
-/// A process whose ports are bound.
+/// A process that serves its metrics.
 struct Node {
+    /// Where to listen for internal RPC.
+    rpc_address: String,
     descriptor: NodeDescriptor,
     controller: ControllerClient,
     allows_root_filesystem: bool,
@@ -88,10 +93,15 @@ struct Node {
 impl NodeOptions {
     /// Returns the node and its RPC listener, and starts serving metrics.
     async fn bind_node(self, role: Role) -> anyhow::Result<(Node, Box<dyn Listener>)> {
+        let node = self.create_node(role)?;
+        let listener = node.bind_rpc_port().await?;
+        Ok((node, listener))
+    }
+
+    /// Starts serving metrics.
+    fn create_node(self, role: Role) -> anyhow::Result<Node> {
         let address = self.advertise_address.unwrap_or_else(|| self.rpc_address.clone());
         let client = self.secret.create_client()?;
-        let network = &client.environment().network;
-        let listener = network.listen(&self.rpc_address).await?;
         let mut seeds = self.join;
         seeds.extend((role == Role::Index).then(|| address.clone()));
         let controller = ControllerClient::new(client, &seeds);
@@ -117,13 +127,26 @@ impl NodeOptions {
             rack: self.rack,
             address,
         };
-        Ok((Node { descriptor, controller, allows_root_filesystem, metrics_address }, listener))
+        let rpc_address = self.rpc_address;
+        Ok(Node { rpc_address, descriptor, controller, allows_root_filesystem, metrics_address })
     }
 }
 
 impl Node {
     fn client(&self) -> &Client {
         self.controller.rpc_client()
+    }
+
+    async fn bind_rpc_port(&self) -> std::io::Result<Box<dyn Listener>> {
+        self.client().environment().network.listen(&self.rpc_address).await
+    }
+
+    /// Returns a router that answers the start-up checks of other processes.
+    fn create_router(&self, node_id: NodeId) -> Router {
+        let mut router = Router::default();
+        let local = Peer { node_id, address: self.descriptor.address.clone() };
+        discovery::add_discovery_handler(&mut router, self.controller.clone(), local);
+        router
     }
 
     fn serve_rpc(

@@ -8,7 +8,6 @@ use bytesize::ByteSize;
 use groupstore_archive::serve_until_restored;
 use groupstore_controller::Role;
 use groupstore_maintenance::MaintenanceOptions;
-use groupstore_rpc::Router;
 use groupstore_storage::VolumeOptions;
 use groupstore_storage_node::start_storage_node;
 use rustix::process::{Resource, getrlimit};
@@ -114,8 +113,9 @@ impl Options {
             scrub_bytes_per_second: self.scrub_rate,
             ..MaintenanceOptions::default()
         };
-        let (node, listener) = self.node.bind_node(Role::Storage).await?;
+        let node = self.node.create_node(Role::Storage)?;
         let directories = node.open_directories(&self.data_directories).await?;
+        let listener = node.bind_rpc_port().await?;
         let node_id = directories[0].1.node_id;
         let mut injector = FaultInjector::new(self.faults);
         let disks = directories.into_iter().map(|(disk, identity)| {
@@ -125,7 +125,7 @@ impl Options {
         });
         let disks = Vec::from_iter(disks);
         serve_until_restored(&node.controller, &disks, &*listener).await;
-        let mut router = Router::default();
+        let mut router = node.create_router(node_id);
         let storage = start_storage_node(
             &node.controller,
             node_id,

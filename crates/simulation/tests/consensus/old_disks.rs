@@ -210,3 +210,48 @@ fn floor_is_discarded_when_its_replica_rejoins_through_a_barrier() {
     cluster.start_node(2);
     cluster.assert_rows(0..3);
 }
+
+#[test]
+fn floor_survives_the_election_of_a_custodian_with_slow_syncs() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    cluster.kill_node(2);
+    cluster.write_rows(0..3);
+    cluster.set_disk_latency(1, SECOND / 7);
+    cluster.run_for(SECOND);
+    cluster.stop_cleanly(0);
+    cluster.run_for(SECOND);
+    cluster.start_node(0);
+    cluster.wait_for_catch_up(0);
+    cluster.assert_rows(0..3);
+}
+
+#[test]
+fn stopping_replica_waits_for_a_late_custodian() {
+    for (stopping_host, late_host) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+        cluster.kill_node(2);
+        cluster.write_rows(0..3);
+        cluster.hosts[late_host].is_paused = true;
+        cluster.run_for(SECOND / 4);
+        let node = cluster.get_node(stopping_host);
+        let stop =
+            cluster.spawn_task_on(stopping_host, async move { node.hand_off_leadership().await });
+        cluster.run_for(2 * SECOND);
+        cluster.hosts[late_host].is_paused = false;
+        cluster.join_task(stop);
+        cluster.restart_after_power_loss(&[stopping_host]);
+        cluster.wait_for_catch_up(stopping_host);
+        cluster.assert_rows(0..3);
+    }
+}
+
+#[test]
+fn idle_leader_repairs_a_follower_that_was_rolled_back_after_a_clean_stop() {
+    let mut cluster = Cluster::start(3, 3, 1, LONG_LOG);
+    let old_directory = cluster.copy_directory(1);
+    cluster.write_rows(0..3);
+    cluster.run_for(SECOND);
+    cluster.stop_cleanly(1);
+    cluster.restart_on_directory(1, old_directory);
+    cluster.wait_for_catch_up(1);
+}

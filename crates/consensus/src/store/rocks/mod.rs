@@ -5,6 +5,7 @@
 
 mod compaction;
 mod deletion_samples;
+mod errors;
 mod options;
 mod reader;
 mod short_reader;
@@ -17,29 +18,29 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, io};
 
 use groupstore_commit_log::DiskSpace;
-use groupstore_runtime::warn_rate_limited;
 use parking_lot::Mutex;
-use rocksdb::{Cache, DB, ErrorKind, LiveFile, WriteBatch, WriteOptions};
+use rocksdb::{Cache, DB, LiveFile, WriteBatch, WriteOptions};
 
 use self::deletion_samples::{DeletionSamples, RowFilter};
+use self::errors::{convert_error, retry_while_full};
 use self::reader::RocksReader;
 use self::short_reader::ShortReader;
 use super::{
     Mutation, ReadLimit, RowVisitor, Store, StoreReader, StoreTask, TaskStep, compute_space_reserve,
 };
-use crate::CorruptionError;
 
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// What a range deletion counts as: it may remove any number of rows.
 const RANGE_DELETION_ROW_COUNT: u64 = 1 << 40;
 
 struct Database {
     rocks: DB,
     write_options: WriteOptions,
+    /// Limits the flushes that a full disk can fail at once to one.
+    flush_lock: Mutex<()>,
     /// The start and end of each run of deleted rows that slowed a scan.
     requested_ranges: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     /// Since the last full compaction.
@@ -67,13 +68,15 @@ impl RocksStore {
         let cache = Cache::new_lru_cache(memory_bytes);
         let reserve_bytes = compute_space_reserve(read_space(path)?.total_bytes);
         let options = options::create_options(&cache, memory_bytes, reserve_bytes);
-        let rocks = options.and_then(|options| DB::open(&options, path)).map_err(convert_error)?;
+        let options = options.map_err(convert_error)?;
+        let rocks = retry_while_full(path, || DB::open(&options, path))?;
         remove_info_logs(path)?;
         let mut write_options = WriteOptions::default();
         write_options.disable_wal(true);
         let database = Database {
             rocks,
             write_options,
+            flush_lock: Mutex::default(),
             requested_ranges: Mutex::default(),
             // The deletions before a restart are unknown.
             deletion_count: RANGE_DELETION_ROW_COUNT.into(),
@@ -117,31 +120,6 @@ fn read_space(path: &Path) -> io::Result<DiskSpace> {
     })
 }
 
-fn convert_error(error: rocksdb::Error) -> io::Error {
-    match error.kind() {
-        ErrorKind::Corruption => CorruptionError(error.to_string()).into(),
-        ErrorKind::Incomplete => io::ErrorKind::WouldBlock.into(),
-        // The C API reports the error number only as text.
-        ErrorKind::IOError if error.as_ref().contains("No space left") => {
-            io::Error::new(io::ErrorKind::StorageFull, error)
-        }
-        _ => io::Error::other(error),
-    }
-}
-
-/// RocksDB refuses writes after `ENOSPC`, and resumes by itself once there is space.
-fn retry_while_full(operation: impl Fn() -> Result<(), rocksdb::Error>) -> io::Result<()> {
-    loop {
-        match operation().map_err(convert_error) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                warn_rate_limited!("the index store waits for free disk space");
-                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
-            }
-            result => return result,
-        }
-    }
-}
-
 impl Database {
     fn write(&self, mutations: &[Mutation]) -> io::Result<()> {
         let mut byte_count = 0;
@@ -162,7 +140,7 @@ impl Database {
         }
         drop(samples);
         self.deletion_count.fetch_add(deletion_count, Relaxed);
-        retry_while_full(|| {
+        retry_while_full(self.rocks.path(), || {
             let mut batch = WriteBatch::with_capacity_bytes(byte_count + 16 * mutations.len());
             for mutation in mutations {
                 match mutation {
@@ -176,7 +154,13 @@ impl Database {
     }
 
     fn flush(&self) -> io::Result<()> {
-        retry_while_full(|| self.rocks.flush())
+        let _flush = self.flush_lock.lock();
+        retry_while_full(self.rocks.path(), || {
+            // A stopped RocksDB takes 1 s to discard each queued flush, and resumes only with an
+            // empty queue. An empty write fails while it is stopped, and queues nothing.
+            self.rocks.write_opt(WriteBatch::default(), &self.write_options)?;
+            self.rocks.flush()
+        })
     }
 
     fn list_live_files(&self) -> io::Result<Vec<LiveFile>> {

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use super::deletion_samples::PAUSE_DURATION;
 use super::*;
 use crate::store::ScanStep;
-use crate::{RaftGroupId, RowPrefix};
+use crate::{CorruptionError, RaftGroupId, RowPrefix};
 
 const MEMORY_BYTES: usize = 64 << 20;
 

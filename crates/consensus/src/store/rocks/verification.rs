@@ -15,6 +15,7 @@ use rocksdb::{AsRawPtr, DB, Options};
 use rustix::fs::{Advice, fadvise};
 
 use super::Database;
+use super::errors::classify_message;
 use crate::CorruptionError;
 use crate::store::TaskStep;
 
@@ -49,11 +50,7 @@ fn call_with_status<T>(call: impl FnOnce(*mut *mut c_char) -> T) -> io::Result<T
         ffi::rocksdb_free(status.cast());
         message
     };
-    // The C API has no error code.
-    Err(match message.starts_with("Corruption") {
-        true => CorruptionError(message).into(),
-        false => io::Error::other(message),
-    })
+    Err(classify_message(message))
 }
 
 fn list_table_files(rocks: &DB) -> io::Result<Vec<TableFile>> {
