@@ -95,7 +95,10 @@ def test_pass_without_a_spare_domain_repairs_or_reports_a_damaged_head(tmp_path)
         shutil.rmtree(node["data_directory"])
         wait_until(lambda: '"lost"' in cluster.check_admin("show-map"))
         cluster.corrupt_fragments("first/0", is_head=True)
-        list(pool.map(cluster.check_admin, ["scrub", "reclaim"]))
+        scrub, reclaim = pool.map(cluster.run_admin, ["scrub", "reclaim"])
+        assert reclaim.returncode == 0, reclaim.stderr
+        assert scrub.returncode == 1
+        assert "the other disks are verified, but the fragments of the lost disk" in scrub.stderr
         assert cluster.run_fsck()["corrupt_fragment_count"] == 0
 
         cluster.corrupt_fragments("first/2", copy_count=None, is_head=True)

@@ -90,7 +90,7 @@ pub enum FragmentError {
 
 impl FragmentError {
     /// Whether a queue was full or too slow, which says nothing about the disk's health.
-    pub(crate) fn is_overload(&self) -> bool {
+    pub fn is_overload(&self) -> bool {
         matches!(
             self,
             Self::Rpc(RpcError::QueueFull { .. } | RpcError::Timeout { .. })

@@ -34,8 +34,7 @@ impl BlobClient {
             .filter(|(index, _)| !fragment_indexes.contains(index))
             .filter_map(|(_, location)| topology.find_disk(location.disk_id))
             .collect();
-        let mut excluded_disks =
-            ExcludedDisks { disk_ids: excluded_disks.to_vec(), ..Default::default() };
+        let mut excluded_disks = ExcludedDisks::new(excluded_disks);
         let write = ChunkWrite {
             client: self,
             topology: &topology,
@@ -86,11 +85,19 @@ impl BlobClient {
         Ok(indexes.iter().map(select).collect())
     }
 
+    /// The active disks whose remaining space is for uploads and repair.
+    pub fn list_nearly_full_disks(&self) -> Vec<DiskId> {
+        let topology = self.topology.load();
+        let disks = topology.iter_active_disks().filter(|disk| disk.is_nearly_full());
+        disks.map(|disk| disk.disk_id).collect()
+    }
+
     /// Writes the whole chunk again in the current layout. The caller commits it to the index.
     pub async fn reencode_chunk(
         &self,
         owner: &ChunkOwner,
         chunk: &Chunk,
+        excluded_disks: &[DiskId],
         deadline: Instant,
     ) -> Result<Chunk, BlobError> {
         let bytes = {
@@ -98,7 +105,10 @@ impl BlobClient {
             PaddedBytes::copy_payload(&fetch.decode_chunk(None).await?.data)
         };
         let stored = StoredBytes { bytes, chunk_length: chunk.length, seal: chunk.seal };
-        Ok(self.store_bytes(owner, stored, Priority::Background, deadline).await?.chunk)
+        Ok(self
+            .store_bytes(owner, stored, Priority::Background, excluded_disks, deadline)
+            .await?
+            .chunk)
     }
 
     /// Reads every fragment, and returns the indexes of those that are missing, fail their CRC, or

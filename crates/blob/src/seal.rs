@@ -57,6 +57,6 @@ impl BlobClient {
         };
         let sealed = self.seal_chunk(owner, &plaintext, None, deadline).await?;
         drop(plaintext);
-        Ok(self.store_bytes(owner, sealed.0, priority, deadline).await?.chunk)
+        Ok(self.store_bytes(owner, sealed.0, priority, &[], deadline).await?.chunk)
     }
 }

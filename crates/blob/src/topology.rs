@@ -15,6 +15,9 @@ use crate::runs::PlacementRuns;
 const MIN_NODES_PER_SET: usize = 16;
 /// A placement set has this many more failure domains than the widest layout needs, if they exist.
 const SPARE_DOMAINS_PER_SET: usize = 2;
+/// A disk is nearly full below this fraction of its capacity, or below the byte count if that is less.
+const NEARLY_FULL_DIVISOR: u64 = 20;
+const MAX_NEARLY_FULL_BYTES: u64 = 8 << 30;
 
 /// Kept across versions of the map.
 #[derive(Default)]
@@ -41,11 +44,17 @@ pub struct DiskTarget {
     ring_position: Option<usize>,
     node_id: NodeId,
     reported_free_bytes: u64,
+    capacity_bytes: u64,
 }
 
 impl DiskTarget {
     pub fn is_active(&self) -> bool {
         self.ring_position.is_some()
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        let min_free_bytes = (self.capacity_bytes / NEARLY_FULL_DIVISOR).min(MAX_NEARLY_FULL_BYTES);
+        self.observed.free_bytes.load(Relaxed) < min_free_bytes
     }
 
     pub fn accepts_appends(&self, now: Instant) -> bool {
@@ -102,6 +111,7 @@ impl Topology {
                 ring_position: None,
                 node_id: disk.node_id,
                 reported_free_bytes: disk.space.free_bytes,
+                capacity_bytes: disk.space.capacity_bytes,
             });
         }
         ring.sort_by_key(|index| disks[*index].node_id);

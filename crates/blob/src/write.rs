@@ -34,6 +34,10 @@ pub struct ExcludedDisks {
 }
 
 impl ExcludedDisks {
+    pub fn new(disk_ids: &[DiskId]) -> Self {
+        Self { disk_ids: disk_ids.to_vec(), ..Self::default() }
+    }
+
     /// Names a lack of space as the cause of a lack of failure domains, where it is one.
     pub fn explain_error(&self, error: BlobError) -> BlobError {
         match error {
@@ -100,7 +104,7 @@ impl BlobClient {
         sealed: SealedChunk,
         deadline: Instant,
     ) -> Result<WrittenChunk, BlobError> {
-        self.store_bytes(owner, sealed.0, Priority::Foreground, deadline).await
+        self.store_bytes(owner, sealed.0, Priority::Foreground, &[], deadline).await
     }
 
     /// Stores plaintext, as formats 1 and 2 did, for tests of the chunks that they left.
@@ -112,7 +116,7 @@ impl BlobClient {
     ) -> Result<Chunk, BlobError> {
         let bytes = PaddedBytes::copy_payload(&data);
         let stored = StoredBytes { bytes, chunk_length: data.len() as u32, seal: None };
-        Ok(self.store_bytes(owner, stored, Priority::Foreground, deadline).await?.chunk)
+        Ok(self.store_bytes(owner, stored, Priority::Foreground, &[], deadline).await?.chunk)
     }
 
     pub(crate) async fn store_bytes(
@@ -120,11 +124,12 @@ impl BlobClient {
         owner: &ChunkOwner,
         StoredBytes { bytes, chunk_length: length, seal }: StoredBytes,
         priority: Priority,
+        excluded_disk_ids: &[DiskId],
         deadline: Instant,
     ) -> Result<WrittenChunk, BlobError> {
         let topology = self.topology.load_full();
         let mut layout = topology.choose_layout(length as usize);
-        let mut excluded_disks = ExcludedDisks::default();
+        let mut excluded_disks = ExcludedDisks::new(excluded_disk_ids);
         let mut has_reconnected = false;
         loop {
             let chunk = Chunk { length, layout, locations: PerFragment::new(), seal };
@@ -152,7 +157,7 @@ impl BlobClient {
                         && Instant::now() + RECONNECT_DELAY < deadline =>
                 {
                     sleep(RECONNECT_DELAY).await;
-                    excluded_disks = ExcludedDisks::default();
+                    excluded_disks = ExcludedDisks::new(excluded_disk_ids);
                     has_reconnected = true;
                 }
                 Err(error) => return Err(excluded_disks.explain_error(error)),

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::context::Context;
+use crate::domains::list_misplaced_fragments;
 use crate::error::{MaintenanceError, Result};
 use crate::status::list_up_storage_nodes;
 use crate::verify::{Defect, Readability, count_spare_fragments};
@@ -83,34 +84,55 @@ pub struct FsckReport {
     /// The payload bytes of all referenced fragments.
     pub fragment_bytes: u64,
     pub missing_fragment_count: u64,
+    /// Includes those that their devices cannot read.
     pub corrupt_fragment_count: u64,
+    /// The intact fragments that share a failure domain with another of their chunk.
+    #[serde(default)]
+    pub misplaced_fragment_count: u64,
     /// The fragments on nodes that are down or did not answer.
     pub unreachable_fragment_count: u64,
     /// The chunks that have a defect and can still be read.
     pub degraded_chunk_count: u64,
     /// The chunks with too few intact fragments, and the objects that lack chunk rows.
     pub unreadable_chunk_count: u64,
+    /// The chunks that are readable only if fragments are intact whose disks did not answer in time.
+    #[serde(default)]
+    pub unverified_chunk_count: u64,
     /// The objects with an unreadable chunk.
     pub unreadable_objects: BTreeSet<ObjectKey>,
 }
 
 impl FsckReport {
     pub fn is_clean(&self) -> bool {
-        self.degraded_chunk_count == 0 && self.unreadable_chunk_count == 0
+        self.degraded_chunk_count == 0
+            && self.unreadable_chunk_count == 0
+            && self.unverified_chunk_count == 0
     }
 
-    fn add_chunk(&mut self, object: &ObjectKey, chunk: &Chunk, defects: &[Defect]) {
+    fn add_chunk(
+        &mut self,
+        object: &ObjectKey,
+        chunk: &Chunk,
+        defects: &[Defect],
+        misplaced_count: usize,
+    ) {
         let count_defects = |kind| defects.iter().filter(|defect| **defect == kind).count() as u64;
         self.chunk_count += 1;
         self.fragment_count += chunk.locations.len() as u64;
         self.fragment_bytes +=
             chunk.locations.len() as u64 * u64::from(chunk.get_fragment_length());
         self.missing_fragment_count += count_defects(Defect::Missing);
-        self.corrupt_fragment_count += count_defects(Defect::Corrupt);
-        self.unreachable_fragment_count += count_defects(Defect::Unreachable);
-        if defects.len() > chunk.layout.parity_count.into() {
+        self.corrupt_fragment_count +=
+            count_defects(Defect::Corrupt) + count_defects(Defect::DeviceError);
+        self.misplaced_fragment_count += misplaced_count as u64;
+        self.unreachable_fragment_count +=
+            count_defects(Defect::Unreachable) + count_defects(Defect::TimedOut);
+        let parity_count = u64::from(chunk.layout.parity_count);
+        if defects.len() as u64 - count_defects(Defect::TimedOut) > parity_count {
             self.add_unreadable(object);
-        } else if !defects.is_empty() {
+        } else if defects.len() as u64 > parity_count {
+            self.unverified_chunk_count += 1;
+        } else if !defects.is_empty() || misplaced_count > 0 {
             self.degraded_chunk_count += 1;
         }
     }
@@ -127,9 +149,11 @@ impl FsckReport {
         self.fragment_bytes += other.fragment_bytes;
         self.missing_fragment_count += other.missing_fragment_count;
         self.corrupt_fragment_count += other.corrupt_fragment_count;
+        self.misplaced_fragment_count += other.misplaced_fragment_count;
         self.unreachable_fragment_count += other.unreachable_fragment_count;
         self.degraded_chunk_count += other.degraded_chunk_count;
         self.unreadable_chunk_count += other.unreadable_chunk_count;
+        self.unverified_chunk_count += other.unverified_chunk_count;
         self.unreadable_objects.extend(other.unreadable_objects.iter().cloned());
     }
 }
@@ -152,9 +176,17 @@ impl Context {
             for (owner, chunk) in &page.chunks {
                 let found = chunk.locations.iter().filter_map(|location| defects.get(location));
                 let found = Vec::from_iter(found.copied());
-                report.add_chunk(&owner.object, chunk, &found);
-                if starts_repairs && found.iter().any(|defect| *defect != Defect::Unreachable) {
-                    let spare_count = count_spare_fragments(chunk, found.len());
+                if found.len() > chunk.layout.parity_count.into()
+                    && !self.is_chunk_used(owner).await?
+                {
+                    continue;
+                }
+                let is_defective = |location: &_| defects.contains_key(location);
+                let misplaced_count = list_misplaced_fragments(chunk, &map, is_defective).len();
+                report.add_chunk(&owner.object, chunk, &found, misplaced_count);
+                let is_damaged = found.iter().any(|defect| defect.is_confirmed());
+                if starts_repairs && (is_damaged || misplaced_count > 0) {
+                    let spare_count = count_spare_fragments(chunk, found.len(), misplaced_count);
                     damage.push((owner.clone(), DamageChange::Add { spare_count }));
                 }
                 if Readability::from_defects(chunk, &defects, &map) == Readability::Unreadable {

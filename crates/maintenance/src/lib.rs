@@ -6,6 +6,8 @@
 
 mod context;
 mod disk;
+mod domains;
+mod drain_space;
 mod error;
 pub mod fsck;
 mod index;
@@ -26,6 +28,8 @@ mod status;
 mod verify;
 
 pub use disk::DiskWorker;
+pub use domains::record_domain_change;
+pub use drain_space::DrainSpace;
 pub use error::MaintenanceError;
 pub use index::MaintenanceIndex;
 pub use index_passes::{StorePassProgress, run_store_passes};

@@ -116,12 +116,18 @@ pub struct NodeProgress {
     pub disks: BTreeMap<DiskId, DiskProgress>,
     /// The disks that may have been rolled back, and that the shards do not know as suspects yet.
     pub unreported_disks: Vec<DiskId>,
+    /// Those of `unreported_disks` that have joined the failure domain of another disk.
+    pub relabeled_disks: Vec<DiskId>,
+    /// The disks whose I/O fails or does not return.
+    pub failed_disks: Vec<DiskId>,
     /// The incarnation with which each disk runs.
     pub incarnations: BTreeMap<DiskId, u32>,
     /// The disks whose [`RecoveryPhase`] is not `Finished`.
     pub recovering_disks: BTreeMap<DiskId, RecoveryPhase>,
     /// The last failure to verify or repair a chunk, and one failing collection of each disk.
     pub errors: Vec<String>,
+    /// Whether the node knows of a reclamation hold, and has ended every operation that frees bytes.
+    pub is_reclamation_held: bool,
     /// Whether a recent rebuild found no disk with space above its compaction reserve.
     pub is_repair_out_of_space: bool,
 }

@@ -12,8 +12,9 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, Layout, Location};
 use tokio::time::Instant;
 
 use crate::context::{Context, MAX_REBUILD_BYTES_IN_PROGRESS, find_up_address, start_deadline};
+use crate::domains::list_misplaced_fragments;
 use crate::error::{MaintenanceError, Result};
-use crate::verify::{Defect, Readability};
+use crate::verify::Readability;
 
 /// What a small operation counts toward the repair rate, which thereby also limits CPU use.
 pub const MIN_OPERATION_BYTES: u32 = 64 << 10;
@@ -24,6 +25,15 @@ const TARGET_LATENCY_PER_BYTE: Duration = Duration::from_nanos(20);
 const OUT_OF_SPACE_PAUSE_POLLS: u32 = 16;
 const MAX_REPAIR_ATTEMPTS: usize = 4;
 
+/// The disks that must not receive a fragment.
+#[derive(Clone, Copy)]
+pub enum Exclusion<'a> {
+    None,
+    Disks(&'a [DiskId]),
+    /// For the move of an intact fragment, which must leave uploads their space.
+    NearlyFullDisks,
+}
+
 impl Context {
     /// Success means that the index references none of the locations that `is_selected` accepts.
     /// Compaction may have moved fragments since `chunk` was read, so a failure rereads the row.
@@ -33,7 +43,7 @@ impl Context {
         owner: &ChunkOwner,
         mut chunk: Chunk,
         is_selected: impl Fn(&Location) -> bool,
-        excluded_disks: &[DiskId],
+        exclusion: Exclusion<'_>,
     ) -> Result {
         for attempt in 1.. {
             let fragments = (0..).zip(&chunk.locations);
@@ -43,12 +53,13 @@ impl Context {
             if indexes.is_empty() {
                 break;
             }
-            let rebuild = self.rebuild_fragments(owner, &chunk, &chunk, &indexes, excluded_disks);
+            let rebuild = self.rebuild_fragments(owner, &chunk, &chunk, &indexes, exclusion);
             let Err(error) = rebuild.await else { break };
             let Some(current) = self.index.find_chunk(owner).await? else { break };
             if current == chunk || attempt == MAX_REPAIR_ATTEMPTS {
                 if matches!(&error, MaintenanceError::Blob(error) if error.get_kind() == BlobErrorKind::DataLoss)
                     && self.assess_chunk(owner, &current).await? == Readability::Unreadable
+                    && self.is_chunk_used(owner).await?
                 {
                     self.index.set_unreadable(vec![owner.clone()], true).await?;
                 }
@@ -67,7 +78,7 @@ impl Context {
         expected: &Chunk,
         chunk: &Chunk,
         fragment_indexes: &[u8],
-        excluded_disks: &[DiskId],
+        exclusion: Exclusion<'_>,
     ) -> Result {
         let map = self.get_map();
         let data_count = chunk.layout.data_count;
@@ -81,22 +92,19 @@ impl Context {
             disk.is_some_and(|disk| disk.state == DiskState::Active)
         };
         let min_fragment_count = usize::from(chunk.layout.parity_count) + 1;
-        if fragment_indexes.iter().all(is_on_active_disk)
+        let has_distinct_domains = list_misplaced_fragments(chunk, &map, |_| false).is_empty();
+        if (has_distinct_domains && fragment_indexes.iter().all(is_on_active_disk))
             || has_active_domains(&map, chunk.locations.len())
         {
-            let write = |deadline| {
-                self.blobs.relocate_fragments(
-                    owner,
-                    chunk,
-                    fragment_indexes,
-                    excluded_disks,
-                    deadline,
-                )
+            let write = |excluded_disks: Vec<_>, deadline| async move {
+                self.blobs
+                    .relocate_fragments(owner, chunk, fragment_indexes, &excluded_disks, deadline)
+                    .await
             };
-            self.replace_chunk(owner, expected, chunk.length, write).await?;
+            self.replace_chunk(owner, expected, chunk.length, exclusion, write).await?;
         } else if has_active_domains(&map, min_fragment_count) {
             // The cluster has shrunk. A narrower layout keeps the fault tolerance.
-            self.reencode_chunk(owner, expected, chunk).await?;
+            self.reencode_chunk(owner, expected, chunk, exclusion).await?;
         } else {
             return Err(BlobError::TooFewDomains { fragment_count: min_fragment_count }.into());
         }
@@ -112,37 +120,65 @@ impl Context {
         if chunk.layout.data_count < self.blobs.choose_layout(chunk.length as usize).data_count
             && self.get_map().reclamation_hold.is_none()
         {
-            self.reencode_chunk(owner, chunk, chunk).await?;
+            self.reencode_chunk(owner, chunk, chunk, Exclusion::None).await?;
             get_event_counter("widened_chunks").inc();
         }
         Ok(())
     }
 
-    async fn reencode_chunk(&self, owner: &ChunkOwner, expected: &Chunk, chunk: &Chunk) -> Result {
+    async fn reencode_chunk(
+        &self,
+        owner: &ChunkOwner,
+        expected: &Chunk,
+        chunk: &Chunk,
+        exclusion: Exclusion<'_>,
+    ) -> Result {
         let Layout { data_count, parity_count } = self.blobs.choose_layout(chunk.length as usize);
         let parity_bytes =
             (chunk.length / u32::from(data_count)).saturating_mul(parity_count.into());
-        let write = |deadline| self.blobs.reencode_chunk(owner, chunk, deadline);
-        self.replace_chunk(owner, expected, chunk.length.saturating_add(parity_bytes), write).await
+        let write = |excluded_disks: Vec<_>, deadline| async move {
+            self.blobs.reencode_chunk(owner, chunk, &excluded_disks, deadline).await
+        };
+        self.replace_chunk(
+            owner,
+            expected,
+            chunk.length.saturating_add(parity_bytes),
+            exclusion,
+            write,
+        )
+        .await
     }
 
-    /// Calls `write` with a deadline, within the repair rate, and commits the chunk that it synced.
-    /// `byte_count` is the larger of what it reads and what it writes.
+    /// Calls `write` with the excluded disks and a deadline, within the repair rate, and commits the
+    /// chunk that it synced. `byte_count` is the larger of what it reads and what it writes.
     async fn replace_chunk<F: Future<Output = Result<Chunk, BlobError>>>(
         &self,
         owner: &ChunkOwner,
         chunk: &Chunk,
         byte_count: u32,
-        write: impl FnOnce(Instant) -> F,
+        exclusion: Exclusion<'_>,
+        write: impl FnOnce(Vec<DiskId>, Instant) -> F,
     ) -> Result {
         let cost = byte_count.clamp(MIN_OPERATION_BYTES, MAX_REBUILD_BYTES_IN_PROGRESS);
         let _memory = self.rebuild_memory.acquire_many(cost).await;
         self.repair_pacer.consume_units(cost.into()).await;
 
         let start = Instant::now();
-        let replace =
-            async { self.index.relocate_chunk(owner, chunk, write(start_deadline()).await?).await };
-        let result = replace.await;
+        let excluded_disks = match exclusion {
+            Exclusion::None => Vec::new(),
+            Exclusion::Disks(disk_ids) => disk_ids.to_vec(),
+            Exclusion::NearlyFullDisks => self.blobs.list_nearly_full_disks(),
+        };
+        let excludes_full_disks =
+            matches!(exclusion, Exclusion::NearlyFullDisks) && !excluded_disks.is_empty();
+        let write = write(excluded_disks, start_deadline());
+        let result = async { self.index.relocate_chunk(owner, chunk, write.await?).await }.await;
+        // Repairs may still use those disks, so the pacer is not paused.
+        if excludes_full_disks
+            && matches!(result, Err(MaintenanceError::Blob(BlobError::TooFewDomains { .. })))
+        {
+            *self.out_of_space_at.lock() = Some(Instant::now());
+        }
         let target_latency = TARGET_LATENCY + TARGET_LATENCY_PER_BYTE * chunk.length;
         self.repair_pacer.record_operation(start.elapsed() > target_latency);
         if matches!(result, Err(MaintenanceError::Blob(BlobError::DisksFull { .. }))) {
@@ -168,12 +204,13 @@ impl Context {
         let is_reported = |other: &Location| *other == location;
         let mut defects = self.find_defects(&chunks, ScanMode::Payloads, is_reported).await?;
         self.add_wrong_fragments(&chunks, &mut defects, None).await?;
-        defects.retain(|_, defect| *defect != Defect::Unreachable);
+        defects.retain(|_, defect| defect.is_confirmed());
         if !defects.is_empty() {
             warn_rate_limited!(?location, "repairing a fragment that a read found damaged");
         }
         let [(owner, chunk)] = chunks;
-        self.repair_chunk(&owner, chunk, |location| defects.contains_key(location), &[]).await
+        self.repair_chunk(&owner, chunk, |location| defects.contains_key(location), Exclusion::None)
+            .await
     }
 }
 

@@ -19,7 +19,7 @@ use groupstore_types::{Chunk, ChunkOwner, DataKeyId, DiskId, GroupId, Location};
 
 use crate::context::{Context, start_deadline};
 use crate::error::Result;
-use crate::rebuild::MIN_OPERATION_BYTES;
+use crate::rebuild::{Exclusion, MIN_OPERATION_BYTES};
 use crate::verify::{Defect, Readability};
 
 /// Stands for a fragment that was not found. No disk has this ID, and it is never committed.
@@ -146,7 +146,9 @@ impl Context {
             .filter(|fragment| !current.chunk.locations.contains(&fragment.location))
             .map(|fragment| self.check_candidate(owner, &current.chunk, *fragment));
         let checked = try_join_all(checks).await?;
-        let is_unknown = checked.iter().any(|result| matches!(result, Err(Defect::Unreachable)));
+        let is_unknown = checked.iter().any(|result| {
+            matches!(result, Err(Defect::Unreachable | Defect::TimedOut | Defect::DeviceError))
+        });
         let candidates = Vec::from_iter(checked.into_iter().flatten());
         let Assembly { chunk, rewritten_indexes, .. } =
             self.choose_assembly(owner, current, &candidates).await?;
@@ -157,8 +159,14 @@ impl Context {
                 self.index.relocate_chunk(owner, &current.chunk, chunk).await?
             }
             false => {
-                self.rebuild_fragments(owner, &current.chunk, &chunk, &rewritten_indexes, &[])
-                    .await?
+                self.rebuild_fragments(
+                    owner,
+                    &current.chunk,
+                    &chunk,
+                    &rewritten_indexes,
+                    Exclusion::None,
+                )
+                .await?
             }
         }
         get_event_counter("relinked_chunks").inc();

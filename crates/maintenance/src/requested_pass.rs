@@ -52,13 +52,16 @@ impl PassTracker {
             .then_some(pass.request_number)
     }
 
-    /// `status` must have been fetched after the latest request returned. Ignores silent disks.
+    /// `status` must have been fetched after the latest request returned. Ignores silent and
+    /// failed disks.
     pub fn is_finished(&self, status: &MaintenanceStatus) -> bool {
-        status.disks.iter().all(|(disk_id, disk)| {
-            self.find_request_number(status, *disk_id).is_some_and(|request_number| {
-                disk.open_request_number.is_none_or(|open_number| open_number > request_number)
-            })
-        })
+        status.disks.iter().filter(|(disk_id, _)| status.is_disk_working(disk_id)).all(
+            |(disk_id, disk)| {
+                self.find_request_number(status, *disk_id).is_some_and(|request_number| {
+                    disk.open_request_number.is_none_or(|open_number| open_number > request_number)
+                })
+            },
+        )
     }
 
     /// Sends the request to the nodes that have started since. The next call retries a failure.

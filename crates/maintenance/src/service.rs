@@ -143,7 +143,11 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
     router.add_async_handler(state, |(context, workers), _: Request<GetProgress>| async move {
         let mut progress = NodeProgress::default();
         for (disk_id, worker) in workers.iter() {
-            progress.unreported_disks.extend((!worker.is_restart_reported()).then_some(disk_id));
+            if !worker.is_restart_reported() {
+                progress.unreported_disks.push(*disk_id);
+                progress.relabeled_disks.extend(worker.has_changed_domain.then_some(disk_id));
+            }
+            progress.failed_disks.extend(worker.volume.has_failed().then_some(disk_id));
             progress.incarnations.insert(*disk_id, worker.get_first_own_group_id().incarnation);
             let phase = worker.get_recovery_phase();
             if phase != RecoveryPhase::Finished {
@@ -154,6 +158,10 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
             progress.errors.extend(table.find_error());
         }
         progress.errors.extend(context.last_repair_error.lock().clone());
+        progress.is_reclamation_held = context.get_map().reclamation_hold.is_some()
+            && !workers
+                .values()
+                .any(|worker| worker.is_freeing_bytes() && !worker.volume.has_failed());
         progress.is_repair_out_of_space = context.is_repair_out_of_space();
         progress
     });

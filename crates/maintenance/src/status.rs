@@ -41,12 +41,21 @@ pub struct MaintenanceStatus {
     pub unreachable_shard_count: u64,
     /// The disks that may lack fragments after a crash or damage, until every shard has checked them.
     pub unverified_disks: BTreeSet<DiskId>,
+    /// The disks that have joined the failure domain of another, until no chunk has two fragments
+    /// there. All are in `unverified_disks`.
+    pub relabeled_disks: BTreeSet<DiskId>,
     /// The disks that have not finished the latest recovery. All are in `unverified_disks`.
     pub recovering_disks: BTreeMap<DiskId, RecoveryPhase>,
     /// The chunks with fragments that a recovery's scan found, and that are not examined yet.
     pub unexamined_chunk_count: u64,
     /// The disks that the map shows as available, but whose nodes did not answer.
     pub silent_disks: BTreeSet<DiskId>,
+    /// The nodes that answered, and that do not know of a reclamation hold or are still freeing bytes.
+    #[serde(skip)]
+    pub reclaiming_node_count: u64,
+    /// Those of `disks` whose I/O fails or does not return.
+    #[serde(skip)]
+    pub failed_disks: BTreeSet<DiskId>,
     /// The disks whose nodes answered.
     pub disks: BTreeMap<DiskId, DiskProgress>,
     /// The incarnation with which each of `disks` runs.
@@ -106,14 +115,19 @@ impl MaintenanceStatus {
                 "disks under verification after a crash or damage",
                 describe_disks(
                     map,
-                    self.unverified_disks
-                        .iter()
-                        .filter(|id| !self.recovering_disks.contains_key(id)),
+                    self.unverified_disks.iter().filter(|id| {
+                        !self.recovering_disks.contains_key(id)
+                            && !self.relabeled_disks.contains(id)
+                    }),
                 ),
             ),
             (
                 "disks that are searched for moved fragments after a recovery",
                 describe_disks(map, self.recovering_disks.keys()),
+            ),
+            (
+                "disks whose new failure domain may hold several fragments of a chunk",
+                describe_disks(map, &self.relabeled_disks),
             ),
             ("disks whose nodes do not answer", describe_disks(map, &self.silent_disks)),
         ] {
@@ -127,7 +141,10 @@ impl MaintenanceStatus {
     /// How many more failure domains can fail before an object may become unreadable. A disk whose
     /// state is unknown counts as failed, so a node may be taken out whenever this is positive.
     pub fn count_tolerated_failures(&self, map: &ClusterMap) -> usize {
-        if self.unreachable_shard_count > 0 || self.unexamined_chunk_count > 0 {
+        if self.unreachable_shard_count > 0
+            || self.unexamined_chunk_count > 0
+            || !self.relabeled_disks.is_empty()
+        {
             return 0;
         }
         let failed_disks = self.list_failed_disks(map);
@@ -152,6 +169,10 @@ impl MaintenanceStatus {
             .filter(move |(id, disk)| disk.state != DiskState::Evacuated && !is_intact(id, disk))
     }
 
+    pub fn is_disk_working(&self, disk_id: &DiskId) -> bool {
+        self.disks.contains_key(disk_id) && !self.failed_disks.contains(disk_id)
+    }
+
     /// Whether a disk still searches its records after a recovery, or a shard has yet to examine
     /// what was found. Until then, an unreadable chunk may become readable.
     pub fn is_relinking(&self) -> bool {
@@ -167,6 +188,7 @@ impl MaintenanceStatus {
                 || !checkpoint.scrub.is_finished(),
         );
         self.unverified_disks.extend(shard.list_suspect_disks());
+        self.relabeled_disks.extend(shard.list_relabeled_disks());
         self.unreadable_chunk_count += shard.unreadable_chunk_count;
         self.failing_shard_count +=
             u64::from(shard.is_verification_failing() || checkpoint.scrub.is_failing());
@@ -224,6 +246,7 @@ pub async fn fetch_status(
             Ok(progress) => {
                 status.disks.extend(progress.disks);
                 status.unverified_disks.extend(progress.unreported_disks);
+                status.relabeled_disks.extend(progress.relabeled_disks);
                 status.recovering_disks.extend(progress.recovering_disks);
                 // A recovery raises the incarnations, and the scans begin once the nodes have restarted.
                 for (disk_id, incarnation) in progress.incarnations {
@@ -233,6 +256,8 @@ pub async fn fetch_status(
                         status.unverified_disks.insert(disk_id);
                     }
                 }
+                status.reclaiming_node_count += u64::from(!progress.is_reclamation_held);
+                status.failed_disks.extend(progress.failed_disks);
                 status.is_repair_out_of_space |= progress.is_repair_out_of_space;
                 progress.errors
             }

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use futures::future::{join_all, try_join_all};
-use groupstore_blob::{BlobErrorKind, FragmentError};
+use groupstore_blob::{BlobError, BlobErrorKind, FragmentError};
 use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
+use groupstore_index::maintenance::{BlobUserPage, Query};
 use groupstore_rpc::{RECONNECT_DELAY, RpcError};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::ScanMode;
@@ -29,16 +30,28 @@ const MAX_READ_ATTEMPTS: usize = 3;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Defect {
     Missing,
-    /// It fails its CRC, passes it with wrong bytes, or its disk cannot read it.
+    /// It fails its CRC, or passes it with wrong bytes.
     Corrupt,
+    /// Its device fails the read. It is rebuilt, but not known to be lost: the error may pass.
+    DeviceError,
     /// Its node or its disk gave no answer, so its state is unknown.
     Unreachable,
+    /// Like `Unreachable`, but the node may only be busy, so a GET may well read the fragment.
+    TimedOut,
+}
+
+impl Defect {
+    /// Whether the fragment's disk has reported it.
+    pub fn is_confirmed(self) -> bool {
+        !matches!(self, Self::Unreachable | Self::TimedOut)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Readability {
     Readable,
-    /// It depends on disks that are unreachable and not yet lost.
+    /// It depends on disks that are unreachable and not yet lost, or that fail reads and that no
+    /// operator has drained.
     Unknown,
     Unreadable,
 }
@@ -52,8 +65,14 @@ impl Readability {
     ) -> Self {
         let found = chunk.locations.iter().filter_map(|location| defects.get_key_value(location));
         let permanent = found.clone().filter(|(location, defect)| {
-            **defect != Defect::Unreachable
-                || !map.disks.get(&location.disk_id).is_some_and(DiskEntry::provides_redundancy)
+            let disk = map.disks.get(&location.disk_id);
+            match defect {
+                Defect::Missing | Defect::Corrupt => true,
+                Defect::DeviceError => disk.is_none_or(|disk| disk.is_draining),
+                Defect::Unreachable | Defect::TimedOut => {
+                    !disk.is_some_and(DiskEntry::provides_redundancy)
+                }
+            }
         });
         let parity_count = usize::from(chunk.layout.parity_count);
         if permanent.count() > parity_count {
@@ -66,10 +85,10 @@ impl Readability {
     }
 }
 
-/// Returns how many more fragments `chunk` can lose, or -1 if it has too few.
-pub fn count_spare_fragments(chunk: &Chunk, defect_count: usize) -> i8 {
+/// Returns how many more failure domains `chunk` can lose, or -1 if it has too few fragments.
+pub fn count_spare_fragments(chunk: &Chunk, defect_count: usize, misplaced_count: usize) -> i8 {
     let spare_count = usize::from(chunk.layout.parity_count).checked_sub(defect_count);
-    spare_count.map_or(-1, |count| count as i8)
+    spare_count.map_or(-1, |count| count.saturating_sub(misplaced_count) as i8)
 }
 
 /// Whether no evacuation will rebuild the disk's fragments although it will not answer. Only an
@@ -95,6 +114,22 @@ impl Context {
             }
         }
         Ok(Readability::Readable)
+    }
+
+    /// Whether a version, a part or a running upload contains the chunk. That of a replaced object
+    /// stays in the index for the download grace, but its loss costs nothing.
+    pub async fn is_chunk_used(&self, owner: &ChunkOwner) -> Result<bool> {
+        let shard_id = self.index.client.find_shard(&owner.object);
+        let mut next_cursor = Some(Vec::new());
+        while let Some(cursor) = next_cursor {
+            let query = Query::ListBlobUsers { owner: owner.clone(), cursor };
+            let page: BlobUserPage = self.index.run_query(shard_id, query).await?;
+            if page.is_open || !page.users.is_empty() {
+                return Ok(true);
+            }
+            next_cursor = page.next_cursor;
+        }
+        Ok(false)
     }
 
     /// Logs why a disk's fragments are unverified, and keeps that for the command that waits.
@@ -127,12 +162,17 @@ impl Context {
                 }
             }
         }
+        // A disk that has just joined must not count as gone.
+        let map = self.get_map();
+        if disks.keys().any(|disk_id| !map.disks.contains_key(disk_id)) {
+            self.wait_for_current_map().await?;
+        }
         let requests = disks
             .into_iter()
             .map(|(disk_id, fragments)| self.verify_disk(disk_id, fragments, mode));
         let mut defects: BTreeMap<_, _> = join_all(requests).await.into_iter().flatten().collect();
         let unconfirmed: BTreeMap<_, _> =
-            defects.extract_if(.., |_, defect| *defect != Defect::Unreachable).collect();
+            defects.extract_if(.., |_, defect| defect.is_confirmed()).collect();
         let mut lookups = Vec::new();
         for (owner, chunk) in chunks {
             if chunk.locations.iter().any(|location| unconfirmed.contains_key(location)) {
@@ -189,7 +229,19 @@ impl Context {
                         indexes.iter().map(|index| chunk.locations[usize::from(*index)]).collect()
                     }
                     Err(error) if error.get_kind() == BlobErrorKind::DataLoss => {
-                        chunk.locations.clone()
+                        // A read does not tell a device error from corruption, but the disks do.
+                        let chunks = [(owner.clone(), chunk.clone())];
+                        let defects =
+                            self.find_defects(&chunks, ScanMode::Payloads, |_| true).await?;
+                        match error {
+                            _ if !defects.is_empty() => return Ok(Vec::from_iter(defects)),
+                            BlobError::FragmentsMissing
+                                if self.index.find_chunk(owner).await?.as_ref() == Some(chunk) =>
+                            {
+                                continue;
+                            }
+                            _ => chunk.locations.clone(),
+                        }
                     }
                     Err(error) => {
                         self.record_verification_error(chunk.locations[0].disk_id, error);
@@ -237,31 +289,38 @@ impl Context {
             ScanMode::Headers => MAX_VERIFY_COUNT,
             ScanMode::Payloads => MAX_PAYLOADS_PER_REQUEST,
         };
-        let mut is_reachable = find_up_address(&self.get_map(), disk_id).is_some();
+        let is_reachable = find_up_address(&self.get_map(), disk_id).is_some();
         let mut defects = Vec::new();
-        for batch in fragments.chunks(batch_length) {
-            let mut results = Vec::new();
-            if is_reachable {
-                match self.request_verification(disk_id, batch, mode).await {
-                    Ok(answers) => results = answers,
-                    Err(error) => self.record_verification_error(disk_id, error),
+        let mut remaining = &fragments[..];
+        let mut remaining_defect = Defect::Unreachable;
+        while is_reachable && !remaining.is_empty() {
+            let batch = &remaining[..batch_length.min(remaining.len())];
+            let results = match self.request_verification(disk_id, batch, mode).await {
+                Ok(results) => results,
+                Err(error) => {
+                    if error.is_overload() {
+                        remaining_defect = Defect::TimedOut;
+                    }
+                    self.record_verification_error(disk_id, error);
+                    break;
                 }
-                is_reachable = !results.is_empty();
-            }
-            for (index, fragment) in batch.iter().enumerate() {
-                let defect = match results.get(index) {
-                    Some(Ok(())) => continue,
-                    Some(Err(StorageError::Missing(_))) => Defect::Missing,
-                    Some(Err(StorageError::Corrupt(_))) => Defect::Corrupt,
-                    Some(Err(error)) => {
+            };
+            remaining = &remaining[results.len().min(batch.len())..];
+            for (fragment, result) in batch.iter().zip(results) {
+                let defect = match result {
+                    Ok(()) => continue,
+                    Err(StorageError::Missing(_)) => Defect::Missing,
+                    Err(StorageError::Corrupt(_)) => Defect::Corrupt,
+                    Err(StorageError::Unreadable(_)) => Defect::DeviceError,
+                    Err(error) => {
                         self.record_verification_error(disk_id, error);
                         Defect::Unreachable
                     }
-                    None => Defect::Unreachable,
                 };
                 defects.push((fragment.location, defect));
             }
         }
+        defects.extend(remaining.iter().map(|fragment| (fragment.location, remaining_defect)));
         defects
     }
 }

@@ -12,15 +12,16 @@ use groupstore_archive::{ArchiveDisk, ArchiveStore};
 use groupstore_commit_log::{Disk, MonitoredDisk};
 use groupstore_controller::{
     ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskReport, NodeDescriptor,
+    retry_until_available,
 };
 use groupstore_erasure::run_erasure_worker;
 use groupstore_index::maintenance::IndexId;
 use groupstore_maintenance::{
     DiskRegistration, DiskWorker, DiskWorkers, MaintenanceError, MaintenanceOptions,
-    bind_directory, fetch_recovery_id, start_maintenance,
+    bind_directory, fetch_recovery_id, record_domain_change, start_maintenance,
 };
 use groupstore_rpc::Router;
-use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers};
+use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers, probe_disk};
 use groupstore_types::NodeId;
 use tokio::time::timeout;
 
@@ -32,6 +33,11 @@ pub struct StorageNode {
 }
 
 impl StorageNode {
+    /// Returns each open disk with its directory ID. I/O on it counts toward its health.
+    pub fn list_disks(&self) -> impl Iterator<Item = (u64, Arc<dyn Disk>)> {
+        self.workers.values().map(|worker| (worker.get_directory_id(), worker.volume.disk()))
+    }
+
     /// Stops acknowledging appends and records that on each disk. The caller then exits.
     pub async fn shut_down(self) {
         let shutdowns = self.workers.iter().map(async |(disk_id, worker)| {
@@ -51,18 +57,30 @@ struct BoundDirectory {
 }
 
 /// Returns at least one directory. The controller treats an omitted one as a failed disk.
+///
+/// A registration makes a disk active and restarts its repair delay, so only a disk that has just
+/// passed a probe is returned.
 async fn bind_directories(
     controller: &ControllerClient,
     disks: Vec<(u64, Arc<dyn Disk>)>,
+    failure_domain: &str,
     io_timeout: Duration,
 ) -> Result<Vec<BoundDirectory>, MaintenanceError> {
+    let map = retry_until_available(|deadline| controller.fetch_map(deadline)).await;
+    let map = &map.map_err(ControllerError::from)?;
     let mut bindings = Vec::new();
     for (directory_id, disk) in disks {
         bindings.push(async move {
             let monitored = MonitoredDisk::new(disk.clone(), io_timeout);
+            let bind = async {
+                let index_id = bind_directory(controller, directory_id, &monitored).await?;
+                probe_disk(&monitored).await?;
+                record_domain_change(&monitored, directory_id, failure_domain, map).await?;
+                Ok(index_id)
+            };
             let index_id = tokio::select! {
                 biased;
-                result = bind_directory(controller, directory_id, &monitored) => result,
+                result = bind => result,
                 error = monitored.wait_until_hung() => Err(error.into()),
             };
             index_id.map(|index_id| BoundDirectory { directory_id, index_id, disk })
@@ -143,7 +161,9 @@ pub async fn start_storage_node(
     options: MaintenanceOptions,
     router: &mut Router,
 ) -> Result<StorageNode, MaintenanceError> {
-    let directories = bind_directories(controller, disks, volume_options.io_timeout).await?;
+    let failure_domain = descriptor.get_failure_domain();
+    let directories =
+        bind_directories(controller, disks, failure_domain, volume_options.io_timeout).await?;
     let index_id = directories[0].index_id;
     let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
     let registration = controller.register_node(node_id, descriptor, directory_ids);

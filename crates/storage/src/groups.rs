@@ -94,6 +94,21 @@ impl Volume {
         Ok(None)
     }
 
+    /// Returns once the record lists of all sealed groups are written, or have failed to be.
+    pub async fn write_record_lists(&self) {
+        self.lists.write_sealed_lists(self.get_min_open_group_id()).await;
+    }
+
+    /// Whether the group's file exists without the record list that its sealing writes.
+    pub async fn lacks_record_list(&self, group_id: GroupId) -> io::Result<bool> {
+        match self.get_group_status(group_id).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => {
+                result.and(self.lists.read_table(group_id).await).map(|table| table.is_none())
+            }
+        }
+    }
+
     /// Reads the group's file, apart from its holes.
     pub async fn scan_group(&self, group_id: GroupId, mode: ScanMode) -> io::Result<GroupScanner> {
         let file = self.open_sealed_group(group_id, FileUse::Scan).await?;
@@ -223,13 +238,18 @@ impl Volume {
         self.open_masked_group(group_id, file_use).await
     }
 
-    /// Bypasses the descriptor cache, which belongs to foreground reads.
+    /// Bypasses the descriptor cache, which belongs to foreground reads. A scan or verification also
+    /// bypasses the page cache, which may hold bytes that the device has lost.
     pub(crate) async fn open_masked_group(
         &self,
         group_id: GroupId,
         file_use: FileUse,
     ) -> io::Result<Arc<dyn DiskFile>> {
-        let file = self.disk.open_file(&format_group_name(group_id)).await?;
+        let name = format_group_name(group_id);
+        let file = match file_use {
+            FileUse::Scan | FileUse::Verify => self.disk.open_direct_file(&name).await?,
+            FileUse::Change => self.disk.open_file(&name).await?,
+        };
         let file = MaskedFile { file, group_id, unreadable: self.unreadable.clone(), file_use };
         let group = open_any_format(Arc::new(file)).await?;
         // The first bytes tell a packed file from a plain one, so no record is readable without them.
@@ -245,7 +265,7 @@ impl Volume {
     /// Fails unless the group is sealed, and otherwise waits until its record list is written.
     async fn prepare_sealed_group(&self, group_id: GroupId) -> io::Result<()> {
         if group_id < self.get_min_open_group_id() {
-            self.lists.write_sealed_lists(self.get_min_open_group_id()).await;
+            self.write_record_lists().await;
             return Ok(());
         }
         Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{group_id:?} is not sealed")))

@@ -4,6 +4,7 @@
 //! so start-up scans nothing and memory does not grow with the object count.
 
 mod groups;
+mod health;
 mod list_store;
 mod options;
 mod packed;
@@ -21,6 +22,7 @@ mod volume;
 
 pub use groups::GroupStatus;
 pub use groupstore_commit_log::{AppendError, MIN_ALIGNED_LENGTH, Priority, ScanMode};
+pub use health::probe_disk;
 pub use options::VolumeOptions;
 pub use packed::GRANULE_LENGTH;
 pub use scanner::{GroupEntry, GroupScanner, ScannedFragment};

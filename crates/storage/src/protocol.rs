@@ -143,6 +143,7 @@ impl<M: Method> Method for Background<M> {
 pub const MAX_VERIFY_COUNT: usize = 256;
 
 /// Checks that each of at most [`MAX_VERIFY_COUNT`] fragments exists intact, without sending it.
+/// A slow disk answers for as many of the first ones as it has time for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct VerifyFragments {
     pub fragments: Vec<ReadFragment>,

@@ -187,7 +187,12 @@ impl Service {
             return Err(StorageError::TooManyFragments(fragments.len()));
         }
         let mut results = Vec::with_capacity(fragments.len());
+        let now = Instant::now();
+        let last_start = now + (request.deadline - now) / 4;
         for fragment in &fragments {
+            if !results.is_empty() && Instant::now() >= last_start {
+                break;
+            }
             let (volume, _permit) = self.admit_background_read(fragment, request.deadline).await?;
             results.push(volume.verify_fragment(fragment, mode).await);
         }

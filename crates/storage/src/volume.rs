@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use groupstore_commit_log::{
     AppendError, Disk, DiskFile, DiskSpace, LogKind, LogWriter, MonitoredDisk, Priority, ReadError,
     Record, ScanMode, SparseScanner, WriterOptions, find_cached_record, format_file_name,
-    is_media_error, read_record, read_record_range, write_state_file,
+    is_media_error, read_record, read_record_range,
 };
 use groupstore_runtime::FileRange;
 use groupstore_types::{ChunkOwner, DiskId, GroupId, Location};
@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::VolumeOptions;
+use crate::health::HealthCheck;
 use crate::list_store::ListStore;
 use crate::packed::open_any_format;
 use crate::protocol::{AppendReceipt, FragmentHeader, ReadFragment, StorageError};
@@ -28,14 +29,13 @@ use crate::space::{AppendPurpose, SpaceBudget};
 use crate::unreadable::{FileUse, UnreadableRanges};
 
 pub const GROUP_FILE_EXTENSION: &str = "group";
-const PROBE_FILE_NAME: &str = "probe";
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const RELEASE_INTERVAL: Duration = Duration::from_millis(100);
 /// Covers the record prefix and a header with a key of [`MAX_KEY_LENGTH`](crate::protocol::MAX_KEY_LENGTH).
 const MAX_HEAD_LENGTH: usize = 1152;
 
 pub struct Volume {
     disk_id: DiskId,
+    health: Arc<HealthCheck>,
     space: Arc<SpaceBudget>,
     upload_rate: RateLimit,
     pub(crate) lists: Arc<ListStore>,
@@ -101,13 +101,14 @@ impl Volume {
             kind: LogKind::Sparse,
         };
         let writer = LogWriter::start(disk.clone(), options).await?;
-        tokio::spawn(probe_failed_disk(disk.clone(), writer.clone()));
+        let health = HealthCheck::start(disk.clone(), writer.clone());
         tokio::spawn(release_memory(recent.clone(), lists.clone(), writer.clone()));
         let mut files = LruCache::unbounded();
         files.resize(max_open_files);
         let open_files = OpenFiles { files, deletion_count: 0 };
         Ok(Self {
             disk_id,
+            health,
             space,
             upload_rate: RateLimit::default(),
             lists,
@@ -131,9 +132,9 @@ impl Volume {
         self.disk.clone()
     }
 
-    /// Whether the disk persistently fails writes or syncs, or its I/O no longer returns.
+    /// Whether the disk persistently fails reads, writes or syncs, or its I/O no longer returns.
     pub fn has_failed(&self) -> bool {
-        self.writer.has_failed() || self.disk.is_hung()
+        self.health.has_failed()
     }
 
     /// Fails every append whose sync ends from now on.
@@ -262,12 +263,7 @@ impl Volume {
     /// is also verified.
     pub async fn read_fragment(&self, request: &ReadFragment) -> Result<Fragment, StorageError> {
         let Location { group_id, offset, .. } = request.location;
-        let convert_error = |error| match error {
-            ReadError::Io(error) if is_media_error(&error) => {
-                StorageError::Unreadable(request.location)
-            }
-            error => convert_read_error(error, request.location),
-        };
+        let convert_error = |error| convert_read_error(error, request.location);
         let _permit = self.descriptor_permits.acquire().await;
         let file = self.open_group(group_id).await.map_err(|error| convert_error(error.into()))?;
         if request.range.is_some() {
@@ -306,9 +302,19 @@ impl Volume {
             let file = self.open_masked_group(location.group_id, FileUse::Verify).await?;
             SparseScanner::open(file, mode).await?.read_at(location.offset).await
         };
-        let record = read.await.map_err(|error| convert_read_error(error, location))?;
-        check_identity(request, &record.header, record.payload_length)?;
-        if record.is_corrupt { Err(StorageError::Corrupt(location)) } else { Ok(()) }
+        let result = read.await.map_err(|error| convert_read_error(error, location));
+        let result = result.and_then(|record| {
+            check_identity(request, &record.header, record.payload_length)?;
+            if record.is_corrupt { Err(StorageError::Corrupt(location)) } else { Ok(()) }
+        });
+        let is_masked = self.unreadable.find_overlap(location.group_id, &(0..u64::MAX)).is_some();
+        match result {
+            // The bytes that stand in for unreadable ones prove nothing about the stored ones.
+            Err(StorageError::Corrupt(_) | StorageError::Missing(_)) if is_masked => {
+                self.read_fragment(request).await.and(Err(StorageError::Unreadable(location)))
+            }
+            result => result,
+        }
     }
 
     async fn open_group(&self, group_id: GroupId) -> io::Result<Arc<dyn DiskFile>> {
@@ -342,19 +348,9 @@ async fn release_memory(
     }
 }
 
-/// A failed disk gets no appends, so only a probe can show that it works again.
-async fn probe_failed_disk(disk: Arc<dyn Disk>, writer: LogWriter) {
-    loop {
-        tokio::time::sleep(PROBE_INTERVAL).await;
-        if writer.has_failed() && write_state_file(&*disk, PROBE_FILE_NAME, &()).await.is_ok() {
-            writer.clear_failures();
-        }
-    }
-}
-
 fn convert_read_error(error: ReadError, location: Location) -> StorageError {
     match error {
-        ReadError::Io(error) if is_media_error(&error) => StorageError::Corrupt(location),
+        ReadError::Io(error) if is_media_error(&error) => StorageError::Unreadable(location),
         ReadError::Io(error) if error.kind() != io::ErrorKind::NotFound => {
             StorageError::Io(error.to_string())
         }

@@ -401,7 +401,7 @@ async fn reencoding_keeps_the_bytes_and_uses_the_current_layout() {
     cluster.add_node().await;
     cluster.update_map(|_| ()).await;
     let reencoded =
-        cluster.repair_blobs.reencode_chunk(&OWNER, &chunk, start_deadline()).await.unwrap();
+        cluster.repair_blobs.reencode_chunk(&OWNER, &chunk, &[], start_deadline()).await.unwrap();
     assert_eq!((chunk.layout.data_count, reencoded.layout.data_count), (2, 4));
     assert_eq!(reencoded.length, chunk.length);
     assert_readable(&cluster.blobs, &reencoded, 0..CODED_LENGTH).await;

@@ -123,6 +123,16 @@ pub(super) async fn check_shards(
     Ok(report)
 }
 
+pub(super) fn check_all_chunks_verified(report: &FsckReport) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        report.unverified_chunk_count == 0,
+        "{} chunks are not verified, because their disks did not answer in time; see \
+         `groupstore status`, and repeat the command",
+        report.unverified_chunk_count
+    );
+    Ok(())
+}
+
 impl FsckOptions {
     fn load_state(&self, map: &ClusterMap) -> anyhow::Result<FsckState> {
         let mode = select_scan_mode(self.read_data);
@@ -193,6 +203,7 @@ impl FsckOptions {
             "{unreadable_chunk_count} chunks cannot be read; if storage nodes are down, start them. \
              `groupstore admin remove-unreadable` removes the objects whose bytes are gone"
         );
+        check_all_chunks_verified(&report)?;
         anyhow::ensure!(
             report.is_clean() || !self.strict,
             "{degraded_chunk_count} chunks are below full redundancy; start the storage nodes \
@@ -207,10 +218,12 @@ fn format_report(report: &FsckReport) -> String {
         ["Chunks checked", &report.chunk_count.to_string()],
         ["  below full redundancy", &report.degraded_chunk_count.to_string()],
         ["  unreadable", &report.unreadable_chunk_count.to_string()],
+        ["  not verified in time", &report.unverified_chunk_count.to_string()],
         ["Fragments checked", &report.fragment_count.to_string()],
         ["  size", &ByteSize(report.fragment_bytes).to_string()],
         ["  missing", &report.missing_fragment_count.to_string()],
         ["  corrupt", &report.corrupt_fragment_count.to_string()],
+        ["  in a shared failure domain", &report.misplaced_fragment_count.to_string()],
         ["  on unreachable nodes", &report.unreachable_fragment_count.to_string()],
     ];
     Table::new().load_style(presets::NOTHING).add_rows(rows).trim_fmt()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
-use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
+use groupstore_controller::{ClusterMap, ControllerClient, DiskState, MapWatch};
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, MaintenanceStatus, PassTracker, StorePassProgress,
     fetch_status, list_unreached_nodes, request_pass, run_store_passes,
@@ -75,7 +75,8 @@ fn sum_allocated_bytes(status: &MaintenanceStatus) -> ByteSize {
 
 /// Returns what keeps the pass from finishing.
 fn find_failure(map: &ClusterMap, status: &MaintenanceStatus, mode: ScanMode) -> Option<String> {
-    let group_count: u64 = status.disks.values().map(|disk| disk.failing_group_count).sum();
+    let disks = status.disks.iter().filter(|(disk_id, _)| status.is_disk_working(disk_id));
+    let group_count: u64 = disks.map(|(_, disk)| disk.failing_group_count).sum();
     let shard_count = status.failing_shard_count;
     if let Some(reason) = &map.reclamation_hold {
         Some(MaintenanceError::ReclamationHeld(reason.clone()).to_string())
@@ -96,6 +97,25 @@ fn check_all_disks_answered(map: &ClusterMap, status: &MaintenanceStatus) -> any
         anyhow::ensure!(
             status.disks.contains_key(disk_id) || !disk.provides_redundancy(),
             "the pass is incomplete: node {} did not answer; repeat it when the node is up",
+            map.nodes[&disk.node_id].name
+        );
+        anyhow::ensure!(
+            !status.failed_disks.contains(disk_id) || !disk.provides_redundancy(),
+            "the pass is incomplete: disk {disk_id} of {} has failed; repeat it after the repair",
+            map.nodes[&disk.node_id].name
+        );
+    }
+    Ok(())
+}
+
+/// A scrub leaves lost disks to their evacuation, which may be unable to finish.
+fn check_lost_disks_rebuilt(map: &ClusterMap, status: &MaintenanceStatus) -> anyhow::Result<()> {
+    let is_redundant = status.is_count_complete && status.degraded_chunk_count == 0;
+    for (disk_id, disk) in &map.disks {
+        anyhow::ensure!(
+            disk.state != DiskState::Lost || is_redundant,
+            "the other disks are verified, but the fragments of the lost disk {disk_id} of {} are \
+             not rebuilt; see `groupstore status`",
             map.nodes[&disk.node_id].name
         );
     }
@@ -165,6 +185,9 @@ impl PassOptions {
             return Ok(());
         }
         let status = pass.wait_until_finished(tracker).await?;
+        if mode == ScanMode::Payloads {
+            check_lost_disks_rebuilt(&pass.get_map(), &pass.fetch_status().await)?;
+        }
         println!(
             "Finished. Disk use went from {bytes_before} to {}.",
             sum_allocated_bytes(&status)
@@ -215,7 +238,7 @@ impl Pass {
         &self,
         status: &MaintenanceStatus,
     ) -> anyhow::Result<ErasureRemains> {
-        let is_erased = |disk_id: &_| status.disks.contains_key(disk_id);
+        let is_erased = |disk_id: &_| status.is_disk_working(disk_id);
         Ok(ErasureRemains {
             unreachable_node_names: list_unreached_nodes(&self.get_map(), is_erased),
             open_upload_count: self.index.count_open_uploads().await?,

@@ -6,19 +6,22 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
     ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskState, MapChange, Role,
 };
-use groupstore_maintenance::fetch_status;
+use groupstore_maintenance::{DrainSpace, fetch_status};
 use groupstore_types::{DiskId, NodeId};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep};
 
 use super::ClusterOptions;
+use super::maintenance::FailureTimer;
 use crate::status::collect_report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(clap::Subcommand)]
@@ -68,7 +71,7 @@ impl Command {
             Self::Drain { target, no_wait } => {
                 let (controller, node_id) = target.connect().await?;
                 let scope = DrainScope::Node(node_id);
-                change_map(&controller, |map| scope.plan_drain(map)).await?;
+                scope.start_drain(&controller).await?;
                 if !no_wait {
                     scope.wait_until_empty(&controller).await?;
                 }
@@ -83,7 +86,7 @@ impl Command {
             Self::Remove(target) => {
                 let (controller, node_id) = target.connect().await?;
                 let scope = DrainScope::Node(node_id);
-                change_map(&controller, |map| scope.plan_drain(map)).await?;
+                scope.start_drain(&controller).await?;
                 scope.wait_until_empty(&controller).await?;
                 apply_change(&controller, MapChange::RemoveNode(node_id)).await?;
                 println!("{} is removed.", target.node);
@@ -91,7 +94,7 @@ impl Command {
             Self::ReplaceDisk { disk_id, cluster } => {
                 let (controller, _) = cluster.connect().await?;
                 let scope = DrainScope::Disk(DiskId(disk_id));
-                change_map(&controller, |map| scope.plan_drain(map)).await?;
+                scope.start_drain(&controller).await?;
                 let disk = collect_report(&controller).await?.describe_disk(DiskId(disk_id));
                 scope.wait_until_empty(&controller).await?;
                 println!(
@@ -99,11 +102,9 @@ impl Command {
                 );
             }
             Self::HoldReclamation { reason, cluster } => {
-                apply_change(
-                    &cluster.connect().await?.0,
-                    MapChange::SetReclamationHold(Some(reason)),
-                )
-                .await?;
+                let (controller, _) = cluster.connect().await?;
+                apply_change(&controller, MapChange::SetReclamationHold(Some(reason))).await?;
+                wait_until_held(&controller).await?;
                 println!("Reclamation is on hold.");
             }
             Self::ShowMap(cluster) => {
@@ -145,8 +146,31 @@ pub(super) async fn change_map(
     }
 }
 
+/// Waits until no storage node that is up frees bytes. One that is down gets no confirmation.
+async fn wait_until_held(controller: &ControllerClient) -> anyhow::Result<()> {
+    let silence_deadline = Instant::now() + REQUEST_TIMEOUT;
+    loop {
+        let map = controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
+        ensure!(map.reclamation_hold.is_some(), "another command has released the hold");
+        let status = fetch_status(controller, &map, Instant::now() + STATUS_TIMEOUT).await;
+        if status.reclaiming_node_count == 0 && status.silent_disks.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            status.silent_disks.is_empty() || Instant::now() < silence_deadline,
+            "the hold is set, but {} disks do not confirm it; see `groupstore status`",
+            status.silent_disks.len()
+        );
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 async fn apply_change(controller: &ControllerClient, change: MapChange) -> anyhow::Result<()> {
     change_map(controller, |_| Ok(vec![change.clone()])).await
+}
+
+fn is_writable(map: &ClusterMap, disk: &DiskEntry) -> bool {
+    disk.state == DiskState::Active && map.is_disk_available(disk)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -158,6 +182,44 @@ enum DrainScope {
 impl DrainScope {
     fn contains_disk(self, disk_id: DiskId, disk: &DiskEntry) -> bool {
         self == Self::Disk(disk_id) || self == Self::Node(disk.node_id)
+    }
+
+    async fn start_drain(self, controller: &ControllerClient) -> anyhow::Result<()> {
+        let map = controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
+        self.plan_drain(&map)?;
+        if map
+            .disks
+            .iter()
+            .any(|(disk_id, disk)| self.contains_disk(*disk_id, disk) && is_writable(&map, disk))
+        {
+            self.check_space(controller).await?;
+        }
+        change_map(controller, |map| self.plan_drain(map)).await
+    }
+
+    async fn check_space(self, controller: &ControllerClient) -> anyhow::Result<()> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let mut map = controller.refresh_map(deadline).await?;
+        // A disk that has just joined reports its space in its first heartbeat.
+        while map
+            .disks
+            .values()
+            .any(|disk| is_writable(&map, disk) && disk.space.capacity_bytes == 0)
+        {
+            sleep(POLL_INTERVAL).await;
+            map = controller.refresh_map(deadline).await?;
+        }
+        let status = fetch_status(controller, &map, Instant::now() + STATUS_TIMEOUT).await;
+        let DrainSpace { required_bytes, available_bytes } =
+            DrainSpace::estimate(&map, &status, |disk_id, disk| self.contains_disk(disk_id, disk));
+        ensure!(
+            required_bytes <= available_bytes,
+            "the drain would move {}, but the other disks have space for {}; add disks or delete \
+             objects first",
+            ByteSize(required_bytes),
+            ByteSize(available_bytes)
+        );
+        Ok(())
     }
 
     /// Refuses a drain that the remaining nodes could not complete.
@@ -191,9 +253,7 @@ impl DrainScope {
                 );
             }
             Role::Storage => {
-                let writable = others.iter().filter(|(_, disk)| {
-                    disk.state == DiskState::Active && map.is_disk_available(disk)
-                });
+                let writable = others.iter().filter(|(_, disk)| is_writable(map, disk));
                 let count =
                     BTreeSet::from_iter(writable.map(|(_, disk)| map.get_failure_domain(disk)))
                         .len();
@@ -216,6 +276,8 @@ impl DrainScope {
             "Draining {wide_bar} {human_pos}/{human_len} {msg}, {elapsed}",
         )?;
         let progress = ProgressBar::new(0).with_style(style);
+        let mut timer = FailureTimer::default();
+        let mut done_count = None;
         loop {
             let deadline = Instant::now() + REQUEST_TIMEOUT;
             let map = controller.refresh_map(deadline).await?;
@@ -224,8 +286,16 @@ impl DrainScope {
             });
             let (is_draining, remaining_count, unit) = match (self, pending_disk) {
                 (_, Some((_, disk))) => {
-                    let repair = fetch_status(controller, &map, deadline).await.repair;
-                    (disk.is_draining, repair.unwrap_or_default().remaining_count, "chunks")
+                    let status = fetch_status(controller, &map, deadline).await;
+                    let count = status.repair.unwrap_or_default().done_count;
+                    let is_stalled = done_count.replace(count) == Some(count);
+                    let failure = (status.is_repair_out_of_space && is_stalled).then(|| {
+                        "the drain waits for free space, and continues once there is some; add \
+                         disks, delete objects, or run `groupstore admin cancel-drain`"
+                            .into()
+                    });
+                    timer.check_failure(Vec::from_iter(failure))?;
+                    (disk.is_draining, status.repair.unwrap_or_default().remaining_count, "chunks")
                 }
                 (Self::Node(node_id), _) if !map.is_node_empty(node_id) => {
                     let is_draining = map.nodes.get(&node_id).is_none_or(|node| node.is_draining);

@@ -10,7 +10,9 @@ use groupstore_storage::ScanMode;
 use tokio::time::Instant;
 
 use super::ClusterOptions;
-use super::fsck::{BucketNames, check_shards, select_scan_mode, wait_until_relinked};
+use super::fsck::{
+    BucketNames, check_all_chunks_verified, check_shards, select_scan_mode, wait_until_relinked,
+};
 use super::maintenance::REQUEST_TIMEOUT;
 use super::membership::change_map;
 
@@ -41,7 +43,8 @@ async fn run_repairing_fsck(
     mode: ScanMode,
 ) -> anyhow::Result<FsckReport> {
     let state = FsckState { starts_repairs: true, ..FsckState::new(map, mode) };
-    check_shards(controller, map.clone(), state, |_| {}).await
+    let report = check_shards(controller, map.clone(), state, |_| {}).await?;
+    check_all_chunks_verified(&report).map(|()| report)
 }
 
 /// Any disk may hold the moved fragments of an unreadable chunk, so all must have been searched.
@@ -57,8 +60,8 @@ async fn check_all_disks_searched(controller: &ControllerClient) -> anyhow::Resu
         }
         ensure!(
             !disk.provides_redundancy(),
-            "disk {disk_id} of {name} does not answer, and may hold the missing fragments; start \
-             it, or if it is gone, run `groupstore admin drain --no-wait {name}`"
+            "disk {disk_id} of {name} does not answer or has failed, and may hold the missing \
+             fragments; start it, or if it is gone, run `groupstore admin drain --no-wait {name}`"
         );
         if disk.state == DiskState::Lost {
             println!("Disk {disk_id} of {name} is lost. If it can still start, start it first.");
@@ -82,7 +85,14 @@ impl RemovalOptions {
         let (controller, _) = self.cluster.connect().await?;
         let map = wait_until_relinked(&controller).await?;
         let mode = select_scan_mode(self.read_data);
-        if run_repairing_fsck(&controller, &map, mode).await?.unreadable_chunk_count == 0 {
+        let report = run_repairing_fsck(&controller, &map, mode).await?;
+        // A GET or a scrub may have recorded corruption that a check of heads does not see.
+        let status = fetch_status(&controller, &map, Instant::now() + REQUEST_TIMEOUT).await;
+        if report.unreadable_chunk_count
+            + status.unreadable_chunk_count
+            + status.unreachable_shard_count
+            == 0
+        {
             println!("Every object is readable.");
             return Ok(());
         }
@@ -105,7 +115,8 @@ impl RemovalOptions {
         let report = run_repairing_fsck(&controller, &map, mode).await?;
         ensure!(
             report.unreadable_chunk_count == 0,
-            "{} chunks still cannot be read, but are not known to be lost; see `groupstore status`",
+            "{} chunks still cannot be read, but are not known to be lost; see `groupstore status`. \
+             A fragment that its device cannot read counts as lost once its disk is drained",
             report.unreadable_chunk_count
         );
         Ok(())

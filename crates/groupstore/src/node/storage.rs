@@ -119,9 +119,7 @@ impl Options {
         let node_id = directories[0].1.node_id;
         let mut injector = FaultInjector::new(self.faults);
         let disks = directories.into_iter().map(|(disk, identity)| {
-            let disk = injector.wrap_disk(node.client().environment(), disk);
-            watch_disk(identity.directory_id, disk.clone());
-            (identity.directory_id, disk)
+            (identity.directory_id, injector.wrap_disk(node.client().environment(), disk))
         });
         let disks = Vec::from_iter(disks);
         serve_until_restored(&node.controller, &disks, &*listener).await;
@@ -136,6 +134,7 @@ impl Options {
             &mut router,
         )
         .await?;
+        storage.list_disks().for_each(|(directory_id, disk)| watch_disk(directory_id, disk));
         injector.add_handler(&mut router);
         let shutdown = node.wait_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));

@@ -8,9 +8,10 @@ use groupstore_types::{BlobId, Chunk, ChunkOwner, VersionId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{
-    Table, encode_part_key, encode_upload_key, encode_version_key, encode_versions_end,
+    Table, encode_blob_key, encode_part_key, encode_upload_key, encode_version_key,
+    encode_versions_end,
 };
-use crate::rows::{Content, PartRow, UploadId, UploadRow, VersionRow};
+use crate::rows::{BlobRow, BlobState, Content, PartRow, UploadId, UploadRow, VersionRow};
 use crate::versions::RowSource;
 
 /// A page ends at the next upload or version after this many rows.
@@ -29,6 +30,8 @@ pub enum BlobUser {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct BlobUserPage {
     pub users: Vec<BlobUser>,
+    /// Whether the blob is still being uploaded, and so may yet get a user.
+    pub is_open: bool,
     /// `None` after the key's last row.
     pub next_cursor: Option<Vec<u8>>,
 }
@@ -95,7 +98,9 @@ pub fn list_blob_users(
             Ok(ScanStep::Next)
         })?;
     }
-    Ok(BlobUserPage { users, next_cursor })
+    let blob: Option<BlobRow> = reader.get(&encode_blob_key(*blob_id))?;
+    let is_open = blob.is_some_and(|blob| matches!(blob.state, BlobState::Open { .. }));
+    Ok(BlobUserPage { users, is_open, next_cursor })
 }
 
 fn find_part(reader: &Reader, upload: &UploadRow, blob_id: BlobId) -> io::Result<Option<BlobUser>> {

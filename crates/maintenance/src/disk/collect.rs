@@ -119,7 +119,10 @@ impl Collection<'_> {
         let extents = volume.find_extents(self.group_id, &self.dead_offsets).await?;
         if self.purpose == Purpose::Punch {
             self.confirm_evidence(job.listed_at).await?;
-            return Ok(volume.free_records(self.group_id, &extents).await?);
+            return self
+                .worker
+                .free_bytes(self.context, volume.free_records(self.group_id, &extents))
+                .await;
         }
         let dead_bytes = extents.iter().map(|extent| extent.end - extent.start).sum();
         let live_bytes = status.allocated_bytes.saturating_sub(dead_bytes);
@@ -193,14 +196,15 @@ impl Collection<'_> {
         let group_id = self.group_id;
         let extents = dead_extents.to_vec();
         // On the network thread, the copy would delay requests, and each read would wait for them.
-        run_on_own_thread(async move { volume.pack_group(group_id, &extents).await }).await?;
+        let pack = run_on_own_thread(async move { volume.pack_group(group_id, &extents).await });
+        self.worker.free_bytes(self.context, pack).await?;
         get_event_counter("packed_bytes").inc_by(live_bytes);
         Ok(())
     }
 
     pub async fn delete_group(&self) -> Result {
         self.confirm_registration().await?;
-        Ok(self.worker.volume.delete_group(self.group_id).await?)
+        self.worker.free_bytes(self.context, self.worker.volume.delete_group(self.group_id)).await
     }
 
     /// Durably erases `extents` and the group's earlier holes, and removes them from its record list.
@@ -209,7 +213,8 @@ impl Collection<'_> {
             self.confirm_registration().await?;
         }
         let _guard = self.worker.erasure_lock.lock().await;
-        Ok(self.worker.volume.erase_records(self.group_id, extents).await?)
+        let erase = self.worker.volume.erase_records(self.group_id, extents);
+        self.worker.free_bytes(self.context, erase).await
     }
 
     /// Classifies every record, and repairs the corrupt ones.

@@ -35,8 +35,9 @@ use table::{GroupTable, compute_fence};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use crate::context::Context;
-use crate::error::Result;
+use crate::context::{Context, start_deadline};
+use crate::domains::{has_unreported_domain_change, report_domain_change};
+use crate::error::{MaintenanceError, Result};
 use crate::protocol::{AcceptedPass, DiskReleases, EraseDeadRecords, GroupReleases, RecoveryPhase};
 use crate::registration::DiskRegistration;
 use crate::shard::compute_proof_delay;
@@ -58,18 +59,23 @@ pub struct DiskWorker {
     registration: DiskRegistration,
     /// When the last successful confirmation of `registration` began.
     confirmed_at: Mutex<Option<Instant>>,
+    confirmation_ended_at: Mutex<Instant>,
     max_group_bytes: u64,
     table: Mutex<GroupTable>,
     save_at: Mutex<Instant>,
     space: Mutex<DiskSpace>,
     /// The groups that may have lost records while the node was stopped.
     restart_suspects: Option<Range<GroupId>>,
+    /// Whether the shards must check the failure domains of the chunks with a fragment on this disk.
+    pub(crate) has_changed_domain: bool,
     /// The progress at this start, if the disk has not finished the latest recovery.
     open_recovery: Option<RecoveryProgress>,
     recovery_phase: Mutex<RecoveryPhase>,
     copied_bytes: IntCounter,
     /// An erasure syncs twice, and PUTs wait behind those syncs, so only one runs at a time.
     erasure_lock: tokio::sync::Mutex<()>,
+    /// Shared by the operations that free bytes, from before their check of the hold to their end.
+    freeing_lock: tokio::sync::RwLock<()>,
     /// The ID of the latest [`EraseDeadRecords`]. Locked while its groups are selected.
     erasure_request_id: tokio::sync::Mutex<Option<u64>>,
     /// The damaged ranges of each group that the index was asked to verify.
@@ -108,7 +114,7 @@ impl DiskWorker {
                 RecoveryPhase::Scanning,
             ),
             None => (
-                restart::find_suspects(&volume, table.reported_incarnation, incarnation).await?,
+                restart::find_suspects(&volume, table.reported_incarnation, incarnation).await,
                 RecoveryPhase::Finished,
             ),
         };
@@ -116,20 +122,27 @@ impl DiskWorker {
             open_recovery,
             recovery_phase: Mutex::new(recovery_phase),
             restart_suspects: suspects,
+            has_changed_domain: has_unreported_domain_change(&volume).await?,
             volume,
             confirmed_at: Mutex::default(),
+            confirmation_ended_at: Mutex::new(Instant::now()),
             registration,
             max_group_bytes: options.max_group_bytes,
             table: Mutex::new(table),
             save_at: Mutex::new(Instant::now()),
             space: Mutex::default(),
             erasure_lock: Default::default(),
+            freeing_lock: Default::default(),
             erasure_request_id: Default::default(),
             copied_bytes: get_event_counter("compaction_copied_bytes"),
             reported_damage: Mutex::default(),
         };
         worker.refresh_sizes(unix_time_ms).await?;
         Ok(worker)
+    }
+
+    pub fn get_directory_id(&self) -> u64 {
+        self.registration.directory_id
     }
 
     pub fn create_report(&self) -> DiskReport {
@@ -174,8 +187,32 @@ impl DiskWorker {
         {
             self.registration.confirm(context).await?;
             *self.confirmed_at.lock() = Some(now);
+            *self.confirmation_ended_at.lock() = Instant::now();
         }
         Ok(())
+    }
+
+    /// Runs `operation` unless reclamation is on hold. A job may wait for long after its confirmation,
+    /// and this node's map may be outdated, so the controller is asked again unless that is recent.
+    async fn free_bytes(
+        &self,
+        context: &Context,
+        operation: impl Future<Output = io::Result<()>>,
+    ) -> Result {
+        let _guard = self.freeing_lock.read().await;
+        let is_confirmed = self.confirmation_ended_at.lock().elapsed() <= MAX_CONFIRMATION_AGE;
+        let map = match is_confirmed {
+            true => context.get_map(),
+            false => context.controller.refresh_map(start_deadline()).await?,
+        };
+        match &map.reclamation_hold {
+            Some(reason) => Err(MaintenanceError::ReclamationHeld(reason.clone())),
+            None => Ok(operation.await?),
+        }
+    }
+
+    pub(crate) fn is_freeing_bytes(&self) -> bool {
+        self.freeing_lock.try_write().is_err()
     }
 
     /// Fences the earlier incarnations, and has the index verify what a rollback would have lost.
@@ -186,6 +223,14 @@ impl DiskWorker {
                 context.index.report_suspects(self.volume.disk_id(), groups.clone()).await
             {
                 warn_rate_limited!(%error, "cannot fence the groups of the previous incarnation");
+                sleep(context.options.compute_retry_delay(4)).await;
+            }
+        }
+        if self.has_changed_domain {
+            // Meanwhile the gateways get the new map, and the PUTs that used the old one commit.
+            sleep(context.options.fence_delay).await;
+            while let Err(error) = report_domain_change(&context.index, &self.volume).await {
+                warn_rate_limited!(%error, "cannot report the disk's new failure domain");
                 sleep(context.options.compute_retry_delay(4)).await;
             }
         }

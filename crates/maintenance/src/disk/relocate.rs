@@ -12,6 +12,7 @@ use super::rebalance;
 use super::scan_result::{Extent, GroupScanResult};
 use crate::context::start_deadline;
 use crate::error::{MaintenanceError, Result};
+use crate::rebuild::Exclusion;
 
 impl Collection<'_> {
     /// Moves every live record, and deletes the group.
@@ -87,7 +88,14 @@ impl Collection<'_> {
         let volume = &self.worker.volume;
         let Some(payload) = record.payload.clone() else {
             let is_selected = |location: &_| *location == record.location;
-            self.context.repair_chunk(&header.owner, expected, is_selected, excluded_disks).await?;
+            self.context
+                .repair_chunk(
+                    &header.owner,
+                    expected,
+                    is_selected,
+                    Exclusion::Disks(excluded_disks),
+                )
+                .await?;
             return Ok(None);
         };
         self.worker.copied_bytes.inc_by(payload.len() as u64);

@@ -38,26 +38,46 @@ async fn find_end(volume: &Volume, max_incarnation: u32) -> io::Result<EndPositi
 /// The suspects of the volume's own start must have been reported.
 pub async fn write_shutdown_marker(volume: &Volume) -> io::Result<()> {
     volume.stop_acknowledgements();
+    volume.write_record_lists().await;
     let incarnation = volume.get_min_open_group_id().incarnation;
     let marker = ShutdownMarker { incarnation, end: find_end(volume, incarnation).await? };
     write_state_file(&*volume.disk(), MARKER_FILE_NAME, &marker).await
 }
 
-/// A rollback removes a suffix of the disk's records. So at each start after
-/// `reported_incarnation`, the loss began in or after the last nonempty group that survived.
+fn get_previous_group_id(group_id: GroupId) -> GroupId {
+    GroupId { sequence: group_id.sequence.saturating_sub(1), ..group_id }
+}
+
+/// Whether the disk has all the bytes that it had when `marker` was written.
+async fn matches_marker(volume: &Volume, marker: &ShutdownMarker) -> io::Result<bool> {
+    let previous_id = get_previous_group_id(marker.end.group_id);
+    let is_previous_complete =
+        previous_id == marker.end.group_id || !volume.lacks_record_list(previous_id).await?;
+    Ok(is_previous_complete && find_end(volume, marker.incarnation).await? >= marker.end)
+}
+
+/// A rollback to a snapshot removes a suffix of the disk's records. A file-by-file copy can also lack
+/// the end of one earlier group, because the next file is created while that one is open. So at each
+/// start after `reported_incarnation`, the loss began no earlier than the group before the last
+/// nonempty one.
 pub async fn find_suspects(
     volume: &Volume,
     reported_incarnation: u32,
     incarnation: u32,
-) -> io::Result<Option<Range<GroupId>>> {
-    // An unreadable marker only costs a scan.
+) -> Option<Range<GroupId>> {
+    // An unreadable marker or group only costs a scan.
     let marker = read_state_file::<ShutdownMarker>(&*volume.disk(), MARKER_FILE_NAME).await;
     if let Ok(Some(marker)) = marker
         && marker.incarnation == incarnation - 1
-        && find_end(volume, marker.incarnation).await? >= marker.end
+        && matches_marker(volume, &marker).await.unwrap_or(false)
     {
-        return Ok(None);
+        return None;
     }
-    let start = find_end(volume, reported_incarnation.min(incarnation - 1)).await?.group_id;
-    Ok((incarnation > 1).then_some(start..GroupId { incarnation, sequence: 0 }))
+    let end = find_end(volume, reported_incarnation.min(incarnation - 1)).await;
+    (incarnation > 1).then_some(
+        get_previous_group_id(end.unwrap_or_default().group_id)..GroupId {
+            incarnation,
+            sequence: 0,
+        },
+    )
 }

@@ -11,7 +11,9 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
+use crate::domains::list_misplaced_fragments;
 use crate::error::{MaintenanceError, Result};
+use crate::rebuild::Exclusion;
 use crate::relink::{ExaminedChunk, RelinkOutcome};
 use crate::verify::{Defect, Readability, count_spare_fragments};
 
@@ -98,6 +100,9 @@ async fn repair_row(context: &Context, row: &ChunkDamage) -> Result<RepairOutcom
     const RESOLVED: RepairOutcome = RepairOutcome { spare_count: None, is_unreadable: false };
     let owner = &row.owner;
     let record_error = |error: MaintenanceError| context.record_repair_error(owner, &error);
+    if row.spare_count == Some(-1) && row.found.is_empty() && !context.is_chunk_used(owner).await? {
+        return Ok(RESOLVED);
+    }
     // Such a row may stay for long, and the heads alone usually show that nothing has changed.
     if row.spare_count == Some(-1)
         && row.found.is_empty()
@@ -117,23 +122,33 @@ async fn repair_row(context: &Context, row: &ChunkDamage) -> Result<RepairOutcom
         }
     }
     let Some(ExaminedChunk { chunk, mut defects }) = examined else { return Ok(RESOLVED) };
-    let readability = Readability::from_defects(&chunk, &defects, &context.get_map());
-    let is_confirmed = |defect: &Defect| *defect != Defect::Unreachable;
+    let map = context.get_map();
+    let readability = Readability::from_defects(&chunk, &defects, &map);
+    let mut misplaced =
+        list_misplaced_fragments(&chunk, &map, |location| defects.contains_key(location));
+    let is_confirmed = |defect: &Defect| defect.is_confirmed();
     if readability == Readability::Readable {
-        let needs_rebuild = |location: &Location| defects.get(location).is_some_and(is_confirmed);
-        match context.repair_chunk(owner, chunk.clone(), needs_rebuild, &[]).await {
-            Ok(()) => defects.retain(|_, defect| !is_confirmed(defect)),
+        let needs_rebuild = |location: &Location| {
+            defects.get(location).is_some_and(is_confirmed) || misplaced.contains(location)
+        };
+        match context.repair_chunk(owner, chunk.clone(), needs_rebuild, Exclusion::None).await {
+            Ok(()) => {
+                defects.retain(|_, defect| !is_confirmed(defect));
+                misplaced.clear();
+            }
             Err(error) => record_error(error),
         }
     }
     // A fragment on a node that is down is left to the evacuation, unless a found one may replace it.
     let has_unused_fragment =
         row.found.iter().any(|fragment| !chunk.locations.contains(&fragment.location));
-    if !defects.values().any(|defect| is_confirmed(defect) || has_unused_fragment) {
+    if misplaced.is_empty()
+        && !defects.values().any(|defect| is_confirmed(defect) || has_unused_fragment)
+    {
         return Ok(RESOLVED);
     }
     Ok(RepairOutcome {
-        spare_count: Some(count_spare_fragments(&chunk, defects.len())),
+        spare_count: Some(count_spare_fragments(&chunk, defects.len(), misplaced.len())),
         is_unreadable: readability == Readability::Unreadable,
     })
 }

@@ -34,6 +34,7 @@ use unreadable::UnreadableChunks;
 
 use crate::MaintenanceIndex;
 use crate::context::{Context, select_disk_ranges, start_deadline};
+use crate::domains::ALL_GROUPS;
 use crate::error::Result;
 use crate::index_passes::remove_overdue_blobs;
 use crate::status::list_up_storage_nodes;
@@ -83,6 +84,12 @@ impl ShardProgress {
     /// The disks with suspect groups whose verification has not finished.
     pub fn list_suspect_disks(&self) -> impl Iterator<Item = &DiskId> {
         self.stored.suspects.0.keys().chain(self.checkpoint.verification.ranges.0.keys())
+    }
+
+    /// The suspect disks whose chunks may have several fragments in one failure domain.
+    pub fn list_relabeled_disks(&self) -> impl Iterator<Item = &DiskId> {
+        let ranges = self.stored.suspects.0.iter().chain(&self.checkpoint.verification.ranges.0);
+        ranges.filter(|(_, range)| **range == ALL_GROUPS).map(|(disk_id, _)| disk_id)
     }
 
     /// Whether the verification has failed, and no new suspects will start it over.

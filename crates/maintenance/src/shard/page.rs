@@ -12,9 +12,10 @@ use groupstore_types::{Chunk, ChunkOwner, DiskId, Location};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
+use crate::domains::list_misplaced_fragments;
 use crate::error::Result;
-use crate::rebuild::MIN_OPERATION_BYTES;
-use crate::verify::{Defect, is_disk_gone};
+use crate::rebuild::{Exclusion, MIN_OPERATION_BYTES};
+use crate::verify::{Defect, count_spare_fragments, is_disk_gone};
 
 /// Chunks are repaired in this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,7 +23,7 @@ pub enum Urgency {
     Degraded {
         spare_fragment_count: u8,
     },
-    /// Fully redundant, with a fragment on a draining disk.
+    /// Fully redundant, with a fragment on a draining disk; or part of no object.
     Draining,
     /// Repairable only if a lost disk still answers.
     Unreadable,
@@ -32,7 +33,8 @@ pub enum Urgency {
 pub enum Goal {
     /// Removes every reference into the ranges.
     Evacuate,
-    /// Repairs the references into the ranges whose fragments are missing.
+    /// Repairs the references into the ranges whose fragments are missing, and separates the
+    /// fragments that share a failure domain.
     Verify,
     /// Also checks each chunk's bytes against its digest, and re-encodes the chunks whose layouts
     /// are narrower than they could be.
@@ -80,7 +82,7 @@ impl PageRepair<'_> {
             let pacer = Some(&self.context.scrub_pacer);
             self.context.add_wrong_fragments(&page.chunks, &mut defects, pacer).await?;
         }
-        for (location, _) in defects.extract_if(.., |_, defect| *defect == Defect::Unreachable) {
+        for (location, _) in defects.extract_if(.., |_, defect| !defect.is_confirmed()) {
             outcome.unfinished_disks.insert(location.disk_id);
         }
         let mut repairs: FuturesUnordered<_> = page
@@ -113,10 +115,13 @@ impl PageRepair<'_> {
             defects.contains_key(location)
                 || !map.disks.get(&location.disk_id).is_some_and(DiskEntry::provides_redundancy)
         };
+        let misplaced = list_misplaced_fragments(chunk, &map, is_lost);
         // A defect can be repaired on its own disk, even if a lost disk has no replacement.
         let needs_rebuild = |location: &Location| match self.goal {
             Goal::Evacuate => is_lost(location) || self.ranges.contains(location),
-            Goal::Verify | Goal::Scrub => defects.contains_key(location),
+            Goal::Verify | Goal::Scrub => {
+                defects.contains_key(location) || misplaced.contains(location)
+            }
         };
         let locations = chunk.locations.iter().copied();
         let mut disks: Vec<_> =
@@ -129,14 +134,17 @@ impl PageRepair<'_> {
             }
             return None;
         }
-        let lost_count = locations.filter(is_lost).count() as u8;
-        let urgency = match chunk.layout.parity_count.checked_sub(lost_count) {
-            _ if lost_count == 0 => Urgency::Draining,
-            Some(spare_fragment_count) => Urgency::Degraded { spare_fragment_count },
-            None => Urgency::Unreadable,
+        let lost_count = locations.filter(is_lost).count();
+        let urgency = match count_spare_fragments(chunk, lost_count, misplaced.len()).try_into() {
+            _ if lost_count == 0 && misplaced.is_empty() => Urgency::Draining,
+            Ok(spare_fragment_count) => Urgency::Degraded { spare_fragment_count },
+            Err(_) if matches!(context.is_chunk_used(owner).await, Ok(false)) => Urgency::Draining,
+            Err(_) => Urgency::Unreadable,
         };
         if self.goal != Goal::Evacuate || Some(urgency) <= self.max_urgency {
-            match context.repair_chunk(owner, chunk.clone(), needs_rebuild, &[]).await {
+            let exclusion =
+                if lost_count == 0 { Exclusion::NearlyFullDisks } else { Exclusion::None };
+            match context.repair_chunk(owner, chunk.clone(), needs_rebuild, exclusion).await {
                 Ok(()) => disks.clear(),
                 Err(error) if self.goal == Goal::Evacuate => {
                     warn_rate_limited!(?owner, %error, "cannot repair a chunk")

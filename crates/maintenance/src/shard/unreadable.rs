@@ -43,7 +43,10 @@ impl UnreadableChunks {
             context.index.run_query(shard_id, Query::FindChunks(owners.clone())).await?;
         let checks = owners.into_iter().zip(chunks).map(|(owner, chunk)| async move {
             let is_resolved = match chunk {
-                Some(chunk) => context.assess_chunk(&owner, &chunk).await? == Readability::Readable,
+                Some(chunk) => {
+                    !context.is_chunk_used(&owner).await?
+                        || context.assess_chunk(&owner, &chunk).await? == Readability::Readable
+                }
                 None => true,
             };
             Result::<_>::Ok(is_resolved.then_some(owner))

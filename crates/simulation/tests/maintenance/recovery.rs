@@ -345,7 +345,7 @@ fn fragments_with_heads_of_format_2_are_linked_in_the_same_or_another_layout() {
         for body in unsealed {
             rewrite_body(cluster, body, async |owner, chunk| {
                 let chunk =
-                    cluster.blobs.reencode_chunk(owner, chunk, start_deadline()).await.ok()?;
+                    cluster.blobs.reencode_chunk(owner, chunk, &[], start_deadline()).await.ok()?;
                 assert_eq!(chunk.layout == body.chunk.layout, added_node_count == 0);
                 Some(copy_with_format_2_heads(cluster, owner, chunk).await)
             });
