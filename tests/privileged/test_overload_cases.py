@@ -4,13 +4,6 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
-    Case("overload/spike_stalls_writes", 60, TIMING_BUG),
-    Case("overload/late_answers_when_saturated", 60, TIMING_BUG),
-    Case("access/batch_delete_memory", 32, TIMING_BUG),
-    Case("history/batch_deletes_exceed_memory", 28, TIMING_BUG),
-    Case("overload/batch_deletes_overload", 60, TIMING_BUG),
-    Case("access/anonymous_query_memory", 16, TIMING_BUG),
-    Case("overload/download_collapse", 60, TIMING_BUG),
     Case("history/downloads_cut_after_stall", 76, TIMING_BUG),
     Case("overload/paused_downloads_block_reads", 60, TIMING_BUG),
     Case("history/running_uploads_cut_for_memory", 25, TIMING_BUG),

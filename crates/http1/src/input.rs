@@ -23,12 +23,22 @@ pub struct Input {
     /// The socket's received length at the end of the head, until a byte of the body is read.
     body_start_offset: Option<u64>,
     pub has_timed_out: bool,
+    /// Whether waits for the body count as [`WaitKind::Head`].
+    pub is_head_extended: bool,
 }
 
 impl Input {
     pub fn new(transport: Transport, slot: Option<Slot>) -> Self {
         let buffer = Vec::new();
-        Self { transport, slot, buffer, offset: 0, body_start_offset: None, has_timed_out: false }
+        Self {
+            transport,
+            slot,
+            buffer,
+            offset: 0,
+            body_start_offset: None,
+            has_timed_out: false,
+            is_head_extended: false,
+        }
     }
 
     pub fn get_buffered(&self) -> &[u8] {
@@ -48,6 +58,9 @@ impl Input {
 
     pub fn consume_head(&mut self, head_length: usize) {
         self.consume_bytes(head_length as u64);
+        if self.buffer.capacity() > READ_AHEAD_LENGTH {
+            self.buffer = self.buffer[std::mem::take(&mut self.offset)..].to_vec();
+        }
         self.end_wait();
         self.body_start_offset = Some(self.get_received_length());
     }
@@ -63,6 +76,9 @@ impl Input {
         context: &mut Context,
         poll: impl FnOnce(&mut Self, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
+        if kind == WaitKind::Body && self.is_head_extended {
+            kind = WaitKind::Head;
+        }
         if let Poll::Ready(result) = poll(self, context) {
             if !matches!(kind, WaitKind::Head | WaitKind::Discard) {
                 self.end_wait();

@@ -19,7 +19,7 @@ mod tls;
 mod transport;
 
 pub use chunked::{ChunkDecoder, ChunkEvent};
-pub use connection::{BodyLengths, Connection, RequestBody};
+pub use connection::{BodyLengths, Connection, ExtendedHead, RequestBody};
 pub use groupstore_tls::ConfigurationSelector;
 pub use head::{HeadError, MAX_HEAD_LENGTH, MAX_HEADER_COUNT};
 pub use response::{Response, ResponseBody};

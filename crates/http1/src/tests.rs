@@ -56,10 +56,6 @@ async fn serve_connection(mut connection: Connection) -> Option<()> {
             }
             Err(error) => create_response(error.get_status(), ""),
         };
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-            // This ends before or after the body, depending on the segmentation.
-            connection.discard_body_during(tokio::task::yield_now()).await;
-        }
         if !connection.send_response(response, false).await.ok()? {
             break;
         }

@@ -65,6 +65,19 @@ impl Transport {
         }
     }
 
+    /// Like [`Self::poll_discard`], but without decrypting. Nothing can be read afterward.
+    pub(super) fn poll_discard_raw(
+        &mut self,
+        context: &mut Context,
+        max_length: u64,
+    ) -> Poll<io::Result<usize>> {
+        let length = max_length.min(MAX_DISCARD_LENGTH) as usize;
+        match self.get_socket() {
+            Some(socket) => socket.poll_discard(context, &mut Box::new_uninit_slice(length)),
+            None => self.poll_append(context, &mut Vec::new(), length),
+        }
+    }
+
     /// Drops 1 to `max_length` bytes and returns their count, or returns 0 at the end.
     pub(super) fn poll_discard(
         &mut self,
@@ -73,9 +86,8 @@ impl Transport {
     ) -> Poll<io::Result<usize>> {
         let length = max_length.min(MAX_DISCARD_LENGTH) as usize;
         match self {
-            Self::Plain(socket) => socket.poll_discard(context, &mut Box::new_uninit_slice(length)),
             Self::Tls(stream) => stream.poll_consume(context, length, |_| {}),
-            Self::InMemory(_) => self.poll_append(context, &mut Vec::new(), length),
+            _ => self.poll_discard_raw(context, max_length),
         }
     }
 }

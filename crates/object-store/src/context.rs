@@ -10,11 +10,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use crate::admission::{Claim, Gate, KeyLimiter, Slot, SlotOutcome};
-use crate::thresholds::{BYTES_PER_SLOT, REQUEST_TIMEOUT};
-use crate::{RefusalReason, RequestClass, StageTimes};
+use crate::thresholds::{MIN_CLIENT_GRACE, REQUEST_TIMEOUT};
+use crate::{RefusalReason, RequestClass, RequestSize, StageTimes};
 
 /// What every step of a request receives. Dropping it releases the request's slot.
 ///
@@ -101,15 +101,24 @@ impl RequestContext {
         if let Poll::Ready(output) = futures::poll!(&mut step) {
             return output;
         }
-        let _wait = ClientWait { context: self, start: Instant::now() };
-        let get_grace = |ticket: &mut Ticket| {
-            ticket.slot.as_ref()?.client_grace.checked_sub(ticket.client_wait)
+        let wait = ClientWait { context: self, start: Instant::now() };
+        let get_graces = |ticket: &mut Ticket| {
+            let slot = ticket.slot.as_ref()?;
+            let extra_grace = (slot.claim.slot_count > 1).then_some(MIN_CLIENT_GRACE);
+            Some((extra_grace, slot.client_grace.saturating_sub(ticket.client_wait)))
         };
-        if let Some(grace) =
-            self.access_ticket(get_grace).flatten().filter(|grace| !grace.is_zero())
-            && let Ok(output) = timeout(grace, &mut step).await
-        {
-            return output;
+        if let Some((extra_grace, grace)) = self.access_ticket(get_graces).flatten() {
+            if let Some(extra_grace) = extra_grace.filter(|extra_grace| *extra_grace < grace) {
+                if let Ok(output) = timeout_at(wait.start + extra_grace, &mut step).await {
+                    return output;
+                }
+                self.access_ticket(|ticket| ticket.slot.as_mut().map(Slot::release_extra_slots));
+            }
+            if !grace.is_zero()
+                && let Ok(output) = timeout_at(wait.start + grace, &mut step).await
+            {
+                return output;
+            }
         }
         self.keep_slot(None);
         step.await
@@ -122,8 +131,17 @@ impl RequestContext {
         length: usize,
         deadline: Instant,
     ) -> Result<Option<Slot>, RefusalReason> {
-        let slot_count = length.div_ceil(BYTES_PER_SLOT).max(1);
-        let (mut own_slot, gate, claim, client_wait, is_first);
+        self.admit_work(RequestSize::Bytes(length), deadline).await
+    }
+
+    /// Like [`Self::admit_chunk`], for any work whose input has arrived.
+    pub(crate) async fn admit_work(
+        &self,
+        size: RequestSize,
+        deadline: Instant,
+    ) -> Result<Option<Slot>, RefusalReason> {
+        let slot_count = size.count_slots();
+        let (mut own_slot, gate, claim, client_wait, is_first, counted_slot_count);
         {
             let Some(ticket) = &mut self.state.lock().ticket else { return Ok(None) };
             own_slot = ticket.slot.take();
@@ -131,11 +149,12 @@ impl RequestContext {
             claim = Claim { slot_count, ..ticket.claim };
             client_wait = take(&mut ticket.client_wait);
             is_first = !replace(&mut ticket.has_chunk, true);
+            counted_slot_count = if is_first { ticket.claim.slot_count } else { 0 };
         }
         let mut slot = match own_slot.take_if(|slot| slot.claim.slot_count == slot_count) {
             Some(slot) => slot,
             None => {
-                let entry = gate.enter_chunk(claim);
+                let entry = gate.enter_chunk(claim, counted_slot_count);
                 drop(own_slot);
                 gate.wait_for_slot(self, entry, deadline, None).await?
             }

@@ -14,7 +14,7 @@ mod store;
 mod thresholds;
 mod transfer;
 
-pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass};
+pub use admission::{AdmissionRequest, KeyLimit, KeyLimitSyntaxError, RequestClass, RequestSize};
 pub use catalog::Catalog;
 pub use cleanup_worker::CleanupWorker;
 pub use context::{RequestContext, create_deadline};
@@ -22,4 +22,4 @@ pub use error::{CustomerKeyError, ErrorClass, GatewayError, RefusalReason};
 pub use operations::*;
 pub use stages::StageTimes;
 pub use store::{ObjectStore, StoreOptions};
-pub use transfer::{ByteStream, DownloadRequest};
+pub use transfer::{ByteStream, DownloadRequest, Reservation};

@@ -14,9 +14,11 @@ use tokio::time::Instant;
 
 use crate::admission::{Admission, ClusterLatencies};
 use crate::stages::RequestStage;
-use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher};
+use crate::thresholds::{BATCH_BYTES_PER_KEY, BATCH_DOCUMENT_COPY_COUNT, CONTINUATION_TIMEOUT};
+use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher, Reservation, Stage};
 use crate::{
     AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass, RequestContext,
+    RequestSize,
 };
 
 #[derive(Debug, Clone)]
@@ -37,7 +39,7 @@ impl Default for StoreOptions {
 pub struct ObjectStore {
     environment: Environment,
     index: IndexClient,
-    admission: Admission,
+    pub(crate) admission: Admission,
     pub(crate) blobs: BlobClient,
     pub(crate) md5_batcher: Md5Batcher,
     pub(crate) memory: BodyMemory,
@@ -95,8 +97,11 @@ impl ObjectStore {
     pub async fn admit_request(
         &self,
         context: &RequestContext,
-        request: AdmissionRequest<'_>,
+        mut request: AdmissionRequest<'_>,
     ) -> Result<(), GatewayError> {
+        if let RequestSize::Bytes(length) = &mut request.size {
+            *length = (*length).min(self.chunk_length as usize);
+        }
         // The shard does not depend on the bucket.
         let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
         let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
@@ -108,6 +113,21 @@ impl ObjectStore {
             return Err(RefusalReason::ShardBusy.into());
         }
         Ok(self.admission.admit_request(context, request, shard_id).await?)
+    }
+
+    /// Admits `key_count` concurrent mutations, which a document of `document_size` bytes names. The
+    /// result pays for their memory, and for that of the parsed document and of the response.
+    pub async fn admit_batch(
+        &self,
+        context: &RequestContext,
+        key_count: usize,
+        document_size: usize,
+    ) -> Result<Reservation, GatewayError> {
+        let slot = context.admit_work(RequestSize::Keys(key_count), context.get_deadline()).await?;
+        context.keep_slot(slot);
+        let length = key_count * BATCH_BYTES_PER_KEY + document_size * BATCH_DOCUMENT_COPY_COUNT;
+        let deadline = context.get_partial_deadline(CONTINUATION_TIMEOUT);
+        Ok(self.memory.batches.reserve_bytes(length, Stage::Encoding, deadline).await?)
     }
 
     /// Returns once `command` is committed on a durable quorum and applied.

@@ -24,6 +24,8 @@ pub const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A request takes one slot, and a chunk takes one for each this many bytes.
 pub const BYTES_PER_SLOT: usize = 256 << 10;
+/// A batch takes one for each this many keys.
+pub const KEYS_PER_SLOT: usize = 16;
 /// Each slot after its first may add this much to the latency of a chunk.
 pub const LATENCY_PER_EXTRA_SLOT: Duration = Duration::from_millis(15);
 pub const MIN_LIMIT: f64 = 16.0;
@@ -64,6 +66,9 @@ pub const UPLOAD_QUEUE_DELAYS: QueueDelays =
 /// overload of uploads, reads wait for the same saturated cores.
 pub const OTHER_QUEUE_DELAYS: QueueDelays =
     QueueDelays { max: MAX_TARGET_LATENCY, min: Duration::from_millis(400) };
+/// Running downloads can wait at the gateway for long, so they leave uploads a part of their delay.
+pub const DOWNLOAD_QUEUE_DELAYS: QueueDelays =
+    QueueDelays { max: Duration::from_millis(150), min: Duration::from_millis(150) };
 /// The work that may wait at a gate. Even under pressure some does, as slots become free in batches.
 pub const GATE_QUEUE_DELAYS: QueueDelays =
     QueueDelays { max: REQUEST_TIMEOUT, min: Duration::from_millis(8) };
@@ -94,7 +99,7 @@ pub const ACCOUNTING_PERIOD: Duration = Duration::from_millis(500);
 pub const MAX_RECOVERED_REFUSAL_FRACTION: f64 = 0.01;
 /// The fraction of the limit that retries can always use, which is at least one slot.
 pub const RETRY_SHARE: f64 = 1.0 / MIN_LIMIT;
-/// An access key with less than this fraction of the busiest key's admissions is never shed.
+/// An access key with less than this fraction of the busiest key's slots is never shed.
 pub const MAX_QUIET_KEY_USAGE: f32 = 0.25;
 /// The slots that the requests for a failing shard may hold.
 pub const FAILING_SHARD_SLOT_COUNT: usize = 16;
@@ -103,9 +108,13 @@ pub const KEY_BURST_DURATION: Duration = Duration::from_secs(1);
 
 // Memory, in sixteenths. Each pool is a part of the memory for bodies.
 
-pub const UPLOAD_POOL_SIXTEENTHS: usize = 11;
+pub const UPLOAD_POOL_SIXTEENTHS: usize = 10;
 pub const DOWNLOAD_POOL_SIXTEENTHS: usize = 3;
 pub const DOCUMENT_POOL_SIXTEENTHS: usize = 2;
+pub const BATCH_POOL_SIXTEENTHS: usize = 1;
+/// What a batch reserves: this much for each running mutation, and this multiple of its document.
+pub const BATCH_BYTES_PER_KEY: usize = 6 << 10;
+pub const BATCH_DOCUMENT_COPY_COUNT: usize = 8;
 /// The chunk cache borrows at most this much from the pools' free memory.
 pub const MAX_CACHE_SIXTEENTHS: usize = 4;
 /// While less of a pool is in use, a transfer takes whole chunks and reads ahead.

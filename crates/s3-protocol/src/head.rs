@@ -92,6 +92,16 @@ impl<'a> Head<'a> {
         Ok(Self { method, version, encoded_path, query, headers, bucket, key, is_bucket_in_host })
     }
 
+    /// Returns the length of the path, the decoded parameters and the headers.
+    pub fn count_bytes(&self) -> usize {
+        let parameters = self.query.list_parameters().iter();
+        let parameter_lengths =
+            parameters.map(|Parameter { name, value }| name.len() + value.len());
+        let header_lengths =
+            self.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+        self.encoded_path.len() + parameter_lengths.chain(header_lengths).sum::<usize>()
+    }
+
     /// Whether the values of the header `name` come from the query.
     pub(crate) fn is_header_from_query(&self, name: &str) -> bool {
         list_header_parameters(&self.query).any(|other| other.name.eq_ignore_ascii_case(name))

@@ -7,6 +7,9 @@ use percent_encoding::percent_decode_str;
 
 use crate::{S3Result, s3_error};
 
+/// Bounds the memory of a parsed query. A presigned URL can hold as many headers as a head, and its signature.
+const MAX_PARAMETER_COUNT: usize = 128;
+
 pub struct Parameter<'a> {
     pub name: Cow<'a, str>,
     pub value: Cow<'a, [u8]>,
@@ -39,6 +42,9 @@ impl<'a> Query<'a> {
             Ok(Parameter { name, value: decode_component(value) })
         };
         let pairs = text.split('&').filter(|pair| !pair.is_empty());
+        if pairs.clone().nth(MAX_PARAMETER_COUNT).is_some() {
+            Err(s3_error!(InvalidURI, "The query exceeds {MAX_PARAMETER_COUNT} parameters."))?;
+        }
         pairs.map(parse_parameter).collect::<S3Result<_>>().map(Self)
     }
 

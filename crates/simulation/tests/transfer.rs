@@ -14,7 +14,7 @@ use groupstore_index::protocol::{Command, Mutation};
 use groupstore_index::rows::{Attributes, BlobExtent, BodyDigest, Content, ETag, ObjectValue};
 use groupstore_object_store::{
     AdmissionRequest, BodySource, ByteStream, DownloadRequest, ErrorClass, GatewayError,
-    ObjectStore, RequestClass, RequestContext, StoreOptions, WriteRequest,
+    ObjectStore, RequestClass, RequestContext, RequestSize, StoreOptions, WriteRequest,
 };
 use groupstore_simulation::disk::DiskCondition;
 use groupstore_types::{BlobId, BucketId, ChunkOwner, DiskId, ObjectKey, RequestId};
@@ -41,8 +41,13 @@ async fn admit_request(
     class: RequestClass,
     key: &str,
 ) -> Result<(), GatewayError> {
-    let request =
-        AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
+    let request = AdmissionRequest {
+        class,
+        access_key: "",
+        object_key: Some(key),
+        is_retry: false,
+        size: RequestSize::Unit,
+    };
     store.admit_request(context, request).await
 }
 

@@ -20,10 +20,14 @@ use crate::{AppendPurpose, Fragment, Volume};
 const READ_OVERHEAD_BYTES: u32 = 16 << 10;
 /// Per disk, so that a foreground read queues behind few of them in the device.
 const MAX_CONCURRENT_BACKGROUND_READS: usize = 4;
+/// Per disk. A read that the device has can be neither dropped nor overtaken by an append, so further
+/// foreground reads wait in the node.
+const MAX_DEVICE_READ_BYTES: u32 = 6 << 20;
 
 struct ServedVolume {
     volume: Arc<Volume>,
     read_budget: Arc<Semaphore>,
+    device_budget: Arc<Semaphore>,
     background_reads: Semaphore,
 }
 
@@ -34,6 +38,7 @@ struct Service {
 pub fn add_storage_handlers(router: &mut Router, volumes: Vec<Arc<Volume>>) {
     let volumes = volumes.into_iter().map(|volume| ServedVolume {
         read_budget: Arc::new(Semaphore::new(volume.max_read_bytes)),
+        device_budget: Arc::new(Semaphore::new(MAX_DEVICE_READ_BYTES as usize)),
         background_reads: Semaphore::new(MAX_CONCURRENT_BACKGROUND_READS),
         volume,
     });
@@ -138,8 +143,15 @@ impl Service {
             return responder.respond(&Err(StorageError::Overloaded));
         };
         let volume = served.volume.clone();
+        let device_budget = served.device_budget.clone();
+        // The second half of its time is for the device. An answer after the deadline is wasted.
+        let queue_deadline = start + (request.deadline - start) / 2;
         tokio::spawn(async move {
-            read_and_respond(&volume, &message, responder).await;
+            let turn = device_budget.acquire_many(cost.min(MAX_DEVICE_READ_BYTES));
+            match timeout_at(queue_deadline, turn).await {
+                Ok(Ok(_turn)) => read_and_respond(&volume, &message, responder).await,
+                _ => responder.respond(&Err(StorageError::Overloaded)),
+            }
             drop(permit);
         });
     }

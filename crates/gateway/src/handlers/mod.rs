@@ -17,6 +17,7 @@ use groupstore_runtime::Prefetched;
 use groupstore_s3_protocol::Operation::*;
 
 use self::buckets::{cors, lifecycle, policy, settings, versioning};
+pub use self::objects::delete::estimate_key_count;
 use self::objects::{attributes, copy, delete, multipart, read, tagging, upload};
 pub use objects::multipart::parse_part_target;
 

@@ -87,7 +87,11 @@ impl Service {
         head: &mut Head<'a>,
         body: RequestBody<'a>,
     ) -> RequestResult<(Caller, Box<Form<'a>>)> {
-        let mut form = Box::new(context.exclude_from_timeout(Form::read(head, body)).await?);
+        let mut form = {
+            let _reservation = self.objects.reserve_head("", head.count_bytes())?;
+            let _extended_head = body.extend_head();
+            Box::new(context.exclude_from_timeout(Form::read(head, body)).await?)
+        };
         let Some(access_key) = form.fields.find_access_key()? else {
             return Ok((Caller::default(), form));
         };

@@ -20,7 +20,7 @@ pub use authorize::{Authority, create_denial};
 pub use cors::CorsRequest;
 pub use errors::{RequestError, RequestResult};
 use groupstore_controller::catalog::Bucket;
-use groupstore_http1::{RequestBody, Response};
+use groupstore_http1::{RequestBody, Response, ResponseBody};
 use groupstore_object_store::{
     AdmissionRequest, Catalog, ObjectStore, RequestClass, RequestContext,
 };
@@ -104,9 +104,16 @@ impl Service {
         };
         record.bucket = (!head.bucket.is_empty()).then(|| head.bucket.to_string());
         let cors_request = CorsRequest::parse(&head);
+        let is_read_only = head.method.is_safe();
         let mut bucket = None;
         let result = self.run_request(context, head, body, record, &mut bucket).await;
         let mut response = result.unwrap_or_else(|error| create_error_response(error.0, record));
+        if let ResponseBody::Whole(bytes) = response.body_mut() {
+            let access_key = record.access_key.as_deref().unwrap_or_default();
+            if let Err(error) = self.objects.reserve_response(access_key, bytes, is_read_only) {
+                response = create_error_response(RequestError::from(error).0, record);
+            }
+        }
         // A browser shows a page its error only if that has the bucket's CORS headers too.
         if let (None, Some(_), Some(name)) = (&bucket, &cors_request, &record.bucket) {
             bucket = self.catalog.find_bucket(context, name).await.unwrap_or_default();
@@ -131,6 +138,8 @@ impl Service {
         let result = async {
             self.authorize_request(&mut request).await?;
             self.check_options(&mut request)?;
+            let access_key = request.caller.get_access_key();
+            let _reservation = self.objects.reserve_head(access_key, request.head.count_bytes())?;
             let _upload_guard = self.quotas.admit_upload(self, &request).await?;
             self.admit_request(&request).await?;
             request.read_document(&self.objects).await?;
@@ -183,6 +192,7 @@ impl Service {
             access_key: request.caller.get_access_key(),
             object_key: Some(&*request.head.key).filter(|key| !key.is_empty()),
             is_retry: is_retry(&request.head.headers),
+            size: request.estimate_size(),
         };
         Ok(self.objects.admit_request(request.context, admission).await?)
     }

@@ -9,8 +9,8 @@ use groupstore_controller::catalog::Bucket;
 use groupstore_http1::RequestBody;
 use groupstore_index::rows::Attempt;
 use groupstore_object_store::{
-    BodySource, ObjectStore, RequestContext, RequestToken, WriteRequest, compute_body_digest,
-    compute_digest,
+    BodySource, ObjectStore, RequestContext, RequestSize, RequestToken, WriteRequest,
+    compute_body_digest, compute_digest,
 };
 use groupstore_runtime::TraceId;
 use groupstore_s3_protocol::body::VerifiedBody;
@@ -26,6 +26,7 @@ use groupstore_types::{ObjectKey, ReadBody, RequestId};
 
 use super::authenticate::Caller;
 use super::{Authority, RequestError, RequestResult, Service, get_identity};
+use crate::handlers::estimate_key_count;
 use crate::server::RequestRecord;
 
 /// Holds a DeleteObjects or CompleteMultipartUpload request of the largest size.
@@ -194,6 +195,19 @@ impl<'a> Request<'a> {
         })
     }
 
+    pub(super) fn estimate_size(&self) -> RequestSize {
+        let Body::Unread(body) = &self.body else { return RequestSize::Unit };
+        match body.declared_size().map(|size| size as usize) {
+            Some(size) if self.operation == Operation::DeleteObjects => {
+                RequestSize::Keys(estimate_key_count(size))
+            }
+            Some(size) if self.operation.get_body_kind() == BodyKind::Data => {
+                RequestSize::Bytes(size)
+            }
+            _ => RequestSize::Unit,
+        }
+    }
+
     fn take_body(&mut self) -> Body<'a> {
         std::mem::replace(&mut self.body, Body::Document(Bytes::new()))
     }
@@ -250,7 +264,14 @@ impl<'a> Request<'a> {
         }
         let mut expected_digest = body.parse_expected_digest(&self.head.headers)?;
         let mut reader = BodyReader::Verified(body);
-        let document = objects.read_document(self.context, &mut reader, MAX_DOCUMENT_SIZE).await?;
+        let document = objects
+            .read_document(
+                self.context,
+                self.caller.get_access_key(),
+                &mut reader,
+                MAX_DOCUMENT_SIZE,
+            )
+            .await?;
         let document = document.ok_or_else(create_size_error)?;
         if self.operation == Operation::CompleteMultipartUpload {
             expected_digest.take_object_checksum()?;

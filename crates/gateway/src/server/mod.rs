@@ -5,12 +5,11 @@ mod body_error;
 mod capacity;
 mod client;
 mod handler;
-mod handshakes;
 mod limits;
 mod metrics;
+mod overhead;
 mod proxy;
 mod record;
-mod refusals;
 mod scaler;
 mod workers;
 

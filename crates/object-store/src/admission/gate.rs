@@ -14,16 +14,17 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use super::keys::KeyId;
 use super::limit::{AdaptiveLimit, Sample, Waits, WindowLoad};
 use super::policy::{Claim, History, Lane, Load};
 use super::pressure::Demand;
-use super::{AdmissionRequest, LatencySource, RequestClass};
+use super::{AdmissionRequest, LatencySource, RequestClass, RequestSize};
 use crate::RefusalReason;
 use crate::context::{RequestContext, convert_partial_deadline};
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    CONTINUATION_TIMEOUT, LATENCY_PER_EXTRA_SLOT, MIN_CLIENT_GRACE, OTHER_QUEUE_DELAYS,
-    UPLOAD_QUEUE_DELAYS,
+    CONTINUATION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, LATENCY_PER_EXTRA_SLOT, MIN_CLIENT_GRACE,
+    OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
 };
 
 pub struct Gate {
@@ -114,6 +115,7 @@ impl Gate {
             RequestClass::Read => ("read", OTHER_QUEUE_DELAYS),
             RequestClass::Upload => ("upload", UPLOAD_QUEUE_DELAYS),
             RequestClass::Mutation => ("mutation", OTHER_QUEUE_DELAYS),
+            RequestClass::Download => ("download", DOWNLOAD_QUEUE_DELAYS),
         };
         Arc::new(Self {
             class,
@@ -139,6 +141,7 @@ impl Gate {
         shard_id: Option<ShardId>,
     ) -> Result<Entry, RefusalReason> {
         let now = Instant::now();
+        let key_id = KeyId::new(request.access_key);
         let mut state = self.state.lock();
         if state.load.main == 0 {
             state.limit.reset_after_pause(now);
@@ -149,9 +152,10 @@ impl Gate {
         let is_shedding = history.is_shedding();
         let claim = Claim {
             shard_id,
-            slot_count: 1,
+            slot_count: request.size.count_slots(),
             is_retry: request.is_retry || history.was_refused(request.object_key),
-            key_usage: history.shares.get_usage(request.access_key),
+            key_id,
+            key_usage: history.shares.get_usage(key_id),
         };
         if state.load.is_failing_shard_full(&claim) {
             return Err(RefusalReason::ShardBusy);
@@ -167,7 +171,7 @@ impl Gate {
             state.history.record_refusal(request.object_key, now);
             return Err(state.load.get_refusal_reason(&claim, limit));
         }
-        state.history.shares.record_admission(request.access_key);
+        state.history.shares.record_admission(key_id, claim.slot_count);
         if has_credit {
             state.upload_credit -= 1.0;
             if is_full {
@@ -194,11 +198,45 @@ impl Gate {
         }
     }
 
-    /// Decides on a chunk of an admitted upload, which is never refused at once.
-    pub fn enter_chunk(self: &Arc<Self>, claim: Claim) -> Entry {
+    /// Decides on a chunk of an admitted upload, which is never refused at once. Its head has already
+    /// counted `counted_slot_count` toward the share of its access key.
+    pub fn enter_chunk(self: &Arc<Self>, mut claim: Claim, counted_slot_count: usize) -> Entry {
         let mut state = self.state.lock();
+        state.history.advance_time(Instant::now());
+        let shares = &mut state.history.shares;
+        claim.key_usage = shares.get_usage(claim.key_id);
+        shares.record_admission(claim.key_id, claim.slot_count.saturating_sub(counted_slot_count));
         state.demand.released_count -= 1;
         self.enter_claim(&mut state, claim, false, Instant::now())
+    }
+
+    /// Waits in arrival order for the slots of a read of `length` bytes, which cannot be refused.
+    pub async fn admit_window(self: &Arc<Self>, length: usize) -> Slot {
+        let claim = Claim {
+            shard_id: None,
+            slot_count: RequestSize::Bytes(length).count_slots(),
+            is_retry: false,
+            key_id: KeyId::new(""),
+            key_usage: 1.0,
+        };
+        let entry = {
+            let now = Instant::now();
+            let mut state = self.state.lock();
+            if state.load.main == 0 {
+                state.limit.reset_after_pause(now);
+            }
+            state.demand.requested_count += 1;
+            self.enter_claim(&mut state, claim, false, now)
+        };
+        match entry {
+            Entry::Admitted(slot) => slot,
+            Entry::Queued { receiver, .. } => {
+                let start = Instant::now();
+                let mut slot = receiver.await.expect("only new requests leave a queue unserved");
+                slot.waits.slot = start.elapsed();
+                slot
+            }
+        }
     }
 
     fn enter_claim(
@@ -317,6 +355,17 @@ impl Gate {
     }
 }
 
+impl Slot {
+    /// Releases all but one of the slots that a request has taken for a body that is slow to arrive.
+    pub fn release_extra_slots(&mut self) {
+        let Some(slot_count @ 1..) = self.claim.slot_count.checked_sub(1) else { return };
+        self.claim.slot_count = 1;
+        let mut state = self.gate.state.lock();
+        state.load.remove_claim(&Claim { slot_count, ..self.claim }, self.lane);
+        self.gate.admit_waiters(state, Instant::now());
+    }
+}
+
 impl Drop for Slot {
     fn drop(&mut self) {
         let now = Instant::now();
@@ -332,8 +381,10 @@ impl Drop for Slot {
                 slot_count: self.claim.slot_count,
                 load: self.load,
                 latency: (now - self.start).saturating_sub(self.excluded_duration),
-                size_allowance: LATENCY_PER_EXTRA_SLOT
-                    * (self.claim.slot_count as u32).saturating_sub(1),
+                size_allowance: match self.gate.class {
+                    RequestClass::Mutation => Duration::ZERO,
+                    _ => LATENCY_PER_EXTRA_SLOT * (self.claim.slot_count as u32).saturating_sub(1),
+                },
                 waits: self.waits,
             };
             self.gate.record_sample(&mut state, sample, now);

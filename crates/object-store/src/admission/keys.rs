@@ -1,6 +1,7 @@
 //! The shares and the configured limits of access keys.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::time::Duration;
@@ -12,30 +13,37 @@ use tokio::time::Instant;
 use crate::RefusalReason;
 use crate::thresholds::{KEY_BURST_DURATION, MAX_QUIET_KEY_USAGE};
 
-/// Counts each access key's recent admissions. Only authenticated keys get an entry.
+/// The hash of an access key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyId(u64);
+
+impl KeyId {
+    pub fn new(access_key: &str) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(access_key))
+    }
+}
+
+/// Counts the slots that each access key has recently asked for. Only authenticated keys get an entry.
 #[derive(Default)]
 pub struct KeyShares {
-    counts: BTreeMap<Box<str>, u64>,
+    counts: BTreeMap<KeyId, u64>,
     max_count: u64,
 }
 
 impl KeyShares {
-    /// Returns the key's admissions as a fraction of the busiest key's, which is 1 for the only key.
-    pub fn get_usage(&self, access_key: &str) -> f32 {
-        let count = self.counts.get(access_key).copied().unwrap_or(0);
+    /// Returns the key's slots as a fraction of the busiest key's, which is 1 for the only key.
+    pub fn get_usage(&self, key_id: KeyId) -> f32 {
+        let count = self.counts.get(&key_id).copied().unwrap_or(0);
         (count + 1) as f32 / (self.max_count + 1) as f32
     }
 
     pub fn has_quiet_key(&self) -> bool {
-        self.counts.keys().any(|access_key| self.get_usage(access_key) < MAX_QUIET_KEY_USAGE)
+        self.counts.keys().any(|key_id| self.get_usage(*key_id) < MAX_QUIET_KEY_USAGE)
     }
 
-    pub fn record_admission(&mut self, access_key: &str) {
-        let count = match self.counts.get_mut(access_key) {
-            Some(count) => count,
-            None => self.counts.entry(access_key.into()).or_default(),
-        };
-        *count += 1;
+    pub fn record_admission(&mut self, key_id: KeyId, slot_count: usize) {
+        let count = self.counts.entry(key_id).or_default();
+        *count += slot_count as u64;
         self.max_count = self.max_count.max(*count);
     }
 

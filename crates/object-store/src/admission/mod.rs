@@ -26,7 +26,7 @@ pub use keys::{KeyLimit, KeyLimitSyntaxError};
 pub(crate) use policy::Claim;
 
 use crate::context::Ticket;
-use crate::thresholds::{ROUND_TRIP_COUNT, SYNC_LATENCY_FACTOR};
+use crate::thresholds::{BYTES_PER_SLOT, KEYS_PER_SLOT, ROUND_TRIP_COUNT, SYNC_LATENCY_FACTOR};
 use crate::{RefusalReason, RequestContext};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub enum RequestClass {
     Upload,
     /// DELETE and every other write.
     Mutation,
+    /// A read for a download whose response has begun.
+    Download,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -47,6 +49,28 @@ pub struct AdmissionRequest<'a> {
     pub object_key: Option<&'a str>,
     /// Whether the client says that it has sent this request before.
     pub is_retry: bool,
+    pub size: RequestSize,
+}
+
+/// The work that a request gives the cluster at once, as far as its head shows.
+#[derive(Debug, Clone, Copy)]
+pub enum RequestSize {
+    /// One query or command, or an upload of unknown size.
+    Unit,
+    /// The bytes of an upload, of which only the first chunk counts.
+    Bytes(usize),
+    /// The mutations of a batch.
+    Keys(usize),
+}
+
+impl RequestSize {
+    pub(crate) fn count_slots(self) -> usize {
+        match self {
+            Self::Unit => 1,
+            Self::Bytes(length) => length.div_ceil(BYTES_PER_SLOT).max(1),
+            Self::Keys(count) => count.div_ceil(KEYS_PER_SLOT).max(1),
+        }
+    }
 }
 
 /// The medians of what a request waits for even on an idle cluster.
@@ -60,7 +84,7 @@ pub(crate) struct ClusterLatencies {
 impl ClusterLatencies {
     fn compute_base_latency(self, class: RequestClass) -> Duration {
         let sync_latency = match class {
-            RequestClass::Read => Duration::ZERO,
+            RequestClass::Read | RequestClass::Download => Duration::ZERO,
             RequestClass::Upload => self.storage_sync + self.index_sync,
             RequestClass::Mutation => self.index_sync,
         };
@@ -74,6 +98,7 @@ pub(crate) struct Admission {
     reads: Arc<Gate>,
     uploads: Arc<Gate>,
     mutations: Arc<Gate>,
+    pub downloads: Arc<Gate>,
     key_limiters: BTreeMap<String, Arc<KeyLimiter>>,
 }
 
@@ -90,6 +115,7 @@ impl Admission {
             reads: create_gate(RequestClass::Read),
             uploads: create_gate(RequestClass::Upload),
             mutations: create_gate(RequestClass::Mutation),
+            downloads: create_gate(RequestClass::Download),
             key_limiters: key_limits.iter().map(create_limiter).collect(),
         }
     }
@@ -107,6 +133,7 @@ impl Admission {
             RequestClass::Read => &self.reads,
             RequestClass::Upload => &self.uploads,
             RequestClass::Mutation => &self.mutations,
+            RequestClass::Download => &self.downloads,
         };
         let entry = gate.enter_request(&request, shard_id)?;
         let slot =
@@ -114,7 +141,7 @@ impl Admission {
         context.set_ticket(Ticket {
             class: request.class,
             gate: gate.clone(),
-            claim: slot.claim,
+            claim: Claim { slot_count: request.size.count_slots(), ..slot.claim },
             slot: Some(slot),
             key_limiter: key_limiter.cloned(),
             client_wait: Duration::ZERO,

@@ -8,7 +8,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use groupstore_types::ShardId;
 use tokio::time::Instant;
 
-use super::keys::KeyShares;
+use super::keys::{KeyId, KeyShares};
 use crate::RefusalReason;
 use crate::thresholds::{
     ACCOUNTING_PERIOD, FAILING_SHARD_SLOT_COUNT, MAX_QUIET_KEY_USAGE,
@@ -24,6 +24,7 @@ pub struct Claim {
     pub shard_id: Option<ShardId>,
     pub slot_count: usize,
     pub is_retry: bool,
+    pub key_id: KeyId,
     /// See [`KeyShares::get_usage`].
     pub key_usage: f32,
 }

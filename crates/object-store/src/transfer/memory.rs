@@ -1,7 +1,7 @@
 //! Bounds the memory that bodies occupy.
 //!
 //! Invariant: a reservation is owned by the bytes that it pays for, so it lasts exactly as long as
-//! any queue, batch or socket references them. Uploads, downloads and documents have separate pools,
+//! any queue, batch or socket references them. Uploads, downloads, documents and batches have separate pools,
 //! so that none can starve another.
 
 use std::pin::pin;
@@ -13,17 +13,22 @@ use bytes::Bytes;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 
+use super::key_memory::KeyMemory;
 use crate::RefusalReason;
 use crate::thresholds::{
-    DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS, MAX_CACHE_SIXTEENTHS,
-    NEW_TRANSFER_SIXTEENTHS, RUNNING_TRANSFER_SIXTEENTHS, UPLOAD_POOL_SIXTEENTHS,
+    BATCH_POOL_SIXTEENTHS, DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS,
+    MAX_CACHE_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS, RUNNING_TRANSFER_SIXTEENTHS,
+    UPLOAD_POOL_SIXTEENTHS,
 };
 
 pub struct BodyMemory {
     pub uploads: Arc<MemoryPool>,
     pub downloads: Arc<MemoryPool>,
-    /// For the bodies that are parsed as a whole.
+    /// For what is held as a whole: parsed bodies, long heads and responses.
     pub documents: Arc<MemoryPool>,
+    pub document_shares: KeyMemory,
+    /// For the mutations that one request runs concurrently.
+    pub batches: Arc<MemoryPool>,
     max_cache_bytes: usize,
 }
 
@@ -34,6 +39,8 @@ impl BodyMemory {
             uploads: MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),
             downloads: MemoryPool::new(DOWNLOAD_POOL_SIXTEENTHS * sixteenth),
             documents: MemoryPool::new(DOCUMENT_POOL_SIXTEENTHS * sixteenth),
+            document_shares: KeyMemory::default(),
+            batches: MemoryPool::new(BATCH_POOL_SIXTEENTHS * sixteenth),
             max_cache_bytes: MAX_CACHE_SIXTEENTHS * sixteenth,
         }
     }
@@ -51,7 +58,7 @@ impl BodyMemory {
 pub enum Stage {
     New,
     Running,
-    /// The fragments of a chunk that has arrived.
+    /// The fragments of a chunk that has arrived, or the commands of such a batch.
     Encoding,
 }
 

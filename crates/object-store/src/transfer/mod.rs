@@ -9,6 +9,7 @@ mod crc_combination;
 mod document;
 mod download;
 mod etag_check;
+mod key_memory;
 mod loss;
 mod md5;
 mod memory;
@@ -19,7 +20,8 @@ mod window;
 
 pub use download::{ByteStream, DownloadRequest};
 pub(crate) use loss::LossMonitor;
-pub(crate) use memory::BodyMemory;
+pub use memory::Reservation;
+pub(crate) use memory::{BodyMemory, Stage};
 pub(crate) use upload::StoredBody;
 
 pub(crate) use self::md5::Md5Batcher;

@@ -13,12 +13,13 @@ use groupstore_index::protocol::{IndexedChunk, Query};
 use groupstore_index::queries::FindChunks;
 use groupstore_index::rows::Content;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, CustomerKey, ObjectKey};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::memory::{Reservation, Stage};
+use crate::admission::SlotOutcome;
 use crate::stages::RequestStage;
-use crate::thresholds::{DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT};
-use crate::{ErrorClass, GatewayError, ObjectStore, RequestContext};
+use crate::thresholds::{ADMISSION_TIMEOUT, DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT};
+use crate::{ErrorClass, GatewayError, ObjectStore, RefusalReason, RequestContext};
 
 #[derive(Clone)]
 pub struct Window {
@@ -84,7 +85,23 @@ impl ObjectStore {
             let pool = &self.memory.downloads;
             let length = window.get_peak_length();
             let reservation = pool.reserve_bytes(length, Stage::Running, retry_deadline).await?;
-            match self.read_window(&RequestContext::start_now(), window, reservation).await {
+            let admission = self.admission.downloads.admit_window(window.get_fetched_length());
+            let mut slot =
+                timeout_at(retry_deadline, admission).await.or(Err(RefusalReason::StorageBusy))?;
+            let context = RequestContext::start_now();
+            let result = self.read_window(&context, window, reservation).await;
+            slot.outcome = match &result {
+                Ok(_) => SlotOutcome::Success,
+                Err(error)
+                    if error.classify() == ErrorClass::Refused(RefusalReason::StorageBusy)
+                        && Instant::now() >= context.get_partial_deadline(ADMISSION_TIMEOUT) =>
+                {
+                    SlotOutcome::Timeout
+                }
+                Err(_) => SlotOutcome::Unknown,
+            };
+            drop(slot);
+            match result {
                 Err(error) => wait_for_retry(error, retry_deadline).await?,
                 result => return result,
             }

@@ -12,7 +12,7 @@ use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
 use groupstore_object_store::{
     self as object_store, AdmissionRequest, BodySource, Catalog, CompletedPart, CompletionRequest,
     CopyOptions, CopySource, DownloadRequest, GatewayError, ObjectStore, PartTarget,
-    ReadConditions, RequestClass, RequestContext,
+    ReadConditions, RequestClass, RequestContext, RequestSize,
 };
 use groupstore_types::{BucketId, ObjectKey, RequestId};
 use md5::{Digest, Md5};
@@ -130,8 +130,13 @@ impl Gateway {
         class: RequestClass,
         key: &str,
     ) -> Result<(), GatewayError> {
-        let request =
-            AdmissionRequest { class, access_key: "", object_key: Some(key), is_retry: false };
+        let request = AdmissionRequest {
+            class,
+            access_key: "",
+            object_key: Some(key),
+            is_retry: false,
+            size: RequestSize::Unit,
+        };
         self.objects.admit_request(context, request).await
     }
 

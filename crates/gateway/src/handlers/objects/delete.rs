@@ -1,8 +1,10 @@
 //! DeleteObject and DeleteObjects.
 
 use std::collections::BTreeMap;
+use std::task::Poll;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
 use groupstore_object_store::{BatchEntry, GatewayError, RequestContext, WriteRequest, Written};
@@ -23,6 +25,13 @@ use crate::pipeline::{OptionTarget, Request, RequestResult, Service};
 use crate::server::DocumentError;
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
+/// A batch lets the worker's other tasks run after starting this many deletions.
+const DELETIONS_PER_POLL: usize = 32;
+
+/// Returns the most keys that a DeleteObjects document of `document_size` bytes can name.
+pub fn estimate_key_count(document_size: usize) -> usize {
+    MAX_KEYS_PER_DELETE.min(document_size / "<Object><Key>k</Key></Object>".len())
+}
 
 /// The version or delete marker that a deletion removed or created.
 struct Deleted {
@@ -135,6 +144,23 @@ async fn delete_target(
     commit_deletion(service, request.context, write).await
 }
 
+/// Like `join_all`, but no poll is long.
+async fn run_concurrently<F: Future>(deletions: impl Iterator<Item = F>) -> Vec<F::Output> {
+    let mut running = FuturesOrdered::new();
+    let mut results = Vec::new();
+    for (count, deletion) in (1..).zip(deletions) {
+        running.push_back(deletion);
+        if count % DELETIONS_PER_POLL == 0 {
+            while let Poll::Ready(Some(result)) = futures::poll!(running.next()) {
+                results.push(result);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+    results.extend(running.collect::<Vec<_>>().await);
+    results
+}
+
 fn write_target(xml: &mut XmlWriter, target: &Target) {
     xml.write_text("Key", &target.key);
     xml.write_texts("VersionId", &target.version_id);
@@ -145,11 +171,14 @@ pub async fn delete_objects(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
+    let size = request.get_document().len();
+    let _reservation =
+        service.objects.admit_batch(request.context, estimate_key_count(size), size).await?;
     let Deletions { targets, is_quiet } =
         Element::parse(request.get_document(), &["Delete"])?.read_children(parse_deletions)?;
     let deletions = (targets.iter().zip(list_variant_indexes(&targets)))
         .map(|(target, variant_index)| delete_target(service, request, target, variant_index));
-    let mut results = join_all(deletions).await;
+    let mut results = run_concurrently(deletions).await;
     // SDKs retry a failed request, but not a failed key.
     let fails_request = |result: &RequestResult<Deleted>| {
         let code = result.as_ref().err().map(|error| error.code());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use groupstore_types::ShardId;
 use model::{CAPACITY, Clients, Cluster, Costs, SHARD_COUNT, convert_ms};
 
-use super::{AdmissionRequest, RequestClass};
+use super::{AdmissionRequest, RequestClass, RequestSize};
 use crate::RequestContext;
 use crate::thresholds::IDLE_LIMIT;
 
@@ -426,6 +426,7 @@ async fn heads_whose_bodies_follow_a_moment_later_keep_their_slots() {
         access_key: "main",
         object_key: None,
         is_retry: false,
+        size: RequestSize::Unit,
     };
     let start = tokio::time::Instant::now();
     let is_admitted_at_once = async |_| {

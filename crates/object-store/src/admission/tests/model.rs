@@ -13,7 +13,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::RequestContext;
-use crate::admission::{Admission, AdmissionRequest, ClusterLatencies, RequestClass, SlotOutcome};
+use crate::admission::{
+    Admission, AdmissionRequest, ClusterLatencies, RequestClass, RequestSize, SlotOutcome,
+};
 
 pub const SHARD_COUNT: u16 = 32;
 const GATEWAY_COUNT: usize = 3;
@@ -191,8 +193,13 @@ impl Cluster {
 
     /// Runs a read or a deletion, and returns whether it succeeded.
     async fn run_request(&self, client_index: u32, class: RequestClass) -> bool {
-        let request =
-            AdmissionRequest { class, access_key: "main", object_key: None, is_retry: false };
+        let request = AdmissionRequest {
+            class,
+            access_key: "main",
+            object_key: None,
+            is_retry: false,
+            size: RequestSize::Unit,
+        };
         let context = &RequestContext::start_now();
         if self.get_gateway(client_index).admit_request(context, request, None).await.is_err() {
             return false;
@@ -233,6 +240,7 @@ impl Cluster {
                 access_key: clients.access_key,
                 object_key: Some(&key),
                 is_retry: attempt_index > 0 && clients.marks_retries,
+                size: RequestSize::Unit,
             };
             let start = Instant::now();
             let mut upload_duration = Duration::ZERO;
