@@ -73,8 +73,8 @@ fn main() -> anyhow::Result<()> {
         Command::Storage(options) => options.node.log_format,
         Command::Index(options) => options.node.log_format,
         _ => logging::LogFormat::Text,
-    });
-    groupstore_runtime::panics::abort_on_panic();
+    })?;
+    groupstore_runtime::panics::abort_on_panic(logging::flush_log);
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     // These roles start threads in bursts, and requests would stall while each thread's first
@@ -93,7 +93,11 @@ fn main() -> anyhow::Result<()> {
         Command::Storage(options) => run_async(options.get_thread_count(), options.run()),
         Command::Index(options) => run_async(options.get_thread_count(), options.run()),
         Command::Check(options) => run_async(one_thread, groupstore_checker::run_check(options)),
-        Command::Bench(options) => groupstore_bench::run_benchmark(options),
+        Command::Bench(options) => {
+            let result = groupstore_bench::run_benchmark(options);
+            logging::flush_log();
+            result
+        }
         Command::CheckConfig(options) => options.run(Command::command(), |arguments| {
             Command::try_parse_from(arguments)?.check_options()
         }),
@@ -125,5 +129,6 @@ fn run_async(
     let result = runtime.block_on(future);
     // Dropping the tasks closes RocksDB, which aborts if its static destructors run meanwhile.
     runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+    logging::flush_log();
     node::lifecycle::finish_process(result, &program)
 }

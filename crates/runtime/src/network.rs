@@ -25,6 +25,11 @@ pub struct FileRange {
 
 #[async_trait]
 pub trait Network: Send + Sync {
+    /// Returns the addresses that `address` names, for which [`Self::connect`] needs no lookup.
+    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        Ok(vec![address.into()])
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
@@ -71,6 +76,10 @@ impl SocketOptions for ClusterNetwork {
 
 #[async_trait]
 impl<T: SocketOptions> Network for T {
+    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        Ok(lookup_host(address).await?.map(|address| address.to_string()).collect())
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         let mut last_error = io::ErrorKind::AddrNotAvailable.into();
         for address in lookup_host(address).await? {

@@ -17,12 +17,13 @@ thread_local! {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Panicked;
 
-/// From now on, a panic outside [`isolate_panic`] aborts the process.
-pub fn abort_on_panic() {
+/// From now on, a panic outside [`isolate_panic`] calls `flush_log` and aborts the process.
+pub fn abort_on_panic(flush_log: fn()) {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         default_hook(information);
         if !IS_ISOLATED.get() {
+            flush_log();
             std::process::abort();
         }
     }));

@@ -12,17 +12,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use groupstore_object_store::StageTimes;
-use groupstore_runtime::metrics::{IntCounter, get_event_counter};
+use groupstore_runtime::line_queue::LineQueue;
+use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
-use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::task::spawn_blocking;
 
 use super::record::{Outcome, RequestRecord};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_BUFFERED_LENGTH: usize = 8 << 20;
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const STANDARD_OUTPUT_PATH: &str = "-";
 
 #[derive(Serialize)]
@@ -48,16 +46,8 @@ struct Line<'a> {
     stage_times: &'a StageTimes,
 }
 
-#[derive(Default)]
-struct Buffer {
-    lines: Vec<u8>,
-    /// Whether the thread holds lines that it has not finished writing.
-    is_writing: bool,
-}
-
 pub struct AccessLog {
-    buffer: Mutex<Buffer>,
-    dropped_lines: IntCounter,
+    queue: Arc<LineQueue>,
 }
 
 impl AccessLog {
@@ -68,34 +58,13 @@ impl AccessLog {
             io::Error::new(error.kind(), format!("cannot open access_log={path:?}: {error}"))
         })?;
         let dropped_lines = get_event_counter("access_log_dropped");
-        let log = Arc::new(Self { buffer: Mutex::default(), dropped_lines });
-        let weak_log = Arc::downgrade(&log);
-        std::thread::Builder::new().name("access-log".into()).spawn(move || {
-            let mut lines = Vec::new();
-            while let Some(log) = weak_log.upgrade() {
-                log.write_lines(&path, &mut lines);
-                std::thread::sleep(WRITE_INTERVAL);
-            }
+        let queue = LineQueue::start("access-log", WRITE_INTERVAL, dropped_lines, move |lines| {
+            let result = open_destination(&path).and_then(|mut file| file.write_all(lines));
+            result.inspect_err(
+                |error| warn_rate_limited!(%error, ?path, "cannot write the access log"),
+            )
         })?;
-        Ok(log)
-    }
-
-    /// Exchanges the buffer with `lines`, which is empty before and after.
-    fn write_lines(&self, path: &Path, lines: &mut Vec<u8>) {
-        {
-            let mut buffer = self.buffer.lock();
-            if buffer.lines.is_empty() {
-                return;
-            }
-            std::mem::swap(&mut buffer.lines, lines);
-            buffer.is_writing = true;
-        }
-        if let Err(error) = open_destination(path).and_then(|mut file| file.write_all(lines)) {
-            self.dropped_lines.inc_by(lines.iter().filter(|byte| **byte == b'\n').count() as u64);
-            warn_rate_limited!(%error, ?path, "cannot write the access log");
-        }
-        lines.clear();
-        self.buffer.lock().is_writing = false;
+        Ok(Arc::new(Self { queue }))
     }
 
     pub fn append_line(&self, record: &RequestRecord, outcome: &Outcome) {
@@ -121,26 +90,13 @@ impl AccessLog {
         let mut text = Vec::with_capacity(512);
         serde_json::to_writer(&mut text, &line).expect("a Vec accepts every write");
         text.push(b'\n');
-        let mut buffer = self.buffer.lock();
-        if buffer.lines.len() + text.len() <= MAX_BUFFERED_LENGTH {
-            buffer.lines.extend_from_slice(&text);
-        } else {
-            self.dropped_lines.inc();
-        }
+        self.queue.append_line(&text);
     }
 
     /// Waits for the buffered lines to be written, unless the destination is stalled.
     pub async fn flush_lines(&self) {
-        let has_lines = || {
-            let buffer = self.buffer.lock();
-            buffer.is_writing || !buffer.lines.is_empty()
-        };
-        let wait = async {
-            while has_lines() {
-                sleep(WRITE_INTERVAL).await;
-            }
-        };
-        if timeout(FLUSH_TIMEOUT, wait).await.is_err() {
+        let queue = self.queue.clone();
+        if !spawn_blocking(move || queue.flush_lines()).await.unwrap_or(false) {
             tracing::warn!("the last lines of the access log were not written");
         }
     }

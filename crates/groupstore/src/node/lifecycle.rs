@@ -111,6 +111,7 @@ pub fn finish_process(result: anyhow::Result<()>, program: &Path) -> anyhow::Res
         }
         Err(error) if matches!(find_rejection(&error), Some(Rejection::NodeRemoved(_))) => {
             tracing::error!("{error}");
+            crate::logging::flush_log();
             std::process::exit(REMOVED_EXIT_CODE)
         }
         result => result,

@@ -1,0 +1,18 @@
+"""Runs the cases of a node's host: its log, name resolution, mounts and other files."""
+
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("consensus/full_log_disk_aborts_nodes", 10),
+    Case("consensus/full_log_disk_aborts_nodes", 10, flags="--broken-pipe"),
+    Case("consensus/blocked_log_stops_nodes", 10),
+    Case("consensus/hung_index_node_stays_ready", 90, TIMING_BUG),
+    Case("known/first_nameserver_down", 60, TIMING_BUG),
+    Case("known/index_rebuild_deletes_other_files", 30, TIMING_BUG),
+    Case("known/late_mounted_disk_is_not_used", 60, TIMING_BUG),
+    Case("known/write_protected_backup", 10, TIMING_BUG),
+    Case("known/restore_omits_returning_access", 20, TIMING_BUG),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)
