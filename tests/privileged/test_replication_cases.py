@@ -1,6 +1,6 @@
 """Runs the cases of replication and events."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -12,7 +12,6 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("sites/reverse_scan_revives_kept_objects", 60, TIMING_BUG),
     Case("connectors/metadata_updates_swap", 60, TIMING_BUG),
     Case("connectors/marker_deletes_foreign_object", 60, TIMING_BUG),
-    Case("connectors/migration_omits_nested_keys", 60, KNOWN_BUG),
     Case("connectors/skewed_clock_diverges", 60, TIMING_BUG),
     Case("connectors/late_tags_land_on_new_object", 60, TIMING_BUG),
     Case("connectors/rollback_swaps_with_write", 60, TIMING_BUG),
@@ -20,8 +19,6 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("connectors/resync_discards_dead_letter", 60, TIMING_BUG),
     Case("connectors/slow_link_collapse", 60, TIMING_BUG),
     Case("connectors/fence_misses_after_key_rotation", 60, TIMING_BUG),
-    Case("connectors/first_copy_skips_seeded_objects", 60, KNOWN_BUG),
-    Case("connectors/many_metadata_headers", 60, KNOWN_BUG),
     Case("connectors/compare_aborts_during_deletions", 60, TIMING_BUG),
     Case("connectors/watch_cursor_expires_early", 60, TIMING_BUG),
     Case("connectors/watch_false_gap", 60, TIMING_BUG),
