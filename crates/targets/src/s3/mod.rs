@@ -88,6 +88,8 @@ fn identify_write(write: &RemoteWrite) -> impl Fn(&mut HttpRequest) + Send + Syn
         request.headers_mut().insert("idempotency-key", format!("replica-{write_id:016x}"));
         request.headers_mut().insert(ORIGIN_HEADER, format_origin(origin));
         if let Some(timestamps) = &timestamps {
+            // A groupstore limits the number of headers, which the user metadata needs.
+            request.headers_mut().remove("x-amz-user-agent");
             request.headers_mut().insert(TIMESTAMPS_HEADER, timestamps.clone());
         }
     }
