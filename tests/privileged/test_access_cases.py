@@ -9,7 +9,7 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("access/presigned_v2_dropped_parameters", 8, KNOWN_BUG),
     Case("access/presigned_range_if_range", 8, KNOWN_BUG),
     Case("access/unsigned_headers_accepted", 7, KNOWN_BUG),
-    Case("known/sse_c_digests_in_index_files", 7, TIMING_BUG),
+    Case("known/sse_c_digests_in_index_files", 7),
     Case("operations/file_false_loses_to_environment", 4, KNOWN_BUG),
     Case("access/unmatchable_deny_accepted", 5, KNOWN_BUG),
     Case("api/unknown_condition_allows_everyone", 6, KNOWN_BUG),
