@@ -59,10 +59,9 @@ pub async fn retry_request<T, F: Future<Output = TargetResult<T>>>(
 ) -> TargetResult<T> {
     for failure_count in 1..MAX_ATTEMPT_COUNT {
         match request().await {
-            // A conflict means that the object was deleted between two requests.
-            Err(
-                TargetError::Unavailable(_) | TargetError::Overloaded(_) | TargetError::Conflict,
-            ) => sleep(compute_backoff(failure_count)).await,
+            Err(TargetError::Unavailable(_) | TargetError::Overloaded(_)) => {
+                sleep(compute_backoff(failure_count)).await
+            }
             result => return result,
         }
     }
@@ -149,15 +148,10 @@ impl Comparison<'_> {
             return Ok(Some(DifferenceKind::CustomerKey));
         }
         let remote = match self.site.head_object(key).await {
-            Err(TargetError::InvalidKey(_)) if value.is_some() => None,
-            // The target has an object that only its owner can read.
-            Err(TargetError::Rejected(_)) if value.is_some() => {
-                return Ok(Some(DifferenceKind::Content));
-            }
-            Err(TargetError::Rejected(_) | TargetError::InvalidKey(_)) => {
-                return Ok(Some(DifferenceKind::OnlyAtTarget));
-            }
-            result => result?.object,
+            // The target refuses the key's name, or has an object that only its owner can read.
+            Err(TargetError::Rejected(_)) if value.is_some() => None,
+            Err(TargetError::Rejected(_)) => return Ok(Some(DifferenceKind::OnlyAtTarget)),
+            result => result?,
         };
         Ok(match (value, remote) {
             (None, None) => None,

@@ -17,7 +17,6 @@ mod replication;
 mod settings;
 mod subscriptions;
 mod target;
-mod transfer_window;
 mod watch;
 mod worker;
 

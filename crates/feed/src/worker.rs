@@ -181,9 +181,8 @@ impl Context {
                         && connection.target == *target
                         && Arc::ptr_eq(&connection.limiter, limiter)
                 });
-                let connect = || {
-                    Arc::new(self.connect_target(&settings, subscription, target, limiter.clone()))
-                };
+                let connect =
+                    || Arc::new(self.connect_target(subscription, target, limiter.clone()));
                 Some((subscription.id, unchanged.cloned().unwrap_or_else(connect)))
             });
             let connections = connections.collect();
@@ -219,7 +218,6 @@ impl Context {
 
     fn connect_target(
         &self,
-        settings: &FeedSettings,
         subscription: &Subscription,
         target: &Target,
         limiter: Arc<TargetLimiter>,
@@ -230,13 +228,7 @@ impl Context {
             SubscriptionKind::Notification(rules) => {
                 let sink = connector.connect_webhook(target);
                 let bucket_name = &subscription.bucket_name;
-                TargetClient::Webhook(Webhook::new(
-                    bucket_name,
-                    rules,
-                    sink,
-                    limiter.clone(),
-                    settings.list_predecessors(&subscription),
-                ))
+                TargetClient::Webhook(Webhook::new(bucket_name, rules, sink, limiter.clone()))
             }
             SubscriptionKind::Replication(rule) => {
                 let site = connector.connect_site(target, &rule.target_bucket);

@@ -56,10 +56,7 @@ impl FindErasedEntries {
             let key = match content {
                 EntryContent::Change(change) => Some(change.key),
                 EntryContent::Request {
-                    request:
-                        ConsumerRequest::CheckKey(key)
-                        | ConsumerRequest::ForceKey(key)
-                        | ConsumerRequest::RecheckKey(key),
+                    request: ConsumerRequest::CheckKey(key) | ConsumerRequest::ForceKey(key),
                     ..
                 } => Some(key),
                 EntryContent::Request { .. } | EntryContent::Erased => None,

@@ -12,8 +12,8 @@ use futures::TryStreamExt;
 use groupstore_checker::history::State;
 use groupstore_checker::versions::{Delivery, ReplicaState, StoredVersion, VersionChange};
 use groupstore_feed::{
-    ChangeKind, Connector, Event, EventSink, RemoteItem, RemoteKey, RemoteObject, RemotePage,
-    RemoteWrite, Site, SourceObject, Target, TargetError, TargetResult, list_replicated_headers,
+    ChangeKind, Connector, Event, EventSink, RemoteItem, RemoteObject, RemotePage, RemoteWrite,
+    Site, SourceObject, Target, TargetError, TargetResult, list_replicated_headers,
 };
 use groupstore_types::VersionId;
 use groupstore_types::object::Tags;
@@ -201,10 +201,9 @@ impl Site for Targets {
         self.send_request(|_| Ok(Some(SITE_ID))).await
     }
 
-    async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
+    async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>> {
         let key = key.to_owned();
-        let object = self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await?;
-        Ok(RemoteKey { object, may_be_lost: false })
+        self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await
     }
 
     async fn get_tags(&self, _: &str) -> TargetResult<Tags> {
@@ -238,8 +237,6 @@ impl Site for Targets {
             headers: list_replicated_headers(&source.value),
             rewrites_headers: false,
             origin: Some(write.origin),
-            tags_origin: None,
-            has_customer_key: false,
         };
         self.send_write(write, Some(object), content).await
     }

@@ -44,18 +44,16 @@ const CONFLICT_CODES: [&str; 4] = [
     "PreconditionFailed",
 ];
 /// The object itself is beyond what the target accepts.
-const REJECTION_CODES: [&str; 5] = [
+const REJECTION_CODES: [&str; 9] = [
     "EntityTooLarge",
     "EntityTooSmall",
-    "InvalidTag",
-    "MetadataTooLarge",
-    "XMinioObjectExistsAsDirectory",
-];
-const INVALID_KEY_CODES: [&str; 4] = [
     "InvalidObjectName",
+    "InvalidTag",
     "KeyTooLongError",
+    "MetadataTooLarge",
     "XMinioInvalidObjectName",
     "XMinioInvalidResourceName",
+    "XMinioObjectExistsAsDirectory",
 ];
 
 #[derive(Debug)]
@@ -185,8 +183,6 @@ where
     let description = describe_sdk_error(&error);
     if REJECTION_CODES.contains(&code) {
         TargetError::Rejected(description)
-    } else if INVALID_KEY_CODES.contains(&code) {
-        TargetError::InvalidKey(description)
     } else if CONFLICT_CODES.contains(&code) {
         TargetError::Conflict
     } else if code == "AccessDenied" {
