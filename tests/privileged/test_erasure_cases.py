@@ -4,10 +4,11 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
-    Case("operations/flags_lose_to_cluster_variable", 60, KNOWN_BUG),
-    Case("operations/erase_repeat_removes_later_writes", 60, KNOWN_BUG),
-    Case("recovery/erasure_repeats_after_restore", 60, TIMING_BUG),
-    Case("operations/undelete_ignores_utc_offset", 60, KNOWN_BUG),
+    Case("operations/flags_lose_to_cluster_variable", 60),
+    Case("operations/erase_repeat_removes_later_writes", 60),
+    Case("operations/erase_repeat_removes_later_writes", 60, flags="--recreate-bucket"),
+    Case("recovery/erasure_repeats_after_restore", 60),
+    Case("operations/undelete_ignores_utc_offset", 80),
     Case("known/undelete_revives_deleted_version", 60, KNOWN_BUG),
     Case("known/undelete_forgets_old_periods", 60, KNOWN_BUG),
     Case("operations/receipt_during_drain_leaves_copies", 60, TIMING_BUG),

@@ -63,7 +63,13 @@ fn parse_deadline(
 }
 
 /// A retry gets the ID of its first attempt, and so does not remove what was written since.
-fn create_erasure_id(service: &Service, request: &Request) -> RequestResult<ErasureId> {
+///
+/// The ID depends only on the request and its credential, so it outlasts the cluster secret and the
+/// bucket's ID. An erasure of format 4 has an ID derived from those two, and keeps it.
+async fn resolve_erasure_id(
+    service: &Service,
+    request: &mut Request<'_>,
+) -> RequestResult<ErasureId> {
     let Some(ClientRequestId::Exact(id) | ClientRequestId::Invocation { id, .. }) =
         find_request_id(&request.head, request.caller.proof.as_ref())?
     else {
@@ -71,9 +77,16 @@ fn create_erasure_id(service: &Service, request: &Request) -> RequestResult<Eras
     };
     let access_key = request.caller.get_access_key();
     let scope: [u8; 32] =
-        compute_digest(&(access_key, request.get_bucket().id, id, request.get_document()));
+        compute_digest(&(access_key, request.get_bucket().id, &id, request.get_document()));
     let digest = service.catalog.controller().rpc_client().secret().derive_erasure_id(&scope);
-    Ok(ErasureId(*digest.first_chunk().expect("the digest is longer than an ID")))
+    let legacy_id = ErasureId(*digest.first_chunk().expect("the digest is longer than an ID"));
+    let erasure = create_client(service, request.context).fetch_erasure(legacy_id).await;
+    if erasure.map_err(GatewayError::from)?.is_some() {
+        return Ok(legacy_id);
+    }
+    let credential = request.caller.key.as_ref().map(|key| &key.credential);
+    let bucket_name = &request.get_bucket().name;
+    Ok(ErasureId(compute_digest(&("erasure", credential, bucket_name, id, request.get_document()))))
 }
 
 /// Records all prefixes or none.
@@ -89,7 +102,7 @@ pub async fn erase_objects(
         service.check_prefix_access(request, &bucket, prefix)?;
     }
     let erasure_request = erasures::Request {
-        id: create_erasure_id(service, request)?,
+        id: resolve_erasure_id(service, request).await?,
         bucket_name: bucket.name.clone(),
         key_name: request.caller.key.as_ref().map(|key| key.name.clone()),
         deadline: parse_deadline(service, request, deadline_seconds)?,

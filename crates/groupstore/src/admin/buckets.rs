@@ -49,12 +49,18 @@ impl FromStr for Scope {
     }
 }
 
+/// The parser of `humantime::Timestamp` would ignore a UTC offset after fractional seconds.
+fn parse_utc_time(text: &str) -> anyhow::Result<humantime::Timestamp> {
+    let time = humantime::parse_rfc3339(text);
+    Ok(time.context("expected a time in UTC, such as 2027-01-31T12:00:00Z")?.into())
+}
+
 #[derive(clap::Args)]
 pub struct UndeleteOptions {
     #[arg(value_name = "BUCKET[/PREFIX]")]
     scope: Scope,
     /// A time in UTC, such as 2027-01-31T12:00:00Z
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_utc_time)]
     at: humantime::Timestamp,
     /// Only count what would be restored
     #[arg(long)]

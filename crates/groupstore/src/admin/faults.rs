@@ -11,7 +11,7 @@ use groupstore_consensus::ReplicaThrottle;
 use groupstore_types::ShardId;
 use tokio::time::Instant;
 
-use crate::cluster::Manifest;
+use super::target::OptionSources;
 use crate::node::faults::InjectFault;
 use crate::security::SecretOptions;
 
@@ -51,6 +51,9 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct NodeTarget {
+    // Must be first: parsing each other field removes its argument from the matches.
+    #[command(flatten)]
+    sources: OptionSources,
     /// A local cluster's directory or its cluster.json; replaces --secret-file
     #[arg(long, value_name = "PATH", env = "GROUPSTORE_CLUSTER")]
     cluster: Option<PathBuf>,
@@ -66,7 +69,8 @@ pub struct NodeTarget {
 
 impl NodeTarget {
     async fn inject_fault(self, fault: InjectFault) -> anyhow::Result<()> {
-        let manifest = self.cluster.as_deref().map(Manifest::read).transpose()?;
+        let manifest = self.sources.read_manifest(self.cluster.as_deref())?;
+        anyhow::ensure!(manifest.is_some() || self.node.is_some(), "--secret-file needs --node");
         let nodes = manifest.iter().flat_map(|manifest| &manifest.nodes);
         let addresses: Vec<_> = match &self.node {
             Some(name) => {
