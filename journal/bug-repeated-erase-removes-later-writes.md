@@ -6,11 +6,12 @@
 
 **Cause.** The erasure's ID was derived from the current cluster secret and the bucket's ID.
 
-**Fix.** The ID is a digest of the caller's credential, the bucket's name, the request ID and the document.
-The gateway first looks for the ID that 0.4.0 derived, so an upgrade repeats no erasure.
+**Fix.** The ID is an HMAC of the access key's name, the bucket's name, the request ID and the document. Its key is the cluster's
+first archive key, which the secret file keeps through every rotation. The gateway first looks for the ID that 0.4.0 derived,
+so an upgrade repeats no erasure. A first attempt keyed the ID by the access key's secret. The index holds that secret,
+so its files could have confirmed a guessed prefix after the receipt.
 
-**Cost.** One more controller query for each erase request with an ID. The cluster secret no longer keys the ID: someone who has the
-access key's secret, and guesses both the `Idempotency-Key` and the exact document, can confirm that guess from the ID.
+**Cost.** One more controller query for each erase request with an ID. A rotation no longer changes the key of new IDs.
 
 **Remaining.** An erasure that 0.4.0 recorded is still not recognized after a rotation, a restore or a re-creation.
 

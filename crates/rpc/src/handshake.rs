@@ -93,6 +93,14 @@ impl ClusterSecret {
         self.start_hmac(b"erasure").chain_update(scope).finalize().into_bytes().into()
     }
 
+    /// Like [`Self::derive_erasure_id`], but the same after every rotation, which keeps the first
+    /// archive key.
+    pub fn derive_stable_erasure_id(&self, scope: &[u8]) -> [u8; 32] {
+        let key = self.list_archive_keys().last().expect("the current key is always listed");
+        let hmac = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC accepts any key length");
+        hmac.chain_update(b"erasure").chain_update(scope).finalize().into_bytes().into()
+    }
+
     /// Grants read access to the status page, and nothing else.
     pub fn derive_status_password(&self) -> String {
         hex::encode(&self.start_hmac(b"status page").finalize().into_bytes()[..16])
@@ -216,6 +224,18 @@ mod tests {
             let (result, refusal) = tokio::join!(connect, get_refusal(server, &secret));
             assert!(result.is_err() && refusal.contains(expected), "{refusal}");
         }
+    }
+
+    #[test]
+    fn stable_erasure_id_needs_the_secret_and_outlasts_its_rotations() {
+        let environment = Environment::new_production();
+        let mut secret = generate_secret();
+        let id = secret.derive_stable_erasure_id(b"scope");
+        secret.rotate_key(&environment);
+        secret.prepare_restore(&environment);
+        assert_eq!(secret.derive_stable_erasure_id(b"scope"), id);
+        let other = ClusterSecret { cluster_id: secret.cluster_id, ..generate_secret() };
+        assert_ne!(other.derive_stable_erasure_id(b"scope"), id);
     }
 
     #[tokio::test]

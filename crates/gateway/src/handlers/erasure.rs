@@ -64,8 +64,8 @@ fn parse_deadline(
 
 /// A retry gets the ID of its first attempt, and so does not remove what was written since.
 ///
-/// The ID depends only on the request and its credential, so it outlasts the cluster secret and the
-/// bucket's ID. An erasure of format 4 has an ID derived from those two, and keeps it.
+/// The ID outlasts rotations of the cluster secret and the access key, and the bucket's re-creation.
+/// An erasure of format 4 keeps its ID, which does not.
 async fn resolve_erasure_id(
     service: &Service,
     request: &mut Request<'_>,
@@ -75,18 +75,20 @@ async fn resolve_erasure_id(
     else {
         return Ok(ErasureId(service.objects.environment().generate_bytes()));
     };
+    let secret = service.catalog.controller().rpc_client().secret();
+    let truncate = |digest: [u8; 32]| ErasureId(*digest.first_chunk().expect("an ID has 16 bytes"));
     let access_key = request.caller.get_access_key();
     let scope: [u8; 32] =
         compute_digest(&(access_key, request.get_bucket().id, &id, request.get_document()));
-    let digest = service.catalog.controller().rpc_client().secret().derive_erasure_id(&scope);
-    let legacy_id = ErasureId(*digest.first_chunk().expect("the digest is longer than an ID"));
-    let erasure = create_client(service, request.context).fetch_erasure(legacy_id).await;
+    let format_4_id = truncate(secret.derive_erasure_id(&scope));
+    let erasure = create_client(service, request.context).fetch_erasure(format_4_id).await;
     if erasure.map_err(GatewayError::from)?.is_some() {
-        return Ok(legacy_id);
+        return Ok(format_4_id);
     }
-    let credential = request.caller.key.as_ref().map(|key| &key.credential);
-    let bucket_name = &request.get_bucket().name;
-    Ok(ErasureId(compute_digest(&("erasure", credential, bucket_name, id, request.get_document()))))
+    let key_name = request.caller.key.as_ref().map(|key| &key.name);
+    let scope: [u8; 32] =
+        compute_digest(&(key_name, &request.get_bucket().name, id, request.get_document()));
+    Ok(truncate(secret.derive_stable_erasure_id(&scope)))
 }
 
 /// Records all prefixes or none.
