@@ -20,7 +20,7 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/rolled_back_erasure_says_removed", 60, TIMING_BUG),
     Case("operations/failing_webhook_delays_other_erasures", 60, TIMING_BUG),
     Case("api/resent_undelete_reverts_write", 60, KNOWN_BUG),
-    Case("cluster/changed_parity_is_ignored", 60, KNOWN_BUG),
+    Case("cluster/changed_parity_is_ignored", 60),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

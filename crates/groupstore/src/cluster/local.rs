@@ -82,6 +82,7 @@ impl UpOptions {
             credential: Credential::generate(&Environment::new_production()),
             is_initialized: false,
         });
+        self.settings.check_unchanged(&state.settings)?;
         let topology = &mut state.topology;
         let default_port = if is_new { DEFAULT_BASE_PORT } else { topology.base_port };
         topology.base_port = self.base_port.unwrap_or(default_port);

@@ -6,6 +6,7 @@ mod manifest;
 mod plan;
 mod supervisor;
 
+use std::fmt::Display;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 
@@ -47,42 +48,71 @@ pub enum Command {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Settings that are fixed at creation")]
 pub struct SettingsOptions {
-    #[arg(long, default_value = "us-east-1")]
-    region: String,
-    /// The number of index shards
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..MAX_RAFT_GROUP_COUNT as i64))]
-    shards: u16,
-    /// Replicas of each index shard
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=7))]
-    index_replicas: u8,
-    /// How many storage failure domains each object survives losing
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=4))]
-    parity: u8,
-    /// Data fragments per erasure-coded chunk, lowered while failure domains are few; 1 stores copies
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=16))]
-    data_fragments: u8,
-    /// Smaller objects are stored as copies
-    #[arg(long, default_value_t = 64 << 10)]
-    min_erasure_coded_bytes: u32,
-    /// How long a retry with the same request ID is recognized
-    #[arg(long, default_value = "24")]
-    request_retention_hours: NonZeroU32,
+    /// [default: us-east-1]
+    #[arg(long)]
+    region: Option<String>,
+    /// The number of index shards [default: 32]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..MAX_RAFT_GROUP_COUNT as i64))]
+    shards: Option<u16>,
+    /// Replicas of each index shard [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=7))]
+    index_replicas: Option<u8>,
+    /// How many storage failure domains each object survives losing [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=4))]
+    parity: Option<u8>,
+    /// Data fragments per erasure-coded chunk, lowered while failure domains are few; 1 stores copies [default: 4]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16))]
+    data_fragments: Option<u8>,
+    /// Smaller objects are stored as copies [default: 65536]
+    #[arg(long)]
+    min_erasure_coded_bytes: Option<u32>,
+    /// How long a retry with the same request ID is recognized [default: 24]
+    #[arg(long)]
+    request_retention_hours: Option<NonZeroU32>,
+}
+
+const HOUR_MS: NonZeroU64 = NonZeroU64::new(3_600_000).unwrap();
+
+fn check_setting<T: PartialEq + Display>(
+    flag: &str,
+    requested: Option<T>,
+    existing: T,
+) -> anyhow::Result<()> {
+    match requested.filter(|requested| *requested != existing) {
+        Some(requested) => anyhow::bail!(
+            "the existing cluster has --{flag}={existing}, which is fixed at creation; omit \
+             --{flag}={requested}, or use another --data-dir"
+        ),
+        None => Ok(()),
+    }
 }
 
 impl SettingsOptions {
     fn to_settings(&self) -> ClusterSettings {
-        let hour_ms = const { NonZeroU64::new(3_600_000).unwrap() };
+        let hours = self.request_retention_hours.unwrap_or(const { NonZeroU32::new(24).unwrap() });
         ClusterSettings {
-            region: self.region.clone(),
-            shard_count: self.shards,
-            index_replica_count: self.index_replicas,
-            parity_count: self.parity,
-            max_data_count: self.data_fragments,
-            min_erasure_coded_bytes: self.min_erasure_coded_bytes,
-            shard: ShardSettings {
-                request_retention_ms: hour_ms.saturating_mul(self.request_retention_hours.into()),
-            },
+            region: self.region.as_deref().unwrap_or("us-east-1").into(),
+            shard_count: self.shards.unwrap_or(32),
+            index_replica_count: self.index_replicas.unwrap_or(3),
+            parity_count: self.parity.unwrap_or(2),
+            max_data_count: self.data_fragments.unwrap_or(4),
+            min_erasure_coded_bytes: self.min_erasure_coded_bytes.unwrap_or(64 << 10),
+            shard: ShardSettings { request_retention_ms: HOUR_MS.saturating_mul(hours.into()) },
         }
+    }
+
+    /// Refuses a flag whose value differs from that in `existing`.
+    fn check_unchanged(&self, existing: &ClusterSettings) -> anyhow::Result<()> {
+        check_setting("region", self.region.as_ref(), &existing.region)?;
+        check_setting("shards", self.shards, existing.shard_count)?;
+        check_setting("index-replicas", self.index_replicas, existing.index_replica_count)?;
+        check_setting("parity", self.parity, existing.parity_count)?;
+        check_setting("data-fragments", self.data_fragments, existing.max_data_count)?;
+        let min_bytes = existing.min_erasure_coded_bytes;
+        check_setting("min-erasure-coded-bytes", self.min_erasure_coded_bytes, min_bytes)?;
+        let hours = self.request_retention_hours.map(|hours| hours.get().into());
+        let existing_hours = existing.shard.request_retention_ms.get() / HOUR_MS;
+        check_setting("request-retention-hours", hours, existing_hours)
     }
 }
 
