@@ -1,7 +1,11 @@
 """One cluster for each module, or the two sites of the replication tests."""
 
+from contextlib import ExitStack
+
 import pytest
 from feed_cluster import FeedCluster
+from replicated_bucket import Replication, TwoSites
+from site_proxy import SiteProxy
 
 
 @pytest.fixture(scope="module")
@@ -30,3 +34,15 @@ def primary(tmp_path_factory):
 def secondary(tmp_path_factory):
     with FeedCluster(tmp_path_factory.mktemp("secondary"), "--shards=3") as running:
         yield running
+
+
+@pytest.fixture
+def sites(primary, secondary):
+    with ExitStack() as stack:
+        forward_proxy = stack.enter_context(SiteProxy(secondary.manifest["endpoints"][0]))
+        backward_proxy = stack.enter_context(SiteProxy(primary.manifest["endpoints"][0]))
+        forward = Replication(primary, secondary, forward_proxy.url).start()
+        backward = Replication(secondary, primary, backward_proxy.url, forward.bucket).start()
+        sites = TwoSites(forward, forward_proxy, backward, backward_proxy)
+        sites.check_convergence()
+        yield sites

@@ -4,6 +4,7 @@ import json
 import socket
 import uuid
 from contextlib import contextmanager
+from dataclasses import dataclass
 from http.client import HTTPResponse
 from urllib.parse import urlsplit
 
@@ -89,6 +90,20 @@ class Replication:
         objects = self.read_objects(self.source_client)
         assert self.read_objects(self.destination_client) == objects
         return {key: fields["Body"] for key, fields in objects.items()}
+
+
+@dataclass
+class TwoSites:
+    forward: Replication
+    forward_proxy: SiteProxy
+    backward: Replication
+    backward_proxy: SiteProxy
+
+    def check_convergence(self):
+        """A change that arrives at a site can cause one more write in the other direction."""
+        for replication in [self.forward, self.backward] * 2:
+            replication.wait_until_caught_up()
+        return self.forward.check_convergence()
 
 
 @contextmanager

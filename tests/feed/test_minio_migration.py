@@ -18,6 +18,8 @@ from s3_clients import create_client, list_keys, read_object, set_versioning
 BUCKET = "photos"
 END_MARKER = "end of the step"
 COMPARED_FIELDS = ["Metadata", "ContentType", "CacheControl"]
+# MinIO omits the keys below another object from its listings.
+UNLISTED_KEYS = ["kept/thumbnail", "kept/thumbnail/small", "kept/a b/é", "deleted/thumbnail"]
 
 
 def run_step(shell, commands):
@@ -35,7 +37,7 @@ def run_step(shell, commands):
 
 def read_objects(client):
     objects = {}
-    for key in list_keys(client, BUCKET):
+    for key in [*list_keys(client, BUCKET), *UNLISTED_KEYS]:
         response = client.get_object(Bucket=BUCKET, Key=key)
         tags = client.get_object_tagging(Bucket=BUCKET, Key=key)["TagSet"]
         objects[key] = {name: response.get(name) for name in COMPARED_FIELDS}
@@ -56,6 +58,7 @@ def create_variables(directory, minio, cluster):
         "MC_UPDATE": "off",
         "AWS_EC2_METADATA_DISABLED": "true",
         "GROUPSTORE_CLUSTER": str(cluster.directory),
+        "OLD_DRIVES": str(minio.directory / "data"),
     }
     for name, server in [("OLD", minio), ("NEW", cluster)]:
         variables[f"{name}_URL"] = server.manifest["endpoints"][0]
@@ -66,7 +69,7 @@ def create_variables(directory, minio, cluster):
 
 def test_the_documented_steps_copy_every_change(tmp_path):
     document = (REPOSITORY / "docs/migration.md").read_text()
-    connect, copy, copy_rest, verify, cut_over = re.findall(r"```sh\n(.*?)```", document, re.S)
+    connect, copy, *final_copies, verify, cut_over = re.findall(r"```sh\n(.*?)```", document, re.S)
     application_key = {"access_key": "application-access", "secret_key": "application-secret-key"}
     (tmp_path / "application-key.json").write_text(json.dumps(application_key))
     with (
@@ -95,6 +98,9 @@ def test_the_documented_steps_copy_every_change(tmp_path):
         attributes |= {"ContentType": "image/jpeg", "CacheControl": "max-age=60"}
         for key in ["kept", "deleted", "tagged", "overwritten", "a b+c%é ", "album/photo"]:
             old.put_object(Bucket=BUCKET, Key=key, Body=b"first", **attributes)
+        for key in [*UNLISTED_KEYS, "kept/deleted"]:
+            old.put_object(Bucket=BUCKET, Key=key, Body=key.encode(), **attributes)
+        old.delete_object(Bucket=BUCKET, Key="kept/deleted")
         old.put_object(Bucket=BUCKET, Key="directory/")
         old.put_object(Bucket=BUCKET, Key="expiring", Expires="2037-10-21T07:28:00Z")
         upload_parts(old, "video", seed=1)
@@ -109,7 +115,10 @@ def test_the_documented_steps_copy_every_change(tmp_path):
         old.delete_object(Bucket=BUCKET, Key="deleted")
         tagging = {"TagSet": [{"Key": "album", "Value": "b"}]}
         old.put_object_tagging(Bucket=BUCKET, Key="tagged", Tagging=tagging)
-        run_step(shell, copy_rest)
+        *earlier_steps, copy_unlisted = final_copies
+        run_step(shell, "".join(earlier_steps))
+        assert "thumbnail" in run_step(shell, verify)
+        run_step(shell, copy_unlisted)
         assert read_objects(new) == read_objects(old)
 
         # Every object here is recent, so the comparison of metadata must also find this by itself.

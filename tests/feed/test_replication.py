@@ -78,7 +78,7 @@ def test_compare_names_each_difference_and_resync_repairs_them(primary, secondar
 
 
 def test_deletions_can_be_kept_and_the_current_version_is_the_copy(primary, secondary):
-    replication = Replication(primary, secondary).start("--keep-deleted")
+    replication = Replication(primary, secondary).start()
     client, bucket = replication.source_client, replication.bucket
     client.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     replication.put_object("photo", b"first")
@@ -86,6 +86,7 @@ def test_deletions_can_be_kept_and_the_current_version_is_the_copy(primary, seco
     assert replication.check_convergence() == {"photo": b"second"}
     client.delete_object(Bucket=bucket, Key="photo", VersionId=version_id)
     assert replication.check_convergence() == {"photo": b"first"}
+    replication.start("--keep-deleted")
     replication.delete_object("photo")
     replication.wait_until_caught_up()
     assert read_object(replication.destination_client, bucket, "photo") == b"first"

@@ -1,8 +1,6 @@
 """Deletions reach objects that the replication did not write, and crossing changes converge."""
 
 import time
-from contextlib import ExitStack
-from dataclasses import dataclass
 
 import pytest
 from feed_cluster import FeedCluster
@@ -11,32 +9,6 @@ from site_proxy import SiteProxy
 
 from local_cluster import create_certificate, wait_until
 from s3_clients import list_keys, set_versioning
-
-
-@dataclass
-class TwoSites:
-    forward: Replication
-    forward_proxy: SiteProxy
-    backward: Replication
-    backward_proxy: SiteProxy
-
-    def check_convergence(self):
-        """A change that arrives at a site can cause one more write in the other direction."""
-        for replication in [self.forward, self.backward] * 2:
-            replication.wait_until_caught_up()
-        return self.forward.check_convergence()
-
-
-@pytest.fixture
-def sites(primary, secondary):
-    with ExitStack() as stack:
-        forward_proxy = stack.enter_context(SiteProxy(secondary.manifest["endpoints"][0]))
-        backward_proxy = stack.enter_context(SiteProxy(primary.manifest["endpoints"][0]))
-        forward = Replication(primary, secondary, forward_proxy.url).start()
-        backward = Replication(secondary, primary, backward_proxy.url, forward.bucket).start()
-        sites = TwoSites(forward, forward_proxy, backward, backward_proxy)
-        sites.check_convergence()
-        yield sites
 
 
 def expire_all_objects(replication):
@@ -170,8 +142,9 @@ def test_changes_of_tags_that_cross_leave_the_sites_equal(sites):
         sites.backward_proxy.delay_requests("PUT") as backward_requests,
     ):
         sites.forward.set_tag("photo", "first")
+        wait_until(lambda: forward_requests)
         sites.backward.set_tag("photo", "second")
-        wait_until(lambda: forward_requests and backward_requests)
+        wait_until(lambda: backward_requests)
     sites.check_convergence()
 
 

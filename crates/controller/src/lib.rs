@@ -35,6 +35,7 @@ pub use map::{
 pub use membership::{MapChange, Registration};
 pub use reconciler::replicas::find_leaders;
 pub use service::{ControllerService, ServiceOptions};
+pub use state_machine::RECOVERY_HOLD_REASON;
 
 pub const CONTROLLER_RAFT_GROUP_ID: RaftGroupId = RaftGroupId(0);
 

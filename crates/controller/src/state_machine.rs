@@ -35,7 +35,7 @@ const UNCHECKED_RESTORE_KEY: &[u8] = b"p";
 const RECOVERY_ID_KEY: &[u8] = b"r";
 const LATEST_BACKUP_KEY: &[u8] = b"s";
 const INDEX_ID_KEY: &[u8] = b"x";
-const RECOVERY_HOLD_REASON: &str = "the index was recovered, and may lack recent objects";
+pub const RECOVERY_HOLD_REASON: &str = "the index was recovered, and may lack recent objects";
 
 fn encode_removed_node_key(node_id: NodeId) -> Vec<u8> {
     codec::encode_after(b"o".to_vec(), &node_id)

@@ -59,9 +59,10 @@ pub async fn retry_request<T, F: Future<Output = TargetResult<T>>>(
 ) -> TargetResult<T> {
     for failure_count in 1..MAX_ATTEMPT_COUNT {
         match request().await {
-            Err(TargetError::Unavailable(_) | TargetError::Overloaded(_)) => {
-                sleep(compute_backoff(failure_count)).await
-            }
+            // A conflict means that the object was deleted between two requests.
+            Err(
+                TargetError::Unavailable(_) | TargetError::Overloaded(_) | TargetError::Conflict,
+            ) => sleep(compute_backoff(failure_count)).await,
             result => return result,
         }
     }
@@ -148,10 +149,15 @@ impl Comparison<'_> {
             return Ok(Some(DifferenceKind::CustomerKey));
         }
         let remote = match self.site.head_object(key).await {
-            // The target refuses the key's name, or has an object that only its owner can read.
-            Err(TargetError::Rejected(_)) if value.is_some() => None,
-            Err(TargetError::Rejected(_)) => return Ok(Some(DifferenceKind::OnlyAtTarget)),
-            result => result?,
+            Err(TargetError::InvalidKey(_)) if value.is_some() => None,
+            // The target has an object that only its owner can read.
+            Err(TargetError::Rejected(_)) if value.is_some() => {
+                return Ok(Some(DifferenceKind::Content));
+            }
+            Err(TargetError::Rejected(_) | TargetError::InvalidKey(_)) => {
+                return Ok(Some(DifferenceKind::OnlyAtTarget));
+            }
+            result => result?.object,
         };
         Ok(match (value, remote) {
             (None, None) => None,

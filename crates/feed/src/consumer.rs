@@ -110,6 +110,10 @@ impl Consumer {
         })
     }
 
+    pub fn clone_signal(&self) -> watch::Receiver<FeedSignal> {
+        self.signal.clone()
+    }
+
     pub fn get_saved_token(&self) -> u64 {
         self.saved.token
     }

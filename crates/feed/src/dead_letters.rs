@@ -8,7 +8,8 @@ use std::time::Duration;
 use groupstore_consensus::ExecuteError;
 use groupstore_index::IndexClient;
 use groupstore_index::feed::{
-    Action, DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, ListDeadLetters, Sequence,
+    Action, DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, GetDeadLetter,
+    ListDeadLetters, Sequence,
 };
 use groupstore_types::ShardId;
 use tokio::time::Instant;
@@ -77,6 +78,17 @@ impl DeadLetters {
         self.pass_due_at = Instant::now();
         self.pass_interval = MIN_PASS_INTERVAL;
     }
+}
+
+/// Returns the oldest dead letter of `key`.
+pub async fn find_dead_letter(
+    index: &IndexClient,
+    shard_id: ShardId,
+    queue: DeadLetterQueue,
+    key: &str,
+) -> Option<DeadLetter> {
+    let query = GetDeadLetter { queue, key: key.into() };
+    retry_index_call(|deadline| index.query(shard_id, query.clone(), deadline)).await
 }
 
 impl Consumer {

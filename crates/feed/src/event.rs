@@ -188,6 +188,7 @@ mod tests {
             body: None,
             origin: None,
             affects_current: true,
+            timestamps: None,
         };
         Event { sequencer: Sequence(255), unix_time_ms: 1, change, rule_id: "rule".into() }
     }

@@ -17,6 +17,7 @@ mod replication;
 mod settings;
 mod subscriptions;
 mod target;
+mod transfer_window;
 mod watch;
 mod worker;
 

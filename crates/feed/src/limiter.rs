@@ -8,11 +8,15 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
+use crate::transfer_window::{TransferPermit, TransferWindow};
+
 /// A failed request keeps its permit for at least this long. That bounds the rate of requests, and
 /// so the CPU time, of a target that fails at once.
 const MIN_FAILURE_DURATION: Duration = Duration::from_millis(250);
 /// One for a retry, and one for a first attempt.
 const MIN_PERMIT_COUNT: usize = 2;
+/// Larger objects have a window of their own, so that they block no smaller ones.
+const MAX_SMALL_TRANSFER_BYTES: u64 = 8 << 20;
 
 /// Each request to the target needs a permit. Waiters are served in their order of arrival.
 pub struct TargetLimiter {
@@ -21,6 +25,8 @@ pub struct TargetLimiter {
     /// Half as many, so that what keeps failing leaves the other half to everything else.
     retry_permits: Arc<Semaphore>,
     success_count: AtomicU64,
+    small_transfers: TransferWindow,
+    large_transfers: TransferWindow,
 }
 
 /// Dropping it counts as neither a success nor a failure.
@@ -50,6 +56,8 @@ impl TargetLimiter {
             permits: Arc::new(Semaphore::new(permit_count)),
             retry_permits: Arc::new(Semaphore::new(permit_count / 2)),
             success_count: AtomicU64::new(0),
+            small_transfers: TransferWindow::default(),
+            large_transfers: TransferWindow::default(),
         }
     }
 
@@ -60,6 +68,13 @@ impl TargetLimiter {
     /// If it has risen while a request kept failing, the request is at fault and not the target.
     pub fn get_success_count(&self) -> u64 {
         self.success_count.load(Relaxed)
+    }
+
+    /// An upload needs this permit too.
+    pub async fn acquire_transfer_permit(&self, byte_count: u64) -> TransferPermit<'_> {
+        let is_small = byte_count <= MAX_SMALL_TRANSFER_BYTES;
+        let window = if is_small { &self.small_transfers } else { &self.large_transfers };
+        window.acquire_permit(byte_count).await
     }
 
     /// `is_retry` says that the caller's previous attempt failed.

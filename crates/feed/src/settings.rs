@@ -3,7 +3,7 @@
 use std::io;
 
 use groupstore_controller::catalog::{Bucket, Credential};
-use groupstore_index::feed::ConsumerId;
+use groupstore_index::feed::{ConsumerId, DeadLetterQueue};
 use groupstore_types::{BucketId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,16 @@ impl FeedSettings {
 
     pub fn list_subscriptions(&self, bucket_id: BucketId) -> impl Iterator<Item = &Subscription> {
         self.subscriptions.iter().filter(move |subscription| subscription.bucket_id == bucket_id)
+    }
+
+    /// The queues of the earlier subscriptions with the same target and bucket name, whose buckets
+    /// are deleted.
+    pub(crate) fn list_predecessors(&self, subscription: &Subscription) -> Vec<DeadLetterQueue> {
+        (self.subscriptions.iter().take_while(|other| other.id != subscription.id))
+            .filter(|other| other.bucket_name == subscription.bucket_name)
+            .filter(|other| other.target_name == subscription.target_name)
+            .map(|other| DeadLetterQueue { bucket_id: other.bucket_id, consumer_id: other.id })
+            .collect()
     }
 
     /// In ascending order.

@@ -215,6 +215,7 @@ impl Subscriptions {
             Ok(())
         };
         let settings = self.edit_settings(edit).await?;
+        self.run_in_shards(bucket.id, Action::EnableTimestamps).await?;
         self.install_consumers(&settings, bucket.id).await?;
         Ok(find_subscription(&settings).expect("the edit adds the subscription"))
     }

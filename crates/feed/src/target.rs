@@ -11,7 +11,7 @@ use groupstore_object_store::{
 };
 use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
 use groupstore_types::ObjectKey;
-use groupstore_types::object::{ReplicaOrigin, Tags};
+use groupstore_types::object::{ReplicaOrigin, ReplicaWrite, Tags, Timestamps};
 
 use crate::{Event, Target};
 
@@ -26,6 +26,9 @@ pub enum TargetError {
     /// The target will never accept this object.
     #[error("{0}")]
     Rejected(String),
+    /// The target can have no object with this key.
+    #[error("{0}")]
+    InvalidKey(String),
     /// The request has ended, and takes no later effect. A new one may succeed.
     #[error("{0}")]
     Failed(String),
@@ -66,7 +69,7 @@ pub trait Site: Send + Sync {
     /// applies at most one write with each [`RemoteWrite::write_id`], and stores each origin.
     async fn fetch_site_id(&self) -> TargetResult<Option<u64>>;
 
-    async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>>;
+    async fn head_object(&self, key: &str) -> TargetResult<RemoteKey>;
 
     async fn get_tags(&self, key: &str) -> TargetResult<Tags>;
 
@@ -93,7 +96,17 @@ pub struct RemoteWrite {
     /// A further condition of a deletion at a groupstore, so that it spares a later write of the
     /// same bytes. It is compared in seconds.
     pub expected_modified_unix_ms: Option<u64>,
+    /// `None` unless the target is known to be a groupstore. See [`ReplicaWrite::expected`].
+    pub expected_timestamps: Option<Timestamps>,
     pub origin: ReplicaOrigin,
+    pub tags_unix_ms: u64,
+}
+
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct RemoteKey {
+    pub object: Option<RemoteObject>,
+    /// Whether a groupstore may lack the object because of a loss, and not of a deletion.
+    pub may_be_lost: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -109,6 +122,10 @@ pub struct RemoteObject {
     pub rewrites_headers: bool,
     /// The site at which the object was written, and when. Only a groupstore reports it.
     pub origin: Option<ReplicaOrigin>,
+    /// The same for its tags. A groupstore of format 4 does not report it.
+    pub tags_origin: Option<ReplicaOrigin>,
+    /// Whether a groupstore's object is encrypted with SSE-C. Its headers are then unknown.
+    pub has_customer_key: bool,
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
@@ -184,6 +201,25 @@ pub fn rewrite_headers(headers: Vec<(String, Vec<u8>)>) -> Vec<(String, Vec<u8>)
 }
 
 impl RemoteObject {
+    pub fn get_tags_origin(&self) -> Option<ReplicaOrigin> {
+        self.tags_origin.or(self.origin)
+    }
+
+    /// Both are 0 unless the target is a groupstore.
+    pub fn get_timestamps(&self) -> Timestamps {
+        let [content_unix_ms, tags_unix_ms] = [self.origin, self.get_tags_origin()]
+            .map(|origin| origin.map_or(0, |origin| origin.modified_unix_ms));
+        Timestamps { content_unix_ms, tags_unix_ms }
+    }
+
+    /// Whether a groupstore cannot replicate the object, so that it has the only copy.
+    pub fn is_unreplicable(&self) -> bool {
+        let is_unsignable = |(name, value): &(String, Vec<u8>)| {
+            name.starts_with("x-amz-") && str::from_utf8(value).is_err()
+        };
+        self.has_customer_key || self.origin.is_some() && self.headers.iter().any(is_unsignable)
+    }
+
     /// Compares everything but the tags.
     pub fn matches_value(&self, value: &ObjectValue) -> bool {
         self.matches_body(value) && self.matches_headers(value)
@@ -213,4 +249,26 @@ pub fn parse_origin(text: &str) -> Option<ReplicaOrigin> {
     let (site_id, modified_unix_ms) = text.split_once(':')?;
     let site_id = u64::from_str_radix(site_id, 16).ok()?;
     Some(ReplicaOrigin { site_id, modified_unix_ms: modified_unix_ms.parse().ok()? })
+}
+
+/// On a write, has the rest of a [`ReplicaWrite`]. On a HEAD, asks for [`STATE_HEADER`].
+pub const TIMESTAMPS_HEADER: &str = "x-groupstore-timestamps";
+/// Like [`ORIGIN_HEADER`] in a response, for the object's tags.
+pub const TAGS_ORIGIN_HEADER: &str = "x-groupstore-tags-origin";
+/// In the response to a HEAD, has [`LOST_STATE`] or [`CUSTOMER_KEY_STATE`].
+pub const STATE_HEADER: &str = "x-groupstore-state";
+/// See [`RemoteKey::may_be_lost`].
+pub const LOST_STATE: &str = "lost";
+/// See [`RemoteObject::has_customer_key`].
+pub const CUSTOMER_KEY_STATE: &str = "customer-key";
+
+pub fn format_timestamps(tags_unix_ms: u64, expected: Timestamps) -> String {
+    format!("{tags_unix_ms}:{}:{}", expected.content_unix_ms, expected.tags_unix_ms)
+}
+
+pub fn parse_timestamps(origin: ReplicaOrigin, text: &str) -> Option<ReplicaWrite> {
+    let numbers: Option<Vec<u64>> = text.split(':').map(|number| number.parse().ok()).collect();
+    let [tags_unix_ms, content_unix_ms, expected_tags_unix_ms] = numbers?.try_into().ok()?;
+    let expected = Timestamps { content_unix_ms, tags_unix_ms: expected_tags_unix_ms };
+    Some(ReplicaWrite { origin, tags_unix_ms, expected })
 }

@@ -73,7 +73,8 @@ pub enum WatchItem {
 struct Step {
     shard_id: ShardId,
     position: Sequence,
-    item: WatchItem,
+    /// `None` for an entry that only another reader needs.
+    item: Option<WatchItem>,
 }
 
 /// An unavailable shard delays only its own events.
@@ -131,9 +132,13 @@ impl Watcher {
 
     /// Cancellation loses nothing.
     pub async fn read_item(&mut self) -> WatchItem {
-        let step = self.steps.next().await.expect("a shard's stream never ends");
-        self.cursor.positions[usize::from(step.shard_id.0)] = step.position;
-        step.item
+        loop {
+            let step = self.steps.next().await.expect("a shard's stream never ends");
+            self.cursor.positions[usize::from(step.shard_id.0)] = step.position;
+            if let Some(item) = step.item {
+                return item;
+            }
+        }
     }
 }
 
@@ -149,7 +154,7 @@ struct ShardReader {
 
 impl ShardReader {
     async fn renew_lease(&self, deadline: Instant) -> Result<(), ExecuteError> {
-        let action = Action::Watch { retention_ms: self.retention.as_millis() as u64 };
+        let action = Action::RenewWatch { retention_ms: self.retention.as_millis() as u64 };
         run_action(&self.index, self.shard_id, self.bucket_id, action, deadline).await.map(drop)
     }
 
@@ -171,14 +176,15 @@ impl ShardReader {
         self.is_at_head = !page.has_more;
         self.position = Some(page.next_position);
         let shard_id = self.shard_id;
-        let gap = Step { shard_id, position: page.start_position, item: WatchItem::Gap(shard_id) };
-        let steps = page.entries.into_iter().filter_map(|entry| {
+        let gap =
+            Step { shard_id, position: page.start_position, item: Some(WatchItem::Gap(shard_id)) };
+        let steps = page.entries.into_iter().map(|entry| {
             let position = entry.sequence;
             let item = match entry.content {
-                EntryContent::Erased => WatchItem::Erasure(shard_id),
-                _ => WatchItem::Event(Event::from_entry(entry)?),
+                EntryContent::Erased => Some(WatchItem::Erasure(shard_id)),
+                _ => Event::from_entry(entry).map(WatchItem::Event),
             };
-            Some(Step { shard_id, position, item })
+            Step { shard_id, position, item }
         });
         page.has_gap.then_some(gap).into_iter().chain(steps).collect()
     }

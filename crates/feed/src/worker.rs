@@ -181,8 +181,9 @@ impl Context {
                         && connection.target == *target
                         && Arc::ptr_eq(&connection.limiter, limiter)
                 });
-                let connect =
-                    || Arc::new(self.connect_target(subscription, target, limiter.clone()));
+                let connect = || {
+                    Arc::new(self.connect_target(&settings, subscription, target, limiter.clone()))
+                };
                 Some((subscription.id, unchanged.cloned().unwrap_or_else(connect)))
             });
             let connections = connections.collect();
@@ -218,6 +219,7 @@ impl Context {
 
     fn connect_target(
         &self,
+        settings: &FeedSettings,
         subscription: &Subscription,
         target: &Target,
         limiter: Arc<TargetLimiter>,
@@ -228,7 +230,13 @@ impl Context {
             SubscriptionKind::Notification(rules) => {
                 let sink = connector.connect_webhook(target);
                 let bucket_name = &subscription.bucket_name;
-                TargetClient::Webhook(Webhook::new(bucket_name, rules, sink, limiter.clone()))
+                TargetClient::Webhook(Webhook::new(
+                    bucket_name,
+                    rules,
+                    sink,
+                    limiter.clone(),
+                    settings.list_predecessors(&subscription),
+                ))
             }
             SubscriptionKind::Replication(rule) => {
                 let site = connector.connect_site(target, &rule.target_bucket);

@@ -1,6 +1,6 @@
 //! What apply tells the change feed about each committed change of a key.
 
-use groupstore_types::object::{BodyDigest, ReplicaOrigin};
+use groupstore_types::object::{BodyDigest, ReplicaOrigin, Timestamps};
 use groupstore_types::{ObjectKey, VersionId};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ pub struct Change<'a> {
     pub origin: Option<ReplicaOrigin>,
     /// Whether a read without a version ID sees the change.
     pub affects_current: bool,
+    /// See [`crate::feed::ObjectChange::timestamps`].
+    pub timestamps: Option<Timestamps>,
 }
 
 /// Removing a key's latest version makes the previous one current, which is no change of its own.

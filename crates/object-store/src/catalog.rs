@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_controller::catalog::{
     AccessKey, Bucket, BucketChange, BucketSummary, Command, Deletion, Query, Quota,
 };
-use groupstore_controller::{ControllerClient, protocol};
+use groupstore_controller::{ControllerClient, RECOVERY_HOLD_REASON, protocol};
 use groupstore_types::BucketId;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
@@ -68,6 +68,12 @@ fn is_present(bucket: &Arc<Bucket>) -> bool {
 }
 
 impl Catalog {
+    /// Whether the index was recovered, and its operator has not released the reclamation since.
+    pub fn is_index_recovered(&self) -> bool {
+        let map = self.controller.get_cached_map();
+        map.is_some_and(|map| map.reclamation_hold.as_deref() == Some(RECOVERY_HOLD_REASON))
+    }
+
     pub fn new(controller: ControllerClient) -> Self {
         Self {
             controller,

@@ -20,6 +20,8 @@ use rustls::{ClientConfig, RootCertStore};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Shorter than the idle timeouts of common servers, so that few requests meet a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// An object's 2 KiB of user metadata fit in fewer entries.
+const MAX_RESPONSE_HEADER_COUNT: usize = 1200;
 const MAX_ERROR_LENGTH: usize = 300;
 
 pub type HttpClient = Client<HttpsConnector<HttpConnector>, SdkBody>;
@@ -67,6 +69,7 @@ fn create_pool(target: &Target) -> HttpClient {
     Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
+        .http1_max_headers(MAX_RESPONSE_HEADER_COUNT)
         .build(builder.wrap_connector(tcp))
 }
 

@@ -99,6 +99,41 @@ pub struct ReplicaOrigin {
     pub modified_unix_ms: u64,
 }
 
+impl ReplicaOrigin {
+    /// The index does not know the ID of its own site.
+    pub const LOCAL_SITE_ID: u64 = 0;
+
+    pub fn create_local(modified_unix_ms: u64) -> Self {
+        Self { site_id: Self::LOCAL_SITE_ID, modified_unix_ms }
+    }
+}
+
+/// Orders the states of a key among sites: when it got its object, and when that got its tags.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timestamps {
+    pub content_unix_ms: u64,
+    pub tags_unix_ms: u64,
+}
+
+impl Timestamps {
+    pub fn from_write(unix_ms: u64) -> Self {
+        Self { content_unix_ms: unix_ms, tags_unix_ms: unix_ms }
+    }
+
+    pub fn get_max(self) -> u64 {
+        self.content_unix_ms.max(self.tags_unix_ms)
+    }
+}
+
+/// A replicated change that applies only to the state that its sender has read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaWrite {
+    pub origin: ReplicaOrigin,
+    pub tags_unix_ms: u64,
+    /// Those of the key's current object. Both are 0 if it must have none.
+    pub expected: Timestamps,
+}
+
 /// How a mutation reached the gateway.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestSource {
@@ -106,14 +141,18 @@ pub enum RequestSource {
     Client,
     /// A browser's form upload.
     Form,
-    /// Replication from another site.
+    /// Replication from a site of format 3 or 4.
     Replica(ReplicaOrigin),
+    /// Replication from another site.
+    ConditionalReplica(ReplicaWrite),
 }
 
 impl RequestSource {
     pub fn get_origin(self) -> Option<ReplicaOrigin> {
         match self {
-            Self::Replica(origin) => Some(origin),
+            Self::Replica(origin) | Self::ConditionalReplica(ReplicaWrite { origin, .. }) => {
+                Some(origin)
+            }
             _ => None,
         }
     }

@@ -11,18 +11,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use groupstore_index::IndexClient;
 use groupstore_index::feed::{
-    ConsumerRequest, DeadLetter, DeadLetterId, Entry, EntryContent, FindDeadLetters,
-    FoundDeadLetters, Sequence,
+    ConsumerRequest, DeadLetter, DeadLetterId, DeadLetterQueue, Entry, EntryContent,
+    FindDeadLetters, FoundDeadLetters, GetCheckpoint, ReadFeed, Sequence,
 };
 use groupstore_runtime::metrics::{get_event_counter, get_stage_histogram};
 use groupstore_runtime::warn_rate_limited;
-use groupstore_types::codec;
+use groupstore_types::{ShardId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use self::redelivery::Redelivery;
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call};
+use crate::dead_letters::find_dead_letter;
 use crate::limiter::{TargetLimiter, TargetPermit};
 use crate::{Event, EventSink, NotificationRule, Subscription, TargetError, TargetResult};
 
@@ -35,6 +37,7 @@ const MAX_REFUSED_ATTEMPT_COUNT: u32 = 3;
 const MAX_DEAD_LETTER_COUNT: u64 = 100_000;
 /// A consumer whose shard takes longer returns its permit, so that it delays no other shard.
 const PERMIT_READ_TIMEOUT: Duration = Duration::from_secs(2);
+const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the shards of one subscription share.
 pub struct Webhook {
@@ -43,6 +46,8 @@ pub struct Webhook {
     rules: Vec<NotificationRule>,
     sink: Arc<dyn EventSink>,
     limiter: Arc<TargetLimiter>,
+    /// The same target's subscriptions of deleted buckets with this name. Their events come first.
+    predecessors: Vec<DeadLetterQueue>,
 }
 
 /// What a request tells the receiver. It is also the payload of a dead letter.
@@ -59,11 +64,44 @@ impl Webhook {
         mut rules: Vec<NotificationRule>,
         sink: Arc<dyn EventSink>,
         limiter: Arc<TargetLimiter>,
+        predecessors: Vec<DeadLetterQueue>,
     ) -> Self {
         for rule in &mut rules {
             rule.filter = rule.filter.decode_key_filters().expect("only valid filters are stored");
         }
-        Self { bucket_name: bucket_name.into(), rules, sink, limiter }
+        Self { bucket_name: bucket_name.into(), rules, sink, limiter, predecessors }
+    }
+
+    /// Returns once each event of the predecessors in the shard is delivered, or is a dead letter.
+    async fn wait_for_predecessors(&self, index: &IndexClient, shard_id: ShardId) {
+        for &DeadLetterQueue { bucket_id, consumer_id } in &self.predecessors {
+            let has_entries = |deadline| async move {
+                let query = GetCheckpoint { bucket_id, consumer_id };
+                let Some(saved) = index.query(shard_id, query, deadline).await? else {
+                    return Ok(false);
+                };
+                let query =
+                    ReadFeed { bucket_id, position: Some(saved.position), max_entry_count: 1 };
+                Ok(!index.query(shard_id, query, deadline).await?.entries.is_empty())
+            };
+            while retry_index_call(has_entries).await {
+                sleep(PREDECESSOR_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn has_predecessor_letter(
+        &self,
+        index: &IndexClient,
+        shard_id: ShardId,
+        key: &str,
+    ) -> bool {
+        for &queue in &self.predecessors {
+            if find_dead_letter(index, shard_id, queue, key).await.is_some() {
+                return true;
+            }
+        }
+        false
     }
 
     /// One event for each rule that matches `entry`.
@@ -151,6 +189,7 @@ pub async fn deliver_notifications(
     consumer: Consumer,
     webhook: &Webhook,
 ) -> Result<Infallible, OwnershipLost> {
+    webhook.wait_for_predecessors(consumer.objects.index(), consumer.shard_id).await;
     let redelivery = &Redelivery::new(&consumer, webhook);
     let mut notifier = Notifier {
         consumer,
@@ -213,7 +252,14 @@ impl<'a> Notifier<'a> {
                 selected.push(entry);
             }
         }
-        let found = self.find_dead_letters(&selected).await?;
+        let mut found = self.find_dead_letters(&selected).await?;
+        let Consumer { objects, shard_id, .. } = &self.consumer;
+        for entry in &selected {
+            if self.webhook.has_predecessor_letter(objects.index(), *shard_id, get_key(entry)).await
+            {
+                found.keys.insert(get_key(entry).into());
+            }
+        }
         batch.is_queue_full = found.total_count >= MAX_DEAD_LETTER_COUNT;
         batch.deferred = selected.extract_if(.., |x| found.keys.contains(get_key(x))).collect();
         if !selected.is_empty() {

@@ -12,9 +12,11 @@ use tokio::time::Instant;
 
 use super::cause::Cause;
 use super::object::{Attempt, AttemptFailure, AttemptResult, FailureScope};
+use super::recheck::SentWrite;
 use super::state::{Failure, Phase, Successor, Suspicion, Task};
 use super::{MAX_SCAN_TASK_COUNT, MAX_TASK_COUNT, Replicator};
-use crate::consumer::compute_backoff;
+use crate::consumer::{Consumer, compute_backoff};
+use crate::dead_letters::find_dead_letter;
 
 /// How often a failing target gets another attempt.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -59,6 +61,9 @@ impl Replicator {
                 cause: task.cause,
                 is_fence: task.phase == Phase::Uncertain,
                 is_retry: task.failure.is_some() || task.has_dead_letter,
+                late_writes: self.state.rechecks.list_writes(key),
+                signal: self.consumer.clone_signal(),
+                intent_sender: self.intent_sender.clone(),
             };
             task.phase = Phase::Running;
             let replication = self.replication.clone();
@@ -69,14 +74,19 @@ impl Replicator {
         }
     }
 
-    pub(super) fn finish_attempt(&mut self, key: String, result: AttemptResult) {
+    pub(super) async fn finish_attempt(&mut self, key: String, result: AttemptResult) {
         let mut task = self.state.tasks.remove(&key).expect("a running task stays in the window");
         let successor = task.successor.take();
+        let is_uncertain = matches!(&result, AttemptResult::Failed(x) if x.is_write_uncertain);
+        let sent_write = match is_uncertain {
+            true => None,
+            false => self.state.sent_writes.remove(&key),
+        };
         match result {
             AttemptResult::Done | AttemptResult::Ignored if task.has_dead_letter => {
                 self.complete_task(key, task, successor)
             }
-            AttemptResult::Done if task.cause.has_change => {
+            AttemptResult::Done if task.cause.has_change() => {
                 self.complete_task(key, task, successor)
             }
             // A dead letter of the key stays, because its own cause may still ask for a write.
@@ -87,25 +97,38 @@ impl Replicator {
                 self.consumer.report.skipped_count += 1;
                 self.consumer.report.last_skip_unix_ms = Some(self.get_unix_time_ms());
                 self.consumer.report.last_skip_reason = Some(reason);
-                self.complete_task(key, task, successor)
+                match task.has_dead_letter || task.cause.has_change() {
+                    true => self.complete_task(key, task, successor),
+                    false => self.close_task(key, task, successor),
+                }
             }
-            AttemptResult::Outdated | AttemptResult::Fenced => self.continue_task(key, task),
+            AttemptResult::Outdated | AttemptResult::Fenced => self.continue_task(key, task).await,
             AttemptResult::Unfenced => {
-                self.add_recheck(&key);
-                self.continue_task(key, task)
+                if sent_write.is_some() {
+                    self.add_recheck(&key, sent_write);
+                }
+                self.continue_task(key, task).await
             }
             AttemptResult::Failed(failure) => {
-                self.handle_failure(key, task, failure, successor.is_some())
+                self.handle_failure(key, task, failure, successor.is_some()).await
             }
         }
     }
 
-    fn add_recheck(&mut self, key: &str) {
+    fn add_recheck(&mut self, key: &str, write: Option<SentWrite>) {
         let now_unix_ms = self.get_unix_time_ms();
-        self.state.rechecks.add_key(key, now_unix_ms);
+        self.state.rechecks.add_key(key, write, now_unix_ms);
     }
 
     fn complete_task(&mut self, key: String, task: Task, successor: Option<Successor>) {
+        if task.has_dead_letter
+            && let Some(Successor { pending_since_unix_ms: None }) = successor
+        {
+            // The attempt may have started before the dead letter's cause joined its task.
+            self.next_probe_at = None;
+            self.add_task(key, task.cause, None).has_dead_letter = true;
+            return;
+        }
         self.consumer.dead_letters.remove_key(&key);
         self.close_task(key, task, successor);
     }
@@ -122,14 +145,20 @@ impl Replicator {
     }
 
     /// Gives the task a new write ID, or makes it a dead letter after its final failure.
-    fn continue_task(&mut self, key: String, mut task: Task) {
+    async fn continue_task(&mut self, key: String, mut task: Task) {
         if let Some(failure) = task.failure.take_if(|failure| failure.is_final) {
             if task.has_dead_letter && task.pending_since_unix_ms.is_none() {
                 // The dead letter is still stored, unless an operator has just skipped it.
                 return;
             }
             let unix_ms = task.pending_since_unix_ms.unwrap_or_else(|| self.get_unix_time_ms());
-            let payload = codec::encode(&task.cause);
+            // The new dead letter replaces the key's stored one, whose change is still owed.
+            let Consumer { objects, shard_id, dead_letters, .. } = &self.consumer;
+            let stored =
+                find_dead_letter(objects.index(), *shard_id, dead_letters.queue, &key).await;
+            let stored_cause =
+                stored.and_then(|letter| codec::decode::<Cause>(&letter.payload).ok());
+            let payload = codec::encode(&stored_cause.map_or(task.cause, |x| x.merge(task.cause)));
             return self.consumer.dead_letters.add_key(&key, failure.description, unix_ms, payload);
         }
         task.write_id = self.generate_write_id();
@@ -137,7 +166,7 @@ impl Replicator {
         self.state.tasks.insert(key, task);
     }
 
-    fn handle_failure(
+    async fn handle_failure(
         &mut self,
         key: String,
         mut task: Task,
@@ -190,8 +219,9 @@ impl Replicator {
         }
         if is_write_uncertain {
             // The target refuses the fence of this key too.
-            self.add_recheck(&key);
+            let sent_write = self.state.sent_writes.remove(&key);
+            self.add_recheck(&key, sent_write);
         }
-        self.continue_task(key, task);
+        self.continue_task(key, task).await;
     }
 }

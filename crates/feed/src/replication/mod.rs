@@ -7,7 +7,8 @@
 //! Invariant: a key has one task at a time, and a task's write ID is saved before it is sent. The ID
 //! leaves the checkpoint only after the target has answered its write, or has fenced it. So a write
 //! of a former owner, or a delayed one, cannot follow a later write of its key. Where no fence is
-//! possible, the key is compared again until such a write has expired.
+//! possible, the write itself is saved before it is sent, and its key is checked for its effect
+//! until it has expired.
 
 mod attempts;
 mod cause;
@@ -24,12 +25,13 @@ use std::time::Duration;
 use groupstore_index::feed::{Action, ConsumerRequest, Entry, EntryContent};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_types::ShardId;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use self::cause::Cause;
-use self::object::AttemptResult;
 pub use self::object::Replication;
+use self::object::{AttemptResult, WriteIntent};
 use self::recheck::DueRecheck;
 use self::state::{Phase, Scan, State, Successor, Task};
 use self::sweep::Sweep;
@@ -50,6 +52,9 @@ struct Replicator {
     attempts: JoinSet<(String, AttemptResult)>,
     sweeps: JoinSet<Result<Option<String>, String>>,
     sweep_error: Option<String>,
+    /// Holds at most one intent of each running attempt.
+    intent_receiver: mpsc::UnboundedReceiver<WriteIntent>,
+    intent_sender: mpsc::UnboundedSender<WriteIntent>,
     /// While the target fails, attempts start one at a time, and the next one at this time.
     next_probe_at: Option<Instant>,
 }
@@ -59,6 +64,7 @@ pub async fn replicate_shard(
     replication: &Arc<Replication>,
 ) -> Result<Infallible, OwnershipLost> {
     let state = State::decode(consumer.get_saved_state());
+    let (intent_sender, intent_receiver) = mpsc::unbounded_channel();
     let mut replicator = Replicator {
         consumer,
         replication: replication.clone(),
@@ -66,8 +72,11 @@ pub async fn replicate_shard(
         attempts: JoinSet::new(),
         sweeps: JoinSet::new(),
         sweep_error: None,
+        intent_receiver,
+        intent_sender,
         next_probe_at: None,
     };
+    replicator.run_feed_action(replicator.consumer.shard_id, Action::EnableTimestamps).await;
     loop {
         replicator.run_round().await?;
     }
@@ -77,7 +86,7 @@ impl Replicator {
     async fn run_round(&mut self) -> Result<(), OwnershipLost> {
         while let Some(result) = self.attempts.try_join_next() {
             let (key, result) = result.expect("a panic aborts the process");
-            self.finish_attempt(key, result);
+            self.finish_attempt(key, result).await;
         }
         self.start_rechecks().await;
         self.read_changes().await?;
@@ -116,7 +125,7 @@ impl Replicator {
         ));
         task.cause = task.cause.merge(cause);
         task.pending_since_unix_ms = task.pending_since_unix_ms.or(pending_since_unix_ms);
-        if let Some(failure) = task.failure.as_mut().filter(|_| cause.has_change) {
+        if let Some(failure) = task.failure.as_mut().filter(|_| cause.has_change()) {
             // The key's new state gets an attempt of its own.
             failure.is_final = false;
         }
@@ -163,6 +172,7 @@ impl Replicator {
                 if consumer_id != self.consumer.subscription.id => {}
             EntryContent::Request { request, .. } => match request {
                 ConsumerRequest::CheckKey(key) => _ = self.add_task(key, Cause::SCAN, None),
+                ConsumerRequest::RecheckKey(key) => _ = self.add_task(key, Cause::RECHECK, None),
                 ConsumerRequest::ForceKey(key) => {
                     self.add_task(key, Cause::from_request(entry.unix_time_ms), time);
                 }
@@ -185,7 +195,7 @@ impl Replicator {
     /// A scan finds the lost writes, and a sweep of the target the lost deletions.
     async fn resynchronize(&mut self) {
         self.consumer.dead_letters.request_retry();
-        self.state.restart_scan(Cause::from_resynchronization(self.get_unix_time_ms()));
+        self.state.restart_scan(Cause::SCAN);
         self.request_sweep(false).await
     }
 
@@ -202,8 +212,12 @@ impl Replicator {
     }
 
     async fn append_requests(&self, shard_id: ShardId, requests: Vec<ConsumerRequest>) {
+        let consumer_id = self.consumer.subscription.id;
+        self.run_feed_action(shard_id, Action::AppendRequests { consumer_id, requests }).await
+    }
+
+    async fn run_feed_action(&self, shard_id: ShardId, action: Action) {
         let Consumer { objects, subscription, .. } = &self.consumer;
-        let action = Action::AppendRequests { consumer_id: subscription.id, requests };
         let attempt = |deadline| {
             run_action(objects.index(), shard_id, subscription.bucket_id, action.clone(), deadline)
         };
@@ -248,17 +262,22 @@ impl Replicator {
         }
     }
 
+    /// Whether no recheck can be waiting, in the window or behind a full one.
+    fn are_rechecks_finished(&self) -> bool {
+        let State { tasks, rechecks, .. } = &self.state;
+        tasks.len() < MAX_SCAN_TASK_COUNT
+            && tasks.keys().all(|key| rechecks.list_writes(key).is_empty())
+    }
+
     async fn start_rechecks(&mut self) {
         let now_unix_ms = self.get_unix_time_ms();
         match self.state.rechecks.take_due(now_unix_ms) {
+            DueRecheck::Nothing if self.are_rechecks_finished() => {
+                self.state.rechecks.remove_expired(now_unix_ms)
+            }
             DueRecheck::Nothing => {}
             DueRecheck::Keys(keys) => {
-                // A groupstore tells which objects are copies, and may have later writes of its own.
-                let create_request = match self.replication.is_target_groupstore() {
-                    true => ConsumerRequest::CheckKey,
-                    false => ConsumerRequest::ForceKey,
-                };
-                let requests = keys.into_iter().map(create_request).collect();
+                let requests = keys.into_iter().map(ConsumerRequest::RecheckKey).collect();
                 self.append_requests(self.consumer.shard_id, requests).await;
             }
             DueRecheck::Everything => self.resynchronize().await,
@@ -267,6 +286,11 @@ impl Replicator {
 
     async fn save_state(&mut self) -> Result<(), OwnershipLost> {
         let state = &mut self.state;
+        let mut confirmations = Vec::new();
+        while let Ok(WriteIntent { key, write, confirmation }) = self.intent_receiver.try_recv() {
+            state.sent_writes.insert(key, write);
+            confirmations.push(confirmation);
+        }
         let report = &mut self.consumer.report;
         let tasks = || state.tasks.values();
         report.oldest_pending_unix_ms = tasks().filter_map(|task| task.pending_since_unix_ms).min();
@@ -277,12 +301,15 @@ impl Replicator {
         let latest_failure = failures.max_by_key(|failure| failure.retry_at);
         report.error =
             latest_failure.map(|failure| failure.description.clone()).or(self.sweep_error.clone());
-        if !tasks().any(|task| task.phase == Phase::Unsaved) {
+        if confirmations.is_empty() && !tasks().any(|task| task.phase == Phase::Unsaved) {
             return self.consumer.save_progress(|| state.encode()).await;
         }
         self.consumer.save_checkpoint(state.encode()).await?;
         for task in state.tasks.values_mut().filter(|task| task.phase == Phase::Unsaved) {
             task.phase = Phase::Ready;
+        }
+        for confirmation in confirmations {
+            _ = confirmation.send(());
         }
         Ok(())
     }

@@ -1,26 +1,35 @@
 //! Makes one key of the target equal to the local one.
 //!
 //! Invariant: the target is read before the local row, and the write is conditional on what was
-//! read. So also a site without fences refuses a late write, unless its ETag is the same again.
+//! read. A groupstore compares the timestamps when it applies the write. Any other site compares
+//! the ETag, so it refuses a late write unless that is the same again.
 
 use std::sync::Arc;
 
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
-use groupstore_index::feed::GetCheckpoint;
-use groupstore_index::rows::ObjectRow;
+use groupstore_index::feed::{GetCheckpoint, GetKeyRecord};
+use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
+use groupstore_index::rows::{ObjectRow, VersionSummary};
 use groupstore_object_store::{ObjectStore, create_deadline};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::ObjectKey;
-use groupstore_types::object::ReplicaOrigin;
+use groupstore_types::object::{ReplicaOrigin, Timestamps};
 use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
 
-use super::cause::Cause;
-use super::plan::{KeyState, Plan, is_echo};
+use super::cause::{Cause, Trigger};
+use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, is_echo};
+use super::recheck::SentWrite;
+use crate::consumer::FeedSignal;
 use crate::limiter::TargetLimiter;
 use crate::{
-    RemoteWrite, ReplicationRule, Site, SourceObject, Subscription, TargetError, TargetResult,
+    RemoteKey, RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription,
+    TargetError, TargetResult,
 };
+
+const MAX_SEARCHED_VERSION_COUNT: usize = 1000;
+const KEPT_VERSION_REASON: &str = "`--keep-deleted` leaves its deleted version at the target";
 
 pub enum AttemptResult {
     Done,
@@ -77,6 +86,36 @@ pub struct Attempt {
     pub is_fence: bool,
     /// Whether the key's previous attempt failed.
     pub is_retry: bool,
+    /// The key's earlier writes that the target may have applied late.
+    pub late_writes: Vec<SentWrite>,
+    pub signal: watch::Receiver<FeedSignal>,
+    pub intent_sender: mpsc::UnboundedSender<WriteIntent>,
+}
+
+/// Asks the shard's consumer to save `write` in its checkpoint.
+pub struct WriteIntent {
+    pub key: String,
+    pub write: SentWrite,
+    pub confirmation: oneshot::Sender<()>,
+}
+
+impl Attempt {
+    async fn save_intent(&self, write: SentWrite) -> TargetResult {
+        let (confirmation, receiver) = oneshot::channel();
+        _ = self.intent_sender.send(WriteIntent { key: self.key.clone(), write, confirmation });
+        receiver.await.map_err(|_| create_stop_error())
+    }
+
+    /// Returns once the subscription's rule is known to be unchanged in `revision`.
+    async fn confirm_rule(&self, revision: u64) -> TargetResult {
+        let mut signal = self.signal.clone();
+        let result = signal.wait_for(|signal| signal.revision >= revision).await;
+        result.map(drop).map_err(|_| create_stop_error())
+    }
+}
+
+fn create_stop_error() -> TargetError {
+    TargetError::Unavailable("the shard's consumer has stopped".into())
 }
 
 fn convert_index_error(error: ExecuteError) -> TargetError {
@@ -94,11 +133,6 @@ impl Replication {
     ) -> Self {
         let target_site_id = Mutex::default();
         Self { objects, subscription, rule, site, maps, target_site_id, limiter }
-    }
-
-    /// False if that is not known.
-    pub(super) fn is_target_groupstore(&self) -> bool {
-        self.target_site_id.lock().flatten().is_some()
     }
 
     async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
@@ -153,10 +187,13 @@ impl Replication {
         let scope = match (self.refresh_target_site_id().await, &error) {
             (Err(_), _) => FailureScope::AllKeys,
             (Ok(_), TargetError::Overloaded(_)) => FailureScope::Overload,
-            (Ok(_), TargetError::Rejected(_)) => FailureScope::Object,
+            (Ok(_), TargetError::Rejected(_) | TargetError::InvalidKey(_)) => FailureScope::Object,
             (Ok(_), _) => FailureScope::Unknown,
         };
-        let is_answered = matches!(error, TargetError::Rejected(_) | TargetError::Failed(_));
+        let is_answered = matches!(
+            error,
+            TargetError::Rejected(_) | TargetError::InvalidKey(_) | TargetError::Failed(_)
+        );
         let is_write_uncertain = *is_fence || is_write_sent && !is_answered;
         Err(AttemptFailure { description: error.to_string(), scope, is_write_uncertain })
     }
@@ -190,79 +227,172 @@ impl Replication {
         Ok(())
     }
 
+    /// Whether a version of `object` has the bytes of `remote`.
+    async fn has_version(&self, object: &ObjectKey, remote: &RemoteObject) -> TargetResult<bool> {
+        let index = self.objects.index();
+        let query = ListQuery::new(object.bucket_id, &object.key, MAX_SEARCHED_VERSION_COUNT);
+        let query = Query::ListVersions(query);
+        let result = index.run_query(index.find_shard(object), &query, create_deadline()).await;
+        let page: Result<ListPage<VersionSummary>, Rejection> =
+            result.map_err(convert_index_error)?;
+        let items = page.into_iter().flat_map(|page| page.items);
+        let versions = items.filter(|item| item.name == object.key);
+        let mut digests = versions.filter_map(|item| item.summary?.digest);
+        Ok(digests.any(|digest| digest.etag.to_string() == remote.etag))
+    }
+
+    /// Whether `remote` is the effect of one of the attempt's late writes, which `row` has replaced.
+    async fn has_late_write(
+        &self,
+        attempt: &Attempt,
+        row: Option<&ObjectRow>,
+        remote: Option<&RemoteObject>,
+    ) -> TargetResult<bool> {
+        let current_write = row.map(|row| SentWrite::from_object(&row.value));
+        for &write in &attempt.late_writes {
+            let is_applied = match (write, remote) {
+                _ if Some(write) == current_write => false,
+                (SentWrite::Deletion, None) => true,
+                (SentWrite::Object { etag, .. }, Some(remote)) => etag.to_string() == remote.etag,
+                (SentWrite::Tags { .. }, Some(remote)) => {
+                    row.is_some_and(|row| remote.matches_value(&row.value))
+                        && SentWrite::from_tags(&self.site.get_tags(&attempt.key).await?) == write
+                }
+                _ => false,
+            };
+            if is_applied {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn synchronize_key(
         &self,
         attempt: &Attempt,
         target_site_id: Option<u64>,
         is_write_sent: &mut bool,
     ) -> TargetResult<AttemptResult> {
-        let Attempt { ref key, write_id, cause, .. } = *attempt;
-        let is_echo = is_echo(cause, target_site_id);
-        if is_echo && cause.received_deletion_unix_ms == 0 {
+        let Attempt { ref key, mut cause, .. } = *attempt;
+        let remote = match self.site.head_object(key).await {
+            result @ (Ok(_) | Err(TargetError::Rejected(_) | TargetError::InvalidKey(_))) => result,
+            Err(error) => return Err(error),
+        };
+        let object = ObjectKey { bucket_id: self.subscription.bucket_id, key: key.into() };
+        let index = self.objects.index();
+        let query = GetKeyRecord(object.clone());
+        let local = index.query(index.find_shard(&object), query, create_deadline()).await;
+        let local = local.map_err(convert_index_error)?;
+        // The rule may have changed, and the hold may have started, while the target was read.
+        attempt.confirm_rule(local.revision).await?;
+        self.check_hold()?;
+        let row = local.row.as_ref();
+        let needs_copy = row.is_some_and(|row| row.value.customer_key_check.is_none());
+        let remote = match remote {
+            Err(_) if is_echo(cause, target_site_id) => return Ok(AttemptResult::Ignored),
+            Err(TargetError::InvalidKey(_)) if !needs_copy => RemoteKey::default(),
+            Err(_) if !needs_copy && !self.rule.replicates_deletions => RemoteKey::default(),
+            Err(_) if row.is_none() && !cause.has_change() => {
+                return Ok(AttemptResult::Skipped(ONLY_AT_TARGET_REASON.into()));
+            }
+            result => result?,
+        };
+        let origin = remote.object.as_ref().and_then(|remote| remote.origin);
+        if self.has_late_write(attempt, row, remote.object.as_ref()).await? {
+            cause = cause.merge(Cause::CHANGE);
+        } else if cause.trigger == Trigger::Recheck
+            && origin.is_none_or(|origin| origin.site_id != self.subscription.site_id)
+        {
             return Ok(AttemptResult::Ignored);
         }
-        let remote = self.site.head_object(key).await;
-        let object = ObjectKey { bucket_id: self.subscription.bucket_id, key: key.into() };
-        let (remote, row) = match remote {
-            Err(TargetError::Rejected(_)) if is_echo => return Ok(AttemptResult::Ignored),
-            Err(error @ TargetError::Rejected(_)) => match self.find_row(&object).await? {
-                Some(row) if row.value.customer_key_check.is_none() => return Err(error),
-                // A groupstore accepts every name, so its object is encrypted with SSE-C.
-                None if target_site_id.is_some() && self.rule.replicates_deletions => {
-                    let reason = "the target's object is encrypted with a customer's key (SSE-C)";
-                    return Ok(AttemptResult::Skipped(reason.into()));
-                }
-                row => (None, row),
-            },
-            remote => (remote?, self.find_row(&object).await?),
-        };
-        // The hold may have started while the target was read.
-        self.check_hold()?;
         let state = KeyState {
             subscription: &self.subscription,
             rule: &self.rule,
             target_site_id,
             cause,
-            row: row.as_ref(),
-            remote: remote.as_ref(),
+            local: &local,
+            remote: &remote,
         };
+        self.execute_plan(attempt, object, &state, is_write_sent).await
+    }
+
+    async fn execute_plan(
+        &self,
+        attempt: &Attempt,
+        object: ObjectKey,
+        state: &KeyState<'_>,
+        is_write_sent: &mut bool,
+    ) -> TargetResult<AttemptResult> {
+        let target_site_id = state.target_site_id;
+        let remote = state.remote.object.as_ref();
+        let create_write = |Timestamps { content_unix_ms, tags_unix_ms }| RemoteWrite {
+            key: attempt.key.clone(),
+            write_id: attempt.write_id,
+            expected_etag: remote.map(|remote| remote.etag.clone()),
+            expected_modified_unix_ms: target_site_id.and(remote.map(|x| x.modified_unix_ms)),
+            expected_timestamps: target_site_id
+                .map(|_| remote.map(RemoteObject::get_timestamps).unwrap_or_default()),
+            origin: ReplicaOrigin {
+                site_id: self.subscription.site_id,
+                modified_unix_ms: content_unix_ms,
+            },
+            tags_unix_ms,
+        };
+        let begin_write = |write| async move {
+            if target_site_id.is_none() {
+                attempt.save_intent(write).await?;
+            }
+            *is_write_sent = true;
+            TargetResult::Ok(())
+        };
+        let get_value =
+            || &state.local.row.as_ref().expect("only a key with a row is copied").value;
         let plan = state.plan_write();
-        let create_write = |modified_unix_ms| RemoteWrite {
-            key: key.into(),
-            write_id,
-            expected_etag: remote.as_ref().map(|remote| remote.etag.clone()),
-            expected_modified_unix_ms: target_site_id
-                .and(remote.as_ref().map(|remote| remote.modified_unix_ms)),
-            origin: ReplicaOrigin { site_id: self.subscription.site_id, modified_unix_ms },
-        };
-        let take_value = || row.expect("only a key with a row is copied").value;
+        if let (Plan::ReplaceStoredVersion(_), Some(remote)) = (&plan, remote)
+            && !self.has_version(&object, remote).await?
+        {
+            return Ok(AttemptResult::Skipped(KEPT_VERSION_REASON.into()));
+        }
         match plan {
             Plan::Nothing => {}
             Plan::Ignore => return Ok(AttemptResult::Ignored),
             Plan::Superseded => get_event_counter("replication_superseded").inc(),
             Plan::Skip(reason) => return Ok(AttemptResult::Skipped(reason.into())),
-            Plan::PutObject { unix_ms } => {
+            Plan::PutObject(timestamps) | Plan::ReplaceStoredVersion(timestamps) => {
                 let objects = self.objects.clone();
-                let source = SourceObject { objects, object, value: take_value() };
-                *is_write_sent = true;
-                self.site.put_object(&create_write(unix_ms), &source).await?;
+                let source = SourceObject { objects, object, value: get_value().clone() };
+                begin_write(SentWrite::from_object(&source.value)).await?;
+                let permit = self.limiter.acquire_transfer_permit(source.value.digest.size).await;
+                self.check_hold()?;
+                let result = self.site.put_object(&create_write(timestamps), &source).await;
+                permit.finish(result.is_ok());
+                result?;
             }
             Plan::CompareTags { unix_ms } => {
-                let tags = take_value().attributes.tags;
-                if self.site.get_tags(key).await? != tags {
-                    *is_write_sent = true;
-                    self.site.put_tags(&create_write(unix_ms), &tags).await?;
-                    // Tags have no condition, so two sites that write at once can exchange them.
-                    let row = self.find_row(&object).await?;
-                    if row.is_some_and(|row| row.value.attributes.tags != tags) {
+                let tags = &get_value().attributes.tags;
+                // Equal tags get their later timestamp too, or an older change could replace them.
+                let is_renewed = state.cause.tags_unix_ms == unix_ms
+                    && !is_echo(state.cause, target_site_id)
+                    && (remote.and_then(|remote| remote.tags_origin))
+                        .is_some_and(|origin| origin.modified_unix_ms < unix_ms);
+                if is_renewed || self.site.get_tags(&attempt.key).await? != *tags {
+                    begin_write(SentWrite::from_tags(tags)).await?;
+                    self.site
+                        .put_tags(&create_write(Timestamps::from_write(unix_ms)), tags)
+                        .await?;
+                    // Without a condition on tags, two sites that write at once can exchange them.
+                    if remote.is_some_and(|remote| remote.tags_origin.is_none())
+                        && let Some(row) = self.find_row(&object).await?
+                        && row.value.attributes.tags != *tags
+                    {
                         return Ok(AttemptResult::Outdated);
                     }
                 }
             }
             Plan::Delete { unix_ms, skip_reason } => {
                 self.check_shard_history(&object).await?;
-                *is_write_sent = true;
-                self.site.delete_object(&create_write(unix_ms)).await?;
+                begin_write(SentWrite::Deletion).await?;
+                self.site.delete_object(&create_write(Timestamps::from_write(unix_ms))).await?;
                 if let Some(reason) = skip_reason {
                     return Ok(AttemptResult::Skipped(reason.into()));
                 }

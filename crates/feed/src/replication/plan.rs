@@ -1,18 +1,31 @@
 //! Decides what one key needs, from its state at both sites. Performs no I/O.
 //!
-//! Between changes at different sites the later one wins. One site's changes are ordered by its feed.
-//! A deleted key keeps no time, so a write can arrive where a later deletion was already applied.
-//! [`KeyState::is_row_outdated`] and [`KeyState::plan_echo`] then complete that deletion.
+//! Of two states, the one with the higher timestamp wins. The index gives each change a timestamp
+//! above those of the state that it replaces, and a scan only uses the timestamps of the row.
+//!
+//! A deleted key keeps no timestamp, so a write can arrive where a later deletion was already
+//! applied. [`KeyState::is_row_outdated`] and [`KeyState::plan_echo`] then complete that deletion.
 
+use std::cmp::Ordering;
+
+use groupstore_index::feed::{KeyRecord, RowOrigins};
 use groupstore_index::rows::ObjectRow;
-use groupstore_types::object::ReplicaOrigin;
+use groupstore_types::object::{ReplicaOrigin, Timestamps};
 
 use super::cause::Cause;
-use crate::{RemoteObject, ReplicationRule, Subscription};
+use crate::{RemoteKey, RemoteObject, ReplicationRule, Subscription};
 
 const CUSTOMER_KEY_REASON: &str = "it is encrypted with a customer's key (SSE-C)";
+const UNREPLICABLE_REASON: &str =
+    "the target's object cannot be replicated, because of SSE-C or its metadata";
+const UNREADABLE_REASON: &str =
+    "it was removed here as unreadable, so the target has the last copy";
+pub const ONLY_AT_TARGET_REASON: &str =
+    "only the target has it; `replicate --resync --prune` deletes such keys";
+const REMOVED_AT_ORIGIN_REASON: &str = "it was written at the target, which no longer has it; \
+    `replicate --resync --prune` copies such objects back";
+const LATER_COPY_REASON: &str = "the target has a later version that this site has lost";
 
-/// Each time is the one that the write carries to the target.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Plan {
     /// The target is as it should be.
@@ -23,9 +36,9 @@ pub enum Plan {
     Superseded,
     /// The key stays different at the target, for this reason.
     Skip(&'static str),
-    PutObject {
-        unix_ms: u64,
-    },
+    PutObject(Timestamps),
+    /// Like `PutObject`, if the target's object is still a version of the key here.
+    ReplaceStoredVersion(Timestamps),
     /// Writes the tags if they differ.
     CompareTags {
         unix_ms: u64,
@@ -43,8 +56,8 @@ pub struct KeyState<'a> {
     /// `None` unless the target is a groupstore.
     pub target_site_id: Option<u64>,
     pub cause: Cause,
-    pub row: Option<&'a ObjectRow>,
-    pub remote: Option<&'a RemoteObject>,
+    pub local: &'a KeyRecord,
+    pub remote: &'a RemoteKey,
 }
 
 /// Whether every change of `cause` came from the target.
@@ -57,115 +70,205 @@ impl KeyState<'_> {
         if is_echo(self.cause, self.target_site_id) {
             return self.plan_echo();
         }
-        let Some(row) = self.row.filter(|row| !self.is_row_outdated(row)) else {
-            return self.plan_deletion();
+        match self.local.row.as_ref().filter(|row| !self.is_row_outdated(row)) {
+            Some(row) => self.plan_copy(row),
+            None => self.plan_deletion(),
+        }
+    }
+
+    /// The row's origins. A cause raises them only for `--prune`, or for an entry of format 4.
+    fn compute_origins(&self, row: &ObjectRow) -> RowOrigins {
+        let mut origins = row.get_origins();
+        let RowOrigins { content, tags, .. } = &mut origins;
+        if self.cause.content_unix_ms > content.modified_unix_ms {
+            *content = ReplicaOrigin::create_local(self.cause.content_unix_ms);
+            *tags =
+                ReplicaOrigin::create_local(tags.modified_unix_ms.max(content.modified_unix_ms));
+        }
+        if row.origins.is_none()
+            && self.cause.tags_unix_ms > tags.modified_unix_ms.max(row.modified_unix_ms)
+        {
+            *tags = ReplicaOrigin::create_local(self.cause.tags_unix_ms);
+        }
+        origins
+    }
+
+    fn plan_copy(&self, row: &ObjectRow) -> Plan {
+        let origins = self.compute_origins(row);
+        let timestamps = origins.get_timestamps();
+        let has_customer_key = row.value.customer_key_check.is_some();
+        let Some(remote) = &self.remote.object else {
+            let is_changed_here = self.cause.has_change() && !self.is_target(origins.tags);
+            return if has_customer_key {
+                Plan::Skip(CUSTOMER_KEY_REASON)
+            } else if self.is_target(origins.content)
+                && !is_changed_here
+                && !self.remote.may_be_lost
+            {
+                Plan::Skip(REMOVED_AT_ORIGIN_REASON)
+            } else {
+                Plan::PutObject(timestamps)
+            };
         };
-        let origin = row.request.source.get_origin();
-        let written_unix_ms = origin.map_or(row.modified_unix_ms, |x| x.modified_unix_ms);
-        let unix_ms = self.cause.content_unix_ms.max(written_unix_ms);
-        if row.value.customer_key_check.is_some() {
+        let is_seeded = remote.matches_body(&row.value)
+            && !self.is_target(origins.content)
+            && self.predates_replication(remote);
+        if !has_customer_key && remote.matches_value(&row.value) && !self.is_rewritten(row, remote)
+        {
+            return match is_seeded || self.is_later(origins.tags, remote.get_tags_origin()) {
+                true => Plan::CompareTags { unix_ms: timestamps.tags_unix_ms },
+                false => Plan::Nothing,
+            };
+        }
+        if self.local.lost_unix_ms >= Some(timestamps.content_unix_ms) {
+            return Plan::Skip(UNREADABLE_REASON);
+        }
+        if remote.is_unreplicable() && !self.is_later(row.get_origins().content, remote.origin) {
+            return Plan::Skip(UNREPLICABLE_REASON);
+        }
+        if !is_seeded && !self.is_later(origins.content, remote.origin) {
+            if !self.is_own_copy(remote) {
+                return Plan::Superseded;
+            }
+            // This site's feed orders its own changes, also across a restore or a step of its clock.
+            if self.cause.content_unix_ms == 0 {
+                return Plan::Skip(LATER_COPY_REASON);
+            }
+        }
+        if has_customer_key {
             // The target must not keep serving what the client has replaced or encrypted.
-            let is_stale = self.remote.is_some_and(|remote| {
-                (self.cause.has_change || self.is_own_copy(remote)) && !self.is_superseded(unix_ms)
-            });
-            return match is_stale && self.rule.replicates_deletions {
+            let is_stale = self.cause.has_change() || self.is_own_copy(remote);
+            let unix_ms = timestamps.content_unix_ms;
+            return match is_stale && self.rule.replicates_deletions && !remote.is_unreplicable() {
                 true => Plan::Delete { unix_ms, skip_reason: Some(CUSTOMER_KEY_REASON) },
                 false => Plan::Skip(CUSTOMER_KEY_REASON),
             };
         }
-        let remote_origin = self.remote.and_then(|remote| remote.origin);
-        // A new write of the same bytes restarts the lifetime that the target's rules count.
-        let is_rewritten = self.cause.content_unix_ms > 0
-            && remote_origin.is_some_and(|remote| remote.modified_unix_ms < written_unix_ms);
-        if is_rewritten || !self.remote.is_some_and(|remote| remote.matches_value(&row.value)) {
-            return if self.is_superseded(unix_ms) {
-                Plan::Superseded
-            } else {
-                Plan::PutObject { unix_ms }
-            };
+        // The target may have the deleted version, which `--keep-deleted` leaves there.
+        if origins.is_promoted && !self.rule.replicates_deletions && !is_written_after(row, remote)
+        {
+            return Plan::ReplaceStoredVersion(timestamps);
         }
-        // The times are equal if the object came from the target, whose tags may have changed since.
-        let unix_ms = unix_ms.max(self.cause.tags_unix_ms);
-        match self.find_foreign_origin() {
-            Some(remote) if remote.modified_unix_ms >= unix_ms => Plan::Nothing,
-            _ => Plan::CompareTags { unix_ms },
-        }
+        Plan::PutObject(timestamps)
+    }
+
+    /// A new write of the same bytes restarts the lifetime that the target's rules count.
+    fn is_rewritten(&self, row: &ObjectRow, remote: &RemoteObject) -> bool {
+        (self.cause.content_unix_ms > 0 || self.is_own_copy(remote))
+            && !self.is_target(row.get_written_origin())
+            && is_written_after(row, remote)
     }
 
     /// Whether `row` is the target's write that arrived after a later deletion here.
     fn is_row_outdated(&self, row: &ObjectRow) -> bool {
-        let deleted_unix_ms = self.cause.deleted_unix_ms;
-        row.request.source.get_origin().is_some_and(|origin| {
-            Some(origin.site_id) == self.target_site_id
-                && origin.modified_unix_ms < deleted_unix_ms
-                && deleted_unix_ms <= row.modified_unix_ms
-        })
+        let Cause { content_unix_ms, deleted_unix_ms, .. } = self.cause;
+        let origin = row.get_origins().content;
+        self.is_target(origin)
+            && origin.modified_unix_ms < deleted_unix_ms
+            && content_unix_ms <= deleted_unix_ms
     }
 
-    /// The target has its own changes. But if one of them deleted an object here, the copy of that
-    /// object may have reached the target after the deletion there.
+    /// The target has its own changes, unless a write of this site has crossed one of them.
     fn plan_echo(&self) -> Plan {
-        let is_crossed = |origin: ReplicaOrigin| {
-            origin.site_id == self.subscription.site_id
-                && origin.modified_unix_ms <= self.cause.received_deletion_unix_ms
-        };
-        match self.remote.and_then(|remote| remote.origin) {
-            Some(origin)
-                if self.row.is_none() && self.rule.replicates_deletions && is_crossed(origin) =>
+        let unix_ms = self.cause.content_unix_ms;
+        let deletion_unix_ms = self.cause.received_deletion_unix_ms;
+        match (&self.local.row, &self.remote.object) {
+            (None, None) => Plan::Nothing,
+            (None, Some(remote))
+                if self.rule.replicates_deletions
+                    && self.is_own_copy(remote)
+                    && remote.get_timestamps().content_unix_ms <= deletion_unix_ms =>
             {
-                Plan::Delete { unix_ms: self.cause.content_unix_ms, skip_reason: None }
+                Plan::Delete { unix_ms, skip_reason: None }
             }
-            _ if self.row.is_none() && self.remote.is_none() => Plan::Nothing,
+            (Some(row), Some(remote))
+                if remote.tags_origin.is_some() && remote.matches_body(&row.value) =>
+            {
+                match (KeyState { cause: Cause::SCAN, ..*self }).plan_copy(row) {
+                    plan @ (Plan::PutObject(_) | Plan::CompareTags { .. }) => plan,
+                    _ => Plan::Ignore,
+                }
+            }
             _ => Plan::Ignore,
         }
     }
 
     fn plan_deletion(&self) -> Plan {
-        let Some(remote) = self.remote.filter(|_| self.rule.replicates_deletions) else {
+        let Some(remote) = self.remote.object.as_ref().filter(|_| self.rule.replicates_deletions)
+        else {
             return Plan::Nothing;
         };
-        let Cause { has_change, content_unix_ms: unix_ms, expired_etag, .. } = self.cause;
-        let created_unix_ms = self.subscription.created_unix_ms;
+        let Cause { content_unix_ms: unix_ms, deleted_unix_ms, expired_etag, .. } = self.cause;
         let deletion = Plan::Delete { unix_ms, skip_reason: None };
-        if self.is_own_copy(remote) {
+        let remote_timestamps = remote.get_timestamps();
+        if self.local.lost_unix_ms >= Some(unix_ms.max(remote_timestamps.content_unix_ms)) {
+            return Plan::Skip(UNREADABLE_REASON);
+        }
+        if remote.is_unreplicable() {
+            return Plan::Skip(UNREPLICABLE_REASON);
+        }
+        let has_own_tags = remote.get_tags_origin().is_some_and(|origin| self.is_own(origin));
+        if !self.cause.has_change() {
+            // A key that only the target has is a lost deletion, or another writer's only copy.
+            return match self.is_own_copy(remote) && has_own_tags {
+                true => deletion,
+                false => Plan::Skip(ONLY_AT_TARGET_REASON),
+            };
+        }
+        if remote.origin.is_none() || remote_timestamps.content_unix_ms < deleted_unix_ms {
             return deletion;
         }
-        if !has_change {
-            // A key that only the target has is a lost deletion, or another writer's only copy.
-            return Plan::Skip(
-                "only the target has it; `replicate --resync --prune` deletes such keys",
-            );
+        if expired_etag.is_some_and(|etag| etag.to_string() == remote.etag) {
+            // A rule judged the object and its tags here, and not what the target has changed since.
+            return if self.predates_replication(remote) {
+                deletion
+            } else if !self.is_own_copy(remote) && remote_timestamps.content_unix_ms > unix_ms {
+                Plan::Skip("it expired here, but was written again at the target")
+            } else if !has_own_tags
+                && remote_timestamps.tags_unix_ms > unix_ms.max(self.cause.tags_unix_ms)
+            {
+                Plan::Skip("it expired here, but its tags were changed at the target")
+            } else {
+                deletion
+            };
         }
-        let Some(origin) = remote.origin else { return deletion };
-        if remote.headers.iter().any(|(name, value)| !is_signable(name, value)) {
-            return Plan::Skip("the target's object has metadata that cannot be replicated");
+        match self.is_own_copy(remote) || remote_timestamps.content_unix_ms < unix_ms {
+            true => deletion,
+            false => Plan::Superseded,
         }
-        match expired_etag.is_some_and(|etag| etag.to_string() == remote.etag) {
-            // It is the original of the expired object, or a copy from before the replication.
-            true if origin.modified_unix_ms <= unix_ms.max(created_unix_ms) => deletion,
-            true => Plan::Skip("it expired here, but was written again at the target"),
-            false if self.is_superseded(unix_ms) => Plan::Superseded,
-            false => deletion,
-        }
+    }
+
+    fn is_own(&self, origin: ReplicaOrigin) -> bool {
+        origin.site_id == self.subscription.site_id
     }
 
     fn is_own_copy(&self, remote: &RemoteObject) -> bool {
-        remote.origin.is_some_and(|origin| origin.site_id == self.subscription.site_id)
+        remote.origin.is_some_and(|origin| self.is_own(origin))
     }
 
-    fn find_foreign_origin(&self) -> Option<ReplicaOrigin> {
-        self.remote.filter(|remote| !self.is_own_copy(remote))?.origin
+    fn is_target(&self, origin: ReplicaOrigin) -> bool {
+        Some(origin.site_id) == self.target_site_id
     }
 
-    /// Whether another site wrote the target's object after a change at `unix_ms` here.
-    fn is_superseded(&self, unix_ms: u64) -> bool {
-        self.find_foreign_origin().is_some_and(|origin| {
-            (origin.modified_unix_ms, origin.site_id) > (unix_ms, self.subscription.site_id)
-        })
+    /// Whether a client wrote `remote` before this replication started. With the same bytes as the
+    /// object here, it counts as a copy.
+    fn predates_replication(&self, remote: &RemoteObject) -> bool {
+        remote.origin.is_some_and(|origin| self.is_target(origin))
+            && remote.get_timestamps().get_max() <= self.subscription.created_unix_ms
+    }
+
+    /// Whether the state with the origin `local` replaces that with the origin `remote`. Of equal
+    /// timestamps, a copy yields to its original, and otherwise the site with the lower ID yields.
+    fn is_later(&self, local: ReplicaOrigin, remote: Option<ReplicaOrigin>) -> bool {
+        let Some(remote) = remote else { return true };
+        let order = (local.modified_unix_ms.cmp(&remote.modified_unix_ms))
+            .then(self.is_own(remote).cmp(&self.is_target(local)))
+            .then(Some(self.subscription.site_id).cmp(&self.target_site_id));
+        order == Ordering::Greater
     }
 }
 
-/// An object with another header never reached this site, so the target has its only copy.
-fn is_signable(name: &str, value: &[u8]) -> bool {
-    !name.starts_with("x-amz-") || str::from_utf8(value).is_ok()
+fn is_written_after(row: &ObjectRow, remote: &RemoteObject) -> bool {
+    let written_unix_ms = row.get_written_origin().modified_unix_ms;
+    remote.origin.is_some_and(|origin| origin.modified_unix_ms < written_unix_ms)
 }

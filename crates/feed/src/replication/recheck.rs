@@ -1,23 +1,58 @@
 //! Remembers the keys with a write that a site without fences may still apply. Performs no I/O.
 //!
 //! They are compared again at doubling intervals, so a late write lasts about as long as it was late.
+//! A recheck repairs only the effect of that write, and leaves what other writers have stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use groupstore_index::rows::ObjectValue;
+use groupstore_types::codec;
+use groupstore_types::object::{ETag, Tags};
 use serde::{Deserialize, Serialize};
 
 const MIN_INTERVAL_MS: u64 = 2000;
 /// Exceeds the 15 minutes for which S3 accepts a signed request.
 const MAX_REQUEST_AGE_MS: u64 = 20 * 60_000;
+/// Lets the requests of the last recheck pass through the feed.
+const REMOVAL_DELAY_MS: u64 = 60_000;
 /// Further keys are left to one scan of the whole shard.
 const MAX_KEY_COUNT: usize = 512;
 
+/// Of one key. Its further writes are left to the scan too.
+const MAX_WRITE_COUNT: usize = 16;
+
+/// A write that was sent to a site without fences, in a form by which its effect is recognized.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SentWrite {
+    Object { etag: ETag, attributes_digest: u64 },
+    Tags { digest: u64 },
+    Deletion,
+}
+
+impl SentWrite {
+    pub fn from_object(value: &ObjectValue) -> Self {
+        let attributes_digest =
+            compute_digest(&(&value.attributes.headers, &value.attributes.tags));
+        Self::Object { etag: value.digest.etag, attributes_digest }
+    }
+
+    pub fn from_tags(tags: &Tags) -> Self {
+        Self::Tags { digest: compute_digest(tags) }
+    }
+}
+
+fn compute_digest(value: &impl Serialize) -> u64 {
+    twox_hash::XxHash3_64::oneshot(&codec::encode(value))
+}
+
+/// Format 4 has no writes, and encodes like `Rechecks<()>`.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Rechecks {
-    keys: BTreeSet<String>,
+pub struct Rechecks<Writes = Vec<SentWrite>> {
+    keys: BTreeMap<String, Writes>,
     has_overflowed: bool,
-    /// When the latest key was added.
+    /// When the latest key was added, or the last recheck was requested.
     added_unix_ms: u64,
+    /// `u64::MAX` after the last recheck.
     due_unix_ms: u64,
 }
 
@@ -28,32 +63,59 @@ pub enum DueRecheck {
     Everything,
 }
 
+impl Rechecks<()> {
+    /// Only the effect of an unknown write that is a deletion can be undone without a loss.
+    pub fn upgrade(self) -> Rechecks {
+        let Self { keys, has_overflowed, added_unix_ms, due_unix_ms } = self;
+        let keys = keys.into_keys().map(|key| (key, vec![SentWrite::Deletion])).collect();
+        Rechecks { keys, has_overflowed, added_unix_ms, due_unix_ms }
+    }
+}
+
 impl Rechecks {
-    pub fn add_key(&mut self, key: &str, now_unix_ms: u64) {
+    pub fn list_writes(&self, key: &str) -> Vec<SentWrite> {
+        self.keys.get(key).cloned().unwrap_or_default()
+    }
+
+    /// Forgets the writes after their last recheck. Call it only while no recheck is pending.
+    pub fn remove_expired(&mut self, now_unix_ms: u64) {
+        if self.due_unix_ms == u64::MAX && now_unix_ms >= self.added_unix_ms + REMOVAL_DELAY_MS {
+            *self = Self::default();
+        }
+    }
+
+    /// `write` is `None` for a groupstore, which tells the origin of its objects.
+    pub fn add_key(&mut self, key: &str, write: Option<SentWrite>, now_unix_ms: u64) {
         let due_unix_ms = now_unix_ms + MIN_INTERVAL_MS;
         if self.keys.is_empty() || due_unix_ms < self.due_unix_ms {
             self.due_unix_ms = due_unix_ms;
         }
         self.added_unix_ms = now_unix_ms;
         if self.keys.len() < MAX_KEY_COUNT {
-            self.keys.insert(key.into());
+            self.keys.entry(key.into()).or_default();
         }
-        self.has_overflowed |= !self.keys.contains(key);
+        match self.keys.get_mut(key) {
+            Some(writes) if write.is_none_or(|write| writes.contains(&write)) => {}
+            Some(writes) if writes.len() < MAX_WRITE_COUNT => writes.extend(write),
+            _ => self.has_overflowed = true,
+        }
     }
 
     pub fn take_due(&mut self, now_unix_ms: u64) -> DueRecheck {
         if self.keys.is_empty() || now_unix_ms < self.due_unix_ms {
             return DueRecheck::Nothing;
         }
+        let keys = self.keys.keys().cloned().collect();
         let age_ms = now_unix_ms.saturating_sub(self.added_unix_ms);
         if age_ms < MAX_REQUEST_AGE_MS {
             let interval_ms = age_ms.min(MAX_REQUEST_AGE_MS - age_ms).max(MIN_INTERVAL_MS);
             self.due_unix_ms = now_unix_ms + interval_ms;
-            return DueRecheck::Keys(self.keys.clone());
+            return DueRecheck::Keys(keys);
         }
-        match std::mem::take(self) {
-            Self { has_overflowed: true, .. } => DueRecheck::Everything,
-            Self { keys, .. } => DueRecheck::Keys(keys),
+        (self.added_unix_ms, self.due_unix_ms) = (now_unix_ms, u64::MAX);
+        match std::mem::take(&mut self.has_overflowed) {
+            true => DueRecheck::Everything,
+            false => DueRecheck::Keys(keys),
         }
     }
 }
@@ -67,7 +129,7 @@ mod tests {
         let mut rechecks = Rechecks::default();
         let mut seconds = Vec::new();
         let mut last = None;
-        (0..key_count).for_each(|number| rechecks.add_key(&number.to_string(), 0));
+        (0..key_count).for_each(|number| rechecks.add_key(&number.to_string(), None, 0));
         for second in 0..3600 {
             let due = rechecks.take_due(second * 1000);
             if due != DueRecheck::Nothing {

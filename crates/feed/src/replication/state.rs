@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cause::Cause;
-use super::recheck::Rechecks;
+use super::recheck::{Rechecks, SentWrite};
 use super::sweep::Sweep;
 
 /// Format 3 starts with its number of tasks, a varint that is never this large.
-const ENCODING_PREFIX: &[u8] = b"\xff\xff\x04";
+const ENCODING_PREFIX: &[u8] = b"\xff\xff\x05";
+const FORMAT_4_PREFIX: &[u8] = b"\xff\xff\x04";
 
 #[derive(Serialize, Deserialize)]
 pub struct State {
@@ -19,6 +20,8 @@ pub struct State {
     pub scan: Option<Scan>,
     pub sweep: Option<Sweep>,
     pub rechecks: Rechecks,
+    /// What each task has sent with its write ID to a site without fences.
+    pub sent_writes: BTreeMap<String, SentWrite>,
 }
 
 /// A pass over the shard's existing objects.
@@ -97,15 +100,19 @@ impl Task {
 impl State {
     /// Without a readable state, as at the first start, a scan finds what is missing.
     pub fn decode(bytes: &[u8]) -> Self {
-        let state = match bytes.strip_prefix(ENCODING_PREFIX) {
-            Some(bytes) => codec::decode(bytes),
-            None => codec::decode(bytes).map(Format3State::upgrade),
+        let state = if let Some(bytes) = bytes.strip_prefix(ENCODING_PREFIX) {
+            codec::decode(bytes)
+        } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_PREFIX) {
+            codec::decode(bytes).map(Format4State::upgrade)
+        } else {
+            codec::decode(bytes).map(Format3State::upgrade).map(Format4State::upgrade)
         };
         state.unwrap_or(Self {
             tasks: BTreeMap::new(),
             scan: Some(Scan { start: Vec::new(), cause: Cause::SCAN }),
             sweep: None,
             rechecks: Rechecks::default(),
+            sent_writes: BTreeMap::new(),
         })
     }
 
@@ -121,11 +128,26 @@ impl State {
 }
 
 #[derive(Deserialize)]
+struct Format4State {
+    tasks: BTreeMap<String, Task>,
+    scan: Option<Scan>,
+    sweep: Option<Sweep>,
+    rechecks: Rechecks<()>,
+}
+
+impl Format4State {
+    fn upgrade(self) -> State {
+        let Self { tasks, scan, sweep, rechecks } = self;
+        State { tasks, scan, sweep, rechecks: rechecks.upgrade(), sent_writes: BTreeMap::new() }
+    }
+}
+
+#[derive(Deserialize)]
 struct Format3State {
     tasks: BTreeMap<String, Format3Task>,
     scan_start: Option<Vec<u8>>,
     sweep: Option<Sweep>,
-    rechecks: Rechecks,
+    rechecks: Rechecks<()>,
 }
 
 #[derive(Deserialize)]
@@ -139,16 +161,16 @@ struct Format3Task {
 }
 
 impl Format3State {
-    fn upgrade(self) -> State {
+    fn upgrade(self) -> Format4State {
         let tasks = self.tasks.into_iter().map(|(key, task)| {
             let Format3Task { has_change, content_unix_ms, tags_unix_ms, origin_site_id, .. } =
                 task;
-            let cause =
-                Cause { has_change, content_unix_ms, tags_unix_ms, origin_site_id, ..Cause::SCAN };
+            let base = if has_change { Cause::CHANGE } else { Cause::SCAN };
+            let cause = Cause { content_unix_ms, tags_unix_ms, origin_site_id, ..base };
             let task = Task::new(task.write_id, cause, task.pending_since_unix_ms);
             (key, Task { phase: Phase::Uncertain, ..task })
         });
-        State {
+        Format4State {
             tasks: tasks.collect(),
             scan: self.scan_start.map(|start| Scan { start, cause: Cause::SCAN }),
             sweep: self.sweep,
@@ -160,6 +182,18 @@ impl Format3State {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_state_of_format_4_keeps_its_tasks_and_rechecks() {
+        let task = [7, 1, 20, 0, 0, 20, 0, 0, 1, 10, 0];
+        let rechecks = [1, 1, b'r', 0, 5, 6];
+        let bytes = [FORMAT_4_PREFIX, &[1, 1, b'k'], &task, &[0, 0], &rechecks].concat();
+        let state = State::decode(&State::decode(&bytes).encode());
+        let expected_cause = Cause { deleted_unix_ms: 20, ..Cause::from_request(20) };
+        assert_eq!(state.tasks["k"].cause, expected_cause);
+        assert_eq!(state.rechecks.list_writes("r"), [SentWrite::Deletion]);
+        assert!(state.scan.is_none());
+    }
 
     #[test]
     fn a_pending_deletion_of_format_3_keeps_its_write_id_and_times() {

@@ -1,15 +1,23 @@
-//! The header by which two sites tell each other where an object was written.
+//! The headers by which two sites tell each other where an object was written.
 
 use groupstore_controller::catalog::Permission;
-use groupstore_feed::{ORIGIN_HEADER, compute_site_id, format_origin, parse_origin};
+use groupstore_feed::{
+    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, STATE_HEADER, TAGS_ORIGIN_HEADER,
+    TIMESTAMPS_HEADER, compute_site_id, format_origin, parse_origin, parse_timestamps,
+};
+use groupstore_http1::Response;
+use groupstore_index::feed::{GetKeyRecord, RowOrigins};
 use groupstore_index::rows::ObjectRow;
+use groupstore_object_store::GatewayError;
 use groupstore_s3_protocol::headers::{format_header_value, get_text};
 use groupstore_s3_protocol::signing::Mechanism;
-use groupstore_s3_protocol::{S3Result, s3_error};
+use groupstore_s3_protocol::{Operation, S3Result, s3_error};
 use groupstore_types::object::{ReplicaOrigin, RequestSource};
-use http::HeaderMap;
+use http::{HeaderMap, HeaderValue, StatusCode};
 
-use crate::pipeline::Request;
+use super::objects::read::insert_last_modified;
+use crate::pipeline::response::insert_etag;
+use crate::pipeline::{Request, RequestResult, Service};
 
 impl Request<'_> {
     /// The holder of a presigned URL or of a form cannot pose as a site.
@@ -22,6 +30,12 @@ impl Request<'_> {
         parse_origin(self.find_origin_text()?)
     }
 
+    fn may_replicate(&self) -> bool {
+        (self.caller.key.as_ref()).is_some_and(|key| {
+            key.is_permitted(Permission::Replicate, &self.head.bucket, &self.head.key)
+        })
+    }
+
     /// Checks a mutation. One with an origin is not replicated to that site, and its time decides
     /// conflicts, so it needs a key that is meant to replicate.
     pub fn authorize_origin(&self) -> S3Result {
@@ -29,9 +43,7 @@ impl Request<'_> {
             return Ok(());
         }
         let bucket = &self.head.bucket;
-        let may_replicate = (self.caller.key.as_ref())
-            .is_some_and(|key| key.is_permitted(Permission::Replicate, bucket, &self.head.key));
-        if !may_replicate {
+        if !self.may_replicate() {
             return Err(s3_error!(
                 AccessDenied,
                 "{ORIGIN_HEADER} needs an access key with --replicate {bucket}."
@@ -42,18 +54,66 @@ impl Request<'_> {
     }
 
     pub fn get_source(&self) -> RequestSource {
-        self.find_origin().map_or(RequestSource::Client, RequestSource::Replica)
+        let Some(origin) = self.find_origin() else { return RequestSource::Client };
+        get_text(&self.head.headers, TIMESTAMPS_HEADER)
+            .and_then(|text| parse_timestamps(origin, text))
+            .map_or(RequestSource::Replica(origin), RequestSource::ConditionalReplica)
+    }
+
+    /// Whether this is the HEAD by which another site reads a key's state before it writes.
+    pub fn is_replica_head(&self) -> bool {
+        self.operation == Operation::HeadObject
+            && matches!(self.get_source(), RequestSource::ConditionalReplica(_))
+            && self.may_replicate()
     }
 
     /// Tells another site, and no other client, the origin of `row`, or without it of the bucket.
     pub fn insert_origin(&self, headers: &mut HeaderMap, row: Option<&ObjectRow>) {
-        if self.find_origin().is_some() {
-            let local = ReplicaOrigin {
-                site_id: compute_site_id(self.get_bucket()),
-                modified_unix_ms: row.map_or(0, |row| row.modified_unix_ms),
-            };
-            let origin = row.and_then(|row| row.request.source.get_origin()).unwrap_or(local);
-            headers.insert(ORIGIN_HEADER, format_header_value(format_origin(origin)));
+        if self.find_origin().is_none() {
+            return;
+        }
+        let origins = row.map_or([ReplicaOrigin::create_local(0); 2], |row| {
+            let RowOrigins { content, tags, .. } = row.get_origins();
+            [content, tags]
+        });
+        for (name, mut origin) in [ORIGIN_HEADER, TAGS_ORIGIN_HEADER].into_iter().zip(origins) {
+            if origin.site_id == ReplicaOrigin::LOCAL_SITE_ID {
+                origin.site_id = compute_site_id(self.get_bucket());
+            }
+            headers.insert(name, format_header_value(format_origin(origin)));
         }
     }
+}
+
+/// Answers another site's HEAD of a key that is absent, or whose object is encrypted with SSE-C.
+/// Of such an object it reveals only what a listing does, and its origin.
+pub async fn describe_unreadable_key(
+    service: &Service,
+    request: &Request<'_>,
+) -> RequestResult<Option<Response>> {
+    let index = service.objects.index();
+    let object = request.get_object();
+    let query = index.query(
+        index.find_shard(&object),
+        GetKeyRecord(object),
+        request.context.get_deadline(),
+    );
+    let record = query.await.map_err(GatewayError::from)?;
+    let mut response = Response::default();
+    let state = match &record.row {
+        Some(row) if row.value.customer_key_check.is_some() => {
+            let headers = response.headers_mut();
+            insert_etag(headers, row.value.digest.etag);
+            insert_last_modified(headers, row);
+            request.insert_origin(headers, Some(row));
+            CUSTOMER_KEY_STATE
+        }
+        None if record.lost_unix_ms.is_some() || service.catalog.is_index_recovered() => {
+            *response.status_mut() = StatusCode::NOT_FOUND;
+            LOST_STATE
+        }
+        _ => return Ok(None),
+    };
+    response.headers_mut().insert(STATE_HEADER, HeaderValue::from_static(state));
+    Ok(Some(response))
 }

@@ -159,11 +159,14 @@ impl<'a> Request<'a> {
         key: &str,
     ) -> RequestResult<WriteRequest> {
         let proof = self.caller.proof.as_ref();
+        // Another site must be able to fence a write that it sent with its previous access key.
+        let owner = match self.get_source().get_origin() {
+            Some(_) => "\0replica",
+            None => self.caller.get_access_key(),
+        };
         // Stored records hold this digest. It has the bucket's name and not its ID, so it outlives
         // a deletion and re-creation.
-        let scope_id = |id: &[u8]| {
-            RequestId(compute_digest(&(self.caller.get_access_key(), &*self.head.bucket, key, id)))
-        };
+        let scope_id = |id: &[u8]| RequestId(compute_digest(&(owner, &*self.head.bucket, key, id)));
         let token = match find_request_id(&self.head, proof)? {
             None => RequestToken::Generated {
                 id: RequestId(service.objects.environment().generate_bytes()),

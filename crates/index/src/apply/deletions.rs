@@ -2,7 +2,7 @@
 
 use std::io;
 
-use groupstore_types::object::ReplicaOrigin;
+use groupstore_types::object::{ReplicaOrigin, RequestSource, Timestamps};
 use groupstore_types::{BucketId, ObjectKey, VersionId};
 
 use super::Applier;
@@ -10,6 +10,7 @@ use super::versions::OpenKey;
 use crate::change::{Change, ChangeKind};
 use crate::erasure::ErasureRecord;
 use crate::expiry::{ExpiredKey, ExpiryRule, ExpiryTarget};
+use crate::feed::RowOrigins;
 use crate::keys::encode_version_key;
 use crate::protocol::{KeyVersion, Receipt, VersionReceipt};
 use crate::rows::{ObjectRow, RequestIdentity, VersionRow};
@@ -24,30 +25,41 @@ pub enum Deleter<'a> {
     Erasure,
 }
 
-/// The index does not know the ID of its own site, so that is 0.
-fn get_written_origin(row: &ObjectRow) -> ReplicaOrigin {
-    let local = ReplicaOrigin { site_id: 0, modified_unix_ms: row.modified_unix_ms };
-    row.request.source.get_origin().unwrap_or(local)
-}
-
 impl<'a> Deleter<'a> {
-    fn create_change(self, object: &'a ObjectKey, creates_marker: bool) -> Change<'a> {
+    fn get_source(self) -> RequestSource {
+        match self {
+            Self::Client(request) => request.source,
+            _ => RequestSource::Client,
+        }
+    }
+
+    /// `issued_origin` is `None` unless the bucket is replicated.
+    fn create_change(
+        self,
+        object: &'a ObjectKey,
+        creates_marker: bool,
+        issued_origin: Option<ReplicaOrigin>,
+    ) -> Change<'a> {
+        let timestamps = issued_origin.map(|origin| match self {
+            Self::Lifecycle(Some(row)) => row.get_origins().get_timestamps(),
+            _ => Timestamps::from_write(origin.modified_unix_ms),
+        });
         let (kind, origin) = match self {
             Self::Client(request) if creates_marker => {
                 (ChangeKind::CreateMarker, request.source.get_origin())
             }
             Self::Client(request) => (ChangeKind::Delete, request.source.get_origin()),
             Self::Lifecycle(row) if creates_marker => {
-                (ChangeKind::ExpireWithMarker, row.map(get_written_origin))
+                (ChangeKind::ExpireWithMarker, row.map(ObjectRow::get_written_origin))
             }
-            Self::Lifecycle(row) => (ChangeKind::Expire, row.map(get_written_origin)),
+            Self::Lifecycle(row) => (ChangeKind::Expire, row.map(ObjectRow::get_written_origin)),
             Self::Erasure => (ChangeKind::Erase, None),
         };
         let digest = match self {
             Self::Lifecycle(Some(row)) => Some(&row.value.digest),
             _ => None,
         };
-        Change { object, kind, version_id: None, digest, origin, affects_current: true }
+        Change { object, kind, version_id: None, digest, origin, affects_current: true, timestamps }
     }
 }
 
@@ -69,10 +81,13 @@ impl Applier<'_, '_> {
             }
             return Ok(Receipt::Done);
         };
+        let origin = self.issue_origin(key, deleter.get_source())?;
+        // Only replication reads it, and the logs of format 4 replay with `true`.
+        let affects_current = key.current.is_some() || origin.is_none();
         self.push_marker(key, version)?;
         let version_id = version.id;
-        let change = deleter.create_change(key.object, true);
-        self.record_change(Change { version_id: Some(version_id), ..change })?;
+        let change = deleter.create_change(key.object, true, origin);
+        self.record_deletion(Change { version_id: Some(version_id), affects_current, ..change })?;
         Ok(Receipt::Version(VersionReceipt { version_id, is_delete_marker: true, summary: None }))
     }
 
@@ -85,19 +100,35 @@ impl Applier<'_, '_> {
     ) -> io::Result<Option<VersionRow>> {
         let get_current_id = |key: &OpenKey| key.current.as_ref().map(|row| row.get_version().id);
         let previous_id = get_current_id(key);
+        let origin = self.issue_origin(key, deleter.get_source())?;
         let Some(removed) = self.remove_version(key, version_id)? else { return Ok(None) };
+        let affects_current = get_current_id(key) != previous_id;
+        if let Some(origin) = origin.filter(|_| affects_current)
+            && let Some(mut promoted) = key.current.clone()
+        {
+            promoted
+                .set_origins(RowOrigins { is_promoted: true, ..RowOrigins::from_write(origin) });
+            self.update_version(key, promoted);
+        }
         let row = removed.as_object();
         let version_id = match row {
             Some(row) => self.find_reported_id(key.object, row)?,
             None => Some(version_id),
         };
-        self.record_change(Change {
+        self.record_deletion(Change {
             version_id,
             digest: row.map(|row| &row.value.digest),
-            affects_current: get_current_id(key) != previous_id,
-            ..deleter.create_change(key.object, false)
+            affects_current,
+            ..deleter.create_change(key.object, false, origin)
         })?;
         Ok(Some(removed))
+    }
+
+    fn record_deletion(&mut self, change: Change) -> io::Result<()> {
+        if let Some(timestamps) = change.timestamps.filter(|_| change.affects_current) {
+            self.raise_timestamp_floor(change.object.bucket_id, timestamps.get_max())?;
+        }
+        self.record_change(change)
     }
 
     /// Returns what it removed.

@@ -7,6 +7,7 @@ mod deletions;
 mod erasure;
 mod mutations;
 mod part_usage;
+mod timestamps;
 mod unreadable;
 mod uploads;
 mod versions;
@@ -175,6 +176,7 @@ impl<'a, 'store> Applier<'a, 'store> {
             }
             if state == BucketState::Deleted {
                 self.buckets.remove_bucket(self.transaction, bucket_id);
+                self.remove_timestamp_rows(bucket_id)?;
             }
         }
         Ok(())

@@ -8,9 +8,11 @@ use groupstore_types::object::RequestSource;
 use groupstore_types::{ObjectKey, VersionId, Versioning};
 
 use super::deletions::Deleter;
+use super::timestamps::check_replica_condition;
 use super::versions::OpenKey;
 use super::{Applier, ApplyResult};
 use crate::change::{Change, ChangeKind};
+use crate::feed::RowOrigins;
 use crate::protocol::{Condition, Mutation, Receipt, Rejection, VersionReceipt};
 use crate::request_row::{RequestRow, create_object_receipt, create_receipt};
 use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow};
@@ -34,6 +36,9 @@ impl Applier<'_, '_> {
             return self.apply_mutation(key, request, &[], Mutation::Confirm(receipt));
         }
         self.check_source(key, conditions)?;
+        if !matches!(mutation, Mutation::Reject(_) | Mutation::Confirm(_)) {
+            check_replica_condition(key, request.source)?;
+        }
         match mutation.get_version_id().filter(|_| !conditions.is_empty()) {
             None => check_conditions(conditions, key.current.as_ref())?,
             version_id => {
@@ -188,15 +193,21 @@ impl Applier<'_, '_> {
             request: RequestIdentity { format_5: None, ..request },
             version,
             history: Default::default(),
+            origins: None,
         })
     }
 
     fn store_object(
         &mut self,
         key: &mut OpenKey,
-        row: ObjectRow,
+        mut row: ObjectRow,
         kind: ChangeKind,
     ) -> io::Result<Receipt> {
+        if let Some(origin) = self.issue_origin(key, row.request.source)?
+            && row.request.source.get_origin().is_none()
+        {
+            row.set_origins(RowOrigins::from_write(origin));
+        }
         self.record_object_change(key.object, &row, kind, row.request, true)?;
         let receipt = create_object_receipt(&row);
         self.push_object(key, row)?;
@@ -224,6 +235,9 @@ impl Applier<'_, '_> {
         let kind = if tags.is_empty() { ChangeKind::DeleteTags } else { ChangeKind::PutTags };
         let mut row = self.get_object_version(key, version_id)?;
         row.value.attributes.tags = tags;
+        if let Some(origin) = self.issue_origin(key, request.source)? {
+            row.set_origins(RowOrigins { tags: origin, ..row.get_origins() });
+        }
         Ok(self.update_attributes(key, request, row, kind)?)
     }
 
@@ -260,7 +274,17 @@ impl Applier<'_, '_> {
         let version_id = self.find_reported_id(object, row)?;
         let digest = Some(&row.value.digest);
         let origin = request.source.get_origin();
-        self.record_change(Change { object, kind, version_id, digest, origin, affects_current })
+        let timestamps = (self.find_timestamp_floor(object.bucket_id)?)
+            .map(|_| row.get_origins().get_timestamps());
+        self.record_change(Change {
+            object,
+            kind,
+            version_id,
+            digest,
+            origin,
+            affects_current,
+            timestamps,
+        })
     }
 }
 

@@ -25,7 +25,12 @@ impl Applier<'_, '_> {
                     let mut key = self.open_key(&owner.object)?;
                     let row = self.find_version(&key, Some(version_id))?;
                     let object = row.and_then(|row| row.into_object());
-                    if object.is_some_and(|row| has_blob(&row.value.content, owner.blob_id)) {
+                    if let Some(row) =
+                        object.filter(|row| has_blob(&row.value.content, owner.blob_id))
+                    {
+                        if key.current.as_ref() == Some(&row) {
+                            self.record_loss(&owner.object, &row)?;
+                        }
                         self.remove_version(&mut key, version_id)?;
                     }
                 }

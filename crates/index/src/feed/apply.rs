@@ -11,7 +11,7 @@ use super::{
     Action, BodySummary, Checkpoint, Command, ConsumerId, ConsumerRequest, Cursor,
     DeadLetterChange, DeadLetterId, DeadLetterQueue, Entry, EntryContent, FeedState, ObjectChange,
     SEQUENCE_COUNTER_BITS, Sequence, WatchLease, encode_checkpoint_key, encode_entry_key,
-    encode_entry_successor, encode_state_key,
+    encode_entry_successor, encode_floor_key, encode_leases_key, encode_state_key,
 };
 use crate::apply::ApplyResult;
 use crate::change::Change;
@@ -49,6 +49,7 @@ impl FeedWriter {
             body: change.digest.map(|digest| BodySummary { size: digest.size, etag: digest.etag }),
             origin: change.origin,
             affects_current: change.affects_current,
+            timestamps: change.timestamps,
         }));
         feed.store_state();
         Ok(())
@@ -67,6 +68,8 @@ impl FeedWriter {
             Action::SetConsumers { revision, consumer_ids } => {
                 feed.set_consumers(revision, &consumer_ids)?;
             }
+            Action::EnableTimestamps => feed.enable_timestamps()?,
+            Action::RenewWatch { retention_ms } => feed.renew_watch(retention_ms)?,
             Action::Watch { retention_ms } => feed.extend_watch(retention_ms),
             Action::SaveCheckpoint { cursor, expected_token, checkpoint } => {
                 feed.save_checkpoint(cursor, expected_token, &checkpoint, Vec::new())?;
@@ -157,6 +160,14 @@ impl<'a, 'store> Feed<'a, 'store> {
         Ok(())
     }
 
+    fn enable_timestamps(&mut self) -> io::Result<()> {
+        let row_key = encode_floor_key(self.bucket_id);
+        if self.transaction.get::<u64>(&row_key)?.is_none() {
+            self.transaction.put(row_key, &0_u64);
+        }
+        Ok(())
+    }
+
     fn get_queue(&self, consumer_id: ConsumerId) -> DeadLetterQueue {
         DeadLetterQueue { bucket_id: self.bucket_id, consumer_id }
     }
@@ -167,6 +178,28 @@ impl<'a, 'store> Feed<'a, 'store> {
         if self.state.watch.is_none_or(|lease| lease.expires_elapsed_ms < expires_elapsed_ms) {
             self.state.watch = Some(WatchLease { expires_elapsed_ms, retention_ms });
         }
+    }
+
+    fn renew_watch(&mut self, retention_ms: u64) -> io::Result<()> {
+        self.start_recording();
+        let now_ms = self.time.elapsed_ms;
+        let renewed =
+            WatchLease { expires_elapsed_ms: now_ms.saturating_add(retention_ms), retention_ms };
+        let mut leases = self.take_leases()?.unwrap_or_else(|| Vec::from_iter(self.state.watch));
+        // The renewed lease covers those with a shorter retention, so the longest stays the first.
+        leases.retain(|x| x.retention_ms > retention_ms && x.expires_elapsed_ms > now_ms);
+        leases.push(renewed);
+        let expires_elapsed_ms = leases.iter().fold(0, |max, x| x.expires_elapsed_ms.max(max));
+        self.state.watch = Some(WatchLease { expires_elapsed_ms, ..leases[0] });
+        if leases.len() > 1 {
+            self.transaction.put(encode_leases_key(self.bucket_id), &leases);
+        }
+        Ok(())
+    }
+
+    fn take_leases(&mut self) -> io::Result<Option<Vec<WatchLease>>> {
+        let row_key = encode_leases_key(self.bucket_id);
+        Ok(self.transaction.get(&row_key)?.inspect(|_| self.transaction.delete(row_key)))
     }
 
     fn find_cursor(&mut self, consumer_id: ConsumerId) -> Result<&mut Cursor, Rejection> {
@@ -242,9 +275,11 @@ impl<'a, 'store> Feed<'a, 'store> {
         retention_ms: u64,
         discard_through: Sequence,
     ) -> io::Result<Receipt> {
-        let state = &mut self.state;
         let now_ms = self.time.elapsed_ms;
-        state.watch.take_if(|lease| lease.expires_elapsed_ms <= now_ms);
+        if self.state.watch.take_if(|lease| lease.expires_elapsed_ms <= now_ms).is_some() {
+            self.take_leases()?;
+        }
+        let state = &mut self.state;
         let slowest_position = state.cursors.iter().map(|cursor| cursor.position).min();
         let watch_retention_ms = state.watch.map_or(0, |lease| lease.retention_ms);
         let start = encode_entry_successor(self.bucket_id, state.trimmed_through);

@@ -70,6 +70,13 @@ pub struct ListDeadLetters {
     pub max_count: usize,
 }
 
+/// The oldest dead letter of `key`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetDeadLetter {
+    pub queue: DeadLetterQueue,
+    pub key: String,
+}
+
 /// Which of `keys` have a dead letter. The answer is `None` unless the consumer's checkpoint has
 /// `expected_token`: a shard that lacks it may also lack the dead letters that were saved with it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -175,16 +182,25 @@ impl ListDeadLetters {
     }
 }
 
+impl GetDeadLetter {
+    pub(super) fn run(&self, reader: &Reader) -> io::Result<Option<DeadLetter>> {
+        let range = self.queue.encode_range(&[self.key.as_bytes(), &[KEY_TERMINATOR]].concat());
+        let mut letter = None;
+        reader.scan(&range.start, &range.end, &mut |_, value| {
+            letter = Some(codec::decode(value)?);
+            Ok(ScanStep::Stop)
+        })?;
+        Ok(letter)
+    }
+}
+
 impl FindDeadLetters {
     pub(super) fn run(self, reader: &Reader) -> io::Result<FoundDeadLetters> {
         let total_count = self.queue.get_count(reader)?;
         let mut keys = BTreeSet::new();
         for key in self.keys.into_iter().filter(|_| total_count > 0) {
-            let range = self.queue.encode_range(&[key.as_bytes(), &[KEY_TERMINATOR]].concat());
-            reader.scan(&range.start, &range.end, &mut |_, _| {
-                keys.insert(key.clone());
-                Ok(ScanStep::Stop)
-            })?;
+            let query = GetDeadLetter { queue: self.queue, key };
+            keys.extend(query.run(reader)?.map(|_| query.key));
         }
         Ok(FoundDeadLetters { keys, total_count })
     }

@@ -56,7 +56,10 @@ impl FindErasedEntries {
             let key = match content {
                 EntryContent::Change(change) => Some(change.key),
                 EntryContent::Request {
-                    request: ConsumerRequest::CheckKey(key) | ConsumerRequest::ForceKey(key),
+                    request:
+                        ConsumerRequest::CheckKey(key)
+                        | ConsumerRequest::ForceKey(key)
+                        | ConsumerRequest::RecheckKey(key),
                     ..
                 } => Some(key),
                 EntryContent::Request { .. } | EntryContent::Erased => None,

@@ -12,24 +12,32 @@
 //! | `e`, 2, bucket ID, consumer ID | the number of dead letters, unless it is 0 |
 //! | `e`, 3, bucket ID, consumer ID, key, `0xff`, sequence | [`DeadLetter`] |
 //! | `e`, 4, erasure ID | [`ErasureRecord`](crate::erasure::ErasureRecord) |
+//! | `e`, 8, bucket ID | the timestamp floor of a replicated bucket |
+//! | `e`, 8, bucket ID, 0, hash of a key | [`KeyRecord::lost_unix_ms`] |
+//! | `e`, 9, bucket ID | the [`WatchLease`]s that [`FeedState::watch`] combines, if there are several |
 //! | `j`, bucket ID, sequence | [`Entry`] |
 
 mod apply;
 mod dead_letters;
+mod encoding;
 mod erasure;
 mod query;
+mod timestamps;
 
 pub use apply::FeedWriter;
 pub use dead_letters::{
     DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, FindDeadLetters, FoundDeadLetters,
-    ListDeadLetters,
+    GetDeadLetter, ListDeadLetters,
 };
 pub use erasure::{ErasedEntries, FindErasedEntries};
-use groupstore_types::object::{ETag, ReplicaOrigin};
+use groupstore_types::object::{ETag, ReplicaOrigin, Timestamps};
 use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
 use serde::{Deserialize, Serialize};
+pub use timestamps::{GetKeyRecord, KeyRecord, RowOrigins};
+pub(crate) use timestamps::{encode_floor_key, encode_loss_key};
 
+use self::encoding::EncodedObjectChange;
 use crate::keys::RowTag;
 
 pub use crate::change::ChangeKind;
@@ -75,6 +83,7 @@ pub enum EntryContent {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedObjectChange", into = "EncodedObjectChange")]
 pub struct ObjectChange {
     pub key: String,
     pub kind: ChangeKind,
@@ -84,6 +93,9 @@ pub struct ObjectChange {
     pub origin: Option<ReplicaOrigin>,
     /// Whether a read without a version ID sees the change.
     pub affects_current: bool,
+    /// Those of the key's new state, or of the object that has expired. `None` unless the bucket is
+    /// replicated, and in formats 3 and 4.
+    pub timestamps: Option<Timestamps>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +119,8 @@ pub enum ConsumerRequest {
     RetryDeadLetters,
     /// An erasure removed dead letters. It is [`EntryContent::Erased`] for one consumer.
     ReportErasure,
+    /// Repair this key if the target has applied a late write.
+    RecheckKey(String),
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,7 +195,7 @@ pub enum Action {
         revision: u64,
         consumer_ids: Vec<ConsumerId>,
     },
-    /// Records entries for at least `retention_ms` from now, and keeps each for that long.
+    /// `RenewWatch` as the logs of formats 3 and 4 hold it. It replaces a lease that expires earlier.
     Watch {
         retention_ms: u64,
     },
@@ -227,6 +241,12 @@ pub enum Action {
     EraseDeadLetters {
         consumer_id: ConsumerId,
         ids: Vec<DeadLetterId>,
+    },
+    /// Gives the bucket's later changes the timestamps that replication needs.
+    EnableTimestamps,
+    /// Records entries for at least `retention_ms` from now, and keeps each for at least that long.
+    RenewWatch {
+        retention_ms: u64,
     },
 }
 
@@ -281,6 +301,10 @@ fn encode_state_key(bucket_id: BucketId) -> Vec<u8> {
 
 fn encode_checkpoint_key(bucket_id: BucketId, consumer_id: ConsumerId) -> Vec<u8> {
     [CHECKPOINT_PREFIX, &bucket_id.0.to_be_bytes(), &consumer_id.0.to_be_bytes()].concat()
+}
+
+fn encode_leases_key(bucket_id: BucketId) -> Vec<u8> {
+    [&[RowTag::FeedState as u8, 9][..], &bucket_id.0.to_be_bytes()].concat()
 }
 
 fn encode_entry_key(bucket_id: BucketId, sequence: Sequence) -> Vec<u8> {

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     BucketFeed, CHECKPOINT_PREFIX, Checkpoint, ConsumerId, ConsumerProgress, DeadLetter,
     DeadLetterQueue, ErasedEntries, FeedPage, FeedState, FindDeadLetters, FindErasedEntries,
-    FoundDeadLetters, ListDeadLetters, STATE_PREFIX, SavedConsumer, Sequence,
-    encode_checkpoint_key, encode_entry_successor, encode_state_key,
+    FoundDeadLetters, GetDeadLetter, GetKeyRecord, KeyRecord, ListDeadLetters, STATE_PREFIX,
+    SavedConsumer, Sequence, encode_checkpoint_key, encode_entry_successor, encode_state_key,
 };
 use crate::protocol;
 use crate::queries::ShardQuery;
@@ -65,7 +65,9 @@ define_queries! {
     GetCheckpoint -> Option<SavedConsumer>,
     ListDeadLetters -> Vec<DeadLetter>,
     FindDeadLetters -> Option<FoundDeadLetters>,
-    FindErasedEntries -> ErasedEntries
+    FindErasedEntries -> ErasedEntries,
+    GetDeadLetter -> Option<DeadLetter>,
+    GetKeyRecord -> KeyRecord
 }
 
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
@@ -88,6 +90,11 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         }
         Query::ListDeadLetters(query) => codec::encode(&query.run(reader)?),
         Query::FindErasedEntries(query) => codec::encode(&query.run(reader)?),
+        Query::GetDeadLetter(query) => codec::encode(&query.run(reader)?),
+        Query::GetKeyRecord(query) => {
+            let revision = get_state(reader, query.0.bucket_id)?.revision;
+            codec::encode(&query.run(reader, revision)?)
+        }
         Query::FindDeadLetters(query) => {
             let DeadLetterQueue { bucket_id, consumer_id } = query.queue;
             let checkpoint: Checkpoint =

@@ -14,6 +14,7 @@ use super::{
     Format5Options, MultipartOrigin, ObjectRow, ObjectValue, RequestIdentity, UploadId,
     UploadSummary, Version, VersionHistory,
 };
+use crate::feed::RowOrigins;
 
 /// Decodes a summary from the start of its row.
 pub fn decode_leading_fields<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
@@ -125,13 +126,14 @@ enum IdentityDetails {
     },
     /// The row of a version that has been noncurrent.
     WithHistory(FullDetails, VersionHistory),
-    /// A command of format 5, or the row of a copy that read a version.
+    /// A command of format 5, or the row of a copy that read a version, or a row with its own origins.
     Format5 {
         full: FullDetails,
         history: VersionHistory,
         format_3: Option<Format3Identity>,
         format_5: Option<Format5Options>,
         source_version_id: Option<VersionId>,
+        origins: Option<Box<RowOrigins>>,
     },
 }
 
@@ -150,10 +152,11 @@ struct DecodedIdentity {
     request: RequestIdentity,
     version: Option<Version>,
     history: VersionHistory,
+    origins: Option<Box<RowOrigins>>,
 }
 
 impl From<DecodedIdentity> for EncodedIdentity {
-    fn from(DecodedIdentity { request, version, history }: DecodedIdentity) -> Self {
+    fn from(DecodedIdentity { request, version, history, origins }: DecodedIdentity) -> Self {
         let RequestIdentity {
             id,
             fingerprint,
@@ -168,8 +171,15 @@ impl From<DecodedIdentity> for EncodedIdentity {
         } = request;
         let full = FullDetails { needs_summary, scope, attempt, applied_minute, source, version };
         let details = match (format_3, applied_minute) {
-            _ if format_5.is_some() || source_version_id.is_some() => {
-                IdentityDetails::Format5 { full, history, format_3, format_5, source_version_id }
+            _ if format_5.is_some() || source_version_id.is_some() || origins.is_some() => {
+                IdentityDetails::Format5 {
+                    full,
+                    history,
+                    format_3,
+                    format_5,
+                    source_version_id,
+                    origins,
+                }
             }
             (Some(format_3), _) => {
                 IdentityDetails::Format4Command { needs_summary, scope, attempt, source, format_3 }
@@ -196,7 +206,7 @@ impl From<EncodedIdentity> for DecodedIdentity {
                 full;
             let request =
                 RequestIdentity { needs_summary, scope, attempt, applied_minute, source, ..base };
-            Self { request, version, history }
+            Self { request, version, history, origins: None }
         };
         match details {
             IdentityDetails::Format2WithoutSummary => {
@@ -220,11 +230,18 @@ impl From<EncodedIdentity> for DecodedIdentity {
                 RequestIdentity { needs_summary, scope, attempt, source, format_3, ..base }.into()
             }
             IdentityDetails::WithHistory(full, history) => decode_full(full, history),
-            IdentityDetails::Format5 { full, history, format_3, format_5, source_version_id } => {
+            IdentityDetails::Format5 {
+                full,
+                history,
+                format_3,
+                format_5,
+                source_version_id,
+                origins,
+            } => {
                 let decoded = decode_full(full, history);
                 let request =
                     RequestIdentity { format_3, format_5, source_version_id, ..decoded.request };
-                Self { request, ..decoded }
+                Self { request, origins, ..decoded }
             }
         }
     }
@@ -232,7 +249,7 @@ impl From<EncodedIdentity> for DecodedIdentity {
 
 impl From<RequestIdentity> for DecodedIdentity {
     fn from(request: RequestIdentity) -> Self {
-        Self { request, version: None, history: VersionHistory::default() }
+        Self { request, version: None, history: VersionHistory::default(), origins: None }
     }
 }
 
@@ -250,8 +267,14 @@ impl<'de> Deserialize<'de> for RequestIdentity {
 
 impl Serialize for ObjectRow {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let &Self { modified_unix_ms, ref value, request, version, ref history } = self;
-        let identity = DecodedIdentity { request, version, history: history.clone() };
+        let &Self { modified_unix_ms, ref value, request, version, ref history, ref origins } =
+            self;
+        let identity = DecodedIdentity {
+            request,
+            version,
+            history: history.clone(),
+            origins: origins.clone(),
+        };
         (modified_unix_ms, value, EncodedIdentity::from(identity)).serialize(serializer)
     }
 }
@@ -260,7 +283,7 @@ impl<'de> Deserialize<'de> for ObjectRow {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (modified_unix_ms, value, identity): (_, _, EncodedIdentity) =
             Deserialize::deserialize(deserializer)?;
-        let DecodedIdentity { request, version, history } = identity.into();
-        Ok(Self { modified_unix_ms, value, request, version, history })
+        let DecodedIdentity { request, version, history, origins } = identity.into();
+        Ok(Self { modified_unix_ms, value, request, version, history, origins })
     }
 }

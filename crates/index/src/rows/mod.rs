@@ -27,6 +27,7 @@ pub use self::identity::{Attempt, Format3Identity, Format5Options, RequestIdenti
 pub use self::versions::{
     DeleteMarker, KeyVersion, Version, VersionHistory, VersionRow, VersionSummary,
 };
+use crate::feed::RowOrigins;
 
 /// A chunk of a blob is at most this many times [`BlobExtent::chunk_length`] long.
 pub const MAX_UNITS_PER_CHUNK: u32 = 256;
@@ -53,6 +54,8 @@ pub struct ObjectRow {
     /// `None` if the row was written before its bucket was versioned, and was never noncurrent.
     pub version: Option<Version>,
     pub history: VersionHistory,
+    /// `None` while they follow from the request. See [`Self::get_origins`].
+    pub origins: Option<Box<RowOrigins>>,
 }
 
 impl ObjectRow {

@@ -337,3 +337,20 @@ fn expired_erasure_leaves_no_row_and_removes_nothing() {
     put_and_erase(shard, 199);
     assert_eq!([shard.count_rows(b"e"), shard.count_rows(b"o")], [1, 1]);
 }
+
+#[test]
+fn each_watcher_gets_its_own_retention() {
+    let mut shard = Shard::default();
+    let watch = |retention_ms| Action::RenewWatch { retention_ms };
+    shard.run_action(watch(4 * HOUR_MS)).unwrap();
+    shard.put_sizes([1]);
+    shard.elapsed_ms += HOUR_MS;
+    shard.put_sizes([2]);
+    shard.elapsed_ms += 2 * HOUR_MS;
+    shard.run_action(watch(2 * HOUR_MS)).unwrap();
+    assert_eq!(shard.trim_feed(24 * HOUR_MS), 2);
+    // The longer lease has expired, so it keeps no entry.
+    shard.elapsed_ms += HOUR_MS;
+    shard.run_action(watch(2 * HOUR_MS)).unwrap();
+    assert_eq!((shard.trim_feed(24 * HOUR_MS), shard.count_rows(b"e")), (0, 1));
+}

@@ -12,8 +12,8 @@ use futures::TryStreamExt;
 use groupstore_checker::history::State;
 use groupstore_checker::versions::{Delivery, ReplicaState, StoredVersion, VersionChange};
 use groupstore_feed::{
-    ChangeKind, Connector, Event, EventSink, RemoteItem, RemoteObject, RemotePage, RemoteWrite,
-    Site, SourceObject, Target, TargetError, TargetResult, list_replicated_headers,
+    ChangeKind, Connector, Event, EventSink, RemoteItem, RemoteKey, RemoteObject, RemotePage,
+    RemoteWrite, Site, SourceObject, Target, TargetError, TargetResult, list_replicated_headers,
 };
 use groupstore_types::VersionId;
 use groupstore_types::object::Tags;
@@ -201,9 +201,10 @@ impl Site for Targets {
         self.send_request(|_| Ok(Some(SITE_ID))).await
     }
 
-    async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>> {
+    async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
         let key = key.to_owned();
-        self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await
+        let object = self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await?;
+        Ok(RemoteKey { object, may_be_lost: false })
     }
 
     async fn get_tags(&self, _: &str) -> TargetResult<Tags> {
@@ -237,6 +238,8 @@ impl Site for Targets {
             headers: list_replicated_headers(&source.value),
             rewrites_headers: false,
             origin: Some(write.origin),
+            tags_origin: None,
+            has_customer_key: false,
         };
         self.send_write(write, Some(object), content).await
     }

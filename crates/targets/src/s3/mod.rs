@@ -11,16 +11,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use aws_sdk_s3::Client;
 use aws_sdk_s3::config::http::HttpRequest;
-use aws_sdk_s3::error::SdkError;
+use aws_sdk_s3::error::{ProvideErrorMetadata, SdkError};
 use aws_sdk_s3::primitives::DateTime;
 use aws_sdk_s3::types::{EncodingType, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
-    ORIGIN_HEADER, RemoteItem, RemoteObject, RemotePage, RemoteWrite, Site, SourceObject, Target,
-    TargetError, TargetResult, format_origin, normalize_headers, parse_origin,
+    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, RemoteItem, RemoteKey, RemoteObject, RemotePage,
+    RemoteWrite, STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target,
+    TargetError, TargetResult, format_origin, format_timestamps, normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
-use groupstore_types::object::{ReplicaOrigin, Tags};
+use groupstore_types::object::{ReplicaOrigin, Tags, Timestamps};
 
 use self::headers::HeaderCapture;
 pub use self::mirror::S3MirrorTarget;
@@ -46,11 +47,31 @@ impl S3Site {
             is_minio: AtomicBool::new(false),
         }
     }
+
+    /// The answer to a HEAD has no error code, so a GET finds the reason for a status of 400.
+    async fn explain_bad_request(&self, key: &str) -> TargetError {
+        let request = self.client.get_object().bucket(&self.bucket_name).key(escape_key(key));
+        let send = async {
+            match request.range("bytes=0-0").send().await {
+                Err(error) if needs_customer_key(&error) => Ok(TargetError::Rejected(
+                    "the target's object is encrypted with a customer's key (SSE-C)".into(),
+                )),
+                result => result.map(|_| TargetError::Failed("the target answered 400".into())),
+            }
+        };
+        run_request(0, send).await.unwrap_or_else(|error| error)
+    }
+}
+
+fn needs_customer_key(error: &impl ProvideErrorMetadata) -> bool {
+    error.code() == Some("InvalidRequest")
+        && error.message().is_some_and(|message| message.to_lowercase().contains("encrypt"))
 }
 
 /// Makes a groupstore name the origin of a bucket or an object in its response.
 fn request_origin(request: &mut HttpRequest) {
     request.headers_mut().insert(ORIGIN_HEADER, format_origin(UNKNOWN_ORIGIN));
+    request.headers_mut().insert(TIMESTAMPS_HEADER, format_timestamps(0, Timestamps::default()));
 }
 
 fn find_origin(headers: &Headers) -> Option<ReplicaOrigin> {
@@ -61,9 +82,16 @@ fn find_origin(headers: &Headers) -> Option<ReplicaOrigin> {
 fn identify_write(write: &RemoteWrite) -> impl Fn(&mut HttpRequest) + Send + Sync + 'static {
     let write_id = write.write_id;
     let origin = write.origin;
+    let timestamps =
+        write.expected_timestamps.map(|expected| format_timestamps(write.tags_unix_ms, expected));
     move |request| {
         request.headers_mut().insert("idempotency-key", format!("replica-{write_id:016x}"));
         request.headers_mut().insert(ORIGIN_HEADER, format_origin(origin));
+        if let Some(timestamps) = &timestamps {
+            // A groupstore limits the number of headers, which the user metadata needs.
+            request.headers_mut().remove("x-amz-user-agent");
+            request.headers_mut().insert(TIMESTAMPS_HEADER, timestamps.clone());
+        }
     }
 }
 
@@ -96,42 +124,51 @@ impl Site for S3Site {
         Ok(find_origin(&capture.take_headers()).map(|origin| origin.site_id))
     }
 
-    async fn head_object(&self, key: &str) -> TargetResult<Option<RemoteObject>> {
+    async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
         let capture = HeaderCapture::default();
         let request =
             self.client.head_object().bucket(&self.bucket_name).key(escape_key(key)).customize();
         let request = request.mutate_request(request_origin).interceptor(capture.clone());
-        // The answer to a HEAD has a status, but no error code.
         let send = async {
             match request.send().await {
                 Err(SdkError::ServiceError(error)) => match error.raw().status().as_u16() {
-                    404 => Ok(Ok(None)),
-                    400 => Ok(Err(TargetError::Rejected("the target refuses its key".into()))),
+                    404 => Ok(Some(None)),
+                    400 => Ok(None),
                     _ => Err(SdkError::ServiceError(error)),
                 },
-                result => result.map(|output| Ok(Some(output))),
+                result => result.map(|output| Some(Some(output))),
             }
         };
-        let output = run_request(0, send).await??;
+        let Some(output) = run_request(0, send).await? else {
+            return Err(self.explain_bad_request(key).await);
+        };
         let response_headers = capture.take_headers();
         let is_minio = response_headers.get("server").is_some_and(|x| x.starts_with("MinIO"));
         self.is_minio.store(is_minio, Relaxed);
         // MinIO drops a key's empty segments, so a write would change another object.
         if is_minio && (key.starts_with('/') || key.contains("//")) {
-            return Err(TargetError::Rejected("the target cannot store its key unchanged".into()));
+            return Err(TargetError::InvalidKey(
+                "the target cannot store its key unchanged".into(),
+            ));
         }
-        let Some(output) = output else { return Ok(None) };
+        let state = response_headers.get(STATE_HEADER);
+        let Some(output) = output else {
+            return Ok(RemoteKey { object: None, may_be_lost: state == Some(LOST_STATE) });
+        };
         let stored_headers =
             response_headers.iter_bytes().filter(|(name, _)| is_stored_header(name));
         let modified_time = require_field(output.last_modified, "Last-Modified")?;
-        Ok(Some(RemoteObject {
+        let object = RemoteObject {
             size: require_field(output.content_length, "Content-Length")? as u64,
             etag: parse_etag(output.e_tag())?,
             modified_unix_ms: modified_time.secs().max(0) as u64 * 1000,
             headers: normalize_headers(stored_headers),
             rewrites_headers: is_minio,
             origin: find_origin(&response_headers),
-        }))
+            tags_origin: response_headers.get(TAGS_ORIGIN_HEADER).and_then(parse_origin),
+            has_customer_key: state == Some(CUSTOMER_KEY_STATE),
+        };
+        Ok(RemoteKey { object: Some(object), may_be_lost: false })
     }
 
     async fn get_tags(&self, key: &str) -> TargetResult<Tags> {
@@ -204,7 +241,9 @@ impl Site for S3Site {
             write_id,
             expected_etag,
             expected_modified_unix_ms: None,
+            expected_timestamps: None,
             origin: UNKNOWN_ORIGIN,
+            tags_unix_ms: 0,
         };
         match self.delete_object(&write).await {
             Err(TargetError::Conflict) => Ok(()),

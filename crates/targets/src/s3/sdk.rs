@@ -44,16 +44,18 @@ const CONFLICT_CODES: [&str; 4] = [
     "PreconditionFailed",
 ];
 /// The object itself is beyond what the target accepts.
-const REJECTION_CODES: [&str; 9] = [
+const REJECTION_CODES: [&str; 5] = [
     "EntityTooLarge",
     "EntityTooSmall",
-    "InvalidObjectName",
     "InvalidTag",
-    "KeyTooLongError",
     "MetadataTooLarge",
+    "XMinioObjectExistsAsDirectory",
+];
+const INVALID_KEY_CODES: [&str; 4] = [
+    "InvalidObjectName",
+    "KeyTooLongError",
     "XMinioInvalidObjectName",
     "XMinioInvalidResourceName",
-    "XMinioObjectExistsAsDirectory",
 ];
 
 #[derive(Debug)]
@@ -183,6 +185,8 @@ where
     let description = describe_sdk_error(&error);
     if REJECTION_CODES.contains(&code) {
         TargetError::Rejected(description)
+    } else if INVALID_KEY_CODES.contains(&code) {
+        TargetError::InvalidKey(description)
     } else if CONFLICT_CODES.contains(&code) {
         TargetError::Conflict
     } else if code == "AccessDenied" {

@@ -20,6 +20,7 @@ use http::{HeaderMap, HeaderValue, StatusCode, header};
 use super::multipart::check_part_number;
 use super::{fetch_row, parse_conditions, unseal_row};
 use crate::handlers::buckets::lifecycle::insert_expiration;
+use crate::handlers::origin::describe_unreadable_key;
 use crate::pipeline::response::insert_etag;
 use crate::pipeline::{Authority, Request, RequestError, RequestResult, Service};
 use crate::server::BodyError;
@@ -132,6 +133,11 @@ fn describe_content(
 /// GetObject, or HeadObject with exactly the same status and headers.
 pub async fn read_object(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
     let head = &request.head;
+    if request.is_replica_head()
+        && let Some(response) = describe_unreadable_key(service, request).await?
+    {
+        return Ok(response);
+    }
     let mut row = fetch_row(service, request).await?;
     let is_public = request.authority == Authority::ObjectAcl || request.caller.key.is_none();
     if is_public && has_response_overrides(&head.query) {

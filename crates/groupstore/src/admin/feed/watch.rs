@@ -4,14 +4,17 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::ensure;
+use groupstore_controller::catalog::{Bucket, Query};
 use groupstore_feed::{WatchCursor, WatchItem, Watcher};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{FeedClient, REQUEST_TIMEOUT};
 
 const MIN_WATCH_RETENTION: Duration = Duration::from_secs(1);
 const MAX_WATCH_RETENTION: Duration = Duration::from_hours(24);
+/// A watcher that has been idle for this long checks whether its bucket still exists.
+const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 fn describe_item(item: WatchItem, bucket_name: &str) -> Value {
     let describe_notice =
@@ -51,8 +54,19 @@ impl FeedClient {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut watcher = Watcher::start(index, bucket.id, cursor, retention, deadline).await?;
         eprintln!("Watching {name} from --cursor {}", watcher.cursor());
+        let mut is_deleted = false;
         loop {
-            let mut line = describe_item(watcher.read_item().await, name);
+            let Ok(item) = timeout(BUCKET_CHECK_INTERVAL, watcher.read_item()).await else {
+                // The interval since the previous check has delivered the bucket's last changes.
+                ensure!(!is_deleted, "bucket={name:?} was deleted; a new one needs a new watch");
+                // An unavailable controller does not end the watch.
+                let result = self.query_catalog(Query::GetBucket(name.into())).await;
+                is_deleted = result.is_ok_and(|(_, current): (u64, Option<Bucket>)| {
+                    current.is_none_or(|current| current.id != bucket.id)
+                });
+                continue;
+            };
+            let mut line = describe_item(item, name);
             line["cursor"] = watcher.cursor().to_string().into();
             match writeln!(std::io::stdout(), "{line}") {
                 Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => return Ok(()),

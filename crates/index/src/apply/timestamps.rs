@@ -1,0 +1,93 @@
+//! Gives each change of a replicated bucket its timestamp. See [`crate::feed::RowOrigins`].
+
+use std::io;
+
+use groupstore_types::object::{ReplicaOrigin, RequestSource, Timestamps};
+use groupstore_types::{BucketId, ObjectKey};
+
+use super::versions::OpenKey;
+use super::{Applier, ApplyResult};
+use crate::feed::{encode_floor_key, encode_loss_key};
+use crate::protocol::Rejection;
+use crate::rows::ObjectRow;
+
+/// Bounds how far a wrong clock at another site can raise the timestamps of other keys.
+const MAX_FLOOR_LEAD_MS: u64 = 3_600_000;
+
+fn get_timestamps(row: Option<&ObjectRow>) -> Timestamps {
+    row.map(|row| row.get_origins().get_timestamps()).unwrap_or_default()
+}
+
+/// A replicated write applies only to the state that its sender has compared it with.
+pub(super) fn check_replica_condition(key: &OpenKey, source: RequestSource) -> ApplyResult {
+    match source {
+        RequestSource::ConditionalReplica(write)
+            if write.expected != get_timestamps(key.current.as_ref()) =>
+        {
+            Err(Rejection::PreconditionFailed.into())
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Applier<'_, '_> {
+    /// `None` unless the bucket is replicated.
+    pub(super) fn find_timestamp_floor(&self, bucket_id: BucketId) -> io::Result<Option<u64>> {
+        self.transaction.get_cached(&encode_floor_key(bucket_id))
+    }
+
+    /// Returns the origin of a change that is about to replace the state of `key`, or `None` unless
+    /// the bucket is replicated. The change must not be rejected afterwards.
+    pub(super) fn issue_origin(
+        &mut self,
+        key: &OpenKey,
+        source: RequestSource,
+    ) -> io::Result<Option<ReplicaOrigin>> {
+        let bucket_id = key.object.bucket_id;
+        let floor_unix_ms = match (self.find_timestamp_floor(bucket_id)?, source) {
+            (Some(floor_unix_ms), _) => floor_unix_ms,
+            (None, RequestSource::ConditionalReplica(_)) => {
+                self.transaction.put(encode_floor_key(bucket_id), &0_u64);
+                0
+            }
+            (None, _) => return Ok(None),
+        };
+        let replaced_unix_ms = floor_unix_ms.max(get_timestamps(key.current.as_ref()).get_max());
+        let unix_ms = self.time.unix_time_ms.max(replaced_unix_ms.saturating_add(1));
+        Ok(Some(source.get_origin().unwrap_or(ReplicaOrigin::create_local(unix_ms))))
+    }
+
+    /// A deleted key has no row, so the floor keeps its next write above the deletion's timestamp.
+    pub(super) fn raise_timestamp_floor(
+        &mut self,
+        bucket_id: BucketId,
+        unix_ms: u64,
+    ) -> io::Result<()> {
+        let now_unix_ms = self.time.unix_time_ms;
+        let unix_ms = unix_ms.min(now_unix_ms.saturating_add(MAX_FLOOR_LEAD_MS));
+        if self.find_timestamp_floor(bucket_id)?.is_some_and(|x| x.max(now_unix_ms) < unix_ms) {
+            self.transaction.put(encode_floor_key(bucket_id), &unix_ms);
+        }
+        Ok(())
+    }
+
+    /// Keeps replication from taking the removal of the unreadable `row` for a deletion.
+    pub(super) fn record_loss(&mut self, object: &ObjectKey, row: &ObjectRow) -> io::Result<()> {
+        if self.find_timestamp_floor(object.bucket_id)?.is_some() {
+            let row_key = encode_loss_key(object);
+            let stored_unix_ms = self.transaction.get(&row_key)?.unwrap_or(0);
+            let unix_ms = row.get_origins().content.modified_unix_ms;
+            self.transaction.put(row_key, &unix_ms.max(stored_unix_ms));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_timestamp_rows(&mut self, bucket_id: BucketId) -> io::Result<()> {
+        if self.find_timestamp_floor(bucket_id)?.is_some() {
+            let start = encode_floor_key(bucket_id);
+            let end = [&start[..], &[1]].concat();
+            self.transaction.delete_range(start..end);
+        }
+        Ok(())
+    }
+}

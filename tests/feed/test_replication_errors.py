@@ -1,0 +1,87 @@
+"""No error of the target makes a replication drop a change, or `compare` give up."""
+
+import pytest
+from replicated_bucket import Replication, replicate_through_proxy
+from site_proxy import Refusal
+
+from local_cluster import wait_until
+
+
+def wait_for_failure(replication):
+    return replication.source.wait_for_feed(
+        replication.bucket, lambda feed: feed["error"] or feed["is_caught_up"]
+    )
+
+
+@pytest.mark.parametrize("hides_groupstore", [False, True])
+def test_a_deletion_outlasts_a_target_that_answers_400(primary, secondary, hides_groupstore):
+    with replicate_through_proxy(primary, secondary, hides_groupstore) as (replication, proxy):
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+        proxy.inspect_request = lambda request: Refusal(400, "BadRequest")
+        replication.delete_object("photo")
+        assert not wait_for_failure(replication)["is_caught_up"]
+        proxy.inspect_request = lambda request: None
+        assert replication.check_convergence() == {}
+
+
+@pytest.mark.parametrize("methods_during_resync", [["DELETE"], ["HEAD", "DELETE"]])
+def test_a_resync_keeps_the_dead_letter_of_a_deletion(primary, secondary, methods_during_resync):
+    with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
+        bucket, refusal = replication.bucket, Refusal(403, "AccessDenied")
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+
+        def wait_with_successes(condition):
+            """The successes of another key shorten the retries of the refused one."""
+
+            def check_feed(feed):
+                replication.put_object("other")
+                return condition(feed)
+
+            return primary.wait_for_feed(bucket, check_feed)
+
+        proxy.refuse_requests(["DELETE"], "photo", refusal)
+        replication.delete_object("photo")
+        wait_with_successes(lambda feed: feed["dead_letter_count"])
+        proxy.refuse_requests(methods_during_resync, "photo", refusal)
+        replication.start("--resync")
+        wait_with_successes(lambda feed: feed["is_scanning"])
+        wait_with_successes(lambda feed: not feed["is_scanning"] and not feed["error"])
+        proxy.inspect_request = lambda request: None
+        primary.run("admin", "retry-dead-letters", bucket, "--target", replication.target)
+        assert replication.check_convergence() == {"other": b""}
+
+
+def test_a_write_with_the_previous_access_key_is_fenced(primary, secondary):
+    with replicate_through_proxy(primary, secondary) as (replication, proxy):
+        proxy.hold_next("PUT", is_silent=True)
+        replication.put_object("photo")
+        wait_until(lambda: proxy.held_request)
+        replication.create_target("--replace")
+        replication.delete_object("photo")
+        replication.wait_until_caught_up()
+        proxy.forward_request(proxy.held_request)
+        assert replication.check_convergence() == {}
+
+
+def test_an_object_with_many_metadata_entries_is_compared_and_deleted(primary, secondary):
+    replication = Replication(primary, secondary).start()
+    replication.put_object("photo", Metadata={f"{number:x}": "x" for number in range(85)})
+    replication.wait_until_caught_up()
+    assert replication.list_differences("--metadata") == {}
+    replication.delete_object("photo")
+    assert replication.check_convergence() == {}
+
+
+def test_compare_outlasts_a_deletion_between_its_requests(primary, secondary):
+    with replicate_through_proxy(primary, secondary) as (replication, proxy):
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+
+        def delete_before_tagging(request):
+            if "tagging" in request.path:
+                replication.destination_client.delete_object(Bucket=replication.bucket, Key="photo")
+
+        proxy.inspect_request = delete_before_tagging
+        assert replication.list_differences("--metadata") == {"photo": "missing_at_target"}

@@ -1,0 +1,197 @@
+"""Two sites agree on one order of a key's changes, and no scan or recheck becomes a change."""
+
+import time
+
+import pytest
+from replicated_bucket import Replication
+from site_proxy import Refusal, SiteProxy
+
+from local_cluster import wait_until
+from s3_clients import list_keys, read_object, set_versioning
+
+# Changes within one millisecond have no order.
+ORDERING_DELAY_SECONDS = 0.05
+
+
+def read_tag(replication, key):
+    tagging = replication.source_client.get_object_tagging(Bucket=replication.bucket, Key=key)
+    return tagging["TagSet"][0]["Value"]
+
+
+def put_version(replication, key, body):
+    target = {"Bucket": replication.bucket, "Key": key}
+    response = replication.source_client.put_object(**target, Body=body)
+    return target | {"VersionId": response["VersionId"]}
+
+
+def test_the_later_of_two_metadata_updates_wins(sites):
+    target = {"Bucket": sites.forward.bucket, "Key": "photo"}
+    sites.forward.put_object("photo", b"same")
+    sites.check_convergence()
+
+    def replace_metadata(replication, value):
+        replication.source_client.copy_object(
+            **target, CopySource=target, MetadataDirective="REPLACE", Metadata={"state": value}
+        )
+
+    with sites.forward_proxy.delay_requests("PUT") as requests:
+        replace_metadata(sites.forward, "earlier")
+        wait_until(lambda: requests)
+        sites.backward_proxy.is_partitioned = True
+        replace_metadata(sites.backward, "later")
+    sites.forward.wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = False
+    sites.check_convergence()
+    assert sites.forward.source_client.head_object(**target)["Metadata"] == {"state": "later"}
+
+
+def test_delayed_tags_do_not_reach_a_newer_object(sites):
+    sites.forward.put_object("photo", b"old")
+    sites.check_convergence()
+    with sites.forward_proxy.delay_requests("PUT") as requests:
+        sites.forward.set_tag("photo", "trash")
+        wait_until(lambda: requests)
+        sites.backward.put_object("photo", b"new", Tagging="album=keep")
+        sites.backward.wait_until_caught_up()
+    assert sites.check_convergence() == {"photo": b"new"}
+    assert read_tag(sites.forward, "photo") == "keep"
+
+
+def test_a_change_replaces_a_state_from_a_site_whose_clock_is_ahead(sites):
+    """The header gives both sites the object of a third one, whose clock is 10 minutes ahead."""
+    origin = f"{1:016x}:{int(time.time() * 1000) + 600_000}"
+    keys = ["overwritten", "deleted", "tagged", "recreated"]
+
+    def add_origin(request, **_):
+        request.headers["x-groupstore-origin"] = origin
+
+    client = sites.forward.source.create_client()
+    client.meta.events.register("before-sign.s3.PutObject", add_origin)
+    for key in keys:
+        client.put_object(Bucket=sites.forward.bucket, Key=key, Body=b"old")
+    sites.check_convergence()
+    sites.backward_proxy.is_partitioned = True
+    sites.backward.put_object("overwritten", b"new")
+    sites.backward.delete_object("deleted")
+    sites.backward.set_tag("tagged", "new")
+    sites.backward.delete_object("recreated")
+    sites.backward.put_object("recreated", b"new")
+    sites.backward_proxy.is_partitioned = False
+    expected = {"overwritten": b"new", "tagged": b"old", "recreated": b"new"}
+    assert sites.check_convergence() == expected
+    assert read_tag(sites.forward, "tagged") == "new"
+
+
+def test_the_deletion_of_a_version_wins_over_an_earlier_write(sites):
+    set_versioning(sites.forward.source_client, sites.forward.bucket, "Enabled")
+    sites.forward.put_object("photo", b"first")
+    version = put_version(sites.forward, "photo", b"second")
+    sites.check_convergence()
+    sites.backward_proxy.is_partitioned = True
+    sites.backward.put_object("photo", b"other")
+    time.sleep(ORDERING_DELAY_SECONDS)
+    with sites.forward_proxy.delay_requests("PUT") as requests:
+        sites.forward.source_client.delete_object(**version)
+        wait_until(lambda: requests)
+        sites.backward_proxy.is_partitioned = False
+        sites.backward.wait_until_caught_up()
+    assert sites.check_convergence() == {"photo": b"first"}
+
+
+def test_a_resync_keeps_the_pending_tags_of_the_other_site(sites):
+    sites.forward.put_object("photo", Tagging="album=trash")
+    sites.check_convergence()
+    sites.backward_proxy.is_partitioned = True
+    sites.backward.set_tag("photo", "keep")
+    sites.forward.start("--resync").wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = False
+    sites.check_convergence()
+    assert read_tag(sites.forward, "photo") == "keep"
+
+
+def test_an_expiry_spares_an_object_whose_tags_the_other_site_has_changed(sites):
+    client, bucket = sites.forward.source_client, sites.forward.bucket
+    sites.forward.put_object("copy", Tagging="album=trash")
+    sites.backward.put_object("original", Tagging="album=trash")
+    sites.forward.put_object("expired")
+    sites.check_convergence()
+    sites.backward.set_tag("expired", "trash")
+    sites.check_convergence()
+    sites.backward_proxy.is_partitioned = True
+    for key in ["copy", "original"]:
+        sites.backward.set_tag(key, "keep")
+    rule = {"Status": "Enabled", "Filter": {"Tag": {"Key": "album", "Value": "trash"}}}
+    rule["Expiration"] = {"Date": "2020-01-01T00:00:00Z"}
+    client.put_bucket_lifecycle_configuration(
+        Bucket=bucket, LifecycleConfiguration={"Rules": [rule]}
+    )
+    wait_until(lambda: not list_keys(client, bucket))
+    sites.forward.wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = False
+    assert set(sites.check_convergence()) == {"copy", "original"}
+
+
+def test_a_recheck_during_an_outage_keeps_the_later_write_of_the_other_site(sites):
+    forward, proxy = sites.forward, sites.forward_proxy
+    # The refused fence, a DELETE, starts the rechecks. Another key's success makes a dead letter.
+    proxy.refuse_requests(["PUT", "DELETE"], "photo", Refusal(500, "InternalError"))
+    forward.put_object("photo", b"old")
+
+    def has_dead_letter(feed):
+        forward.put_object("other")
+        return feed["dead_letter_count"]
+
+    forward.source.wait_for_feed(forward.bucket, has_dead_letter)
+    proxy.inspect_request = lambda request: None
+    sites.check_convergence()
+    proxy.is_partitioned = sites.backward_proxy.is_partitioned = True
+    sites.backward.put_object("photo", b"new")
+    forward.put_object("other")
+    # Outlasts the next recheck, which follows the refusal after 2, 4, 8 or 16 s.
+    forward.source.wait_for_feed(forward.bucket, lambda feed: feed["lag_seconds"] > 10)
+    proxy.is_partitioned = False
+    forward.wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = False
+    assert sites.check_convergence()["photo"] == b"new"
+
+
+@pytest.mark.parametrize("keeps_deleted", [False, True])
+def test_the_scan_of_the_way_back_revives_nothing(primary, secondary, keeps_deleted):
+    with SiteProxy(secondary.manifest["endpoints"][0]) as proxy:
+        forward = Replication(primary, secondary, proxy.url)
+        forward.start(*["--keep-deleted"] if keeps_deleted else [])
+        client, bucket = forward.source_client, forward.bucket
+        set_versioning(client, bucket, "Enabled")
+        forward.put_object("rolled back", b"good")
+        versions = [put_version(forward, key, b"mistake") for key in ["rolled back", "removed"]]
+        forward.wait_until_caught_up()
+        proxy.is_partitioned = not keeps_deleted
+        for version in versions:
+            client.delete_object(**version)
+        Replication(secondary, primary, bucket=bucket).start().wait_until_caught_up()
+        proxy.is_partitioned = False
+        forward.wait_until_caught_up()
+        assert list_keys(client, bucket) == ["rolled back"]
+        assert read_object(client, bucket, "rolled back") == b"good"
+
+
+def test_a_marker_for_an_absent_key_deletes_nothing_at_the_target(primary, secondary):
+    replication = Replication(primary, secondary).start()
+    client, bucket = replication.destination_client, replication.bucket
+    set_versioning(replication.source_client, bucket, "Enabled")
+    client.put_object(Bucket=bucket, Key="photo", Body=b"only copy")
+    time.sleep(ORDERING_DELAY_SECONDS)
+    replication.delete_object("photo")
+    replication.wait_until_caught_up()
+    assert list_keys(client, bucket) == ["photo"]
+
+
+def test_the_first_copy_gives_seeded_objects_their_tags_and_metadata(primary, secondary):
+    replication = Replication(primary, secondary)
+    options = {"tags": {"Tagging": "album=a"}, "metadata": {"Metadata": {"camera": "x"}}}
+    for key, attributes in options.items():
+        replication.put_object(key, b"photo", **attributes)
+        time.sleep(ORDERING_DELAY_SECONDS)
+        replication.destination_client.put_object(Bucket=replication.bucket, Key=key, Body=b"photo")
+    replication.start().wait_until_caught_up()
+    assert replication.list_differences("--metadata") == {}
