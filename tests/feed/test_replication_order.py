@@ -60,7 +60,7 @@ def test_delayed_tags_do_not_reach_a_newer_object(sites):
 def test_a_change_replaces_a_state_from_a_site_whose_clock_is_ahead(sites):
     """The header gives both sites the object of a third one, whose clock is 10 minutes ahead."""
     origin = f"{1:016x}:{int(time.time() * 1000) + 600_000}"
-    keys = ["overwritten", "deleted", "tagged", "recreated"]
+    keys = ["overwritten", "deleted", "tagged", "recreated", "updated"]
 
     def add_origin(request, **_):
         request.headers["x-groupstore-origin"] = origin
@@ -71,15 +71,20 @@ def test_a_change_replaces_a_state_from_a_site_whose_clock_is_ahead(sites):
         client.put_object(Bucket=sites.forward.bucket, Key=key, Body=b"old")
     sites.check_convergence()
     sites.backward_proxy.is_partitioned = True
+    updated = {"Bucket": sites.forward.bucket, "Key": "updated"}
+    sites.backward.source_client.copy_object(
+        **updated, CopySource=updated, MetadataDirective="REPLACE", Metadata={"state": "new"}
+    )
     sites.backward.put_object("overwritten", b"new")
     sites.backward.delete_object("deleted")
     sites.backward.set_tag("tagged", "new")
     sites.backward.delete_object("recreated")
     sites.backward.put_object("recreated", b"new")
     sites.backward_proxy.is_partitioned = False
-    expected = {"overwritten": b"new", "tagged": b"old", "recreated": b"new"}
+    expected = {"overwritten": b"new", "tagged": b"old", "recreated": b"new", "updated": b"old"}
     assert sites.check_convergence() == expected
     assert read_tag(sites.forward, "tagged") == "new"
+    assert sites.forward.source_client.head_object(**updated)["Metadata"] == {"state": "new"}
 
 
 def test_the_deletion_of_a_version_wins_over_an_earlier_write(sites):

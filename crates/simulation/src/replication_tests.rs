@@ -1,5 +1,6 @@
 //! Races of a replication's resynchronization, which need exact timing.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -27,6 +28,7 @@ const START_DURATION: Duration = Duration::from_millis(300);
 const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// Enough for a consumer to handle a request and to save its checkpoint.
 const QUERY_DELAY: Duration = Duration::from_millis(1500);
+const CLOCK_STEP_MS: u64 = 86_400_000;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns a cluster whose empty bucket has a replication that has caught up.
@@ -133,5 +135,31 @@ fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::R
         ensure!(matches!(contents[..], [State::Present(_), State::Absent]), "{key}: {contents:?}");
     }
     ensure!(world.targets.state.lock().gap_count > 0, "no feed entry was lost");
+    Ok(())
+}
+
+#[test]
+fn a_scan_replaces_a_copy_from_before_the_clocks_were_set_back() -> anyhow::Result<()> {
+    let mut world = start_cluster(1)?;
+    let write = |world: &mut World, action| {
+        let request_id = world.random.draw_number(0..u128::MAX);
+        let request = VersionedRequest { key: "key".into(), request_id, action };
+        world.call_gateway(|gateway| gateway.write_version(request))
+    };
+    write(&mut world, VersionedAction::Put("old".into()))?;
+    world.run_for(CATCH_UP_DURATION)?;
+    for host in &world.hosts {
+        host.system.unix_time_ms.fetch_sub(CLOCK_STEP_MS, Ordering::Relaxed);
+    }
+    world.run_for(CATCH_UP_DURATION)?;
+    // The gap leaves both changes to the scan.
+    write(&mut world, VersionedAction::Delete { version_id: None })?;
+    write(&mut world, VersionedAction::Put("new".into()))?;
+    run_action(&mut world, ShardId(0), Action::Trim { retention_ms: 0 })?;
+    world.run_for(CATCH_UP_DURATION)?;
+    world.call_gateway(Gateway::check_subscriptions)?;
+    let targets = world.targets.state.lock();
+    let contents = Vec::from_iter(targets.replica_states["key"].iter().map(|state| state.content));
+    ensure!(matches!(contents[..], [State::Present(_), State::Present(_)]), "{contents:?}");
     Ok(())
 }

@@ -5,17 +5,15 @@ client then overwrites, deletes or tags it there. No two changes are concurrent.
 skew.
 """
 
-import subprocess
+from pathlib import Path
 
 from sites import BUCKET, IS_CONTROL, Site, connect_sites, read_body, run_case, wait_until_caught_up
 from support import wait_until
 
 
 def check_convergence(directory, stack):
-    library = subprocess.check_output(
-        ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True
-    )
-    environment = {"LD_PRELOAD": library.strip(), "FAKETIME": "+0" if IS_CONTROL else "-3"}
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    environment = {"LD_PRELOAD": str(library), "FAKETIME": "+0" if IS_CONTROL else "-3"}
     environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1"}
     first = stack.enter_context(Site(directory / "first", 17500))
     second = stack.enter_context(Site(directory / "second", 17700, environment=environment))

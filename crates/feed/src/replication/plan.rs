@@ -24,7 +24,6 @@ pub const ONLY_AT_TARGET_REASON: &str =
     "only the target has it; `replicate --resync --prune` deletes such keys";
 const REMOVED_AT_ORIGIN_REASON: &str = "it was written at the target, which no longer has it; \
     `replicate --resync --prune` copies such objects back";
-const LATER_COPY_REASON: &str = "the target has a later version that this site has lost";
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Plan {
@@ -127,13 +126,7 @@ impl KeyState<'_> {
             return Plan::Skip(UNREPLICABLE_REASON);
         }
         if !is_seeded && !self.is_later(origins.content, remote.origin) {
-            if !self.is_own_copy(remote) {
-                return Plan::Superseded;
-            }
-            // This site's feed orders its own changes, also across a restore or a step of its clock.
-            if self.cause.content_unix_ms == 0 {
-                return Plan::Skip(LATER_COPY_REASON);
-            }
+            return Plan::Superseded;
         }
         if has_customer_key {
             // The target must not keep serving what the client has replaced or encrypted.
@@ -259,8 +252,14 @@ impl KeyState<'_> {
 
     /// Whether the state with the origin `local` replaces that with the origin `remote`. Of equal
     /// timestamps, a copy yields to its original, and otherwise the site with the lower ID yields.
+    ///
+    /// This site's log orders its own states, so they need no timestamps. Those can fall if a key is
+    /// deleted and written again after a clock was set back.
     fn is_later(&self, local: ReplicaOrigin, remote: Option<ReplicaOrigin>) -> bool {
         let Some(remote) = remote else { return true };
+        if self.is_own(remote) && !self.is_target(local) {
+            return true;
+        }
         let order = (local.modified_unix_ms.cmp(&remote.modified_unix_ms))
             .then(self.is_own(remote).cmp(&self.is_target(local)))
             .then(Some(self.subscription.site_id).cmp(&self.target_site_id));

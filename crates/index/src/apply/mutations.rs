@@ -4,7 +4,7 @@
 
 use std::io;
 
-use groupstore_types::object::RequestSource;
+use groupstore_types::object::{ReplicaOrigin, RequestSource};
 use groupstore_types::{ObjectKey, VersionId, Versioning};
 
 use super::deletions::Deleter;
@@ -152,6 +152,7 @@ impl Applier<'_, '_> {
         if source.value.customer_key_check.is_some() {
             return Err(Rejection::CustomerKeyRequired.into());
         }
+        let origin = self.issue_origin(key, request.source)?;
         let value = if self.get_versioning(key.object)? == Versioning::Unversioned {
             // The new row takes the content over, so it is not released.
             self.replace_current(key, None)?;
@@ -161,7 +162,7 @@ impl Applier<'_, '_> {
         };
         let value = ObjectValue { attributes: replace(value.attributes), ..value };
         let row = self.create_row(key.object, request, value, None)?;
-        Ok(self.store_object(key, row, ChangeKind::Copy)?)
+        Ok(self.store_with_origin(key, row, ChangeKind::Copy, origin)?)
     }
 
     /// Returns the value of `source` for another version of the same key.
@@ -200,10 +201,22 @@ impl Applier<'_, '_> {
     fn store_object(
         &mut self,
         key: &mut OpenKey,
-        mut row: ObjectRow,
+        row: ObjectRow,
         kind: ChangeKind,
     ) -> io::Result<Receipt> {
-        if let Some(origin) = self.issue_origin(key, row.request.source)?
+        let origin = self.issue_origin(key, row.request.source)?;
+        self.store_with_origin(key, row, kind, origin)
+    }
+
+    /// `origin` is from [`Self::issue_origin`], while `key` still had the replaced row.
+    fn store_with_origin(
+        &mut self,
+        key: &mut OpenKey,
+        mut row: ObjectRow,
+        kind: ChangeKind,
+        origin: Option<ReplicaOrigin>,
+    ) -> io::Result<Receipt> {
+        if let Some(origin) = origin
             && row.request.source.get_origin().is_none()
         {
             row.set_origins(RowOrigins::from_write(origin));

@@ -11,7 +11,7 @@ use crate::feed::{encode_floor_key, encode_loss_key};
 use crate::protocol::Rejection;
 use crate::rows::ObjectRow;
 
-/// Bounds how far a wrong clock at another site can raise the timestamps of other keys.
+/// Bounds how far a wrong clock, at either site, can raise the timestamps of other keys.
 const MAX_FLOOR_LEAD_MS: u64 = 3_600_000;
 
 fn get_timestamps(row: Option<&ObjectRow>) -> Timestamps {
@@ -33,7 +33,13 @@ pub(super) fn check_replica_condition(key: &OpenKey, source: RequestSource) -> A
 impl Applier<'_, '_> {
     /// `None` unless the bucket is replicated.
     pub(super) fn find_timestamp_floor(&self, bucket_id: BucketId) -> io::Result<Option<u64>> {
-        self.transaction.get_cached(&encode_floor_key(bucket_id))
+        let floor_unix_ms = self.transaction.get_cached(&encode_floor_key(bucket_id))?;
+        // A floor above the limit is from before this site's clock was set back.
+        Ok(floor_unix_ms.map(|unix_ms| if unix_ms > self.get_max_floor() { 0 } else { unix_ms }))
+    }
+
+    fn get_max_floor(&self) -> u64 {
+        self.time.unix_time_ms.saturating_add(MAX_FLOOR_LEAD_MS)
     }
 
     /// Returns the origin of a change that is about to replace the state of `key`, or `None` unless
@@ -64,7 +70,7 @@ impl Applier<'_, '_> {
         unix_ms: u64,
     ) -> io::Result<()> {
         let now_unix_ms = self.time.unix_time_ms;
-        let unix_ms = unix_ms.min(now_unix_ms.saturating_add(MAX_FLOOR_LEAD_MS));
+        let unix_ms = unix_ms.min(self.get_max_floor());
         if self.find_timestamp_floor(bucket_id)?.is_some_and(|x| x.max(now_unix_ms) < unix_ms) {
             self.transaction.put(encode_floor_key(bucket_id), &unix_ms);
         }
@@ -78,6 +84,7 @@ impl Applier<'_, '_> {
             let stored_unix_ms = self.transaction.get(&row_key)?.unwrap_or(0);
             let unix_ms = row.get_origins().content.modified_unix_ms;
             self.transaction.put(row_key, &unix_ms.max(stored_unix_ms));
+            self.raise_timestamp_floor(object.bucket_id, unix_ms)?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! Invariant: in a bucket that has a timestamp floor, each change by a client gets a timestamp above
 //! those of the state that it replaces, whatever the clocks show. A replicated change keeps the
 //! timestamps of its original. A bucket gets its floor when it is first replicated in either direction.
+//! An absent key has no timestamps, so its next write only exceeds the floor, which is bounded.
 
 use std::io;
 
