@@ -48,6 +48,7 @@ impl Placement {
     }
 
     /// Ranks the disks by a hash, so a group keeps its disks, and a lost disk affects few groups.
+    /// Those that lacked space come last, by the time of that failure, so retries reach every disk.
     /// Returns fewer than `parity_count + 1` if fewer failure domains work.
     pub fn choose_disks(&self, map: &ClusterMap) -> Vec<DiskId> {
         let mut disks = Vec::from_iter(list_usable_disks(map).filter(|(disk_id, disk)| {
@@ -59,12 +60,23 @@ impl Placement {
         disks.sort_by_cached_key(|(disk_id, DiskEntry { space, .. })| {
             let is_nearly_full = space.free_bytes < space.capacity_bytes / 100 * MIN_FREE_PERCENT;
             let seed = self.group_id.0.into();
-            (is_nearly_full, XxHash3_64::oneshot_with_seed(seed, &disk_id.0.to_le_bytes()))
+            let failure = self.failures.get(disk_id).filter(|failure| failure.is_out_of_space);
+            let out_of_space_at = failure.map(|failure| failure.time);
+            (
+                out_of_space_at,
+                is_nearly_full,
+                XxHash3_64::oneshot_with_seed(seed, &disk_id.0.to_le_bytes()),
+            )
         });
         let mut domains = BTreeSet::new();
         disks.retain(|(_, disk)| domains.insert(map.get_failure_domain(disk)));
         let copy_count = MAX_COPY_COUNT.min(usize::from(map.settings.parity_count) + 1);
         disks.into_iter().take(copy_count).map(|(disk_id, _)| *disk_id).collect()
+    }
+
+    /// Once the archive is current, old failures must not count toward [`Self::is_out_of_space`].
+    pub fn remove_expired_failures(&mut self) {
+        self.failures.retain(|_, failure| failure.time.elapsed() < EXCLUSION_PERIOD);
     }
 
     /// Whether every disk that could take the archive has refused it for lack of space.

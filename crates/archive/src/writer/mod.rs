@@ -258,6 +258,7 @@ impl Writer {
                 self.start_snapshot(map)?;
             } else {
                 self.abandoned_snapshot_count = 0;
+                self.placement.remove_expired_failures();
             }
         }
         let start = Instant::now();
