@@ -42,7 +42,7 @@ class ArchivedCluster(ConfiguredCluster):
         started_at = time.monotonic()
         while time.monotonic() < started_at + duration_seconds:
             self.run_admin("rotate-data-key")
-            self.run_admin("encrypt-objects", "--rekey")
+            self.run_admin("encrypt-objects", "--rekey", "--no-backup")
             self.run_admin("reclaim")
 
     def start_waiting_storage_nodes(self):

@@ -87,8 +87,11 @@ def test_objects_are_encrypted_and_stay_readable_through_a_rotation(cluster):
     assert cluster.count_chunks() == {"older": 20, "current": 21}
     assert cluster.read_listed_objects() > set(keys)
 
-    assert cluster.run_admin("encrypt-objects")["rewritten_chunk_count"] == 0
-    assert cluster.run_admin("encrypt-objects", "--rekey")["rewritten_chunk_count"] == 20
+    assert cluster.run_admin("encrypt-objects", "--no-backup")["rewritten_chunk_count"] == 0
+    assert (
+        cluster.run_admin("encrypt-objects", "--rekey", "--no-backup")["rewritten_chunk_count"]
+        == 20
+    )
     assert cluster.count_chunks() == {"older": 0, "current": 41}
     assert cluster.read_listed_objects() > set(keys)
 
@@ -181,9 +184,9 @@ def test_objects_of_format_2_are_encrypted_online(old_directory):
         expected = describe_objects()
         markers = [body[:32] for _, body in expected if len(body) >= 32]
         assert all(is_on_storage_disks(old_directory, marker) for marker in markers)
-        report = json.loads(run_local_admin(cluster, "encrypt-objects"))
+        report = json.loads(run_local_admin(cluster, "encrypt-objects", "--no-backup"))
         assert report["rewritten_chunk_count"] == report["unencrypted_chunk_count"] > 100
-        report = json.loads(run_local_admin(cluster, "encrypt-objects"))
+        report = json.loads(run_local_admin(cluster, "encrypt-objects", "--no-backup"))
         assert report["rewritten_chunk_count"] == report["unencrypted_chunk_count"] == 0
         run_local_admin(cluster, "reclaim")
         assert not any(is_on_storage_disks(old_directory, marker) for marker in markers)

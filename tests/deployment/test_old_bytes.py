@@ -18,7 +18,7 @@ def test_plaintext_is_gone_once_the_command_succeeds(tmp_path):
         bodies = [read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)]
         markers = [body[:MARKER_LENGTH] for body in bodies if len(body) >= MARKER_LENGTH]
         assert markers and all(is_on_storage_disks(cluster.directory, text) for text in markers)
-        report = json.loads(run_local_admin(cluster, "encrypt-objects"))
+        report = json.loads(run_local_admin(cluster, "encrypt-objects", "--no-backup"))
         assert not any(is_on_storage_disks(cluster.directory, text) for text in markers)
         assert report["not_erased"]["nodes"] == []
 
@@ -46,11 +46,13 @@ def test_rekey_erases_the_old_ciphertext_and_fails_while_it_cannot(tmp_path):
         wait_until(uses_new_key)
         node = cluster.list_nodes("storage")[0]
         cluster.kill_nodes([node])
-        result = cluster.run_admin("encrypt-objects", "--rekey", f"--cluster={tmp_path}")
+        result = cluster.run_admin(
+            "encrypt-objects", "--rekey", "--no-backup", f"--cluster={tmp_path}"
+        )
         assert result.returncode == 1 and "not yet erased" in result.stderr
         assert json.loads(result.stdout)["not_erased"] is None
         cluster.restart_node(node)
-        arguments = "encrypt-objects", "--rekey", f"--cluster={tmp_path}"
+        arguments = "encrypt-objects", "--rekey", "--no-backup", f"--cluster={tmp_path}"
         wait_until(lambda: cluster.run_admin(*arguments).returncode == 0)
         assert not is_on_storage_disks(tmp_path, sample)
         assert read_object(client, BUCKET, "old-photo") == bytes(5000)

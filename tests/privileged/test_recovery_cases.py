@@ -1,13 +1,14 @@
 """Runs the cases of recovery and the index archive."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
-    Case("recovery/full_cluster_never_reclaims", 60, TIMING_BUG),
-    Case("recovery/former_replica_replaces_archive", 60, TIMING_BUG),
-    Case("operations/rekey_ignores_old_release_backup", 60, KNOWN_BUG),
-    Case("recovery/restore_forgets_the_backup", 60, KNOWN_BUG),
+    Case("recovery/full_cluster_never_reclaims", 100),
+    Case("recovery/former_replica_replaces_archive", 100),
+    Case("operations/rekey_ignores_old_release_backup", 40),
+    Case("recovery/restore_forgets_the_backup", 40),
+    Case("recovery/rotation_during_rekey", 40),
     Case("known/reclamation_stops_until_disks_fill", 60, TIMING_BUG),
     Case("known/index_rollback_frees_live_bytes", 60, TIMING_BUG),
     Case("known/recreated_mirror_directory", 60, TIMING_BUG),

@@ -66,7 +66,7 @@ def test_rekeying_rewrites_noncurrent_versions(tmp_path):
         chunk_count = encrypt_objects("--dry-run")["current_key_chunk_count"]
         assert chunk_count >= len(cluster.versions)
         cluster.check_admin("rotate-data-key")
-        assert encrypt_objects("--rekey")["rewritten_chunk_count"] == chunk_count
+        assert encrypt_objects("--rekey", "--no-backup")["rewritten_chunk_count"] == chunk_count
         assert encrypt_objects("--dry-run")["older_key_chunk_count"] == 0
         cluster.check_admin("reclaim")
         cluster.verify_objects()

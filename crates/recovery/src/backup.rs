@@ -125,11 +125,15 @@ pub(crate) async fn read_page(
     result.map_err(|error| Error::Damaged { file_name, offset, reason: error.to_string() })
 }
 
-/// Fails if the cluster has been backed up, but its latest backup lacks `current_key_id`. Objects
-/// that are rewritten under that key would be lost in a restore, although the backup lists them.
+/// Fails unless the latest backup is known to hold `current_key_id`. Otherwise, objects that are
+/// rewritten under that key would be lost in a restore, although the backup lists them.
+///
+/// A missing record does not show that there is no backup: releases before format 4 wrote none, and
+/// a recovery can lose it. Only the operator can state that, with `has_no_backup`.
 pub async fn check_key_backed_up(
     controller: &ControllerClient,
     current_key_id: Option<DataKeyId>,
+    has_no_backup: bool,
 ) -> Result<(), Error> {
     match controller.run_query(&Query::GetLatestBackup, compute_deadline()).await? {
         Some(BackupRecord { data_key_id })
@@ -137,6 +141,7 @@ pub async fn check_key_backed_up(
         {
             Err(Error::KeyNotBackedUp)
         }
+        None if !has_no_backup => Err(Error::BackupNotRecorded),
         _ => Ok(()),
     }
 }

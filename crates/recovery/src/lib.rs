@@ -51,6 +51,11 @@ pub enum Error {
          objects; run `groupstore admin backup` first"
     )]
     KeyNotBackedUp,
+    #[error(
+        "no backup is recorded, and one from before an upgrade or a recovery may lack the current \
+         data key; run `groupstore admin backup` first, or add --no-backup if you keep none"
+    )]
+    BackupNotRecorded,
     #[error("every shard has a voter on --index-nodes")]
     NoLostShard,
     #[error(

@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_archive::Archive;
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{RaftGroupImport, RecoveryError};
@@ -18,6 +17,7 @@ use groupstore_controller::{ClusterMap, Role};
 
 use crate::archive::{GroupCopy, copy_group};
 use crate::backup::ProgressCallback;
+use crate::quorum::discover_archive;
 use crate::restore::import_pages;
 use crate::{Error, MAX_CONCURRENT_GROUPS, Survivors, compute_deadline};
 
@@ -51,11 +51,8 @@ impl LostShards {
         if group_ids.is_empty() {
             return Err(Error::NoLostShard);
         }
-        let addresses =
-            Vec::from_iter(map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()));
-        let archive =
-            Archive::discover(controller.rpc_client(), &addresses, mirror_address).await?;
-        let missing_node_names = archive.list_missing_nodes(&map)?;
+        let (archive, missing_node_names) =
+            discover_archive(controller.rpc_client(), &map, mirror_address).await?;
         let copies = stream::iter(group_ids)
             .map(|group_id| copy_group(&archive, group_id, &*disk, report_progress));
         let copies = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;

@@ -1,21 +1,40 @@
 //! Returns groups to service from the replicas that survive.
 //!
 //! Invariant: a group that has a leader, or a majority of its voters among the survivors, is never
-//! reconfigured.
+//! reconfigured. Neither is a shard whose survivors were all replaced and are older than its archive.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::try_join_all;
+use groupstore_archive::{Archive, ArchiveError};
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::{DeclareIntact, GetStatus, Peer, ReplicaStatus, WaitReason};
 use groupstore_consensus::recovery::force_membership;
 use groupstore_controller::protocol::Command;
 use groupstore_controller::{
-    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient,
+    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient, Role,
 };
 use groupstore_rpc::Client;
+use tokio::time::Instant;
 
 use crate::{Error, compute_deadline};
+
+/// Short, because the controller may have lost its quorum too.
+const MAP_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Also returns the names of the storage nodes that did not answer.
+pub(crate) async fn discover_archive(
+    client: &Client,
+    map: &ClusterMap,
+    mirror_address: Option<&str>,
+) -> Result<(Archive, Vec<String>), Error> {
+    let addresses =
+        Vec::from_iter(map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()));
+    let archive = Archive::discover(client, &addresses, mirror_address).await?;
+    let missing_node_names = archive.list_missing_nodes(map)?;
+    Ok((archive, missing_node_names))
+}
 
 /// The index nodes that the operator listed, and their replicas.
 pub struct Survivors {
@@ -93,6 +112,56 @@ impl Survivors {
         groups.into_iter().filter_map(assess_group).collect()
     }
 
+    /// Omits the shards that only replaced replicas hold, so that they count as lost. Does nothing
+    /// while the controller is unavailable; [`Self::recover_quorums`] checks again once it answers.
+    pub async fn exclude_former_replicas(
+        &mut self,
+        mirror_address: Option<&str>,
+    ) -> Result<(), Error> {
+        let first_group_id = self.list_lost_quorums().first().map(|quorum| quorum.group_id);
+        if first_group_id.is_some_and(|group_id| group_id != CONTROLLER_RAFT_GROUP_ID)
+            && let Ok(map) = self.controller.fetch_map(Instant::now() + MAP_PROBE_TIMEOUT).await
+        {
+            self.exclude_unmapped_replicas(&map, mirror_address).await?;
+        }
+        Ok(())
+    }
+
+    /// A replica that was replaced while it was down still lists itself as a voter. `map` can be
+    /// outdated too, so a replica that it omits remains if the archive has nothing newer.
+    async fn exclude_unmapped_replicas(
+        &mut self,
+        map: &ClusterMap,
+        mirror_address: Option<&str>,
+    ) -> Result<(), Error> {
+        let mut quorums = self.list_lost_quorums();
+        quorums.retain(|quorum| {
+            let voters = &map.groups[usize::from(quorum.group_id.0)];
+            quorum.group_id != CONTROLLER_RAFT_GROUP_ID
+                && !quorum.surviving_voters.iter().any(|peer| voters.contains(&peer.node_id))
+        });
+        if quorums.is_empty() {
+            return Ok(());
+        }
+        let (archive, _) =
+            discover_archive(self.controller.rpc_client(), map, mirror_address).await?;
+        for LostQuorum { group_id, .. } in quorums {
+            let archived_index = match archive.open_group(group_id).await {
+                Ok(group) => group.get_last_index(),
+                Err(ArchiveError::Missing(_)) => continue,
+                // The archive's end is unknown. `restore-shards` reports why, or reads the mirror.
+                Err(_) => u64::MAX,
+            };
+            let is_outdated = self.list_replicas().all(|(_, replica)| {
+                replica.group_id != group_id || replica.last_index < archived_index
+            });
+            for (_, replicas) in self.nodes.iter_mut().filter(|_| is_outdated) {
+                replicas.retain(|replica| replica.group_id != group_id);
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn list_groups_without_voter(&self, map: &ClusterMap) -> BTreeSet<RaftGroupId> {
         let mut missing = BTreeSet::from_iter((0..).map(RaftGroupId).take(map.groups.len()));
         for (peer, replica) in self.list_replicas() {
@@ -105,25 +174,22 @@ impl Survivors {
 
     /// Makes the surviving voters of each lost quorum its only voters. Can be repeated after an
     /// interruption.
-    pub async fn recover_quorums(&self) -> Result<(), Error> {
+    pub async fn recover_quorums(mut self) -> Result<(), Error> {
+        let client = self.controller.rpc_client().clone();
         let force = async |quorum: &LostQuorum| {
-            force_membership(
-                self.controller.rpc_client(),
-                quorum.group_id,
-                &quorum.surviving_voters,
-            )
-            .await
+            force_membership(&client, quorum.group_id, &quorum.surviving_voters).await
         };
-        let quorums = self.list_lost_quorums();
-        let mut quorums = quorums.iter().peekable();
-        if let Some(quorum) = quorums.next_if(|quorum| quorum.group_id == CONTROLLER_RAFT_GROUP_ID)
-        {
+        let is_controller = |quorum: &&LostQuorum| quorum.group_id == CONTROLLER_RAFT_GROUP_ID;
+        if let Some(quorum) = self.list_lost_quorums().iter().find(is_controller) {
             force(quorum).await?;
         }
+        // Reads the archive before the next command restarts the storage nodes.
+        let map = self.controller.fetch_map(compute_deadline()).await?;
+        self.exclude_unmapped_replicas(&map, None).await?;
         // Unconditional, because an interrupted run may have forced the controller already.
         let recover = Command::Recover { id_floor: 0, index_nodes: None };
         let map: ClusterMap = self.controller.run_command(&recover, compute_deadline()).await?;
-        for quorum in quorums {
+        for quorum in self.list_lost_quorums().iter().filter(|quorum| !is_controller(quorum)) {
             force(quorum).await?;
         }
 

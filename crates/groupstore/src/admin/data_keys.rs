@@ -42,6 +42,9 @@ pub struct EncryptOptions {
     /// Also encrypt objects that use an older data key again, with the current one
     #[arg(long)]
     rekey: bool,
+    /// State that you keep no backup of this cluster; a recorded backup is still checked
+    #[arg(long)]
+    no_backup: bool,
     /// Only count the chunks
     #[arg(long)]
     dry_run: bool,
@@ -139,6 +142,11 @@ impl Command {
     }
 }
 
+/// Only the key that was current at the start is known to be in the latest backup.
+#[derive(Debug, thiserror::Error)]
+#[error("the data key was rotated, so the remaining chunks are unchanged; repeat the command")]
+struct KeyRotatedError;
+
 struct Encryption {
     index: MaintenanceIndex,
     blobs: BlobClient,
@@ -152,7 +160,7 @@ impl EncryptOptions {
         let index = controller.create_index_client(&map);
         let current_key_id = fetch_keys(&controller).await?.last().map(|entry| entry.key.id);
         if !self.dry_run {
-            check_key_backed_up(&controller, current_key_id).await?;
+            check_key_backed_up(&controller, current_key_id, self.no_backup).await?;
         }
         let blobs = BlobClient::start(controller.rpc_client().clone(), controller.watch_map(map))
             .with_key_source(ClusterKeys::start(controller.clone(), index.clone()));
@@ -180,6 +188,7 @@ impl EncryptOptions {
                 while let Some((result, owner)) = rewrites.next().await {
                     match result {
                         Ok(()) => report.rewritten_chunk_count += 1,
+                        Err(error) if error.is::<KeyRotatedError>() => return Err(error),
                         Err(error) => {
                             report.failed_chunk_count += 1;
                             bar.suspend(|| eprintln!("cannot encrypt {:?}: {error}", owner.object));
@@ -234,6 +243,8 @@ impl Encryption {
 
     async fn replace_chunk(&self, owner: &ChunkOwner, expected: Chunk) -> anyhow::Result<()> {
         let relocated = self.blobs.reseal_chunk(owner, &expected, compute_deadline()).await?;
+        let key_id = relocated.seal.map(|seal| seal.key_id);
+        ensure!(self.current_key_id.is_none() || key_id == self.current_key_id, KeyRotatedError);
         let relocation = Relocation { owner: owner.clone(), expected, relocated };
         let shard_id = self.index.client.find_shard(&owner.object);
         Ok(self

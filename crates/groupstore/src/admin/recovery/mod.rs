@@ -287,14 +287,15 @@ impl RecoveryOptions {
     }
 
     async fn restore_shards(self, from_mirror: bool, directory: &Path) -> anyhow::Result<()> {
-        let survivors = self.fetch_survivors().await?;
+        let mirror_address = self.select_mirror_address(from_mirror);
+        let mut survivors = self.fetch_survivors().await?;
+        survivors.exclude_former_replicas(mirror_address).await.context("nothing was changed")?;
         ensure!(
             survivors.list_lost_quorums().is_empty(),
             "nothing was changed: some groups lack a majority; run `groupstore admin \
              recover-quorum` first"
         );
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let mirror_address = self.select_mirror_address(from_mirror);
         let shards = LostShards::copy_from_archive(
             survivors,
             mirror_address,
@@ -343,7 +344,8 @@ impl RecoveryOptions {
     }
 
     async fn recover_quorums(self) -> anyhow::Result<()> {
-        let survivors = self.fetch_survivors().await?;
+        let mut survivors = self.fetch_survivors().await?;
+        survivors.exclude_former_replicas(None).await.context("nothing was changed")?;
         let quorums = survivors.list_lost_quorums();
         ensure!(
             !quorums.is_empty(),

@@ -1,0 +1,19 @@
+# `recover-quorum` revived a replaced replica
+
+**Found by** the independent check of recovery, a model.
+
+**Symptom.** An index node was down until its replicas were replaced. One of those shards later lost all three voters, and
+the operator started the old node. `restore-shards` demanded `recover-quorum`, which continued from the old replica:
+46 of 300 PUTs were lost, and 17 of 100 deleted objects returned, although the archive was current.
+
+**Cause.** Both commands trusted a replica's own list of voters.
+
+**Fix.** If the controller's map lists none of a shard's surviving voters, both commands compare them with the archive.
+If it is ahead, or its end cannot be read, the shard counts as lost, and `restore-shards` restores it.
+
+**Not covered.** A replaced replica of the controller itself: no map can be read without the controller. A replica is
+also still used if the storage nodes have no archive of its shard, even if a mirror has one.
+
+**Cost.** In that situation, `recover-quorum` needs as many storage nodes as a restore does.
+
+**Test.** The case `recovery/former_replica_replaces_archive`.
