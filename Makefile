@@ -12,6 +12,7 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($$(nproc) + 5) / 6 )))
 # These load the machine's cores or its disk to the limit, so they run alone.
 SATURATING_TESTS := tests/test_bench_command.py tests/test_durability.py \
 	$(addprefix tests/gateway/,test_admission.py test_held_memory.py test_overload.py test_paced_clients.py test_slow_clients.py) \
+	$(wildcard tests/gateway/test_running_*.py) \
 	$(addprefix tests/faults/,test_index_memory.py test_memory_budgets.py test_slow_replica.py test_storage_limits.py)
 # These need programs from conda-forge, and so micromamba.
 MINIO_TESTS := $(wildcard tests/feed/test_minio_*.py)

@@ -6,10 +6,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 @parametrize_cases(
     Case("history/downloads_cut_after_stall", 76, TIMING_BUG),
     Case("overload/paused_downloads_block_reads", 60, TIMING_BUG),
-    Case("history/running_uploads_cut_for_memory", 25, TIMING_BUG),
-    Case("overload/upload_cut_for_memory", 60, TIMING_BUG),
-    Case("overload/large_puts_never_finish", 60, TIMING_BUG),
-    Case("overload/single_copy_refused", 60, TIMING_BUG),
+    Case("overload/single_copy_refused", 60),
     Case("access/policy_condition_blocks_gateway", 35, TIMING_BUG),
     Case("history/download_cut_after_node_removals", 59, TIMING_BUG),
     Case("storage/download_during_removal", 49, TIMING_BUG),

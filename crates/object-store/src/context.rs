@@ -1,7 +1,8 @@
 //! The deadline, the admission slot and the stage times of one request.
 //!
 //! Invariant: all steps of a request share one deadline. Only a wait for the client moves it, and
-//! each further chunk of a long body restarts it. A request holds no slot while its client is slow.
+//! each further chunk of a long body restarts it, as does the cluster's progress while that body waits
+//! in a queue. A request holds no slot while its client is slow.
 
 use std::mem::{replace, take};
 use std::pin::pin;
@@ -12,8 +13,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::admission::{Claim, Gate, KeyLimiter, Slot, SlotOutcome};
+use crate::admission::{Claim, Entry, Gate, KeyLimiter, Slot, SlotOutcome, WorkKind};
+use crate::stages::RequestStage;
 use crate::thresholds::{MIN_CLIENT_GRACE, REQUEST_TIMEOUT};
+use crate::transfer::ProgressClock;
 use crate::{RefusalReason, RequestClass, RequestSize, StageTimes};
 
 /// What every step of a request receives. Dropping it releases the request's slot.
@@ -78,6 +81,17 @@ impl RequestContext {
         self.state.lock().deadline = create_deadline();
     }
 
+    /// Restarts the timeout at the latest progress, if that ends it later. Returns the new deadline.
+    pub(crate) fn extend_deadline(&self, progress: &ProgressClock) -> Instant {
+        let deadline = &mut self.state.lock().deadline;
+        *deadline = progress.extend_deadline(*deadline);
+        *deadline
+    }
+
+    pub(crate) fn has_quiet_key(&self) -> bool {
+        self.access_ticket(|ticket| ticket.claim.has_quiet_key()) == Some(true)
+    }
+
     pub fn get_stage_times(&self) -> StageTimes {
         self.state.lock().stage_times
     }
@@ -140,6 +154,32 @@ impl RequestContext {
         size: RequestSize,
         deadline: Instant,
     ) -> Result<Option<Slot>, RefusalReason> {
+        let wait = async |gate: &Gate, entry| gate.wait_for_slot(self, entry, deadline, None).await;
+        self.take_slot(size, WorkKind::WholeRequest, wait).await
+    }
+
+    /// Like [`Self::admit_chunk`], but for a long upload, which waits until the cluster stalls.
+    pub(crate) async fn admit_running_chunk(
+        &self,
+        length: usize,
+        deadline: Instant,
+        progress: &ProgressClock,
+    ) -> Result<Option<Slot>, RefusalReason> {
+        let wait = async |_: &Gate, entry: Entry| {
+            let start = Instant::now();
+            let slot = progress.run_until_stall(deadline, entry.into_slot()).await;
+            self.record_stage(RequestStage::Admission, start);
+            slot.ok_or(RefusalReason::ClusterBusy)
+        };
+        self.take_slot(RequestSize::Bytes(length), WorkKind::RunningChunk, wait).await
+    }
+
+    async fn take_slot(
+        &self,
+        size: RequestSize,
+        kind: WorkKind,
+        wait_for_slot: impl AsyncFnOnce(&Gate, Entry) -> Result<Slot, RefusalReason>,
+    ) -> Result<Option<Slot>, RefusalReason> {
         let slot_count = size.count_slots();
         let (mut own_slot, gate, claim, client_wait, is_first, counted_slot_count);
         {
@@ -154,9 +194,9 @@ impl RequestContext {
         let mut slot = match own_slot.take_if(|slot| slot.claim.slot_count == slot_count) {
             Some(slot) => slot,
             None => {
-                let entry = gate.enter_chunk(claim, counted_slot_count);
+                let entry = gate.enter_chunk(claim, counted_slot_count, kind);
                 drop(own_slot);
-                gate.wait_for_slot(self, entry, deadline, None).await?
+                wait_for_slot(&gate, entry).await?
             }
         };
         slot.waits.client = client_wait;

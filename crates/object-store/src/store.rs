@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::admission::{Admission, ClusterLatencies};
 use crate::stages::RequestStage;
 use crate::thresholds::{BATCH_BYTES_PER_KEY, BATCH_DOCUMENT_COPY_COUNT, CONTINUATION_TIMEOUT};
-use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher, Reservation, Stage};
+use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher, ProgressClock, Reservation, Stage};
 use crate::{
     AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass, RequestContext,
     RequestSize,
@@ -43,6 +43,8 @@ pub struct ObjectStore {
     pub(crate) blobs: BlobClient,
     pub(crate) md5_batcher: Md5Batcher,
     pub(crate) memory: BodyMemory,
+    pub(crate) write_progress: ProgressClock,
+    pub(crate) read_progress: ProgressClock,
     pub(crate) losses: LossMonitor,
     pub(crate) chunk_length: u32,
 }
@@ -80,6 +82,8 @@ impl ObjectStore {
             environment,
             index,
             memory,
+            write_progress: ProgressClock::default(),
+            read_progress: ProgressClock::default(),
             losses: LossMonitor::default(),
             chunk_length: options.chunk_length,
         })

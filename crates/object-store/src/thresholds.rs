@@ -14,8 +14,13 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A request keeps its slot while it waits for its client for at least this long.
 pub const MIN_CLIENT_GRACE: Duration = Duration::from_millis(10);
-/// The longest wait for a slot, and that of an admitted upload for memory.
+/// The longest wait for a slot, and that of an admitted document or batch for memory.
 pub const CONTINUATION_TIMEOUT: Duration = Duration::from_millis(1000);
+/// Unless the gate is shedding, a chunk of a long upload lets new requests pass for this long.
+pub const CHUNK_YIELD_DURATION: Duration = Duration::from_millis(500);
+/// A chunk of a long upload is written this often, if the storage nodes are busy but store others.
+pub const MAX_CHUNK_ATTEMPT_COUNT: usize = 5;
+pub const CHUNK_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A download cannot be refused after its head is sent, so it retries each read for this long.
 pub const DOWNLOAD_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 pub const DOWNLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -129,6 +134,9 @@ pub const MAX_PARTIAL_CHUNK_SIXTEENTHS: usize = 8;
 /// fragments of chunks, so that the bytes in the pool can always leave it.
 pub const NEW_TRANSFER_SIXTEENTHS: usize = 11;
 pub const RUNNING_TRANSFER_SIXTEENTHS: usize = 13;
+/// New uploads are refused while those that wait for memory need this multiple of the upload pool
+/// for their next chunks.
+pub const MAX_UPLOAD_BACKLOG_MULTIPLE: usize = 3;
 /// When memory is not abundant, a download's window is the memory that is left for new transfers,
 /// divided by this.
 pub const DOWNLOAD_WINDOW_DIVISOR: usize = 2048;

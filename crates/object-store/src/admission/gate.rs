@@ -1,7 +1,7 @@
 //! The slots and the queues of one class of requests.
 //!
 //! Invariant: a waiter exists only while the main lane is full, and every waiter gets a slot or a
-//! refusal by its deadline.
+//! refusal by its deadline. That of a running transfer moves with the cluster's progress.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,8 +23,8 @@ use crate::RefusalReason;
 use crate::context::{RequestContext, convert_partial_deadline};
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    CONTINUATION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, LATENCY_PER_EXTRA_SLOT, MIN_CLIENT_GRACE,
-    OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
+    CHUNK_YIELD_DURATION, CONTINUATION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, LATENCY_PER_EXTRA_SLOT,
+    MIN_CLIENT_GRACE, OTHER_QUEUE_DELAYS, UPLOAD_QUEUE_DELAYS,
 };
 
 pub struct Gate {
@@ -43,8 +43,10 @@ struct State {
     /// While shedding, a slow upload whose body has arrived lets another one start, although the
     /// lanes are full. That one's body arrives seconds later, when the cluster would otherwise be idle.
     upload_credit: f64,
-    /// Running uploads, and requests that may bypass the backlog. They are served first.
+    /// Admitted requests, and those that may bypass the backlog. They are served first.
     priority_waiters: VecDeque<Waiter>,
+    /// The chunks of long transfers, each with its arrival time, oldest first.
+    chunk_waiters: VecDeque<(Waiter, Instant)>,
     /// New requests, oldest first.
     new_waiters: VecDeque<Waiter>,
 }
@@ -54,10 +56,35 @@ struct Waiter {
     sender: oneshot::Sender<Slot>,
 }
 
+/// Selects the queue in which a claim waits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WorkKind {
+    Head,
+    /// All the work of an admitted request, which has a fixed deadline.
+    WholeRequest,
+    /// A part of a long transfer.
+    RunningChunk,
+}
+
 /// A slot, or a position in a queue.
 pub enum Entry {
     Admitted(Slot),
     Queued { receiver: oneshot::Receiver<Slot>, max_wait: Duration },
+}
+
+impl Entry {
+    /// Waits without a timeout. The entry must not be that of a head.
+    pub async fn into_slot(self) -> Slot {
+        match self {
+            Self::Admitted(slot) => slot,
+            Self::Queued { receiver, .. } => {
+                let start = Instant::now();
+                let mut slot = receiver.await.expect("only new requests leave a queue unserved");
+                slot.waits.slot = start.elapsed();
+                slot
+            }
+        }
+    }
 }
 
 /// Counts toward the limit until it is dropped.
@@ -91,10 +118,20 @@ pub enum SlotOutcome {
 }
 
 impl State {
+    /// Whether a running transfer must get its slots before any further request is admitted.
+    fn has_overdue_chunk(&self, now: Instant) -> bool {
+        self.chunk_waiters.front().is_some_and(|(_, arrival_time)| {
+            self.history.is_shedding() || now >= *arrival_time + CHUNK_YIELD_DURATION
+        })
+    }
+
     /// Once some requests must be refused, those are the oldest, so that the others stay fast.
-    fn take_next_waiter(&mut self) -> Option<Waiter> {
+    fn take_next_waiter(&mut self, now: Instant) -> Option<Waiter> {
         if !self.priority_waiters.is_empty() {
             return self.priority_waiters.pop_front();
+        }
+        if self.new_waiters.is_empty() || self.has_overdue_chunk(now) {
+            return self.chunk_waiters.pop_front().map(|(waiter, _)| waiter);
         }
         if !self.history.is_shedding() {
             return self.new_waiters.pop_front();
@@ -126,6 +163,7 @@ impl Gate {
                 demand: Demand::default(),
                 upload_credit: 0.0,
                 priority_waiters: VecDeque::new(),
+                chunk_waiters: VecDeque::new(),
                 new_waiters: VecDeque::new(),
             }),
             get_cluster_latencies,
@@ -165,7 +203,8 @@ impl Gate {
         let may_bypass =
             state.load.has_priority(&claim) || state.load.has_bypass_slot(&claim, limit);
         let is_full = state.load.main >= limit;
-        let has_credit = is_shedding && state.upload_credit >= 1.0;
+        let has_credit =
+            is_shedding && state.upload_credit >= 1.0 && state.chunk_waiters.is_empty();
         let has_no_retry_slot = is_shedding && claim.is_retry && !state.load.has_retry_slot(limit);
         if has_no_retry_slot && !may_bypass {
             state.history.record_refusal(request.object_key, now);
@@ -185,7 +224,7 @@ impl Gate {
                 )));
             }
         }
-        Ok(self.enter_claim(&mut state, claim, true, now))
+        Ok(self.enter_claim(&mut state, claim, WorkKind::Head, now))
     }
 
     /// Records that an upload has its first chunk and a slot. The
@@ -200,14 +239,19 @@ impl Gate {
 
     /// Decides on a chunk of an admitted upload, which is never refused at once. Its head has already
     /// counted `counted_slot_count` toward the share of its access key.
-    pub fn enter_chunk(self: &Arc<Self>, mut claim: Claim, counted_slot_count: usize) -> Entry {
+    pub fn enter_chunk(
+        self: &Arc<Self>,
+        mut claim: Claim,
+        counted_slot_count: usize,
+        kind: WorkKind,
+    ) -> Entry {
         let mut state = self.state.lock();
         state.history.advance_time(Instant::now());
         let shares = &mut state.history.shares;
         claim.key_usage = shares.get_usage(claim.key_id);
         shares.record_admission(claim.key_id, claim.slot_count.saturating_sub(counted_slot_count));
         state.demand.released_count -= 1;
-        self.enter_claim(&mut state, claim, false, Instant::now())
+        self.enter_claim(&mut state, claim, kind, Instant::now())
     }
 
     /// Waits in arrival order for the slots of a read of `length` bytes, which cannot be refused.
@@ -226,24 +270,16 @@ impl Gate {
                 state.limit.reset_after_pause(now);
             }
             state.demand.requested_count += 1;
-            self.enter_claim(&mut state, claim, false, now)
+            self.enter_claim(&mut state, claim, WorkKind::RunningChunk, now)
         };
-        match entry {
-            Entry::Admitted(slot) => slot,
-            Entry::Queued { receiver, .. } => {
-                let start = Instant::now();
-                let mut slot = receiver.await.expect("only new requests leave a queue unserved");
-                slot.waits.slot = start.elapsed();
-                slot
-            }
-        }
+        entry.into_slot().await
     }
 
     fn enter_claim(
         self: &Arc<Self>,
         state: &mut State,
         claim: Claim,
-        is_new: bool,
+        kind: WorkKind,
         now: Instant,
     ) -> Entry {
         let limit = state.limit.get_limit();
@@ -256,10 +292,11 @@ impl Gate {
         }
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter { claim, sender };
-        match (state.load.has_priority(&claim), is_new) {
+        match (state.load.has_priority(&claim), kind) {
             (true, _) => state.priority_waiters.push_front(waiter),
-            (false, false) => state.priority_waiters.push_back(waiter),
-            (false, true) => {
+            (false, WorkKind::WholeRequest) => state.priority_waiters.push_back(waiter),
+            (false, WorkKind::RunningChunk) => state.chunk_waiters.push_back((waiter, now)),
+            (false, WorkKind::Head) => {
                 while state.new_waiters.pop_front_if(|oldest| oldest.sender.is_closed()).is_some() {
                 }
                 state.new_waiters.push_back(waiter);
@@ -268,6 +305,7 @@ impl Gate {
                 state.new_waiters.drain(..excess_count);
             }
         }
+        let is_new = kind == WorkKind::Head;
         let max_wait = if is_new { state.limit.get_max_wait() } else { CONTINUATION_TIMEOUT };
         Entry::Queued { receiver, max_wait }
     }
@@ -342,7 +380,7 @@ impl Gate {
     fn admit_waiters(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
         let mut grants = SmallVec::<[_; 2]>::new();
         while state.load.main < state.limit.get_limit() {
-            let Some(Waiter { claim, sender }) = state.take_next_waiter() else { break };
+            let Some(Waiter { claim, sender }) = state.take_next_waiter(now) else { break };
             if !sender.is_closed() {
                 grants.push((sender, self.create_slot(&mut state, claim, Lane::Main, true, now)));
             }

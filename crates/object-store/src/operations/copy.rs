@@ -16,12 +16,13 @@ use groupstore_index::rows::{
 };
 use groupstore_types::{ObjectKey, StreamReader};
 use serde::Serialize;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::{
     BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written,
     check_customer_key, extract_summary,
 };
+use crate::transfer::ProgressClock;
 use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, RequestContext};
 
 const MAX_COPY_SIZE: u64 = 5 << 30;
@@ -54,14 +55,18 @@ struct CopyPlan {
     checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
-/// A download may wait long for memory, because it cannot be refused any more. A copy can.
+/// A download retries its reads for long, because it cannot be refused any more. A copy is refused
+/// once the cluster has completed no read for one request timeout.
 fn limit_each_read<T>(
     context: &RequestContext,
+    progress: &ProgressClock,
     blocks: impl Stream<Item = Result<T, GatewayError>> + Unpin,
 ) -> impl Stream<Item = Result<T, GatewayError>> + Unpin {
     Box::pin(stream::try_unfold(blocks, |mut blocks| async {
-        let result = timeout_at(context.get_deadline(), blocks.try_next()).await;
-        Ok(result.map_err(|_| RefusalReason::StorageBusy)??.map(|block| (block, blocks)))
+        let result = progress.run_until_stall(context.get_deadline(), blocks.try_next()).await;
+        let block = result.ok_or(RefusalReason::StorageBusy)??;
+        context.extend_deadline(progress);
+        Ok(block.map(|block| (block, blocks)))
     }))
 }
 
@@ -213,7 +218,7 @@ impl ObjectStore {
                 DownloadRequest { object: source.object.clone(), value, range, customer_key },
             )
             .await?;
-        let reader = StreamReader::new(limit_each_read(context, blocks));
+        let reader = StreamReader::new(limit_each_read(context, &self.read_progress, blocks));
         let source = BodySource::new(reader, Some(size), checksum_algorithm);
         let (body, digest) = self.store_source(context, &request, source).await?;
         let digest = request.conceal_digest(digest);

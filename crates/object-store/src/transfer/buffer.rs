@@ -18,8 +18,8 @@ const MAX_BLOCK_LENGTH: usize = 256 << 10;
 
 struct Block {
     bytes: Vec<u8>,
-    /// Its length is the block's capacity.
-    reservation: Reservation,
+    /// Its length is the block's capacity. `None` if the connection's allowance pays for the block.
+    reservation: Option<Reservation>,
 }
 
 pub struct ReceiveBuffer<'a> {
@@ -49,7 +49,15 @@ impl<'a> ReceiveBuffer<'a> {
 
     /// The previous block must be full.
     pub fn add_block(&mut self, reservation: Reservation) {
-        let length = reservation.get_length();
+        self.push_block(reservation.get_length(), Some(reservation));
+    }
+
+    /// Adds the first block of a request, of up to [`MIN_BLOCK_LENGTH`] bytes, outside the pool.
+    pub fn add_unreserved_block(&mut self, length: usize) {
+        self.push_block(length.min(MIN_BLOCK_LENGTH), None);
+    }
+
+    fn push_block(&mut self, length: usize, reservation: Option<Reservation>) {
         self.set_capacity(self.capacity + length);
         self.blocks.push(Block { bytes: Vec::with_capacity(length), reservation });
     }
@@ -80,7 +88,7 @@ impl<'a> ReceiveBuffer<'a> {
         if let Some(Block { bytes, reservation }) = self.blocks.last_mut() {
             // An allocator may shrink a block without freeing any of it.
             *bytes = bytes.clone();
-            reservation.shrink_to(bytes.len());
+            reservation.iter_mut().for_each(|reservation| reservation.shrink_to(bytes.len()));
         }
         self.set_capacity(self.length);
     }
@@ -94,7 +102,10 @@ impl<'a> ReceiveBuffer<'a> {
         self.set_capacity(0);
         if is_exact && blocks.len() == 1 {
             let Block { bytes, reservation } = blocks.remove(0);
-            return reservation.attach_to(bytes);
+            return match reservation {
+                Some(reservation) => reservation.attach_to(bytes),
+                None => bytes.into(),
+            };
         }
         let mut prefix = Vec::with_capacity(length);
         let mut rest = Vec::with_capacity(total_length - length);
@@ -106,7 +117,7 @@ impl<'a> ReceiveBuffer<'a> {
         if !rest.is_empty() {
             self.length = rest.len();
             self.set_capacity(rest.len());
-            let reservation = self.pool.force_reserve_bytes(rest.len());
+            let reservation = Some(self.pool.force_reserve_bytes(rest.len()));
             self.blocks.push(Block { bytes: rest, reservation });
         }
         self.pool.force_reserve_bytes(length).attach_to(prefix)

@@ -17,12 +17,14 @@ use super::key_memory::KeyMemory;
 use crate::RefusalReason;
 use crate::thresholds::{
     BATCH_POOL_SIXTEENTHS, DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS,
-    MAX_CACHE_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS, RUNNING_TRANSFER_SIXTEENTHS,
-    UPLOAD_POOL_SIXTEENTHS,
+    MAX_CACHE_SIXTEENTHS, MAX_UPLOAD_BACKLOG_MULTIPLE, NEW_TRANSFER_SIXTEENTHS,
+    RUNNING_TRANSFER_SIXTEENTHS, UPLOAD_POOL_SIXTEENTHS,
 };
 
 pub struct BodyMemory {
     pub uploads: Arc<MemoryPool>,
+    /// Has no capacity, and counts the bytes that uploads are waiting to receive.
+    pub upload_backlog: Arc<MemoryPool>,
     pub downloads: Arc<MemoryPool>,
     /// For what is held as a whole: parsed bodies, long heads and responses.
     pub documents: Arc<MemoryPool>,
@@ -37,12 +39,18 @@ impl BodyMemory {
         let sixteenth = total_bytes / 16;
         Self {
             uploads: MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),
+            upload_backlog: MemoryPool::new(0),
             downloads: MemoryPool::new(DOWNLOAD_POOL_SIXTEENTHS * sixteenth),
             documents: MemoryPool::new(DOCUMENT_POOL_SIXTEENTHS * sixteenth),
             document_shares: KeyMemory::default(),
             batches: MemoryPool::new(BATCH_POOL_SIXTEENTHS * sixteenth),
             max_cache_bytes: MAX_CACHE_SIXTEENTHS * sixteenth,
         }
+    }
+
+    /// Whether a further upload would only delay those that already wait for memory.
+    pub fn is_upload_backlog_full(&self) -> bool {
+        self.upload_backlog.get_used_bytes() > MAX_UPLOAD_BACKLOG_MULTIPLE * self.uploads.capacity
     }
 
     /// Returns a function for the capacity of a cache that borrows half of the free memory.
@@ -124,8 +132,7 @@ impl MemoryPool {
         if has_waiters { None } else { self.take_bytes(length, self.get_max_used_bytes(stage)) }
     }
 
-    /// Waits in arrival order. A length beyond the distance between two stages may exceed its
-    /// stage's level by the difference, because it could otherwise wait forever in a small pool.
+    /// Like [`Self::wait_for_bytes`], but fails at `deadline`.
     pub async fn reserve_bytes(
         self: &Arc<Self>,
         length: usize,
@@ -135,20 +142,24 @@ impl MemoryPool {
         if let Some(reservation) = self.try_reserve_bytes(length, stage) {
             return Ok(reservation);
         }
+        let wait = Box::pin(self.wait_for_bytes(length, stage));
+        timeout_at(deadline, wait).await.map_err(|_| RefusalReason::OutOfMemory)
+    }
+
+    /// Waits in arrival order. A length beyond the distance between two stages may exceed its
+    /// stage's level by the difference, because it could otherwise wait forever in a small pool.
+    pub async fn wait_for_bytes(self: &Arc<Self>, length: usize, stage: Stage) -> Reservation {
         let distance = self.get_sixteenths(RUNNING_TRANSFER_SIXTEENTHS - NEW_TRANSFER_SIXTEENTHS);
         let max_used_bytes = self.get_max_used_bytes(stage) + length.saturating_sub(distance);
-        let wait = async {
-            let _waiter = Waiter::new(&self.waiter_count);
-            let _turn = self.queues[stage as usize].lock().await;
-            loop {
-                let released = pin!(self.released.notified());
-                match self.take_bytes(length, max_used_bytes) {
-                    Some(reservation) => return reservation,
-                    None => released.await,
-                }
+        let _waiter = Waiter::new(&self.waiter_count);
+        let _turn = self.queues[stage as usize].lock().await;
+        loop {
+            let released = pin!(self.released.notified());
+            match self.take_bytes(length, max_used_bytes) {
+                Some(reservation) => return reservation,
+                None => released.await,
             }
-        };
-        timeout_at(deadline, Box::pin(wait)).await.map_err(|_| RefusalReason::OutOfMemory)
+        }
     }
 }
 

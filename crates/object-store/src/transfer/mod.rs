@@ -14,6 +14,7 @@ mod loss;
 mod md5;
 mod memory;
 mod planner;
+mod progress;
 mod receive;
 mod upload;
 mod window;
@@ -22,6 +23,7 @@ pub use download::{ByteStream, DownloadRequest};
 pub(crate) use loss::LossMonitor;
 pub use memory::Reservation;
 pub(crate) use memory::{BodyMemory, Stage};
+pub(crate) use progress::ProgressClock;
 pub(crate) use upload::StoredBody;
 
 pub(crate) use self::md5::Md5Batcher;

@@ -2,6 +2,7 @@
 //!
 //! A chunk normally ends at its maximum length or with the body. While partial chunks fill much of
 //! the pool, a slow upload ends its chunk early, and so frees its memory without being cut.
+//! The first block is part of the connection's allowance, so an admitted upload can always begin.
 //! Invariant: every chunk but the last is a whole number of units long.
 
 use std::sync::Arc;
@@ -14,13 +15,14 @@ use groupstore_types::ReadBody;
 use tokio::time::{Instant, timeout};
 
 use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
-use super::memory::{MemoryPool, Stage};
+use super::memory::{MemoryPool, Reservation, Stage};
+use super::progress::ProgressClock;
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, CONTINUATION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS,
-    NEW_TRANSFER_SIXTEENTHS, SLOW_CHUNK_DURATION,
+    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS,
+    SLOW_CHUNK_DURATION,
 };
-use crate::{GatewayError, RequestContext};
+use crate::{GatewayError, RefusalReason, RequestContext};
 
 /// Longer than the time between the TLS records of a slow phone, so that its timer rarely fires.
 const RELAXED_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,10 +33,25 @@ pub struct ReceivedChunk {
     pub is_last: bool,
 }
 
+/// What the uploads of a gateway share.
+#[derive(Clone, Copy)]
+pub struct UploadResources<'a> {
+    pub pool: &'a Arc<MemoryPool>,
+    /// Counts the bytes that uploads are waiting to receive.
+    pub backlog: &'a Arc<MemoryPool>,
+    pub progress: &'a ProgressClock,
+}
+
 pub struct ChunkReader<'a, B> {
     context: &'a RequestContext,
     body: &'a mut B,
     pool: &'a Arc<MemoryPool>,
+    backlog: &'a Arc<MemoryPool>,
+    progress: &'a ProgressClock,
+    /// The upload's part of `backlog`. It is released once `last_wait_end` is no longer recent.
+    backlog_share: Option<Reservation>,
+    /// `None` unless the upload has waited for memory.
+    last_wait_end: Option<Instant>,
     buffer: ReceiveBuffer<'a>,
     /// `None` if the body does not declare its size.
     size: Option<u64>,
@@ -49,7 +66,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         context: &'a RequestContext,
         body: &'a mut B,
         size: Option<u64>,
-        pool: &'a Arc<MemoryPool>,
+        UploadResources { pool, backlog, progress }: UploadResources<'a>,
         chunk_length: u32,
     ) -> Self {
         let unit_length = chunk_length.div_ceil(MAX_UNITS_PER_CHUNK) as usize;
@@ -57,12 +74,20 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
             context,
             body,
             pool,
+            backlog,
+            progress,
+            backlog_share: None,
+            last_wait_end: None,
             buffer: ReceiveBuffer::new(pool),
             size,
             unit_length,
             max_chunk_length: chunk_length as usize / unit_length * unit_length,
             returned_size: 0,
         }
+    }
+
+    pub fn has_waited_for_memory(&self) -> bool {
+        self.last_wait_end.is_some()
     }
 
     /// The last chunk is returned only after the end of the body, where its signature and checksums
@@ -93,8 +118,15 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
                     self.buffer.shrink_to_fit();
                 }
             }
+            if self.buffer.get_spare_length() == 0 && !self.add_block(full_length - length).await? {
+                continue;
+            }
+            if self.last_wait_end.is_some_and(|end| end.elapsed() >= SLOW_CHUNK_DURATION) {
+                self.backlog_share = None;
+            }
             let check_interval = self.choose_check_interval();
-            if let Ok(result) = timeout(check_interval, self.extend_buffer(full_length)).await
+            let read = self.buffer.read_more(self.context, self.body);
+            if let Ok(result) = timeout(check_interval, read).await
                 && result? == 0
             {
                 assert_eq!(self.size, None, "a body shorter than its size must fail");
@@ -112,7 +144,10 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     fn choose_check_interval(&self) -> Duration {
         let max_partial_bytes = self.pool.get_sixteenths(MAX_PARTIAL_CHUNK_SIXTEENTHS);
         let is_splitting = self.pool.partial_bytes.load(Relaxed) >= max_partial_bytes;
-        if is_splitting { SLOW_CHUNK_DURATION } else { RELAXED_CHECK_INTERVAL }
+        match is_splitting || self.backlog_share.is_some() {
+            true => SLOW_CHUNK_DURATION,
+            false => RELAXED_CHECK_INTERVAL,
+        }
     }
 
     fn is_memory_abundant(&self) -> bool {
@@ -122,7 +157,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     /// Falls from a whole chunk to one unit as partial chunks approach the level at which new
     /// uploads would wait. So only the longest are stored early, and no more of them than needed.
     fn compute_max_partial_length(&self) -> usize {
-        // The waits for its blocks add up. A new chunk has a new timeout, so the upload is not cut.
+        // Stores a chunk before its waits use up the timeout, even if no other upload stores any.
         if Instant::now() >= self.context.get_partial_deadline(ADMISSION_TIMEOUT) {
             return self.unit_length;
         }
@@ -133,41 +168,50 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         self.unit_length.max(self.max_chunk_length >> halving_count)
     }
 
-    /// Returns 0 at the end of the body. Cancellation loses nothing.
-    async fn extend_buffer(&mut self, full_length: usize) -> Result<usize, B::Error> {
-        if self.buffer.get_spare_length() == 0 {
-            self.add_block(full_length - self.buffer.get_length()).await?;
-        }
-        self.buffer.read_more(self.context, self.body).await
-    }
-
-    async fn add_block(&mut self, missing_length: usize) -> Result<(), GatewayError> {
+    /// Returns `false` if it has waited for one check interval without getting a block.
+    async fn add_block(&mut self, missing_length: usize) -> Result<bool, GatewayError> {
         let is_chunk_empty = self.buffer.get_length() == 0;
-        let stage =
-            if is_chunk_empty && self.returned_size == 0 { Stage::New } else { Stage::Running };
+        let is_new = is_chunk_empty && self.returned_size == 0;
         // One block for the whole chunk saves a copy.
         let is_length_likely = self.size.is_some() || self.returned_size > 0;
         let takes_whole_chunk = is_chunk_empty
             && is_length_likely
             && missing_length > MIN_BLOCK_LENGTH
             && self.is_memory_abundant();
+        let stage = if is_new { Stage::New } else { Stage::Running };
         let whole_chunk =
             takes_whole_chunk.then(|| self.pool.try_reserve_bytes(missing_length, stage));
+        let length = missing_length.min(self.buffer.choose_block_length());
         let reservation = match whole_chunk.flatten() {
-            Some(reservation) => reservation,
-            None => {
-                let length = missing_length.min(self.buffer.choose_block_length());
-                self.pool
-                    .reserve_bytes(
-                        length,
-                        stage,
-                        self.context.get_partial_deadline(CONTINUATION_TIMEOUT),
-                    )
-                    .await?
+            None if is_new => {
+                self.buffer.add_unreserved_block(length);
+                return Ok(true);
             }
+            whole_chunk => whole_chunk.or_else(|| self.pool.try_reserve_bytes(length, stage)),
         };
-        self.buffer.add_block(reservation);
-        Ok(())
+        let reservation = match reservation {
+            None => Box::pin(self.wait_for_block(length, missing_length)).await?,
+            reservation => reservation,
+        };
+        Ok(reservation.map(|reservation| self.buffer.add_block(reservation)).is_some())
+    }
+
+    /// Waits for one check interval at most. Fails only if the cluster has stopped storing chunks.
+    async fn wait_for_block(
+        &mut self,
+        length: usize,
+        missing_length: usize,
+    ) -> Result<Option<Reservation>, RefusalReason> {
+        // The chunks that hold the memory need the slots to free it.
+        self.context.keep_slot(None);
+        self.backlog_share = Some(self.backlog.force_reserve_bytes(missing_length));
+        let wait = self.pool.wait_for_bytes(length, Stage::Running);
+        let reservation = timeout(SLOW_CHUNK_DURATION, wait).await.ok();
+        self.last_wait_end = Some(Instant::now());
+        if self.context.extend_deadline(self.progress) <= Instant::now() {
+            return Err(RefusalReason::ClusterBusy);
+        }
+        Ok(reservation)
     }
 }
 
@@ -211,6 +255,11 @@ mod tests {
     /// Returns the number of chunks of each upload.
     async fn receive_uploads(pool_capacity: usize) -> Vec<usize> {
         let pool = &MemoryPool::new(pool_capacity);
+        let resources = UploadResources {
+            pool,
+            backlog: &MemoryPool::new(0),
+            progress: &ProgressClock::default(),
+        };
         let random = &mut StdRng::seed_from_u64(0);
         let mut bytes = vec![0; 4_000_000];
         random.fill(&mut bytes[..]);
@@ -223,7 +272,8 @@ mod tests {
             async move {
                 let context = &RequestContext::start_now();
                 let mut body = PacedBody { unsent: expected, piece_length, ticks };
-                let mut reader = ChunkReader::new(context, &mut body, size, pool, CHUNK_LENGTH);
+                let mut reader =
+                    ChunkReader::new(context, &mut body, size, resources, CHUNK_LENGTH);
                 let mut unreceived = expected;
                 for chunk_count in 1.. {
                     let ReceivedChunk { data, is_last } = reader.read_chunk().await.unwrap();
@@ -262,7 +312,12 @@ mod tests {
             ticks: interval(Duration::from_millis(1)),
         };
         let context = &RequestContext::start_now();
-        let mut reader = ChunkReader::new(context, &mut body, None, pool, CHUNK_LENGTH);
+        let resources = UploadResources {
+            pool,
+            backlog: &MemoryPool::new(0),
+            progress: &ProgressClock::default(),
+        };
+        let mut reader = ChunkReader::new(context, &mut body, None, resources, CHUNK_LENGTH);
         // As if it had stored a chunk, and so is running.
         reader.returned_size = 1;
         let mut chunks = Vec::new();

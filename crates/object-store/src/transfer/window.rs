@@ -65,6 +65,7 @@ impl ObjectStore {
             self.report_loss(window);
         }
         let ChunkData { mut bytes, is_verified } = result?;
+        self.read_progress.record_progress();
         context.record_stage(RequestStage::Read, start);
         let mut held_length = window.get_fetched_length();
         if bytes.len() < held_length / 2 {

@@ -1,0 +1,86 @@
+"""An upload that has begun waits for slow disks and for memory. Only new uploads are refused."""
+
+import contextlib
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from raw_http import format_head, open_connection, receive_response
+
+from benchmark.host import read_peak_mebibytes
+from local_cluster import LocalCluster
+from s3_clients import create_client, read_object
+
+VIDEO = random.Random(0).randbytes(8 << 20)
+CONTINUE_RESPONSE = b"HTTP/1.1 100 Continue\r\n\r\n"
+NO_RETRIES = {"total_max_attempts": 1}
+
+
+@contextlib.contextmanager
+def start_slow_cluster(directory, disk_bandwidth, memory_budget_mib):
+    """Yields a client without retries, and checks the gateway's memory afterward."""
+    arguments = "--gateways=1", f"--gateway-args=--memory-budget={memory_budget_mib}MiB"
+    with LocalCluster(directory, *arguments, f"--disk-bandwidth={disk_bandwidth}") as cluster:
+        create_client(cluster).create_bucket(Bucket="photos")
+        yield create_client(cluster, retries=NO_RETRIES, max_pool_connections=50)
+        assert read_peak_mebibytes(cluster.list_nodes("gateway")[0]["pid"]) <= memory_budget_mib
+
+
+def upload_if_admitted(client, key, body):
+    """Returns the status of an admitted upload, or None if it was refused before its body."""
+    with open_connection(client) as connection:
+        connection.sendall(format_head(client, "PUT", key, len(body), "Expect: 100-continue\r\n"))
+        response = connection.recv(len(CONTINUE_RESPONSE))
+        if response != CONTINUE_RESPONSE:
+            assert response.startswith(b"HTTP/1.1 503")
+            return None
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(body)
+        return receive_response(connection).status
+
+
+def test_overload_refuses_new_uploads_and_completes_admitted_ones(tmp_path):
+    with start_slow_cluster(tmp_path, "40MB", 256) as client, ThreadPoolExecutor(200) as pool:
+
+        def upload_video(index):
+            time.sleep(index / 100)
+            return upload_if_admitted(client, str(index), VIDEO)
+
+        statuses = list(pool.map(upload_video, range(200)))
+        assert set(statuses) == {200, None}, Counter(statuses)
+        assert read_object(client, "photos", str(statuses.index(200))) == VIDEO
+
+
+def test_paused_uploads_continue_on_slow_disks(tmp_path):
+    """The disks need 2 s for the bytes that exceed the gateway's memory."""
+    photo, sent_length = VIDEO[:900_000], 800_000
+    with start_slow_cluster(tmp_path, "10MB", 256) as client, contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(client)) for _ in range(180)]
+        head = format_head(client, "PUT", "paused", len(photo), "Expect: 100-continue\r\n")
+        for connection in connections:
+            connection.sendall(head)
+            assert connection.recv(len(CONTINUE_RESPONSE)) == CONTINUE_RESPONSE
+        for connection in connections:
+            connection.sendall(photo[:sent_length])
+        client.put_object(Bucket="photos", Key="fast", Body=photo)
+        for connection in connections[::20]:
+            connection.sendall(photo[sent_length:])
+            assert receive_response(connection).status == 200
+        assert read_object(client, "photos", "paused") == photo
+
+
+def test_lone_upload_completes_on_very_slow_disks(tmp_path):
+    """Eight chunks at once would take these disks longer than a request's timeout."""
+    body = 5 * VIDEO
+    with start_slow_cluster(tmp_path, "4MB", 4096) as client:
+        client.put_object(Bucket="photos", Key="source", Body=body)
+        assert client.head_object(Bucket="photos", Key="source")["ContentLength"] == len(body)
+
+
+def test_concurrent_large_uploads_share_slow_disks(tmp_path):
+    with start_slow_cluster(tmp_path, "20MB", 4096) as client, ThreadPoolExecutor(10) as pool:
+        statuses = list(
+            pool.map(lambda index: upload_if_admitted(client, str(index), 6 * VIDEO), range(10))
+        )
+    assert set(statuses) - {None} == {200}, statuses
