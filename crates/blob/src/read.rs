@@ -40,6 +40,15 @@ pub(crate) struct ChunkRead<'a> {
 }
 
 impl BlobClient {
+    /// Whether enough disks of `chunk` are in the map and answer. If not, it may have been moved.
+    pub fn has_enough_readable_disks(&self, chunk: &Chunk) -> bool {
+        let topology = self.topology.load();
+        let now = Instant::now();
+        let disks =
+            chunk.locations.iter().filter_map(|location| topology.find_disk(location.disk_id));
+        disks.filter(|disk| disk.accepts_reads(now)).count() >= chunk.layout.data_count.into()
+    }
+
     pub async fn read_chunk(
         &self,
         owner: &ChunkOwner,

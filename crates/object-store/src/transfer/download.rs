@@ -13,15 +13,14 @@ use groupstore_index::rows::ObjectValue;
 use groupstore_runtime::TraceId;
 use groupstore_runtime::panics::isolate_panic;
 use groupstore_types::{CustomerKey, ObjectKey};
+use tokio::time::{Instant, timeout_at};
 
 use super::etag_check::EtagCheck;
-use super::memory::Stage;
-use super::planner::{WindowPlanner, is_abundant};
+use super::planner::{PlannedWindow, WindowPlanner, is_abundant};
+use super::progress::{MAX_IN_FLIGHT_COUNT, adjust_in_flight_limit};
 use super::window::Window;
-use crate::thresholds::{ADMISSION_TIMEOUT, MAX_DOWNLOAD_WINDOW_LENGTH};
-use crate::{GatewayError, ObjectStore, RequestContext, check_customer_key};
-
-const MAX_READ_AHEAD_COUNT: usize = 8;
+use crate::thresholds::{ADMISSION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, MAX_DOWNLOAD_WINDOW_LENGTH};
+use crate::{GatewayError, ObjectStore, RefusalReason, RequestContext, check_customer_key};
 
 pub type ByteStream = BoxStream<'static, Result<Bytes, GatewayError>>;
 
@@ -56,15 +55,18 @@ impl ObjectStore {
         let mut etag_check = EtagCheck::new(&request);
         let mut planner = WindowPlanner::new(request);
         let deadline = context.get_deadline();
-        let Some(mut window) = planner.plan_window(self, deadline).await? else {
+        let Some(mut planned) = planner.plan_window(self, deadline).await? else {
             return Ok(stream::empty().boxed());
         };
-        let length = window.get_peak_length();
         let memory_deadline = context.get_partial_deadline(ADMISSION_TIMEOUT);
-        let reservation = self.memory.downloads.reserve_bytes(length, Stage::New, memory_deadline);
-        let data = self.read_window(context, &mut window, reservation.await?).await?;
+        let read_memory = timeout_at(memory_deadline, self.reserve_read_memory(&planned)).await;
+        let read_memory = read_memory.or(Err(RefusalReason::OutOfMemory))?;
+        let start = Instant::now();
+        let data = self.read_window(context, &mut planned).await?;
+        drop(read_memory);
+        let read_limit = if is_read_delayed(start) { 1 } else { MAX_IN_FLIGHT_COUNT };
         if let Some(check) = &mut etag_check {
-            Box::pin(check.check_window(self, window, &data)).await?;
+            Box::pin(check.check_window(self, planned.window, &data)).await?;
         }
         let first = stream::once(ready(Ok(data.bytes)));
         if planner.is_finished() {
@@ -72,7 +74,8 @@ impl ObjectStore {
         }
         let store = self.clone();
         let trace_id = TraceId::get_current();
-        let download = Download { store, trace_id, planner, etag_check, reads: VecDeque::new() };
+        let download =
+            Download { store, trace_id, planner, etag_check, reads: VecDeque::new(), read_limit };
         let rest = stream::try_unfold(download, |mut download| async move {
             let result = download.read_bytes().await;
             let bytes = result.inspect_err(|error| error.log_failure(download.trace_id))?;
@@ -80,6 +83,16 @@ impl ObjectStore {
         });
         Ok(first.chain(rest).boxed())
     }
+}
+
+fn is_read_delayed(start: Instant) -> bool {
+    start.elapsed() > DOWNLOAD_QUEUE_DELAYS.max
+}
+
+struct CompletedRead {
+    window: Window,
+    data: ChunkData,
+    is_delayed: bool,
 }
 
 /// A download whose response has started.
@@ -90,38 +103,45 @@ struct Download {
     etag_check: Option<Box<EtagCheck>>,
     /// Each read is a task, so that it proceeds while the connection waits for its client.
     /// Dropping a handle cancels its task.
-    reads: VecDeque<RemoteHandle<Result<(Window, ChunkData), GatewayError>>>,
+    reads: VecDeque<RemoteHandle<Result<CompletedRead, GatewayError>>>,
+    read_limit: usize,
 }
 
 impl Download {
     /// Returns the next window, and reads ahead if memory is abundant.
     async fn read_bytes(&mut self) -> Result<Option<Bytes>, GatewayError> {
+        if self.reads.is_empty() && !self.planner.is_finished() && !self.is_memory_abundant() {
+            // The connection then sends the previous window first, and so holds only one.
+            tokio::task::yield_now().await;
+        }
         while self.should_start_read()
-            && let Some(window) = self.planner.plan_window_with_retries(&self.store).await?
+            && let Some(planned) = self.planner.plan_window_with_retries(&self.store).await?
         {
-            self.start_read(window);
+            self.start_read(planned);
         }
         let Some(read) = self.reads.pop_front() else { return Ok(None) };
-        let (window, data) = read.await?;
+        let CompletedRead { window, data, is_delayed } = read.await?;
+        self.read_limit = adjust_in_flight_limit(self.read_limit, is_delayed);
         if let Some(check) = &mut self.etag_check {
             Box::pin(check.check_window(&self.store, window, &data)).await?;
         }
         Ok(Some(data.bytes))
     }
 
-    fn should_start_read(&self) -> bool {
-        // The latest reads may not have reserved their memory yet.
-        let length = (self.reads.len() + 1) * MAX_DOWNLOAD_WINDOW_LENGTH;
-        self.reads.is_empty()
-            || self.reads.len() < MAX_READ_AHEAD_COUNT
-                && is_abundant(&self.store.memory.downloads, length)
+    fn is_memory_abundant(&self) -> bool {
+        is_abundant(&self.store.memory.downloads, MAX_DOWNLOAD_WINDOW_LENGTH)
     }
 
-    fn start_read(&mut self, mut window: Window) {
+    fn should_start_read(&self) -> bool {
+        self.reads.is_empty() || self.reads.len() < self.read_limit && self.is_memory_abundant()
+    }
+
+    fn start_read(&mut self, mut planned: PlannedWindow) {
         let store = self.store.clone();
         let read = isolate_panic(async move {
-            let data = store.read_window_with_retries(&mut window).await?;
-            Ok((window, data))
+            let start = Instant::now();
+            let data = store.read_window_with_retries(&mut planned).await?;
+            Ok(CompletedRead { window: planned.window, data, is_delayed: is_read_delayed(start) })
         });
         let (task, handle) =
             read.map(|result| result.unwrap_or(Err(GatewayError::Panicked))).remote_handle();

@@ -68,8 +68,8 @@ impl EtagCheck {
         }
         let mut planner =
             WindowPlanner::new(DownloadRequest { range: 0..self.offset, ..self.request.clone() });
-        while let Some(mut window) = planner.plan_window_with_retries(store).await? {
-            let data = store.read_window_with_retries(&mut window).await?;
+        while let Some(mut planned) = planner.plan_window_with_retries(store).await? {
+            let data = store.read_window_with_retries(&mut planned).await?;
             hasher = hasher.add_bytes(store, data.bytes).await;
         }
         Ok(hasher)

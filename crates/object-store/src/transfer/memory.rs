@@ -66,7 +66,8 @@ impl BodyMemory {
 pub enum Stage {
     New,
     Running,
-    /// The fragments of a chunk that has arrived, or the commands of such a batch.
+    /// Work that waits for no client: the fragments of a chunk that has arrived, the commands of
+    /// such a batch, or a read.
     Encoding,
 }
 

@@ -1,7 +1,8 @@
 //! Divides a byte range of an object into windows.
 //!
-//! A slow client holds its current window until it has read it. So windows shrink as the pool fills,
-//! which lets thousands of slow downloads continue.
+//! A slow client holds its current window until it has read it. So windows shrink as the pool fills.
+//! A window's memory is reserved as its length is chosen, and only if it is free. One window of the
+//! minimum length is part of each connection's allowance, so no download waits for another's client.
 
 use std::ops::Range;
 
@@ -12,7 +13,7 @@ use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
 
 use super::DownloadRequest;
-use super::memory::MemoryPool;
+use super::memory::{MemoryPool, Reservation, Stage};
 use super::window::{Window, get_read_unit, wait_for_retry};
 use crate::thresholds::{
     ABUNDANT_SIXTEENTHS, DOWNLOAD_RETRY_TIMEOUT, DOWNLOAD_WINDOW_DIVISOR,
@@ -26,6 +27,12 @@ const MAX_CHUNKS_PER_LOOKUP: u64 = 32;
 /// Whether memory is still abundant after `length` more bytes.
 pub fn is_abundant(pool: &MemoryPool, length: usize) -> bool {
     pool.get_used_bytes() + length <= pool.get_sixteenths(ABUNDANT_SIXTEENTHS)
+}
+
+pub struct PlannedWindow {
+    pub window: Window,
+    /// `None` if the window is at most [`MIN_DOWNLOAD_WINDOW_LENGTH`] long.
+    pub reservation: Option<Reservation>,
 }
 
 /// The part of one blob that remains to be planned.
@@ -72,7 +79,7 @@ impl WindowPlanner {
     pub async fn plan_window_with_retries(
         &mut self,
         store: &ObjectStore,
-    ) -> Result<Option<Window>, GatewayError> {
+    ) -> Result<Option<PlannedWindow>, GatewayError> {
         let retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
         loop {
             match self.plan_window(store, Instant::now() + REQUEST_TIMEOUT).await {
@@ -87,7 +94,7 @@ impl WindowPlanner {
         &mut self,
         store: &ObjectStore,
         deadline: Instant,
-    ) -> Result<Option<Window>, GatewayError> {
+    ) -> Result<Option<PlannedWindow>, GatewayError> {
         let Some(BlobRange { blob_id, unit_length, range }) = self.blob_ranges.last_mut() else {
             return Ok(None);
         };
@@ -123,17 +130,30 @@ impl WindowPlanner {
             max_end.min(choose_window_end(pool, start, get_read_unit(&chunk)))
         };
         let owner = ChunkOwner { object: self.object.clone(), blob_id: *blob_id, chunk_index };
-        range.start = chunk_offset + end as u64;
+        let mut window = Window {
+            owner,
+            chunk,
+            range: start..end,
+            is_inline: self.is_inline,
+            md5: self.md5,
+            customer_key: self.customer_key.clone(),
+        };
+        let mut reservation = None;
+        if window.range.len() > MIN_DOWNLOAD_WINDOW_LENGTH {
+            reservation = pool.try_reserve_bytes(window.get_peak_length(), Stage::New);
+            if reservation.is_none() {
+                let unit = get_read_unit(&window.chunk);
+                window.range.end = align_window_end(start, MIN_DOWNLOAD_WINDOW_LENGTH, unit);
+            }
+        }
+        range.start = chunk_offset + window.range.end as u64;
         if range.is_empty() {
             self.blob_ranges.pop();
             self.chunks.clear();
         } else if range.start == chunk_end {
             self.chunks.pop();
         }
-        let is_inline = self.is_inline;
-        let md5 = self.md5;
-        let customer_key = self.customer_key.clone();
-        Ok(Some(Window { owner, chunk, range: start..end, is_inline, md5, customer_key }))
+        Ok(Some(PlannedWindow { window, reservation }))
     }
 }
 
@@ -149,6 +169,10 @@ fn choose_window_end(pool: &MemoryPool, start: usize, read_unit: usize) -> usize
     };
     let length = (get_headroom(NEW_TRANSFER_SIXTEENTHS) / DOWNLOAD_WINDOW_DIVISOR)
         .clamp(min_length, MAX_DOWNLOAD_WINDOW_LENGTH);
+    align_window_end(start, length, read_unit)
+}
+
+fn align_window_end(start: usize, length: usize, read_unit: usize) -> usize {
     let end = start + length;
     if length >= read_unit { end - end % read_unit } else { end }
 }

@@ -1,7 +1,8 @@
 //! Reads one window of a download: a byte range within one chunk.
 //!
 //! A chunk's descriptor may be stale, because repair and compaction move fragments. A read that
-//! finds them missing repeats the lookup, and continues only with a chunk of the same blob.
+//! finds them missing, or their disks unavailable, repeats the lookup, and continues only with a chunk
+//! of the same blob.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,13 +14,19 @@ use groupstore_index::protocol::{IndexedChunk, Query};
 use groupstore_index::queries::FindChunks;
 use groupstore_index::rows::Content;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, ChunkSeal, CustomerKey, ObjectKey};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use super::memory::{Reservation, Stage};
+use super::planner::PlannedWindow;
 use crate::admission::SlotOutcome;
+use crate::context::convert_partial_deadline;
 use crate::stages::RequestStage;
-use crate::thresholds::{ADMISSION_TIMEOUT, DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT};
-use crate::{ErrorClass, GatewayError, ObjectStore, RefusalReason, RequestContext};
+use crate::thresholds::{
+    ADMISSION_TIMEOUT, DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT, MIN_DOWNLOAD_WINDOW_LENGTH,
+};
+use crate::{
+    ErrorClass, GatewayError, ObjectStore, RefusalReason, RequestContext, create_deadline,
+};
 
 #[derive(Clone)]
 pub struct Window {
@@ -52,12 +59,11 @@ impl Window {
 }
 
 impl ObjectStore {
-    /// The result owns `reservation`. Reports lost bytes as a problem.
+    /// Reports lost bytes as a problem. On success, the result takes the window's reservation.
     pub(super) async fn read_window(
         self: &Arc<Self>,
         context: &RequestContext,
-        window: &mut Window,
-        mut reservation: Reservation,
+        PlannedWindow { window, reservation }: &mut PlannedWindow,
     ) -> Result<ChunkData, GatewayError> {
         let start = Instant::now();
         let result = self.fetch_window(window, context.get_deadline()).await;
@@ -68,29 +74,52 @@ impl ObjectStore {
         self.read_progress.record_progress();
         context.record_stage(RequestStage::Read, start);
         let mut held_length = window.get_fetched_length();
-        if bytes.len() < held_length / 2 {
+        let exceeds_allowance = reservation.is_none() && held_length > MIN_DOWNLOAD_WINDOW_LENGTH;
+        if exceeds_allowance || bytes.len() < held_length / 2 {
             held_length = bytes.len();
             bytes = Bytes::copy_from_slice(&bytes);
         }
-        reservation.shrink_to(held_length);
-        Ok(ChunkData { bytes: reservation.attach_to(bytes), is_verified })
+        if let Some(mut reservation) = reservation.take() {
+            reservation.shrink_to(held_length);
+            bytes = reservation.attach_to(bytes);
+        }
+        Ok(ChunkData { bytes, is_verified })
     }
 
-    /// For a download whose response has started, and so cannot be refused any more.
+    /// Pays for the read of a window that has no reservation. It waits only for other such reads.
+    pub(super) async fn reserve_read_memory(&self, planned: &PlannedWindow) -> Option<Reservation> {
+        if planned.reservation.is_some() {
+            return None;
+        }
+        let pool = &self.memory.downloads;
+        let length = planned.window.get_peak_length();
+        Some(match pool.try_reserve_bytes(length, Stage::Encoding) {
+            Some(reservation) => reservation,
+            None => Box::pin(pool.wait_for_bytes(length, Stage::Encoding)).await,
+        })
+    }
+
+    /// For a download whose response has started, and so cannot be refused any more. Its waits
+    /// behind other reads do not count toward the time for its retries.
     pub(super) async fn read_window_with_retries(
         self: &Arc<Self>,
-        window: &mut Window,
+        planned: &mut PlannedWindow,
     ) -> Result<ChunkData, GatewayError> {
-        let retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+        let mut retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+        let mut has_failed = false;
         loop {
-            let pool = &self.memory.downloads;
-            let length = window.get_peak_length();
-            let reservation = pool.reserve_bytes(length, Stage::Running, retry_deadline).await?;
-            let admission = self.admission.downloads.admit_window(window.get_fetched_length());
-            let mut slot =
-                timeout_at(retry_deadline, admission).await.or(Err(RefusalReason::StorageBusy))?;
+            let admission = async {
+                let length = planned.window.get_fetched_length();
+                let slot = self.admission.downloads.admit_window(length).await;
+                (slot, self.reserve_read_memory(planned).await)
+            };
+            let admitted = self.read_progress.run_until_stall(retry_deadline, admission).await;
+            let (mut slot, read_memory) = admitted.ok_or(RefusalReason::StorageBusy)?;
+            if !has_failed {
+                retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+            }
             let context = RequestContext::start_now();
-            let result = self.read_window(&context, window, reservation).await;
+            let result = self.read_window(&context, planned).await;
             slot.outcome = match &result {
                 Ok(_) => SlotOutcome::Success,
                 Err(error)
@@ -101,11 +130,13 @@ impl ObjectStore {
                 }
                 Err(_) => SlotOutcome::Unknown,
             };
-            drop(slot);
+            drop((slot, read_memory));
             match result {
                 Err(error) => wait_for_retry(error, retry_deadline).await?,
                 result => return result,
             }
+            has_failed = true;
+            self.refresh_descriptor(&mut planned.window, create_deadline()).await;
         }
     }
 
@@ -115,6 +146,10 @@ impl ObjectStore {
         window: &mut Window,
         deadline: Instant,
     ) -> Result<ChunkData, GatewayError> {
+        if !self.blobs.has_enough_readable_disks(&window.chunk) {
+            let lookup_deadline = convert_partial_deadline(deadline, ADMISSION_TIMEOUT);
+            Box::pin(self.refresh_descriptor(window, lookup_deadline)).await;
+        }
         loop {
             let Window { owner, chunk, range, .. } = &*window;
             let options =
@@ -133,6 +168,13 @@ impl ObjectStore {
                 current_chunk if current_chunk == window.chunk => return Err(error.into()),
                 current_chunk => window.chunk = current_chunk,
             }
+        }
+    }
+
+    /// Keeps the descriptor if the lookup fails, because its fragments may still be readable.
+    async fn refresh_descriptor(&self, window: &mut Window, deadline: Instant) {
+        if let Ok(chunk) = self.find_current_chunk(window, deadline).await {
+            window.chunk = chunk;
         }
     }
 

@@ -1,0 +1,87 @@
+"""A download that has begun is completed, and keeps no other download from starting."""
+
+import contextlib
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from raw_http import format_head, open_connection, receive_response
+
+from benchmark.host import read_peak_mebibytes
+from local_cluster import LocalCluster
+from s3_clients import create_client, read_object
+
+VIDEO = random.Random(0).randbytes(24 << 20)
+BUDGET_MIB = 256
+SMALL_GATEWAY = "--gateways=1", f"--gateway-args=--memory-budget={BUDGET_MIB}MiB"
+
+
+def store_objects(cluster, bodies):
+    """Returns a client without retries."""
+    client = create_client(cluster)
+    client.create_bucket(Bucket="photos")
+    for key, body in bodies.items():
+        client.put_object(Bucket="photos", Key=key, Body=body)
+    return create_client(cluster, retries={"total_max_attempts": 1})
+
+
+def send_get(stack, client, key):
+    connection = stack.enter_context(open_connection(client, receive_buffer_size=32 << 10))
+    connection.sendall(format_head(client, "GET", key))
+    return connection
+
+
+def test_paused_downloads_at_most_of_the_connection_limit_block_no_read(tmp_path):
+    bodies = {"video": VIDEO[:4_000_000], "photo": VIDEO[:200_000]}
+    with LocalCluster(tmp_path, *SMALL_GATEWAY) as cluster, contextlib.ExitStack() as stack:
+        client = store_objects(cluster, bodies)
+        responses = [receive_response(send_get(stack, client, "video")) for _ in range(900)]
+        assert {response.status for response in responses} == {200}
+        for key, body in bodies.items():
+            assert read_object(client, "photos", key) == body
+        assert all(response.read() == bodies["video"] for response in responses[::100])
+        assert read_peak_mebibytes(cluster.list_nodes("gateway")[0]["pid"]) <= BUDGET_MIB
+
+
+def test_downloads_that_start_together_leave_memory_for_each_other(tmp_path):
+    with LocalCluster(tmp_path, *SMALL_GATEWAY) as cluster, contextlib.ExitStack() as stack:
+        client = store_objects(cluster, {"video": VIDEO})
+        storage_nodes = cluster.list_nodes("storage")
+        # All downloads then plan their windows before any has been read.
+        for node in storage_nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        connections = [send_get(stack, client, "video") for _ in range(100)]
+        time.sleep(0.1)
+        for node in storage_nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+        responses = [receive_response(connection) for connection in connections]
+        assert {response.status for response in responses} == {200}
+        for response in responses:
+            assert response.read(1 << 20) == VIDEO[: 1 << 20]
+        assert read_object(client, "photos", "video") == VIDEO
+
+
+def test_download_continues_after_its_storage_nodes_were_removed(tmp_path):
+    with (
+        LocalCluster(tmp_path, "--storage-nodes=10", *SMALL_GATEWAY) as cluster,
+        contextlib.ExitStack() as stack,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        body = 4 * VIDEO
+        client = store_objects(cluster, {"video": body})
+        response = receive_response(send_get(stack, client, "video"))
+
+        def remove_nodes():
+            for node in cluster.list_nodes("storage")[:4]:
+                cluster.run_admin(
+                    "remove", node["name"], f"--cluster={tmp_path}"
+                ).check_returncode()
+
+        removal, received = pool.submit(remove_nodes), b""
+        while not removal.done():
+            received += response.read(16 << 10)
+            time.sleep(0.1)
+        removal.result()
+        assert received + response.read() == body
