@@ -1,11 +1,11 @@
 """One machine's wrong wall clock makes no lifecycle rule delete early."""
 
 import datetime
-import subprocess
 
 import pytest
 
 from cluster_health import wait_until_healthy
+from fake_clock import prefix_with_clock
 from local_cluster import wait_until
 from operations.operated_cluster import OperatedCluster
 from s3_clients import create_client, list_keys, list_versions, put_version, set_versioning
@@ -14,12 +14,9 @@ KEYS = [f"photos/{number:02}" for number in range(40)]
 
 
 def restart_with_clock(cluster, node, offset):
-    """`offset` is in the syntax of `faketime`, such as `-60d`."""
-    preload = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True)
-    variables = [f"LD_PRELOAD={preload.strip()}", f"FAKETIME={offset}", "DONT_FAKE_MONOTONIC=1"]
     cluster.stop_node(node)
     command = node.setdefault("original_command", node["command"])
-    node["command"] = ["env", *variables, *command]
+    node["command"] = prefix_with_clock(command, offset)
     cluster.start_node(node)
 
 

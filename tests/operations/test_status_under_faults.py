@@ -1,7 +1,6 @@
 """`groupstore status` and the status page report what clients get and what is at risk."""
 
 import json
-import subprocess
 import threading
 import time
 
@@ -22,6 +21,7 @@ from status_helpers import (
 )
 
 from cluster_health import wait_until_healthy
+from fake_clock import prefix_with_clock
 from local_cluster import wait_until
 from s3_clients import create_client
 
@@ -102,9 +102,7 @@ def test_wrong_clock_is_named(tmp_path):
     with OperatedCluster(tmp_path) as cluster:
         node = cluster.get_node("storage-1")
         cluster.stop_node(node)
-        preload = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True)
-        variables = [f"LD_PRELOAD={preload.strip()}", "FAKETIME=-60d", "DONT_FAKE_MONOTONIC=1"]
-        node["command"] = ["env", *variables, *node["command"]]
+        node["command"] = prefix_with_clock(node["command"], "-60d")
         cluster.start_node(node)
         wait_for_problem(cluster, "storage-1: its clock is 1month 29days")
 
