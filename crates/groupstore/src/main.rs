@@ -124,11 +124,10 @@ fn run_async(
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
-    // Read now, because an upgrade may replace the file.
-    let program = std::env::current_exe()?;
     let result = runtime.block_on(future);
+    node::lifecycle::set_serving(false);
     // Dropping the tasks closes RocksDB, which aborts if its static destructors run meanwhile.
     runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
     logging::flush_log();
-    node::lifecycle::finish_process(result, &program)
+    node::lifecycle::finish_process(result)
 }

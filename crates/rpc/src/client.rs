@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use groupstore_runtime::{Environment, MAX_WORKER_COUNT, RunningMedian, TraceId, get_worker_index};
 use groupstore_types::Payload;
 use parking_lot::RwLock;
@@ -53,6 +54,13 @@ impl Client {
     /// Zero until a connection has measured one.
     pub fn get_round_trip_time(&self) -> Duration {
         self.0.context.round_trip_time.get()
+    }
+
+    /// Waits for the first lookup of each host name, which may take longer than a call's timeout.
+    /// A call to a name that does not resolve reports that.
+    pub async fn resolve_addresses(&self, addresses: impl IntoIterator<Item = &String>) {
+        let network = &self.environment().network;
+        join_all(addresses.into_iter().map(|address| network.resolve_address(address))).await;
     }
 
     pub async fn call<M: Method>(

@@ -226,19 +226,13 @@ impl Connection {
     /// The lookup has the resolver's own timeouts, which pass over a name server that is down.
     async fn open_stream(&self) -> io::Result<Box<dyn Stream>> {
         let ClientContext { environment, secret, .. } = &*self.context;
-        let connect = async |address: String| {
-            let mut stream: Box<dyn Stream> = environment.network.connect(&address).await?;
+        environment.network.resolve_address(&self.address).await?;
+        let connect = async {
+            let mut stream = environment.network.connect(&self.address).await?;
             perform_handshake(&mut stream, Side::Client, secret, environment).await?;
-            io::Result::Ok(stream)
+            Ok(stream)
         };
-        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for address in environment.network.resolve_address(&self.address).await? {
-            match async { timeout(HANDSHAKE_TIMEOUT, connect(address)).await? }.await {
-                Ok(stream) => return Ok(stream),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
+        timeout(HANDSHAKE_TIMEOUT, connect).await?
     }
 
     async fn run(self: &Arc<Self>) -> io::Result<()> {

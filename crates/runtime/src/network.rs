@@ -5,12 +5,20 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::sleep;
+
+use crate::resolver::{find_known_addresses, refresh_addresses};
 
 const LISTEN_BACKLOG: u32 = 16_384;
+/// A name's next address is tried after this long without an answer from the previous ones.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + Any {}
 
@@ -25,10 +33,8 @@ pub struct FileRange {
 
 #[async_trait]
 pub trait Network: Send + Sync {
-    /// Returns the addresses that `address` names, for which [`Self::connect`] needs no lookup.
-    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
-        Ok(vec![address.into()])
-    }
+    /// Looks up the host name in `address`, so that the next [`Self::connect`] needs no lookup.
+    async fn resolve_address(&self, address: &str) -> io::Result<()>;
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
 
@@ -76,19 +82,33 @@ impl SocketOptions for ClusterNetwork {
 
 #[async_trait]
 impl<T: SocketOptions> Network for T {
-    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
-        Ok(lookup_host(address).await?.map(|address| address.to_string()).collect())
+    async fn resolve_address(&self, address: &str) -> io::Result<()> {
+        refresh_addresses(address).await
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let addresses = match find_known_addresses(address) {
+            Some(addresses) => addresses,
+            None => lookup_host(address).await?.collect(),
+        };
+        let mut attempts = FuturesUnordered::new();
         let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for address in lookup_host(address).await? {
-            match async { self.create_socket(address)?.connect(address).await }.await {
-                Ok(stream) => return configure_stream(stream),
-                Err(error) => last_error = error,
+        let mut addresses = addresses.into_iter();
+        loop {
+            attempts.extend(
+                addresses
+                    .next()
+                    .map(async |address| self.create_socket(address)?.connect(address).await),
+            );
+            tokio::select! {
+                result = attempts.next() => match result {
+                    Some(Ok(stream)) => return configure_stream(stream),
+                    Some(Err(error)) => last_error = error,
+                    None => return Err(last_error),
+                },
+                () = sleep(NEXT_ADDRESS_DELAY), if addresses.len() > 0 => {}
             }
         }
-        Err(last_error)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

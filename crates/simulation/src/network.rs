@@ -167,6 +167,10 @@ impl SimulatedNetwork {
 
 #[async_trait]
 impl Network for SimulatedNetwork {
+    async fn resolve_address(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         let [mut client, server] = self.create_streams(address)?;
         client.send_packet(Packet::Connect(server));

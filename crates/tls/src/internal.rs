@@ -73,6 +73,10 @@ impl InternalNetwork {
 
 #[async_trait]
 impl Network for InternalNetwork {
+    async fn resolve_address(&self, address: &str) -> io::Result<()> {
+        self.inner.resolve_address(address).await
+    }
+
     async fn connect(&self, address: &str) -> StreamResult {
         let mut stream = self.inner.connect(address).await?;
         if !self.mode.requires_tls(address) {

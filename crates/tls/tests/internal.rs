@@ -21,6 +21,10 @@ struct MockEndpoint(Arc<Mutex<Option<DuplexStream>>>, &'static str);
 
 #[async_trait]
 impl Network for MockEndpoint {
+    async fn resolve_address(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn connect(&self, _: &str) -> io::Result<Box<dyn Stream>> {
         self.accept().await
     }

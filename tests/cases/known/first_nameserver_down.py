@@ -78,7 +78,7 @@ def find_violation():
         body = read_object(client, "photos", "a.jpg", timeout_seconds=45)
         status = cluster.run_command("status", check=False)
         print(cluster.read_log("gateway-0")[-600:])
-        has_violation = body != b"photo"
+        has_violation = body != b"photo" or "no index node answers" in status.output
         return has_violation, (
             f"{'FAIL ' * has_violation}a lookup succeeds in {lookup_seconds:.1f} s; "
             f"GET within 45 s: {body!r}; "

@@ -63,6 +63,10 @@ async fn record_bytes(
 
 #[async_trait]
 impl Network for TestHost {
+    async fn resolve_address(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         if Instant::now() < *self.refuses_until.lock() {
             return Err(io::ErrorKind::ConnectionRefused.into());

@@ -40,6 +40,7 @@ pub fn add_discovery_handler(router: &mut Router, controller: ControllerClient, 
 
 /// Omits the addresses that do not answer.
 async fn identify_processes(client: &Client, addresses: &[String]) -> Vec<ProcessDescription> {
+    client.resolve_addresses(addresses).await;
     let deadline = Instant::now() + CALL_TIMEOUT;
     let calls = addresses.iter().map(|address| client.call(address, &IdentifyProcess, deadline));
     join_all(calls).await.into_iter().flatten().collect()

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use groupstore_commit_log::{
     CorruptFileError, DEFAULT_IO_TIMEOUT, Disk, FORMAT_VERSION, LocalDisk, read_state_file,
     write_state_file,
@@ -19,16 +22,17 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::error::Elapsed;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Node;
 use super::discovery::check_unique_process;
 use super::mounts::{NotMounted, is_unmounted};
-use super::quarantine::{is_foreign_entry, is_quarantine_entry};
+use super::quarantine::{is_foreign_entry, is_index_entry, is_quarantine_entry};
 use super::seeds::{SEEDS_FILE_NAME, read_addresses, track_index_addresses};
 use crate::status::{find_disk_location, record_disk_locations};
 
 const FILE_NAME: &str = "identity";
+const REOPEN_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Identity {
@@ -36,6 +40,11 @@ pub struct Identity {
     role: Role,
     pub node_id: NodeId,
     pub directory_id: u64,
+}
+
+pub struct OpenedDirectories {
+    pub directories: Vec<(Arc<dyn Disk>, Identity)>,
+    pub omitted_paths: Vec<PathBuf>,
 }
 
 pub fn generate_node_id(environment: &Environment) -> NodeId {
@@ -52,8 +61,11 @@ fn is_disk_failure(error: &anyhow::Error) -> bool {
 
 impl Node {
     async fn check_new_directory(&self, path: &Path, names: &[String]) -> anyhow::Result<()> {
+        let is_rebuild = self.descriptor.role == Role::Index
+            && names.iter().any(|name| is_quarantine_entry(name));
         let is_ignorable = |name: &String| {
             is_foreign_entry(name)
+                || (is_rebuild && !is_index_entry(name))
                 || name.starts_with(FILE_NAME)
                 || name.starts_with(SEEDS_FILE_NAME)
         };
@@ -104,6 +116,27 @@ impl Node {
         Ok((disk, Some(identity)))
     }
 
+    /// Resolves once one of `paths`, which the start omitted, opens as a directory of `node_id`.
+    pub(super) async fn wait_for_returned_directory(&self, paths: &[PathBuf], node_id: NodeId) {
+        // Without a timeout, so that a hung disk occupies only one thread.
+        let waits = paths.iter().map(async |path| {
+            loop {
+                sleep(REOPEN_INTERVAL).await;
+                if let Ok((_, Some(identity))) = self.open_directory(path).await
+                    && identity.node_id == node_id
+                {
+                    return tracing::warn!(
+                        ?path,
+                        "restarting, to use a data directory that has returned"
+                    );
+                }
+            }
+        });
+        if FuturesUnordered::from_iter(waits).next().await.is_none() {
+            std::future::pending().await
+        }
+    }
+
     /// Locks the directories. An empty one gets a new identity, under the others' node ID.
     ///
     /// A directory that fails with an OS error, hangs or is not mounted is omitted if another one
@@ -111,13 +144,14 @@ impl Node {
     pub(super) async fn open_directories(
         &self,
         paths: &[impl AsRef<Path>],
-    ) -> anyhow::Result<Vec<(Arc<dyn Disk>, Identity)>> {
+    ) -> anyhow::Result<OpenedDirectories> {
         let environment = self.client().environment();
         let cluster_id = self.client().secret().cluster_id;
         let role = self.descriptor.role;
         let mut node_id = None;
         let mut opened = Vec::new();
         let mut disk_errors = Vec::new();
+        let mut omitted_paths = Vec::new();
         let openings = paths
             .iter()
             .map(|path| timeout(DEFAULT_IO_TIMEOUT, self.open_directory(path.as_ref())));
@@ -137,7 +171,10 @@ impl Node {
                 .with_context(|| format!("cannot open data directory {}", path.as_ref().display()))
             {
                 Ok(directory) => opened.push(directory),
-                Err(error) if is_disk_failure(&error) => disk_errors.push(error),
+                Err(error) if is_disk_failure(&error) => {
+                    disk_errors.push(error);
+                    omitted_paths.push(path.as_ref().to_owned());
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -171,6 +208,6 @@ impl Node {
             directories.push((disk, identity));
         }
         tokio::spawn(record_disk_locations(self.controller.clone(), node_id, locations));
-        Ok(directories)
+        Ok(OpenedDirectories { directories, omitted_paths })
     }
 }

@@ -117,7 +117,7 @@ impl Options {
 
     async fn serve_directory(self, directory: &Path) -> anyhow::Result<()> {
         let node = self.node.create_node(Role::Index)?;
-        let (disk, identity) = node.open_directories(&[directory]).await?.remove(0);
+        let (disk, identity) = node.open_directories(&[directory]).await?.directories.remove(0);
         let mut router = node.create_router(identity.node_id);
         add_space_handler(&mut router, disk.clone());
         let mut injector = FaultInjector::new(self.faults);

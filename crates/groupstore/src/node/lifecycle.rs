@@ -1,7 +1,8 @@
 //! The readiness, shutdown and restart of this process.
 
+use std::io::Write;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -103,18 +104,33 @@ impl Node {
     }
 }
 
-/// Acts on the `result` of a command. A restart runs `program` under the same process ID.
-pub fn finish_process(result: anyhow::Result<()>, program: &Path) -> anyhow::Result<()> {
+/// Returns a path of the running program, also after a package has replaced its file.
+fn find_running_program() -> PathBuf {
+    // Only the file's own path keeps the process's name. That of a replaced file does not exist.
+    let path = std::env::current_exe().ok().filter(|path| path.exists());
+    path.unwrap_or_else(|| "/proc/self/exe".into())
+}
+
+/// Acts on the `result` of a command. A restart runs this program under the same process ID.
+pub fn finish_process(result: anyhow::Result<()>) -> anyhow::Result<()> {
     match result {
         Ok(()) if IS_RESTARTING.load(Relaxed) && !IS_STOPPING.load(Relaxed) => {
-            Err(std::process::Command::new(program).args(std::env::args_os().skip(1)).exec().into())
+            let mut arguments = std::env::args_os();
+            let mut command = std::process::Command::new(find_running_program());
+            Err(command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec().into())
         }
         Err(error) if matches!(find_rejection(&error), Some(Rejection::NodeRemoved(_))) => {
             tracing::error!("{error}");
             crate::logging::flush_log();
             std::process::exit(REMOVED_EXIT_CODE)
         }
-        result => result,
+        Err(error) => {
+            // RocksDB's static destructors would wait for a hung disk, or abort its threads.
+            let _ = std::io::stdout().flush();
+            let _ = writeln!(std::io::stderr(), "Error: {error:?}");
+            signal_hook::low_level::exit(1)
+        }
+        Ok(()) => Ok(()),
     }
 }
 

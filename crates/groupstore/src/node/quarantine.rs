@@ -14,10 +14,13 @@ use groupstore_commit_log::LocalDisk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::GetStatus;
 use groupstore_controller::{ControllerClient, Role};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 const PREFIX: &str = "damaged-";
 const PENDING_NAME: &str = "damaged-pending";
+const INDEX_ENTRY_NAMES: [&str; 5] =
+    ["identity", "index-addresses", "store", "sync-probe", "disk-probe"];
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(600);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -27,7 +30,36 @@ pub fn is_foreign_entry(name: &str) -> bool {
 }
 
 pub fn is_quarantine_entry(name: &str) -> bool {
-    name.starts_with(PREFIX)
+    name == PENDING_NAME
+        || name.strip_prefix(PREFIX).is_some_and(|time| humantime::parse_rfc3339(time).is_ok())
+}
+
+/// Whether an index node creates an entry with `name`. Any other belongs to the operator.
+pub fn is_index_entry(name: &str) -> bool {
+    let name = name.strip_suffix(".tmp").unwrap_or(name);
+    let log_file_id = name.strip_suffix(".raft");
+    INDEX_ENTRY_NAMES.contains(&name)
+        || log_file_id.is_some_and(|id| u64::from_str_radix(id, 16).is_ok())
+}
+
+fn list_index_entries(directory: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    let mut entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| is_index_entry(&entry.file_name().to_string_lossy()));
+    Ok(entries)
+}
+
+/// Keeps `directory` if an earlier release has moved the operator's files into it.
+fn remove_index_entries(directory: &Path) -> io::Result<()> {
+    for entry in list_index_entries(directory)? {
+        match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path())?,
+            false => fs::remove_file(entry.path())?,
+        }
+    }
+    match fs::remove_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+        result => result,
+    }
 }
 
 pub fn begin_quarantine(directory: &Path) -> io::Result<()> {
@@ -41,11 +73,8 @@ pub fn finish_quarantine(directory: &Path) -> io::Result<()> {
         return Ok(());
     }
     let _lock = LocalDisk::open(directory)?;
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
-        if !is_foreign_entry(&name.to_string_lossy()) {
-            fs::rename(directory.join(&name), pending.join(&name))?;
-        }
+    for entry in list_index_entries(directory)? {
+        fs::rename(entry.path(), pending.join(entry.file_name()))?;
     }
     File::open(&pending)?.sync_all()?;
     File::open(directory)?.sync_all()?;
@@ -86,8 +115,8 @@ pub async fn remove_quarantined_files(
         if name != PENDING_NAME && is_quarantine_entry(&name.to_string_lossy()) {
             (check_all_replicas(controller).await)
                 .with_context(|| format!("keeping {}", path.display()))?;
-            tokio::fs::remove_dir_all(&path).await?;
-            tracing::info!(?path, "deleted the damaged files");
+            tracing::info!(?path, "deleting the damaged files");
+            spawn_blocking(move || remove_index_entries(&path)).await??;
         }
     }
     Ok(())

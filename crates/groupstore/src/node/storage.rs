@@ -15,6 +15,8 @@ use rustix::process::{Resource, getrlimit};
 use super::NodeOptions;
 use super::checks::check_distinct_directories;
 use super::faults::{FaultInjector, FaultOptions};
+use super::identity::OpenedDirectories;
+use super::lifecycle::schedule_restart;
 use crate::status::watch_disk;
 
 #[derive(clap::Args)]
@@ -114,7 +116,8 @@ impl Options {
             ..MaintenanceOptions::default()
         };
         let node = self.node.create_node(Role::Storage)?;
-        let directories = node.open_directories(&self.data_directories).await?;
+        let OpenedDirectories { directories, omitted_paths } =
+            node.open_directories(&self.data_directories).await?;
         let listener = node.bind_rpc_port().await?;
         let node_id = directories[0].1.node_id;
         let mut injector = FaultInjector::new(self.faults);
@@ -138,7 +141,10 @@ impl Options {
         injector.add_handler(&mut router);
         let shutdown = node.wait_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
-        shutdown.await;
+        tokio::select! {
+            () = shutdown => {}
+            () = node.wait_for_returned_directory(&omitted_paths, node_id) => schedule_restart(),
+        }
         storage.shut_down().await;
         Ok(())
     }

@@ -27,11 +27,14 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<ClusterReport> {
+    controller.rpc_client().resolve_addresses(&controller.list_seed_addresses()).await;
     let map = match controller.refresh_map(Instant::now() + RESPONSE_TIMEOUT).await {
         Ok(map) => Some(map),
         Err(_) => controller.discover_map(Instant::now() + RESPONSE_TIMEOUT).await,
     };
     let map = map.as_deref();
+    let addresses = map.iter().flat_map(|map| map.nodes.values()).map(|node| &node.address);
+    controller.rpc_client().resolve_addresses(Vec::from_iter(addresses)).await;
     let deadline = Instant::now() + RESPONSE_TIMEOUT;
     let details = OptionFuture::from(map.map(async |map| {
         tokio::join!(
