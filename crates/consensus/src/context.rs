@@ -44,6 +44,8 @@ pub struct Context {
     pub snapshot_sender: Arc<SnapshotSender>,
     /// The age of the node's oldest unsynced log write or overdue query at the last tick.
     pub disk_delay: Duration,
+    /// The excess round-trip time of the node's own link at the last tick.
+    pub link_delay: Duration,
     pub budget: SpaceBudget,
     /// What is added to the local wall clock in new entries.
     pub clock_correction_ms: i64,

@@ -14,6 +14,7 @@ mod events;
 mod health;
 mod inbox;
 mod keyspace;
+mod links;
 mod log_disk;
 mod memory;
 mod messages;

@@ -152,6 +152,19 @@ impl Method for DeclareIntact {
     type Response = ();
 }
 
+/// Names the nodes that a client cannot reach. The recipient tells them, and they give up their
+/// leaderships for as long as the report is repeated.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportUnreachable {
+    pub node_ids: Vec<NodeId>,
+}
+
+impl Method for ReportUnreachable {
+    const ID: u16 = 0x021a;
+    const LANE: Lane = Lane::Control;
+    type Response = ();
+}
+
 /// A step of [`crate::recovery::force_membership`]. The response says whether it was accepted.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ForceMembership {
@@ -193,6 +206,8 @@ pub struct NodeStatus {
     pub node_id: NodeId,
     /// The node's own wall clock, uncorrected.
     pub unix_time_ms: u64,
+    /// The node has too little free space to take a snapshot.
+    pub is_disk_full: bool,
     pub replicas: Vec<ReplicaStatus>,
 }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::RaftGroupId;
+use crate::links::{LinkReport, Links};
 use crate::messages::{RaftGroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat, Peers};
 use crate::processes::{ProcessId, ProcessTable};
@@ -40,6 +41,7 @@ pub struct MessageBatch {
     pub fenced_ids: Vec<ProcessId>,
     pub recipient_id: NodeId,
     pub heartbeat: NodeHeartbeat,
+    pub link: LinkReport,
     /// The sender's own wall clock.
     pub unix_time_ms: u64,
     /// Periodically the sender's address book, through which new members become known.
@@ -80,6 +82,7 @@ pub struct Transport {
     pub client: Client,
     local: Peer,
     pub process_id: ProcessId,
+    pub links: Links,
     pub processes: ProcessTable,
     pub has_rejoining_peer: bool,
     timely_peer_ids: BTreeSet<NodeId>,
@@ -109,6 +112,7 @@ impl Transport {
         Self {
             heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
             process_id: ProcessId(epoch.0.to_le_bytes()),
+            links: Links::default(),
             processes: ProcessTable::default(),
             has_rejoining_peer: false,
             timely_peer_ids: BTreeSet::new(),
@@ -146,6 +150,7 @@ impl Transport {
             recipient_id,
             unix_time_ms: self.client.environment().system.get_unix_time_ms(),
             heartbeat: self.heartbeat,
+            link: self.links.create_report(recipient_id),
             known_peers: Vec::new(),
             messages: Vec::new(),
         }

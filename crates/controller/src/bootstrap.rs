@@ -2,6 +2,7 @@
 //!
 //! This is an explicit step, because a node cannot tell a new cluster from its own wiped disk.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -10,13 +11,16 @@ use groupstore_consensus::protocol::{CreateReplicas, GetStatus, NodeStatus, Peer
 use groupstore_index::maintenance::{self, IndexId};
 use groupstore_index::protocol::Command as ShardCommand;
 use groupstore_rpc::{Client, RpcError};
+use groupstore_types::NodeId;
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::Credential;
 use crate::placement::set_index_nodes;
 use crate::protocol::{Command, Rejection};
 use crate::service::DescribeNode;
-use crate::{ClusterMap, ClusterSettings, ControllerClient, retry_until_available};
+use crate::{
+    ClusterMap, ClusterSettings, ControllerClient, ControllerError, retry_until_available,
+};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -47,26 +51,77 @@ pub async fn initialize_cluster(
 ) -> Result<(), BootstrapError> {
     let (statuses, peers) = discover_peers(client, index_addresses).await?;
     let map = create_initial_map(client, &peers, settings).await?;
-    for (status, peer) in statuses.iter().zip(&peers) {
-        let is_expected = |replica: &ReplicaStatus| {
-            let expected = map.groups.get(usize::from(replica.group_id.0));
-            expected.is_some_and(|expected| replica.voters.iter().all(|id| expected.contains(id)))
-        };
+    let controller = ControllerClient::new(client.clone(), index_addresses);
+    let index_id = derive_index_id(&peers);
+    let mut existing_map = controller.discover_map(Instant::now() + NODE_TIMEOUT).await;
+    if existing_map.is_none() {
+        check_replicas(&statuses, &peers, &map)?;
+        // Only the controller's quorum can tell whether an earlier run has finished.
+        create_replicas(client, &peers, &map.groups[..1]).await?;
+        let controller = &controller;
+        existing_map = retry_until_available(|deadline| async move {
+            match controller.refresh_map(deadline).await {
+                Err(ControllerError::Rejected(Rejection::NotInitialized)) => Ok(None),
+                result => result.map(Some),
+            }
+        })
+        .await?;
+    }
+    match existing_map {
+        Some(existing) if existing.settings != map.settings => {
+            return Err(Rejection::AlreadyInitialized.into());
+        }
+        Some(_) => check_replicas(&statuses, &peers, &map)?,
+        None => {
+            create_replicas(client, &peers, &map.groups).await?;
+            configure_shards(&controller, &map, index_id).await?;
+        }
+    }
+    let initialize = Command::InitializeIndex { index_id, map, root_credential };
+    Ok(retry_until_available(|deadline| controller.run_command(&initialize, deadline)).await?)
+}
+
+/// Fails if a node has a replica whose voters differ from those in `map`.
+fn check_replicas(
+    statuses: &[NodeStatus],
+    peers: &[Peer],
+    map: &ClusterMap,
+) -> Result<(), BootstrapError> {
+    let is_expected = |replica: &ReplicaStatus| {
+        let voters = BTreeSet::from_iter(&replica.voters);
+        let expected = map.groups.get(usize::from(replica.group_id.0));
+        expected.is_some_and(|expected| voters.is_empty() || voters.into_iter().eq(expected))
+    };
+    for (status, peer) in statuses.iter().zip(peers) {
         if !status.replicas.iter().all(is_expected) {
             return Err(BootstrapError::MembershipConflict(peer.address.clone()));
         }
     }
+    Ok(())
+}
+
+/// `groups` holds the voters of each group, indexed by group ID.
+async fn create_replicas(
+    client: &Client,
+    peers: &[Peer],
+    groups: &[Vec<NodeId>],
+) -> Result<(), RpcError> {
     try_join_all(peers.iter().map(|peer| {
-        let groups = (0..).map(RaftGroupId).zip(map.groups.iter().cloned());
+        let groups = (0..).map(RaftGroupId).zip(groups.iter().cloned());
         let groups = groups.filter(|(_, voters)| voters.contains(&peer.node_id)).collect();
-        let request = CreateReplicas { groups, peers: peers.clone() };
+        let request = CreateReplicas { groups, peers: peers.to_vec() };
         async move { client.call(&peer.address, &request, Instant::now() + NODE_TIMEOUT).await }
     }))
-    .await?;
+    .await
+    .map(drop)
+}
 
-    let controller = ControllerClient::new(client.clone(), index_addresses);
-    let index = &controller.create_index_client(&map);
-    let index_id = derive_index_id(&peers);
+async fn configure_shards(
+    controller: &ControllerClient,
+    map: &ClusterMap,
+    index_id: IndexId,
+) -> Result<(), Rejection> {
+    let index = &controller.create_index_client(map);
     let set_index_id = &ShardCommand::Maintenance(maintenance::Command::SetIndexId(index_id));
     let configure = &ShardCommand::Configure(map.settings.shard);
     try_join_all(index.list_shards().map(|shard_id| {
@@ -76,9 +131,8 @@ pub async fn initialize_cluster(
             Ok(index.run_command(shard_id, configure, deadline).await?)
         })
     }))
-    .await?;
-    let initialize = Command::InitializeIndex { index_id, map, root_credential };
-    Ok(retry_until_available(|deadline| controller.run_command(&initialize, deadline)).await?)
+    .await
+    .map(drop)
 }
 
 /// A node ID is random and is lost with its directory. So a repeated initialization derives the

@@ -34,6 +34,7 @@ impl ControllerClient {
         let maps = self.spawn_heartbeats(Some(node_id), map, report_disks);
         if is_gateway {
             tokio::spawn(self.clone().track_index_space());
+            tokio::spawn(self.clone().report_unreachable_index_nodes());
         }
         maps
     }
@@ -118,11 +119,16 @@ fn is_registration_obsolete(
     initial_map: &ClusterMap,
     map: &ClusterMap,
 ) -> bool {
+    // The registration of a node that nobody can reach would only stop the repair of its disks.
+    let is_up = map.nodes.get(&node_id).is_some_and(|node| node.is_up);
     let needs_incarnation = |report: &DiskReport| {
         let disks = map.disks.get(&report.disk_id).zip(initial_map.disks.get(&report.disk_id));
         disks.is_some_and(|(disk, registered)| {
             disk.incarnation != registered.incarnation
-                || disk.state != DiskState::Active && !disk.is_draining && !report.has_failed
+                || is_up
+                    && disk.state != DiskState::Active
+                    && !disk.is_draining
+                    && !report.has_failed
         })
     };
     // An index node's earlier process is fenced by its peers instead.

@@ -15,6 +15,7 @@ mod map;
 mod membership;
 mod placement;
 pub mod protocol;
+mod reachability;
 mod reconciler;
 mod rejection;
 mod service;
@@ -35,7 +36,7 @@ pub use map::{
 pub use membership::{MapChange, Registration};
 pub use reconciler::replicas::find_leaders;
 pub use service::{ControllerService, ServiceOptions};
-pub use state_machine::RECOVERY_HOLD_REASON;
+pub use state_machine::{RECOVERY_HOLD_REASON, read_stored_map};
 
 pub const CONTROLLER_RAFT_GROUP_ID: RaftGroupId = RaftGroupId(0);
 

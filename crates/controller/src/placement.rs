@@ -36,6 +36,8 @@ pub struct Planner<'a> {
     reachable: Vec<NodeId>,
     /// Nodes that have been down for too long.
     dead_nodes: BTreeSet<NodeId>,
+    /// Nodes that have too little free space to take a snapshot.
+    full_nodes: BTreeSet<NodeId>,
     /// Replicas per node, once the moves in progress have finished.
     replica_counts: BTreeMap<NodeId, isize>,
     learner_counts: BTreeMap<NodeId, usize>,
@@ -78,7 +80,18 @@ impl<'a> Planner<'a> {
     ) -> Self {
         reachable.retain(|id| map.nodes.get(id).is_some_and(|node| node.is_up));
         let (replica_counts, learner_counts) = Default::default();
-        Self { map, reachable, dead_nodes, replica_counts, learner_counts }
+        Self {
+            map,
+            reachable,
+            dead_nodes,
+            full_nodes: BTreeSet::new(),
+            replica_counts,
+            learner_counts,
+        }
+    }
+
+    pub fn with_full_nodes(self, full_nodes: BTreeSet<NodeId>) -> Self {
+        Self { full_nodes, ..self }
     }
 
     /// `groups` holds the groups that have a leader. Returns at most one step for each.
@@ -118,7 +131,10 @@ impl<'a> Planner<'a> {
         let learner = group.learners.first().copied();
         let mut members = group.voters.clone();
         if let Some(learner) = learner {
-            if self.is_leaving(learner) || !self.map.nodes[&learner].is_up {
+            if self.is_leaving(learner)
+                || self.full_nodes.contains(&learner)
+                || !self.map.nodes[&learner].is_up
+            {
                 return Some(Step::Remove(learner));
             }
             *self.learner_counts.entry(learner).or_default() += 1;
@@ -185,11 +201,9 @@ impl<'a> Planner<'a> {
     }
 
     fn choose_target(&self, excluded: &[NodeId], neighbors: &[NodeId]) -> Option<NodeId> {
-        let candidates = self
-            .reachable
-            .iter()
-            .copied()
-            .filter(|id| !excluded.contains(id) && !self.is_leaving(*id));
+        let candidates = self.reachable.iter().copied().filter(|id| {
+            !excluded.contains(id) && !self.full_nodes.contains(id) && !self.is_leaving(*id)
+        });
         candidates.min_by_key(|id| self.rank_node(*id, neighbors))
     }
 

@@ -1,6 +1,6 @@
 //! The part of the controller that runs on every index node, outside the Raft log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +60,10 @@ pub(crate) struct SoftState {
     pub leader_id: Option<NodeId>,
     /// Received since the last reconciliation pass.
     pub heartbeats: BTreeMap<NodeId, Heartbeat>,
+    /// The senders of heartbeats since the last reachability probe.
+    pub sender_ids: BTreeSet<NodeId>,
+    /// Their heartbeats are ignored.
+    pub unreachable_ids: BTreeSet<NodeId>,
 }
 
 pub struct ControllerService {
@@ -108,7 +112,10 @@ impl ControllerService {
         let is_leader = state.leader_id == Some(self.node_id);
         let known_version = heartbeat.known_version;
         if let Some(node_id) = heartbeat.node_id.filter(|_| is_leader) {
-            state.heartbeats.insert(node_id, heartbeat);
+            state.sender_ids.insert(node_id);
+            if !state.unreachable_ids.contains(&node_id) {
+                state.heartbeats.insert(node_id, heartbeat);
+            }
         }
         HeartbeatResponse {
             is_leader,

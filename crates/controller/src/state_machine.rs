@@ -16,7 +16,8 @@
 use std::io;
 
 use groupstore_consensus::protocol::Peer;
-use groupstore_consensus::{LogTime, Reader, StateMachine, Transaction};
+use groupstore_consensus::store::Store;
+use groupstore_consensus::{LogTime, RaftGroupMeta, Reader, StateMachine, Transaction};
 use groupstore_index::maintenance::IndexId;
 use groupstore_types::{NodeId, codec};
 
@@ -26,7 +27,7 @@ use crate::membership::{Counters, mark_evacuated, raise_identifier};
 use crate::placement::{describe_peer, set_index_nodes};
 use crate::protocol::{BackupRecord, Command, DirectoryRegistration, Query, Rejection};
 use crate::rejection::{encode_rejection, encode_success};
-use crate::{ClusterMap, Registration, Role, erasures};
+use crate::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, Registration, Role, erasures};
 
 const MAP_KEY: &[u8] = b"m";
 const COUNTERS_KEY: &[u8] = b"n";
@@ -203,6 +204,12 @@ fn register_node(
         transaction.delete(UNCHECKED_RESTORE_KEY.to_vec());
     }
     Ok(result)
+}
+
+/// The map in a stopped replica's `store`, which may be outdated.
+pub fn read_stored_map(store: &dyn Store) -> io::Result<Option<ClusterMap>> {
+    let Some(meta) = RaftGroupMeta::find(store, CONTROLLER_RAFT_GROUP_ID)? else { return Ok(None) };
+    Reader::new(store, CONTROLLER_RAFT_GROUP_ID, meta.generation).get(MAP_KEY)
 }
 
 fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {

@@ -1,4 +1,4 @@
-//! Detects a hung disk, a wrong clock and a damaged store.
+//! Detects a hung disk, a faulty link, a wrong clock and a damaged store.
 
 use std::time::Duration;
 
@@ -38,8 +38,12 @@ impl Driver {
         // The time that an I/O waited for space does not show a hung disk.
         let stall = self.space_freed_at.map_or(stall, |time| stall.min(time.elapsed()));
         self.condition.disk_stall = (stall >= self.disk_timeout).then_some(stall);
-        let is_degraded =
-            self.condition.disk_stall.is_some() || self.condition.corruption.is_some();
+        let links = &mut self.context.transport.links;
+        links.tick_count = self.context.tick_count;
+        self.context.link_delay = links.measure_delay(&self.context.peers);
+        let is_degraded = links.is_unreachable_by_clients(&self.context.peers)
+            || self.condition.disk_stall.is_some()
+            || self.condition.corruption.is_some();
         if std::mem::replace(&mut self.context.is_degraded, is_degraded) != is_degraded {
             self.context.is_epoch_outdated = true;
         }

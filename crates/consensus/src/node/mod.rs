@@ -34,7 +34,7 @@ use crate::peers::Peers;
 use crate::proposals::Call;
 use crate::protocol::{
     CreateReplicas, DeclareIntact, DestroyReplica, Execute, FindLeader, ForceMembership, GetStatus,
-    NodeStatus, Operation, Peer, RaftGroupError,
+    NodeStatus, Operation, Peer, RaftGroupError, ReportUnreachable,
 };
 use crate::queries::QueryRunner;
 use crate::recovery::{ExportService, ImportRows, InitialState, ReadExport};
@@ -138,6 +138,16 @@ impl ConsensusNode {
         resources: NodeResources,
         options: NodeOptions,
     ) -> io::Result<(Arc<Self>, JoinHandle<io::Error>)> {
+        Self::start_with_reported_voters(resources, options, BTreeMap::new()).await
+    }
+
+    /// Like [`Self::start`]. A replica that is the only voter according to its disk also waits for
+    /// the answers of its group's `reported_voters`, which may have replaced it.
+    pub async fn start_with_reported_voters(
+        resources: NodeResources,
+        options: NodeOptions,
+        reported_voters: BTreeMap<RaftGroupId, Vec<Peer>>,
+    ) -> io::Result<(Arc<Self>, JoinHandle<io::Error>)> {
         let NodeResources { client, local, log_disk, store, select_state_machine } = resources;
         let environment = client.environment().clone();
         let metas = RaftGroupMeta::load_all(&*store)?;
@@ -177,6 +187,7 @@ impl ConsensusNode {
             log_memory: MemoryPool::new(options.pool_bytes),
             max_released_bytes: 0,
             disk_delay: Duration::ZERO,
+            link_delay: Duration::ZERO,
             budget,
             clock_correction_ms: 0,
             is_degraded: false,
@@ -195,8 +206,13 @@ impl ConsensusNode {
             flush_start: None,
         };
         let inbox = Arc::<CallInbox>::default();
-        let driver =
+        let mut driver =
             Driver::new(context, inbox.clone(), recovered.groups, log_files, options.disk_timeout)?;
+        for (group_id, voters) in reported_voters {
+            if let Some(replica) = driver.replicas.activate(group_id) {
+                replica.require_answers(&mut driver.context, voters);
+            }
+        }
         let exports = ExportService::start(environment, store);
         let command_pool = MemoryPool::new(options.pool_bytes);
         let query_pool = MemoryPool::new(options.pool_bytes);
@@ -263,6 +279,9 @@ impl ConsensusNode {
             driver.submit_task(|driver| driver.accept_leader_request(request.message, responder));
         });
         add_watch_handler(router);
+        self.add_driver_handler(router, |driver, ReportUnreachable { node_ids }| {
+            driver.context.transport.links.record_unreachable(node_ids)
+        });
         self.add_driver_handler(router, |driver, DeclareIntact { group_id }| {
             driver.select_replicas(group_id).for_each(Replica::declare_intact)
         });

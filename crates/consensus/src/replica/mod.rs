@@ -191,7 +191,7 @@ impl Replica {
 
     /// Returns whether [`Self::advance`] must follow.
     pub fn tick(&mut self, context: &mut Context, now: Instant) -> bool {
-        self.health.tick(self.measure_delay(now).max(context.disk_delay));
+        self.health.tick(self.measure_delay(now).max(context.disk_delay).max(context.link_delay));
         self.tick_applying(context);
         if self.log().applied.index >= self.apply_probe.index {
             self.apply_probe = ApplyProbe { index: self.submitted_index, submitted_by: now };

@@ -5,8 +5,9 @@ use groupstore_types::NodeId;
 use super::Replica;
 use crate::context::Context;
 use crate::messages::RaftGroupMessage;
-use crate::rejoin::{Floor, RejoinAnswer, RejoinRequest};
-use crate::wire::EntryId;
+use crate::protocol::Peer;
+use crate::rejoin::{Floor, Rejoin, RejoinAnswer, RejoinRequest};
+use crate::wire::{EntryId, Membership};
 
 /// The entry that a leader appended after it received a rejoining peer's `nonce`.
 pub struct Barrier {
@@ -46,6 +47,21 @@ impl Replica {
         if !self.log().is_empty() && self.rejoin.take().is_some() {
             tracing::warn!(group_id = self.group_id.0, "the replica was declared intact");
         }
+    }
+
+    /// Adds `voters` to the possible voters of a replica that knows no other. Must precede its
+    /// first tick.
+    pub fn require_answers(&mut self, context: &mut Context, voters: Vec<Peer>) {
+        if self.lacks_floor() {
+            return;
+        }
+        let mut memberships =
+            self.log().list_memberships().commit_up_to(self.log().hard_state.commit);
+        let node_ids = voters.iter().map(|voter| voter.node_id).collect();
+        memberships.uncommitted.push(Membership { voters: node_ids, ..Membership::default() });
+        let nonce = context.environment.generate_bytes();
+        self.rejoin = Some(Rejoin::new(context.node_id, nonce, memberships));
+        voters.into_iter().for_each(|voter| context.update_peer(voter));
     }
 
     pub(super) fn tick_rejoin(&mut self, context: &mut Context) {

@@ -37,6 +37,7 @@ impl ControllerService {
             biased;
             () = self.controller.wait_for_restart_request() => Rejection::NodeRemoved(self.node_id),
             never = self.run_liveness_loop(map) => match never {},
+            never = self.run_reachability_loop() => match never {},
             never = self.run_replica_loop() => match never {},
         }
     }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::REQUEST_TIMEOUT;
 use super::liveness::Timers;
 use crate::placement::{Planner, RaftGroupMembers, Step};
-use crate::{ClusterMap, ControllerError, ControllerService, MapChange, Role};
+use crate::{ClusterMap, ControllerClient, ControllerError, ControllerService, MapChange, Role};
 
 /// Passes are this many times more frequent while replicas move.
 const ACTIVE_PASS_FACTOR: u32 = 5;
@@ -30,6 +30,36 @@ pub fn find_leaders(statuses: &[NodeStatus]) -> BTreeMap<RaftGroupId, &ReplicaSt
         .collect();
     leaders.sort_by_key(|leader| leader.term);
     leaders.into_iter().map(|leader| (leader.group_id, leader)).collect()
+}
+
+impl ControllerClient {
+    async fn fetch_statuses(&self, map: &ClusterMap) -> Vec<NodeStatus> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let nodes = map.list_nodes(Role::Index).filter(|(_, node)| node.is_up);
+        let mut calls = Vec::new();
+        for (node_id, node) in nodes {
+            let call = self.rpc_client().call(&node.address, &GetStatus, deadline);
+            calls.push(async move { call.await.ok().filter(|status| status.node_id == node_id) });
+        }
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Counts the groups whose newest reported membership has `node_id` as a voter or learner, and
+    /// those that no node reports. `map` omits learners, and shows a promotion late.
+    pub async fn count_memberships(&self, map: &ClusterMap, node_id: NodeId) -> usize {
+        if map.nodes.get(&node_id).is_none_or(|node| node.role != Role::Index) {
+            return 0;
+        }
+        let statuses = self.fetch_statuses(map).await;
+        let mut replicas = Vec::from_iter(statuses.iter().flat_map(|status| &status.replicas));
+        replicas.sort_by_key(|replica| replica.membership_index);
+        let newest =
+            BTreeMap::from_iter(replicas.into_iter().map(|replica| (replica.group_id, replica)));
+        let members =
+            newest.values().flat_map(|replica| replica.voters.iter().chain(&replica.learners));
+        let unreported_count = map.groups.len().saturating_sub(newest.len());
+        unreported_count + members.filter(|member| **member == node_id).count()
+    }
 }
 
 impl ControllerService {
@@ -56,7 +86,7 @@ impl ControllerService {
         down_nodes: &Timers<NodeId>,
     ) -> Result<usize, ControllerError> {
         let map = self.controller.refresh_map(Instant::now() + REQUEST_TIMEOUT).await?;
-        let statuses = self.fetch_statuses(&map).await;
+        let statuses = self.controller.fetch_statuses(&map).await;
         let leaders = find_leaders(&statuses);
         let mut groups = BTreeMap::new();
         let mut changes = Vec::new();
@@ -75,7 +105,9 @@ impl ControllerService {
             down_nodes.has_elapsed(*id, self.options.replace_delay) || map.is_superseded(*id)
         };
         let reachable = statuses.iter().map(|status| status.node_id).collect();
+        let full_nodes = statuses.iter().filter(|status| status.is_disk_full);
         let steps = Planner::new(&map, reachable, map.list_down_nodes().filter(is_dead).collect())
+            .with_full_nodes(full_nodes.map(|status| status.node_id).collect())
             .plan_steps(&groups);
         // A former replica would catch up as the learner, and could be promoted once it is destroyed.
         let has_former_replica = |group_id: RaftGroupId, step: Step| {
@@ -90,17 +122,6 @@ impl ControllerService {
         )
         .await;
         Ok(steps.len())
-    }
-
-    async fn fetch_statuses(&self, map: &ClusterMap) -> Vec<NodeStatus> {
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
-        let nodes = map.list_nodes(Role::Index).filter(|(_, node)| node.is_up);
-        let mut calls = Vec::new();
-        for (node_id, node) in nodes {
-            let call = self.controller.rpc_client().call(&node.address, &GetStatus, deadline);
-            calls.push(async move { call.await.ok().filter(|status| status.node_id == node_id) });
-        }
-        join_all(calls).await.into_iter().flatten().collect()
     }
 
     async fn run_step(&self, map: &ClusterMap, leader: &ReplicaStatus, step: Step) {

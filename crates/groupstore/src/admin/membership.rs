@@ -297,9 +297,14 @@ impl DrainScope {
                     timer.check_failure(Vec::from_iter(failure))?;
                     (disk.is_draining, status.repair.unwrap_or_default().remaining_count, "chunks")
                 }
-                (Self::Node(node_id), _) if !map.is_node_empty(node_id) => {
+                (Self::Node(node_id), _) => {
+                    let membership_count = controller.count_memberships(&map, node_id).await;
+                    let replica_count = membership_count.max(map.count_replicas(node_id));
+                    if replica_count == 0 {
+                        break;
+                    }
                     let is_draining = map.nodes.get(&node_id).is_none_or(|node| node.is_draining);
-                    (is_draining, map.count_replicas(node_id) as u64, "replicas")
+                    (is_draining, replica_count as u64, "replicas")
                 }
                 _ => break,
             };

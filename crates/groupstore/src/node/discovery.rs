@@ -1,13 +1,14 @@
 //! Asks other processes who they are and which map they know. Needs no quorum.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
 use futures::future::join_all;
-use groupstore_consensus::ConsensusNode;
-use groupstore_consensus::protocol::Peer;
-use groupstore_controller::{ClusterMap, ControllerClient};
+use groupstore_consensus::protocol::{GetStatus, Peer};
+use groupstore_consensus::{ConsensusNode, RaftGroupId};
+use groupstore_controller::{ClusterMap, ControllerClient, Role};
 use groupstore_rpc::{Client, Lane, Method, Request, Router};
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -46,19 +47,62 @@ async fn identify_processes(client: &Client, addresses: &[String]) -> Vec<Proces
     join_all(calls).await.into_iter().flatten().collect()
 }
 
+fn find_newest_map(processes: &[ProcessDescription]) -> Option<Arc<ClusterMap>> {
+    processes.iter().filter_map(|process| process.cached_map.clone()).max_by_key(|map| map.version)
+}
+
+/// A refused connection must not delay the first connections of `client` itself.
+fn create_probe_client(client: &Client) -> Client {
+    Client::new(client.environment().clone(), client.secret().clone())
+}
+
+/// With one replica per group, no peer can reveal an old directory. Returns the other voters of each
+/// group according to the newest map that a node of `stored_map` has cached, except those that state
+/// that they have no replica.
+pub async fn find_reported_voters(
+    controller: &ControllerClient,
+    node_id: NodeId,
+    stored_map: Option<ClusterMap>,
+) -> BTreeMap<RaftGroupId, Vec<Peer>> {
+    let Some(stored_map) = stored_map.filter(|map| map.settings.index_replica_count == 1) else {
+        return BTreeMap::new();
+    };
+    let client = create_probe_client(controller.rpc_client());
+    let mut addresses = controller.list_seed_addresses();
+    addresses.extend(stored_map.nodes.values().map(|node| node.address.clone()));
+    let map = find_newest_map(&identify_processes(&client, &addresses).await);
+    let Some(map) = map.filter(|map| map.version > stored_map.version) else {
+        return BTreeMap::new();
+    };
+    let addresses =
+        Vec::from_iter(map.list_nodes(Role::Index).map(|(_, node)| node.address.clone()));
+    controller.add_seed_addresses(&addresses);
+    let deadline = Instant::now() + CALL_TIMEOUT;
+    let calls = addresses.iter().map(|address| client.call(address, &GetStatus, deadline));
+    let statuses = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+    let list_other_voters = |(group_id, voters): (RaftGroupId, &Vec<NodeId>)| {
+        let may_have_replica = |voter: NodeId| {
+            let status = statuses.iter().find(|status| status.node_id == voter);
+            status.is_none_or(|status| {
+                status.replicas.iter().any(|replica| replica.group_id == group_id)
+            })
+        };
+        let others = voters.iter().filter(|voter| **voter != node_id && may_have_replica(**voter));
+        (group_id, others.filter_map(|voter| map.find_peer(*voter)).collect())
+    };
+    (0..).map(RaftGroupId).zip(&map.groups).map(list_other_voters).collect()
+}
+
 /// Fails if a process with `node_id` answers at one of `addresses`, or at its address in the newest
-/// map that those know. Returns that map. Must precede the binding of this node's RPC port.
+/// map that those know. Must precede the binding of this node's RPC port.
 pub async fn check_unique_process(
     client: &Client,
     node_id: NodeId,
     addresses: &[String],
-) -> anyhow::Result<Option<Arc<ClusterMap>>> {
-    // A refused connection must not delay the first connections of the node's own client.
-    let client = Client::new(client.environment().clone(), client.secret().clone());
+) -> anyhow::Result<()> {
+    let client = create_probe_client(client);
     let mut processes = identify_processes(&client, addresses).await;
-    let maps = processes.iter().filter_map(|process| process.cached_map.clone());
-    let map = maps.max_by_key(|map| map.version);
-    let registered = map.as_ref().and_then(|map| map.find_peer(node_id));
+    let registered = find_newest_map(&processes).and_then(|map| map.find_peer(node_id));
     if let Some(peer) = registered.filter(|peer| !addresses.contains(&peer.address)) {
         processes.extend(identify_processes(&client, &[peer.address]).await);
     }
@@ -69,7 +113,7 @@ pub async fn check_unique_process(
             process.peer.address
         );
     }
-    Ok(map)
+    Ok(())
 }
 
 /// Gives `consensus` the addresses of the nodes in `--join`, until all its replicas have rejoined.

@@ -26,7 +26,7 @@ use groupstore_runtime::problems::{clear_problem, raise_problem};
 
 use self::memory::MemoryBudget;
 use self::mirror::MirrorOptions;
-use super::discovery::search_for_peers;
+use super::discovery::{find_reported_voters, search_for_peers};
 use super::faults::{FaultInjector, FaultOptions};
 use super::quarantine::{
     begin_quarantine, expire_quarantined_files, finish_quarantine, remove_quarantined_files,
@@ -123,7 +123,6 @@ impl Options {
         let mut injector = FaultInjector::new(self.faults);
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
         let store = Arc::new(RocksStore::open(&directory.join(STORE_NAME), budget.store_bytes)?);
-        let listener = node.bind_rpc_port().await?;
         store.compact_bulk_deletions(groupstore_index::rows::is_listed_row);
         tokio::spawn(budget.limit_store_memory(store.clone()));
         RowCache::set_filter_memory_limit(budget.filter_bytes);
@@ -143,7 +142,11 @@ impl Options {
             max_absence: *self.replace_delay * 2,
             ..Default::default()
         };
-        let (consensus, failure) = ConsensusNode::start(resources, options).await?;
+        let stored_map = groupstore_controller::read_stored_map(&*store)?;
+        let voters = find_reported_voters(&node.controller, identity.node_id, stored_map).await;
+        let listener = node.bind_rpc_port().await?;
+        let (consensus, failure) =
+            ConsensusNode::start_with_reported_voters(resources, options, voters).await?;
         let service = ControllerService::new(
             node.controller.clone(),
             consensus.clone(),
