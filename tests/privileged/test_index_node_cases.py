@@ -23,6 +23,12 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("cluster/unreachable_storage_node_is_never_rebuilt", 59),
     Case("cluster/full_learner_blocks_replacement", 88),
     Case("cluster/lag_outlasts_throttle", 32),
+    Case("consensus/read_error_at_start_discards_index", 30),
+    Case("consensus/read_error_at_start_discards_index", 30, flags="--one-disk"),
+    Case("consensus/read_error_blocks_shards", 40),
+    Case("consensus/read_error_blocks_shards", 40, flags="--one-replica"),
+    Case("consensus/fence_forgotten_after_restarts", 50),
+    Case("consensus/half_full_index_is_never_rebuilt", 90),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -29,6 +29,8 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("api/copy_to_empty_key", 6),
     Case("api/checksums_answered_wrongly", 6),
     Case("cluster/retried_completion_lacks_encryption", 6),
+    Case("clients/aborted_copy_looks_complete", 25),
+    Case("clients/aborted_copy_looks_complete", 25, flags="--chain --kill"),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -23,6 +23,9 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("storage/dead_data_not_counted", 60, TIMING_BUG),
     Case("cluster/fsck_on_slow_disks", 60),
     Case("cluster/fsck_lists_uploaded_again_key", 60),
+    Case("storage/rack_labels_added_together", 45),
+    Case("storage/upgrade_on_full_disk", 30),
+    Case("storage/bad_sector_says_readable", 40),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -82,6 +82,11 @@ impl RaftGroupId {
 pub struct CorruptionError(pub String);
 
 impl CorruptionError {
+    /// Whether the device failed a read, which may succeed later.
+    pub fn is_read_error(&self) -> bool {
+        store::is_device_error(&self.0)
+    }
+
     pub fn is_cause_of(error: &io::Error) -> bool {
         Self::find_in(error).is_some()
     }

@@ -7,16 +7,17 @@
 //! stores its barrier. It either receives a frame of the later process, or the leader's fenced
 //! process IDs, which every frame carries while a peer of the leader is rejoining.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-const MAX_FENCED_PROCESS_COUNT: usize = 64;
+/// For each node.
+const MAX_FENCED_PROCESS_COUNT: usize = 32;
 
 /// Random for each start of a node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProcessId(pub [u8; 8]);
 
 /// Peers ignore this process, so the node must restart. Travels inside an [`io::Error`].
@@ -30,49 +31,65 @@ impl FencedError {
     }
 }
 
+/// Ordered by age among those of one node, so that all peers forget the same ones first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FencedProcess {
+    /// Above that of each process of the node that was known as fenced before this one.
+    sequence: u64,
+    node_id: NodeId,
+    pub process_id: ProcessId,
+}
+
 #[derive(Default)]
 pub struct ProcessTable {
     current_ids: BTreeMap<NodeId, ProcessId>,
-    /// Former values of `current_ids`, newest first.
-    fenced_ids: VecDeque<ProcessId>,
-    /// Each peer's `fenced_ids`, which cover the time before this node started.
-    reported_ids: BTreeMap<NodeId, Vec<ProcessId>>,
+    /// Former values of `current_ids`, here or at any peer. Oldest first.
+    fenced_processes: BTreeMap<NodeId, Vec<FencedProcess>>,
 }
 
 impl ProcessTable {
-    /// Returns false if `process_id` is fenced. An unknown one fences its predecessor.
-    pub fn admit_process(&mut self, node_id: NodeId, process_id: ProcessId) -> bool {
+    /// Fails if `process_id` is fenced. An unknown one fences its predecessor.
+    pub fn admit_process(
+        &mut self,
+        node_id: NodeId,
+        process_id: ProcessId,
+    ) -> Result<(), FencedProcess> {
         if self.current_ids.get(&node_id) == Some(&process_id) {
-            return true;
+            return Ok(());
         }
-        let mut fenced_ids = self.fenced_ids.iter().chain(self.reported_ids.values().flatten());
-        if fenced_ids.any(|id| *id == process_id) {
-            return false;
+        let fenced = self.fenced_processes.entry(node_id).or_default();
+        if let Some(process) = fenced.iter().find(|process| process.process_id == process_id) {
+            return Err(*process);
         }
-        if let Some(previous_id) = self.current_ids.insert(node_id, process_id) {
-            self.fence_process(previous_id);
+        let sequence = fenced.last().map_or(0, |process| process.sequence + 1);
+        if let Some(process_id) = self.current_ids.insert(node_id, process_id) {
+            self.fence_process(FencedProcess { sequence, node_id, process_id });
         }
-        true
+        Ok(())
     }
 
-    pub fn record_report(&mut self, sender_id: NodeId, fenced_ids: Vec<ProcessId>) {
-        if fenced_ids.is_empty() {
-            return;
+    /// Each node relays what it is told, so that the fences outlive a rolling restart.
+    pub fn record_report(&mut self, processes: Vec<FencedProcess>) {
+        for process in processes {
+            if self.current_ids.get(&process.node_id) == Some(&process.process_id) {
+                self.current_ids.remove(&process.node_id);
+            }
+            self.fence_process(process);
         }
-        let replaced = self.current_ids.extract_if(.., |_, id| fenced_ids.contains(id));
-        for (_, process_id) in Vec::from_iter(replaced) {
-            self.fence_process(process_id);
-        }
-        self.reported_ids.insert(sender_id, fenced_ids);
     }
 
-    pub fn list_fenced_ids(&self) -> Vec<ProcessId> {
-        self.fenced_ids.iter().copied().collect()
+    /// Omits the nodes for which `is_known` is false.
+    pub fn list_fenced_processes(&self, is_known: impl Fn(NodeId) -> bool) -> Vec<FencedProcess> {
+        let known = self.fenced_processes.iter().filter(|(node_id, _)| is_known(**node_id));
+        known.flat_map(|(_, processes)| processes).copied().collect()
     }
 
-    fn fence_process(&mut self, process_id: ProcessId) {
-        self.fenced_ids.truncate(MAX_FENCED_PROCESS_COUNT - 1);
-        self.fenced_ids.push_front(process_id);
+    fn fence_process(&mut self, process: FencedProcess) {
+        let fenced = self.fenced_processes.entry(process.node_id).or_default();
+        if fenced.iter().all(|other| other.process_id != process.process_id) {
+            fenced.insert(fenced.partition_point(|other| *other < process), process);
+            fenced.drain(..fenced.len().saturating_sub(MAX_FENCED_PROCESS_COUNT));
+        }
     }
 }
 
@@ -88,7 +105,7 @@ mod tests {
     fn later_process_fences_the_earlier_one() {
         let mut table = ProcessTable::default();
         let process_ids = [EARLIER_ID, LATER_ID, EARLIER_ID, LATER_ID];
-        let results = process_ids.map(|id| table.admit_process(NODE_ID, id));
+        let results = process_ids.map(|id| table.admit_process(NODE_ID, id).is_ok());
         assert_eq!(results, [true, true, false, true]);
     }
 
@@ -96,10 +113,13 @@ mod tests {
     fn report_fences_a_known_or_unknown_process() {
         for is_known in [false, true] {
             let mut table = ProcessTable::default();
-            assert!(!is_known || table.admit_process(NODE_ID, EARLIER_ID));
-            table.record_report(NodeId(2), vec![EARLIER_ID]);
-            assert!(!table.admit_process(NODE_ID, EARLIER_ID));
-            assert!(table.admit_process(NODE_ID, LATER_ID));
+            assert!(!is_known || table.admit_process(NODE_ID, EARLIER_ID).is_ok());
+            let report =
+                vec![FencedProcess { sequence: 0, node_id: NODE_ID, process_id: EARLIER_ID }];
+            table.record_report(report.clone());
+            assert!(table.admit_process(NODE_ID, EARLIER_ID).is_err());
+            assert!(table.admit_process(NODE_ID, LATER_ID).is_ok());
+            assert_eq!(table.list_fenced_processes(|_| true), report);
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::RaftGroupId;
 use crate::links::{LinkReport, Links};
 use crate::messages::{RaftGroupMessage, WireMessage};
 use crate::peers::{Epoch, NodeHeartbeat, Peers};
-use crate::processes::{ProcessId, ProcessTable};
+use crate::processes::{FencedProcess, ProcessId, ProcessTable};
 use crate::protocol::{AddressBook, Peer};
 use crate::write_set::WriteSet;
 
@@ -38,7 +38,7 @@ pub struct MessageBatch {
     pub sender: Peer,
     pub process_id: ProcessId,
     /// Sent with `known_peers`, and in every frame while a peer of the sender is rejoining.
-    pub fenced_ids: Vec<ProcessId>,
+    pub fenced_processes: Vec<FencedProcess>,
     pub recipient_id: NodeId,
     pub heartbeat: NodeHeartbeat,
     pub link: LinkReport,
@@ -136,9 +136,9 @@ impl Transport {
     }
 
     /// All other frames for `peer.node_id` go to the address of the process that replaced it.
-    pub fn notify_fenced_process(&self, peer: &Peer, process_id: ProcessId) {
+    pub fn notify_fenced_process(&self, peer: &Peer, process: FencedProcess) {
         let batch =
-            MessageBatch { fenced_ids: vec![process_id], ..self.create_batch(peer.node_id) };
+            MessageBatch { fenced_processes: vec![process], ..self.create_batch(peer.node_id) };
         drop(self.client.send(&peer.address, &Deliver::<false>(batch), usize::MAX));
     }
 
@@ -146,7 +146,7 @@ impl Transport {
         MessageBatch {
             sender: self.local.clone(),
             process_id: self.process_id,
-            fenced_ids: Vec::new(),
+            fenced_processes: Vec::new(),
             recipient_id,
             unix_time_ms: self.client.environment().system.get_unix_time_ms(),
             heartbeat: self.heartbeat,
@@ -247,7 +247,10 @@ impl Transport {
             self.frame_counter.inc();
             let mut batch = self.create_batch(recipient_id);
             if self.has_rejoining_peer || !known_peers.is_empty() {
-                batch.fenced_ids = self.processes.list_fenced_ids();
+                let is_known = |node_id| {
+                    node_id == self.local.node_id || self.addresses.contains_key(&node_id)
+                };
+                batch.fenced_processes = self.processes.list_fenced_processes(is_known);
             }
             batch.known_peers = known_peers;
             batch.messages = frame.messages;

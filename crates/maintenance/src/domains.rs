@@ -1,13 +1,13 @@
 //! Keeps each chunk's fragments in distinct failure domains when a node's label changes.
 //!
-//! Invariant: a directory whose registration puts it into the domain of another disk has a marker
-//! file, until every shard has been asked to check the chunks that have a fragment in it.
+//! Invariant: a directory's state file names the domain for which its chunks were placed, until every
+//! shard has been asked to check them for another one.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use groupstore_commit_log::{Disk, write_state_file};
+use groupstore_commit_log::{CorruptFileError, Disk, read_state_file, write_state_file};
 use groupstore_controller::ClusterMap;
 use groupstore_index::maintenance::{Command, GroupRanges};
 use groupstore_storage::Volume;
@@ -16,7 +16,7 @@ use groupstore_types::{Chunk, GroupId, Location};
 use crate::MaintenanceIndex;
 use crate::error::Result;
 
-const MARKER_FILE_NAME: &str = "domain-change";
+const DOMAIN_FILE_NAME: &str = "domain";
 /// The suspects of a disk that has changed its domain. Any other range of suspects ends at a fence.
 pub const ALL_GROUPS: Range<GroupId> =
     GroupId { incarnation: 0, sequence: 0 }..GroupId { incarnation: u32::MAX, sequence: u32::MAX };
@@ -37,32 +37,42 @@ pub fn list_misplaced_fragments(
     chunk.locations.iter().copied().filter(is_misplaced).collect()
 }
 
-/// Must precede the directory's registration in `new_domain`.
-pub async fn record_domain_change(
+/// Returns whether the directory's chunks were placed for another domain than `new_domain`. Must
+/// precede its registration, which replaces the domain in `map`.
+pub async fn detect_domain_change(
     disk: &dyn Disk,
     directory_id: u64,
     new_domain: &str,
     map: &ClusterMap,
-) -> io::Result<()> {
-    let is_in_new_domain = |entry| map.get_failure_domain(entry) == new_domain;
-    if map.find_disk(directory_id).is_some_and(|(_, entry)| !is_in_new_domain(entry))
-        && map.disks.values().any(is_in_new_domain)
-    {
-        write_state_file(disk, MARKER_FILE_NAME, &()).await?;
+) -> io::Result<bool> {
+    match read_state_file::<String>(disk, DOMAIN_FILE_NAME).await {
+        Ok(Some(domain)) => Ok(domain != new_domain),
+        Ok(None) => {
+            let entry = map.find_disk(directory_id);
+            let domain = entry.map_or(new_domain, |(_, entry)| map.get_failure_domain(entry));
+            store_domain(disk, domain).await?;
+            Ok(domain != new_domain)
+        }
+        Err(error) if CorruptFileError::is_cause_of(&error) => Ok(true),
+        Err(error) => Err(error),
     }
-    Ok(())
 }
 
-pub async fn has_unreported_domain_change(volume: &Volume) -> io::Result<bool> {
-    Ok(volume.disk().list_files().await?.iter().any(|name| name == MARKER_FILE_NAME))
+/// A full disk must still start, and so keeps its previous file or none.
+async fn store_domain(disk: &dyn Disk, domain: &str) -> io::Result<()> {
+    match write_state_file(disk, DOMAIN_FILE_NAME, &domain).await {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        result => result,
+    }
 }
 
-/// Has every shard check the chunks with a fragment on `volume`.
-pub async fn report_domain_change(index: &MaintenanceIndex, volume: &Volume) -> Result {
+/// Has every shard check the chunks with a fragment on `volume`, which is now in `new_domain`.
+pub async fn report_domain_change(
+    index: &MaintenanceIndex,
+    volume: &Volume,
+    new_domain: &str,
+) -> Result {
     let suspects = GroupRanges([(volume.disk_id(), ALL_GROUPS)].into());
     index.broadcast_command(Command::AddSuspects(suspects)).await?;
-    match volume.disk().remove_file(MARKER_FILE_NAME).await {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => Ok(result?),
-    }
+    Ok(store_domain(&*volume.disk(), new_domain).await?)
 }

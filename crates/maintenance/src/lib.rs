@@ -28,7 +28,7 @@ mod status;
 mod verify;
 
 pub use disk::DiskWorker;
-pub use domains::record_domain_change;
+pub use domains::detect_domain_change;
 pub use drain_space::DrainSpace;
 pub use error::MaintenanceError;
 pub use index::MaintenanceIndex;

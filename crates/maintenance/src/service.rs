@@ -145,7 +145,7 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
         for (disk_id, worker) in workers.iter() {
             if !worker.is_restart_reported() {
                 progress.unreported_disks.push(*disk_id);
-                progress.relabeled_disks.extend(worker.has_changed_domain.then_some(disk_id));
+                progress.relabeled_disks.extend(worker.new_domain.as_ref().map(|_| disk_id));
             }
             progress.failed_disks.extend(worker.volume.has_failed().then_some(disk_id));
             progress.incarnations.insert(*disk_id, worker.get_first_own_group_id().incarnation);

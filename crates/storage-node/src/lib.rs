@@ -18,7 +18,7 @@ use groupstore_erasure::run_erasure_worker;
 use groupstore_index::maintenance::IndexId;
 use groupstore_maintenance::{
     DiskRegistration, DiskWorker, DiskWorkers, MaintenanceError, MaintenanceOptions,
-    bind_directory, fetch_recovery_id, record_domain_change, start_maintenance,
+    bind_directory, detect_domain_change, fetch_recovery_id, start_maintenance,
 };
 use groupstore_rpc::Router;
 use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers, probe_disk};
@@ -53,6 +53,8 @@ impl StorageNode {
 struct BoundDirectory {
     directory_id: u64,
     index_id: IndexId,
+    /// Set if the directory was in another failure domain before.
+    new_domain: Option<String>,
     disk: Arc<dyn Disk>,
 }
 
@@ -75,15 +77,20 @@ async fn bind_directories(
             let bind = async {
                 let index_id = bind_directory(controller, directory_id, &monitored).await?;
                 probe_disk(&monitored).await?;
-                record_domain_change(&monitored, directory_id, failure_domain, map).await?;
-                Ok(index_id)
+                let is_moved = detect_domain_change(&monitored, directory_id, failure_domain, map);
+                Ok((index_id, is_moved.await?.then(|| failure_domain.to_owned())))
             };
-            let index_id = tokio::select! {
+            let binding = tokio::select! {
                 biased;
                 result = bind => result,
                 error = monitored.wait_until_hung() => Err(error.into()),
             };
-            index_id.map(|index_id| BoundDirectory { directory_id, index_id, disk })
+            binding.map(|(index_id, new_domain)| BoundDirectory {
+                directory_id,
+                index_id,
+                new_domain,
+                disk,
+            })
         });
     }
     let mut directories = Vec::new();
@@ -117,7 +124,7 @@ async fn open_disks(
 ) -> io::Result<OpenedDisks> {
     let disk_count = directories.len();
     let mut openings = Vec::new();
-    for BoundDirectory { directory_id, index_id, disk } in directories {
+    for BoundDirectory { directory_id, index_id, new_domain, disk } in directories {
         let (disk_id, &DiskEntry { incarnation, .. }) =
             map.find_disk(directory_id).ok_or_else(|| {
                 io::Error::other(format!("directory_id={directory_id} was not registered"))
@@ -125,8 +132,15 @@ async fn open_disks(
         let registration = DiskRegistration { index_id, directory_id, disk_id, incarnation };
         let opening = timeout(options.io_timeout, async move {
             let volume = Volume::open(disk, disk_id, incarnation, options).await?;
-            DiskWorker::open(Arc::new(volume), registration, recovery_id, options, unix_time_ms)
-                .await
+            DiskWorker::open(
+                Arc::new(volume),
+                registration,
+                recovery_id,
+                new_domain,
+                options,
+                unix_time_ms,
+            )
+            .await
         });
         openings.push(async move {
             (disk_id, opening.await.unwrap_or_else(|elapsed| Err(elapsed.into())))

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 pub use memory::MemoryStore;
 pub use rocks::RocksStore;
+pub(crate) use rocks::is_device_error;
 pub use space::{SpaceLevel, compute_space_reserve};
 
 pub enum Mutation {

@@ -9,7 +9,7 @@ use groupstore_http1::{Response, ResponseBody};
 use groupstore_runtime::TraceId;
 use groupstore_s3_protocol::headers::format_header_value;
 use groupstore_s3_protocol::timestamps::format_iso_date;
-use groupstore_s3_protocol::xml::{DECLARATION, Document, XmlWriter};
+use groupstore_s3_protocol::xml::{Document, XmlWriter};
 use groupstore_s3_protocol::{OWNER_ID, S3Error};
 use groupstore_types::object::ETag;
 use http::{HeaderMap, HeaderValue, StatusCode, header};
@@ -69,28 +69,29 @@ impl LateResult {
     }
 }
 
-/// Answers with the result of `operation`. If that is still making progress after `head_deadline`,
-/// sends `200` and whitespace so that the client keeps waiting. A later failure aborts the response,
-/// because some clients take any complete `200` for a success, and then delete a copy's source.
+/// Answers with the result of `operation`, whose document has `root_name`. If that is still making
+/// progress after `head_deadline`, sends `200`, the start tag and whitespace, so that the client keeps
+/// waiting. A later failure aborts the response, because some clients take an `Error` document for a
+/// success, and then delete a copy's source. The unclosed tag shows the failure even where a proxy
+/// completes the response.
 pub async fn answer_with_keep_alive(
     request_id: TraceId,
-    head_deadline: Option<Instant>,
+    head_deadline: Instant,
+    root_name: &str,
     operation: impl Future<Output = RequestResult<LateResult>> + Send + 'static,
 ) -> RequestResult<Response> {
     let mut operation = Box::pin(operation);
-    let result = match head_deadline {
-        Some(deadline) => timeout_at(deadline + DEADLINE_MARGIN, &mut operation).await.ok(),
-        None => Some((&mut operation).await),
-    };
-    if let Some(result) = result {
+    if let Ok(result) = timeout_at(head_deadline + DEADLINE_MARGIN, &mut operation).await {
         return Ok(result?.into_response());
     }
-    let operation = operation.map(|result| match result {
-        Ok(result) => Ok(result.document.into_root_element()),
+    let opening = Document::format_opening(root_name);
+    let opening_length = opening.len();
+    let operation = operation.map(move |result| match result {
+        Ok(result) => Ok(result.document.into_bytes().slice(opening_length..)),
         Err(error) => Err(BodyError::from(&*error).into()),
     });
     let remainder = stream_whitespace(TraceId::enter_scope(Some(request_id), operation));
-    let chunks = stream::iter([Ok(Bytes::from_static(DECLARATION.as_bytes()))]).chain(remainder);
+    let chunks = stream::iter([Ok(opening)]).chain(remainder);
     Ok(create_typed_response("application/xml", ResponseBody::Chunked(chunks.boxed())))
 }
 
@@ -142,7 +143,8 @@ async fn only_a_late_failure_follows_a_200() {
         let request_id = TraceId(std::num::NonZeroU64::MIN);
         answer_with_keep_alive(
             request_id,
-            Some(groupstore_object_store::create_deadline()),
+            groupstore_object_store::create_deadline(),
+            "Result",
             operation,
         )
     };
@@ -154,5 +156,9 @@ async fn only_a_late_failure_follows_a_200() {
     let error = BodyError::from_io_error(&chunks.pop().unwrap().unwrap_err());
     assert_eq!(error.unwrap().refusal_reason, Some("test"));
     let chunks: Vec<_> = chunks.into_iter().map(Result::unwrap).collect();
-    assert_eq!(chunks.concat(), format!("{DECLARATION}{}", " ".repeat(6)).as_bytes());
+    let complete = Document::create("Result", |_| {}).into_bytes();
+    assert_eq!(
+        chunks.concat(),
+        [complete.strip_suffix(b"</Result>").unwrap(), &[b' '; 6]].concat()
+    );
 }

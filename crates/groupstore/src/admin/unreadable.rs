@@ -92,6 +92,7 @@ impl RemovalOptions {
             + status.unreadable_chunk_count
             + status.unreachable_shard_count
             == 0
+            && status.min_spare_fragment_count.is_none_or(|count| count >= 0)
         {
             println!("Every object is readable.");
             return Ok(());

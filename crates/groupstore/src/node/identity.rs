@@ -11,8 +11,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use groupstore_commit_log::{
-    CorruptFileError, DEFAULT_IO_TIMEOUT, Disk, FORMAT_VERSION, LocalDisk, read_state_file,
-    write_state_file,
+    CorruptFileError, DEFAULT_IO_TIMEOUT, Disk, LocalDisk, raise_state_file_version,
+    read_state_file, write_state_file,
 };
 use groupstore_controller::{DiskLocations, Role};
 use groupstore_runtime::Environment;
@@ -110,9 +110,7 @@ impl Node {
             identity.role.as_str()
         );
         // An earlier release must refuse the directory before it has newer files.
-        if disk.open_file(FILE_NAME).await?.read_at(0, 1).await?[..] != [FORMAT_VERSION] {
-            write_state_file(&*disk, FILE_NAME, &identity).await?;
-        }
+        raise_state_file_version(&*disk, FILE_NAME, &identity).await?;
         Ok((disk, Some(identity)))
     }
 

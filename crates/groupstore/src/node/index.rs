@@ -2,6 +2,7 @@
 
 mod memory;
 mod mirror;
+mod read_errors;
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -26,10 +27,12 @@ use groupstore_runtime::problems::{clear_problem, raise_problem};
 
 use self::memory::MemoryBudget;
 use self::mirror::MirrorOptions;
+use self::read_errors::{IrreplaceableStoreError, check_start_result, wait_until_readable};
 use super::discovery::{find_reported_voters, search_for_peers};
 use super::faults::{FaultInjector, FaultOptions};
 use super::quarantine::{
-    begin_quarantine, expire_quarantined_files, finish_quarantine, remove_quarantined_files,
+    RequiredVoters, begin_quarantine, expire_quarantined_files, finish_quarantine,
+    remove_quarantined_files,
 };
 use super::{NodeOptions, lifecycle};
 use crate::status::watch_disk;
@@ -105,7 +108,10 @@ impl Options {
                 lifecycle::schedule_restart();
                 Ok(begin_quarantine(&directory)?)
             }
-            Err(error) if error.downcast_ref().is_some_and(is_resolved_by_restart) => {
+            Err(error)
+                if error.is::<IrreplaceableStoreError>()
+                    || error.downcast_ref().is_some_and(is_resolved_by_restart) =>
+            {
                 tracing::warn!("restarting: {error:#}");
                 lifecycle::schedule_restart();
                 tokio::time::sleep(RESTART_DELAY).await;
@@ -122,7 +128,8 @@ impl Options {
         add_space_handler(&mut router, disk.clone());
         let mut injector = FaultInjector::new(self.faults);
         let budget = MemoryBudget::new(self.memory_budget.as_u64() as usize);
-        let store = Arc::new(RocksStore::open(&directory.join(STORE_NAME), budget.store_bytes)?);
+        let store = RocksStore::open(&directory.join(STORE_NAME), budget.store_bytes);
+        let store = Arc::new(check_start_result(&node.controller, identity.node_id, store).await?);
         store.compact_bulk_deletions(groupstore_index::rows::is_listed_row);
         tokio::spawn(budget.limit_store_memory(store.clone()));
         RowCache::set_filter_memory_limit(budget.filter_bytes);
@@ -142,11 +149,13 @@ impl Options {
             max_absence: *self.replace_delay * 2,
             ..Default::default()
         };
-        let stored_map = groupstore_controller::read_stored_map(&*store)?;
+        let stored_map = groupstore_controller::read_stored_map(&*store);
+        let stored_map = check_start_result(&node.controller, identity.node_id, stored_map).await?;
         let voters = find_reported_voters(&node.controller, identity.node_id, stored_map).await;
         let listener = node.bind_rpc_port().await?;
+        let start = ConsensusNode::start_with_reported_voters(resources, options, voters).await;
         let (consensus, failure) =
-            ConsensusNode::start_with_reported_voters(resources, options, voters).await?;
+            check_start_result(&node.controller, identity.node_id, start).await?;
         let service = ControllerService::new(
             node.controller.clone(),
             consensus.clone(),
@@ -174,14 +183,25 @@ impl Options {
             archiver.create_pass_hook(),
         ];
         let groups = node.controller.raft_group_client().clone();
-        StorePasses::start(identity.node_id, consensus.clone(), store, groups, hooks, &mut router)?;
+        StorePasses::start(
+            identity.node_id,
+            consensus.clone(),
+            store.clone(),
+            groups,
+            hooks,
+            &mut router,
+        )?;
         injector.consensus = Some(consensus.clone());
         injector.add_handler(&mut router);
         // A removed index node exits through `service` instead of registering again.
         let shutdown = lifecycle::listen_for_shutdown();
         tokio::spawn(node.serve_rpc(router, listener));
         tokio::spawn(search_for_peers(node.controller.clone(), consensus.clone()));
-        tokio::spawn(expire_quarantined_files(directory.to_owned(), node.controller.clone()));
+        tokio::spawn(expire_quarantined_files(
+            directory.to_owned(),
+            node.controller.clone(),
+            consensus.clone(),
+        ));
 
         // A rolling restart may stop the next node only once every replica here votes again.
         let track_readiness = async {
@@ -200,6 +220,12 @@ impl Options {
             error = failure => Err(error?).context("the index node cannot continue"),
             rejection = service.run() => Err(rejection.into()),
             never = track_readiness => never,
+            () = wait_until_readable(&consensus, &store) => {
+                tracing::warn!("restarting, because the index store can be read again");
+                lifecycle::schedule_restart();
+                consensus.hand_off_leadership().await;
+                Ok(())
+            }
             () = shutdown => {
                 tracing::info!("shutting down");
                 consensus.hand_off_leadership().await;
@@ -256,7 +282,8 @@ fn create_quarantine_hook(directory: PathBuf, controller: ControllerClient) -> P
             if kind != PassKind::Erase {
                 return Ok(HookStatus::Finished);
             }
-            let result = remove_quarantined_files(&directory, &controller).await;
+            let result =
+                remove_quarantined_files(&directory, &controller, RequiredVoters::All).await;
             result.map_err(|error| std::io::Error::other(format!("{error:#}")))?;
             Ok(HookStatus::Finished)
         })

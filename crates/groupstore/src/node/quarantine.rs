@@ -7,13 +7,15 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use groupstore_commit_log::LocalDisk;
-use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::GetStatus;
+use groupstore_consensus::{ConsensusNode, RaftGroupId};
 use groupstore_controller::{ControllerClient, Role};
+use groupstore_types::NodeId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +24,7 @@ const PENDING_NAME: &str = "damaged-pending";
 const INDEX_ENTRY_NAMES: [&str; 5] =
     ["identity", "index-addresses", "store", "sync-probe", "disk-probe"];
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(600);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whether a directory that holds only entries like `name` counts as empty.
@@ -85,35 +88,54 @@ pub fn finish_quarantine(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Fails unless every voter of every group is running with its data and votes.
-async fn check_all_replicas(controller: &ControllerClient) -> anyhow::Result<()> {
+#[derive(Clone, Copy)]
+pub enum RequiredVoters {
+    All,
+    MajorityWithout(NodeId),
+}
+
+/// Fails unless the `required` voters of every group are running with their data and vote.
+pub async fn check_voters(
+    controller: &ControllerClient,
+    required: RequiredVoters,
+) -> anyhow::Result<()> {
     let map = controller.get_cached_map().context("the cluster map is unknown")?;
     let mut voting_replicas = BTreeSet::new();
     for (_, node) in map.list_nodes(Role::Index).filter(|(_, node)| node.is_up) {
         let deadline = Instant::now() + CALL_TIMEOUT;
-        let status = controller.rpc_client().call(&node.address, &GetStatus, deadline).await?;
+        let status = match controller.rpc_client().call(&node.address, &GetStatus, deadline).await {
+            Err(_) if matches!(required, RequiredVoters::MajorityWithout(_)) => continue,
+            result => result?,
+        };
         let voting = status.replicas.iter().filter(|replica| replica.waiting_for.is_none());
         voting_replicas.extend(voting.map(|replica| (replica.group_id, status.node_id)));
     }
     for (group_id, voters) in (0..).map(RaftGroupId).zip(&map.groups) {
-        let is_complete = voters.iter().all(|voter| voting_replicas.contains(&(group_id, *voter)));
+        let voting = voters.iter().filter(|voter| voting_replicas.contains(&(group_id, **voter)));
+        let is_complete = match required {
+            RequiredVoters::All => voting.count() == voters.len(),
+            RequiredVoters::MajorityWithout(node_id) => {
+                voting.filter(|voter| **voter != node_id).count() > voters.len() / 2
+            }
+        };
         ensure!(is_complete, "a replica of {group_id:?} is missing");
     }
     Ok(())
 }
 
 /// Deletes the quarantined files, which hold the names of deleted objects. Fails while they may be
-/// needed, because some replica has not been rebuilt.
+/// needed, because one of the `required` voters is missing.
 pub async fn remove_quarantined_files(
     directory: &Path,
     controller: &ControllerClient,
+    required: RequiredVoters,
 ) -> anyhow::Result<()> {
     let mut entries = tokio::fs::read_dir(directory).await?;
     while let Some(entry) = entries.next_entry().await? {
         let name = entry.file_name();
         let path = entry.path();
         if name != PENDING_NAME && is_quarantine_entry(&name.to_string_lossy()) {
-            (check_all_replicas(controller).await)
+            (check_voters(controller, required).await)
                 .with_context(|| format!("keeping {}", path.display()))?;
             tracing::info!(?path, "deleting the damaged files");
             spawn_blocking(move || remove_index_entries(&path)).await??;
@@ -122,10 +144,23 @@ pub async fn remove_quarantined_files(
     Ok(())
 }
 
-pub async fn expire_quarantined_files(directory: PathBuf, controller: ControllerClient) {
+/// On a full disk the rebuild needs the files' space, so a majority of the other voters suffices.
+pub async fn expire_quarantined_files(
+    directory: PathBuf,
+    controller: ControllerClient,
+    consensus: Arc<ConsensusNode>,
+) {
+    let mut checked_at = Instant::now();
     loop {
-        sleep(REMOVAL_INTERVAL).await;
-        if let Err(error) = remove_quarantined_files(&directory, &controller).await {
+        sleep(SPACE_CHECK_INTERVAL).await;
+        let status = consensus.get_status().await;
+        let required = match status.is_disk_full {
+            true => RequiredVoters::MajorityWithout(status.node_id),
+            false if checked_at.elapsed() >= REMOVAL_INTERVAL => RequiredVoters::All,
+            false => continue,
+        };
+        checked_at = Instant::now();
+        if let Err(error) = remove_quarantined_files(&directory, &controller, required).await {
             tracing::warn!("{error:#}");
         }
     }

@@ -36,7 +36,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::context::{Context, start_deadline};
-use crate::domains::{has_unreported_domain_change, report_domain_change};
+use crate::domains::report_domain_change;
 use crate::error::{MaintenanceError, Result};
 use crate::protocol::{AcceptedPass, DiskReleases, EraseDeadRecords, GroupReleases, RecoveryPhase};
 use crate::registration::DiskRegistration;
@@ -66,8 +66,8 @@ pub struct DiskWorker {
     space: Mutex<DiskSpace>,
     /// The groups that may have lost records while the node was stopped.
     restart_suspects: Option<Range<GroupId>>,
-    /// Whether the shards must check the failure domains of the chunks with a fragment on this disk.
-    pub(crate) has_changed_domain: bool,
+    /// Set if the shards must check the failure domains of the chunks with a fragment on this disk.
+    pub(crate) new_domain: Option<String>,
     /// The progress at this start, if the disk has not finished the latest recovery.
     open_recovery: Option<RecoveryProgress>,
     recovery_phase: Mutex<RecoveryPhase>,
@@ -88,6 +88,7 @@ impl DiskWorker {
         volume: Arc<Volume>,
         registration: DiskRegistration,
         recovery_id: Option<u64>,
+        new_domain: Option<String>,
         options: VolumeOptions,
         unix_time_ms: u64,
     ) -> io::Result<Self> {
@@ -122,7 +123,7 @@ impl DiskWorker {
             open_recovery,
             recovery_phase: Mutex::new(recovery_phase),
             restart_suspects: suspects,
-            has_changed_domain: has_unreported_domain_change(&volume).await?,
+            new_domain,
             volume,
             confirmed_at: Mutex::default(),
             confirmation_ended_at: Mutex::new(Instant::now()),
@@ -226,10 +227,11 @@ impl DiskWorker {
                 sleep(context.options.compute_retry_delay(4)).await;
             }
         }
-        if self.has_changed_domain {
+        if let Some(domain) = &self.new_domain {
             // Meanwhile the gateways get the new map, and the PUTs that used the old one commit.
             sleep(context.options.fence_delay).await;
-            while let Err(error) = report_domain_change(&context.index, &self.volume).await {
+            while let Err(error) = report_domain_change(&context.index, &self.volume, domain).await
+            {
                 warn_rate_limited!(%error, "cannot report the disk's new failure domain");
                 sleep(context.options.compute_retry_delay(4)).await;
             }

@@ -42,9 +42,10 @@ impl Document {
         self.0.into()
     }
 
-    /// For a response that has already sent [`DECLARATION`].
-    pub fn into_root_element(self) -> Bytes {
-        self.into_bytes().slice(DECLARATION.len()..)
+    /// The declaration and the start tag of any document that [`Self::create`] returns for
+    /// `root_name`.
+    pub fn format_opening(root_name: &str) -> Bytes {
+        format!(r#"{DECLARATION}<{root_name} xmlns="{NAMESPACE}">"#).into()
     }
 }
 

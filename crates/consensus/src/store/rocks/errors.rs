@@ -16,13 +16,12 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const RESUME_TIMEOUT: Duration = Duration::from_secs(20);
 const READ_OPERATIONS: [&str; 4] =
     ["While pread", "While reading", "for random read", "for sequentially reading"];
-/// `EIO`, `ENODATA`, `EBADMSG`, `EUCLEAN` and `ENOENT`. The last entry is musl's text for `EIO`.
-const DAMAGE_CAUSES: [&str; 6] = [
+/// `EIO`, `ENODATA`, `EBADMSG` and `EUCLEAN`. The last entry is musl's text for `EIO`.
+const DEVICE_CAUSES: [&str; 5] = [
     "Input/output error",
     "No data available",
     "Bad message",
     "Structure needs cleaning",
-    "No such file or directory",
     "I/O error",
 ];
 
@@ -33,10 +32,15 @@ pub fn convert_error(error: rocksdb::Error) -> io::Error {
     }
 }
 
+pub fn is_device_error(message: &str) -> bool {
+    DEVICE_CAUSES.iter().any(|cause| message.contains(cause))
+}
+
 pub fn classify_message(message: String) -> io::Error {
     let contains_any = |patterns: &[&str]| patterns.iter().any(|text| message.contains(text));
     if message.starts_with("Corruption")
-        || contains_any(&READ_OPERATIONS) && contains_any(&DAMAGE_CAUSES)
+        || contains_any(&READ_OPERATIONS)
+            && (is_device_error(&message) || message.contains("No such file or directory"))
     {
         CorruptionError(message).into()
     } else if message.contains("No space left") {

@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use rocksdb::{Cache, DB, LiveFile, WriteBatch, WriteOptions};
 
 use self::deletion_samples::{DeletionSamples, RowFilter};
+pub(crate) use self::errors::is_device_error;
 use self::errors::{convert_error, retry_while_full};
 use self::reader::RocksReader;
 use self::short_reader::ShortReader;

@@ -21,7 +21,7 @@ use groupstore_s3_protocol::versions::{insert_new_version_id, insert_source_vers
 use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
 use groupstore_types::{BucketId, ObjectKey, VersionId, Versioning};
-use http::{HeaderMap, Version};
+use http::HeaderMap;
 use tokio::time::Instant;
 
 use super::multipart::parse_part_target;
@@ -88,33 +88,35 @@ async fn authorize_source_tags(
     }
 }
 
+fn get_root_name(is_part: bool) -> &'static str {
+    if is_part { "CopyPartResult" } else { "CopyObjectResult" }
+}
+
 fn describe_copy(written: Written<ObjectSummary>, is_part: bool) -> LateResult {
     let Written { value: summary, version_id, source_version_id, .. } = written;
     let mut headers = HeaderMap::new();
     insert_new_version_id(&mut headers, version_id);
     insert_source_version_id(&mut headers, source_version_id);
-    let document =
-        Document::create(if is_part { "CopyPartResult" } else { "CopyObjectResult" }, |xml| {
-            write_time(xml, "LastModified", summary.modified_unix_ms);
-            write_etag(xml, summary.digest.etag);
-            match is_part {
-                true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
-                false => write_object_checksum(xml, &summary.digest),
-            }
-        });
+    let document = Document::create(get_root_name(is_part), |xml| {
+        write_time(xml, "LastModified", summary.modified_unix_ms);
+        write_etag(xml, summary.digest.etag);
+        match is_part {
+            true => write_checksum(xml, summary.digest.checksum.as_ref(), 0),
+            false => write_object_checksum(xml, &summary.digest),
+        }
+    });
     LateResult { document, headers }
 }
 
-/// When to send `200` although the copy has not ended. Never over HTTP/1.0, where the receiver cannot
-/// tell an aborted body of unknown length from a complete one.
-fn choose_head_deadline(request: &Request, source_bucket: &Bucket) -> Option<Instant> {
+/// When to send `200` although the copy has not ended.
+fn choose_head_deadline(request: &Request, source_bucket: &Bucket) -> Instant {
     let has_version_ids = [source_bucket, request.get_bucket()]
         .iter()
         .any(|bucket| bucket.settings.versioning != Versioning::Unversioned);
     // The C++ SDK gives up after 3 s without a byte.
     let can_wait = has_version_ids && !is_cpp_sdk(&request.head.headers);
     let delay = if can_wait { VERSIONED_HEAD_DELAY } else { Duration::ZERO };
-    (request.head.version != Version::HTTP_10).then(|| request.context.get_deadline() + delay)
+    request.context.get_deadline() + delay
 }
 
 /// Only the duplicate of a recorded copy needs no source.
@@ -191,7 +193,9 @@ async fn run_copy(
         }
         Ok(describe_copy(result?, is_part))
     };
-    let mut response = answer_with_keep_alive(request.request_id, head_deadline, copy).await?;
+    let mut response =
+        answer_with_keep_alive(request.request_id, head_deadline, get_root_name(is_part), copy)
+            .await?;
     if is_encrypted {
         request.encryption.insert_headers(response.headers_mut());
     }
