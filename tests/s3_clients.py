@@ -1,6 +1,7 @@
 """S3 clients that can reach only the test cluster."""
 
 import contextlib
+import json
 import os
 import socket
 from http.client import HTTPResponse
@@ -35,6 +36,12 @@ def create_environment(cluster):
         "AWS_DEFAULT_REGION": cluster.manifest["region"],
         "AWS_REGION": cluster.manifest["region"],
     }
+
+
+def run_key_command(cluster, *arguments):
+    result = cluster.run_admin(*arguments, f"--cluster={cluster.manifest_file}")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
 
 
 def read_object(client, bucket, key, **arguments):

@@ -3,13 +3,14 @@ import json
 import pytest
 
 from local_cluster import LocalCluster, wait_until
-from s3_clients import create_client, expect_error, list_keys, read_object, send_unsigned_request
-
-
-def run_key_command(cluster, *arguments):
-    result = cluster.run_admin(*arguments, f"--cluster={cluster.manifest_file}")
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
+from s3_clients import (
+    create_client,
+    expect_error,
+    list_keys,
+    read_object,
+    run_key_command,
+    send_unsigned_request,
+)
 
 
 def test_key_is_limited_to_its_grants(cluster, writer, bucket):

@@ -1,64 +1,37 @@
 //! Buckets and access keys, cached from the controller.
 //!
-//! Absence is never cached: a miss is looked up linearizably. An entry is replaced or removed only
-//! on the controller's answer, so requests continue while the controller is unavailable.
+//! Absence is never cached: a miss is looked up linearizably. An entry is used only during its
+//! [lease](CACHE_LEASE), which the controller's leader or half of the index nodes extend. So requests
+//! continue while the controller is unavailable, and stop on a gateway that learns of no changes.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_controller::catalog::{
-    AccessKey, Bucket, BucketChange, BucketSummary, Command, Deletion, Query, Quota,
+    AccessKey, Bucket, BucketChange, BucketSummary, CACHE_LEASE, Command, Deletion, Query, Quota,
+    RecentChanges, RowName, WITNESS_POLL_INTERVAL,
 };
 use groupstore_controller::{ControllerClient, RECOVERY_HOLD_REASON, protocol};
 use groupstore_types::BucketId;
-use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::catalog_cache::Cache;
 use crate::{GatewayError, RequestContext};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// The index nodes are asked once the leader has not answered for this long.
+const MAX_LEADER_SILENCE: Duration = Duration::from_millis(600);
 const MAX_CONCURRENT_REFRESHES: usize = 64;
-
-struct CacheEntry<T> {
-    /// The catalog's version at which `value` was read.
-    version: u64,
-    value: Arc<T>,
-}
-
-struct Cache<T> {
-    entries: RwLock<BTreeMap<String, CacheEntry<T>>>,
-    create_query: fn(String) -> Query,
-}
-
-impl<T> Cache<T> {
-    /// Stores the result of `query` unless a concurrent query stored a newer one, so a delayed
-    /// answer cannot restore a revoked key. A recovered controller may have a lower version.
-    async fn update_entry(
-        &self,
-        name: String,
-        query: impl Future<Output = Result<(u64, Option<Arc<T>>), GatewayError>>,
-    ) -> Result<Option<Arc<T>>, GatewayError> {
-        let initial_version = self.entries.read().get(&name).map(|entry| entry.version);
-        let (version, value) = query.await?;
-        let mut entries = self.entries.write();
-        let cached_version = entries.get(&name).map(|entry| entry.version);
-        if cached_version == initial_version || cached_version <= Some(version) {
-            match &value {
-                Some(value) => entries.insert(name, CacheEntry { version, value: value.clone() }),
-                None => entries.remove(&name),
-            };
-        }
-        Ok(value)
-    }
-}
 
 pub struct Catalog {
     controller: ControllerClient,
     buckets: Cache<Bucket>,
     keys: Cache<AccessKey>,
+    /// That of the entries that the latest successful poll found unchanged.
+    lease_end: watch::Sender<Instant>,
     /// Whether the buckets that [`Self::create_bucket`] creates have a public access block.
     pub blocks_new_buckets: bool,
 }
@@ -77,8 +50,9 @@ impl Catalog {
     pub fn new(controller: ControllerClient) -> Self {
         Self {
             controller,
-            buckets: Cache { entries: RwLock::default(), create_query: Query::GetBucket },
-            keys: Cache { entries: RwLock::default(), create_query: Query::GetKey },
+            buckets: Cache::new(RowName::Bucket),
+            keys: Cache::new(RowName::AccessKey),
+            lease_end: watch::Sender::new(Instant::now() + CACHE_LEASE),
             blocks_new_buckets: true,
         }
     }
@@ -89,8 +63,12 @@ impl Catalog {
 
     /// Whether any bucket that this process has used has a quota.
     pub fn has_cached_quota(&self) -> bool {
-        let entries = self.buckets.entries.read();
-        entries.values().any(|entry| entry.value.settings.quota != Quota::default())
+        self.buckets.has_value(|bucket| bucket.settings.quota != Quota::default())
+    }
+
+    /// After this time, every request needs an answer from the controller's leader.
+    pub fn watch_lease_end(&self) -> watch::Receiver<Instant> {
+        self.lease_end.subscribe()
     }
 
     /// May return a deleted bucket. Its shards then answer `Rejection::BucketDeleted`.
@@ -99,10 +77,8 @@ impl Catalog {
         context: &RequestContext,
         name: &str,
     ) -> Result<Option<Arc<Bucket>>, GatewayError> {
-        if let Some(CacheEntry { value: bucket, .. }) = self.buckets.entries.read().get(name)
-            && is_present(bucket)
-        {
-            return Ok(Some(bucket.clone()));
+        if let Some(bucket) = self.buckets.find_value(name).filter(is_present) {
+            return Ok(Some(bucket));
         }
         Box::pin(self.fetch_bucket(context, name)).await
     }
@@ -121,8 +97,8 @@ impl Catalog {
         context: &RequestContext,
         access_key: &str,
     ) -> Result<Option<Arc<AccessKey>>, GatewayError> {
-        if let Some(CacheEntry { value: key, .. }) = self.keys.entries.read().get(access_key) {
-            return Ok(Some(key.clone()));
+        if let Some(key) = self.keys.find_value(access_key) {
+            return Ok(Some(key));
         }
         Box::pin(self.fetch_entry(context, &self.keys, access_key.into())).await
     }
@@ -168,29 +144,71 @@ impl Catalog {
 
     /// Keeps the cached entries current for as long as the catalog has another owner.
     pub async fn refresh_periodically(self: Arc<Self>) {
-        while Arc::strong_count(&self) > 1 {
-            sleep(REFRESH_INTERVAL).await;
-            let refresh = async {
-                let version =
-                    self.run_query(&RequestContext::start_now(), Query::GetVersion).await?;
-                self.refresh_entries(&self.keys, version).await?;
-                self.refresh_entries(&self.buckets, version).await
-            };
-            if let Err(error) = refresh.await {
-                tracing::warn!(%error, "cannot refresh buckets and access keys");
+        let follow_leader = async {
+            while Arc::strong_count(&self) > 1 {
+                sleep(REFRESH_INTERVAL).await;
+                if let Err(error) = self.poll_leader().await {
+                    tracing::warn!(%error, "cannot refresh buckets and access keys");
+                }
             }
+        };
+        tokio::select! {
+            biased;
+            () = follow_leader => {}
+            () = self.follow_witnesses() => {}
         }
     }
 
-    async fn refresh_entries<T: DeserializeOwned>(
+    async fn poll_leader(&self) -> Result<(), GatewayError> {
+        let start = Instant::now();
+        let versions = [self.keys.find_min_version(), self.buckets.find_min_version()];
+        let after_version = versions.into_iter().flatten().min().unwrap_or(u64::MAX);
+        let query = Query::ListChanges { after_version };
+        let changes: RecentChanges = self.run_query(&RequestContext::start_now(), query).await?;
+        self.apply_changes(&changes, Some(start));
+        self.refresh_entries(&self.keys, changes.version).await?;
+        self.refresh_entries(&self.buckets, changes.version).await
+    }
+
+    /// Asks the index nodes whenever the leader is silent. Never returns.
+    async fn follow_witnesses(&self) {
+        loop {
+            let poll_time = *self.lease_end.borrow() + MAX_LEADER_SILENCE - CACHE_LEASE;
+            if Instant::now() < poll_time {
+                sleep_until(poll_time).await;
+                continue;
+            }
+            tokio::join!(self.poll_witnesses(), sleep(WITNESS_POLL_INTERVAL));
+        }
+    }
+
+    async fn poll_witnesses(&self) {
+        let start = Instant::now();
+        let (witness_count, mut answers) = self.controller.poll_witnesses();
+        let mut newest = Arc::<RecentChanges>::default();
+        let mut answer_count = 0;
+        while let Some(changes) = answers.next().await {
+            answer_count += 1;
+            newest = std::cmp::max_by_key(newest, changes, |changes| changes.version);
+            self.apply_changes(&newest, (2 * answer_count >= witness_count).then_some(start));
+        }
+    }
+
+    /// Extends the leases if `poll_start` is present.
+    fn apply_changes(&self, changes: &RecentChanges, poll_start: Option<Instant>) {
+        self.keys.apply_changes(changes, poll_start);
+        self.buckets.apply_changes(changes, poll_start);
+        if let Some(start) = poll_start {
+            self.lease_end.send_modify(|end| *end = (start + CACHE_LEASE).max(*end));
+        }
+    }
+
+    async fn refresh_entries<T: DeserializeOwned + PartialEq>(
         &self,
         cache: &Cache<T>,
         version: u64,
     ) -> Result<(), GatewayError> {
-        let stale_names: Vec<_> = (cache.entries.read().iter())
-            .filter(|(_, entry)| entry.version != version)
-            .map(|(name, _)| name.clone())
-            .collect();
+        let stale_names = cache.list_stale_names(version);
         let refresh = |name| async {
             self.fetch_entry(&RequestContext::start_now(), cache, name).await.map(drop)
         };
@@ -200,14 +218,17 @@ impl Catalog {
             .await
     }
 
-    async fn fetch_entry<T: DeserializeOwned>(
+    async fn fetch_entry<T: DeserializeOwned + PartialEq>(
         &self,
         context: &RequestContext,
         cache: &Cache<T>,
         name: String,
     ) -> Result<Option<Arc<T>>, GatewayError> {
-        let query = self.run_query(context, (cache.create_query)(name.clone()));
-        cache.update_entry(name, query).await
+        let query = match cache.get_row_name(name.clone()) {
+            RowName::Bucket(name) => Query::GetBucket(name),
+            RowName::AccessKey(access_key) => Query::GetKey(access_key),
+        };
+        cache.update_entry(name, self.run_query(context, query)).await
     }
 
     async fn run_command<R: DeserializeOwned>(
@@ -227,19 +248,4 @@ impl Catalog {
         let query = protocol::Query::Catalog(query);
         Ok(self.controller.run_query(&query, context.get_deadline()).await?)
     }
-}
-
-#[cfg(test)]
-#[tokio::test]
-async fn delayed_answer_does_not_replace_a_newer_entry() {
-    let cache = Cache { entries: RwLock::default(), create_query: Query::GetKey };
-    let create_answer = async |version| Ok((version, Some(Arc::new(()))));
-    let delayed_query = async {
-        cache.update_entry("key".into(), create_answer(2)).await?;
-        create_answer(1).await
-    };
-    cache.update_entry("key".into(), delayed_query).await.unwrap();
-    assert_eq!(cache.entries.read()["key"].version, 2);
-    cache.update_entry("key".into(), create_answer(1)).await.unwrap();
-    assert_eq!(cache.entries.read()["key"].version, 1);
 }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod catalog;
+mod catalog_cache;
 mod cleanup_worker;
 mod context;
 mod error;

@@ -57,7 +57,10 @@ async fn put_object(store: &ObjectStore, key: &str, body: Bytes) -> Result<(), G
     let request_id = RequestId(store.environment().generate_bytes());
     let request = WriteRequest::new(create_object(key), request_id);
     let source = BodySource::from_bytes(body);
-    store.put_object(context, request, Attributes::default(), source, |_| Ok(())).await.map(drop)
+    store
+        .put_object(context, request, Attributes::default(), source, |_| async { Ok(()) })
+        .await
+        .map(drop)
 }
 
 async fn open_download(store: &Arc<ObjectStore>, key: &str) -> Result<ByteStream, GatewayError> {

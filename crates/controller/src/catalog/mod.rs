@@ -9,17 +9,22 @@
 //! | `c` | `Counters` |
 //! | `d` | every [`DataKeyEntry`] |
 //! | `f` | [`FeedDocument`] |
+//! | `g`, slot | a recent change: its version and [`RowName`] |
+//! | `h` | the version after which changes are recorded |
 //! | `k`, access key | [`AccessKey`] |
 
 mod buckets;
+mod changes;
 mod data_keys;
 mod feeds;
 mod keys;
 mod lifecycle;
+mod witness;
 
 use std::io;
 
 pub use buckets::*;
+pub use changes::{RecentChanges, RowName};
 pub use data_keys::{DataKeyEntry, DataKeyPurpose, generate_data_key};
 pub use feeds::FeedDocument;
 use groupstore_consensus::store::ScanStep;
@@ -29,6 +34,7 @@ pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_r
 pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use witness::{CACHE_LEASE, PropagationError, WITNESS_POLL_INTERVAL, start_witness};
 
 pub use crate::rejection::CatalogRejection as Rejection;
 use crate::rejection::{encode_rejection, encode_success};
@@ -55,6 +61,8 @@ pub enum Command {
     /// Like `CreateBucket`, but a new bucket has no public access block. An existing one keeps its
     /// block.
     CreateBucketWithoutBlock { name: String },
+    /// Makes every later command record the row that it changes. Returns `()`.
+    TrackChanges,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,6 +81,8 @@ pub enum Query {
     ListDataKeys,
     /// Returns `Option<FeedDocument>`, which is `None` if it has `known_revision`.
     GetFeeds { known_revision: u64 },
+    /// Returns [`RecentChanges`], without those up to `after_version`.
+    ListChanges { after_version: u64 },
 }
 
 /// A [`Bucket`] without its rules, which can be large.
@@ -102,6 +112,9 @@ pub fn raise_counters(transaction: &mut Transaction, raise: impl Fn(u32) -> u32)
     counters.last_bucket_id = raise(counters.last_bucket_id);
     counters.last_deletion_attempt = raise(counters.last_deletion_attempt);
     buckets::raise_revisions(transaction, counters.last_deletion_attempt)?;
+    if changes::is_tracking(transaction)? {
+        changes::restart_tracking(transaction, &mut counters);
+    }
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(())
 }
@@ -123,6 +136,9 @@ pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     let Counters { version, .. } = reader.get(COUNTERS_KEY)?.unwrap_or_default();
     Ok(match query {
         Query::GetVersion => encode_success(version),
+        Query::ListChanges { after_version } => {
+            encode_success(changes::list_changes(reader, version, after_version)?)
+        }
         Query::GetBucket(name) => {
             encode_success((version, reader.get::<Bucket>(&buckets::encode_row_key(&name))?))
         }
@@ -161,7 +177,15 @@ pub(crate) fn apply_command(
     command: Command,
 ) -> io::Result<Vec<u8>> {
     let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
+    let is_tracking = changes::is_tracking(transaction)?;
+    let changed_row = changes::find_changed_row(&command).filter(|_| is_tracking);
     let response = match command {
+        Command::TrackChanges => {
+            if !is_tracking {
+                changes::restart_tracking(transaction, &mut counters);
+            }
+            encode_success(())
+        }
         Command::CreateBucket { name } => {
             let access = PublicAccess::Default;
             encode_result(buckets::create_bucket(transaction, &mut counters, time, name, access)?)
@@ -189,6 +213,9 @@ pub(crate) fn apply_command(
         }
     };
     counters.version += 1;
+    if let Some(row) = changed_row {
+        changes::record_change(transaction, counters.version, row);
+    }
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
     Ok(response)
 }

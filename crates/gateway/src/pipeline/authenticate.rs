@@ -101,7 +101,7 @@ impl Service {
         Ok((Caller { key: Some(key), proof: Some(proof) }, form))
     }
 
-    async fn resolve_key(
+    pub(super) async fn resolve_key(
         &self,
         context: &RequestContext,
         access_key: &str,

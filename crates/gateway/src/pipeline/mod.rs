@@ -2,6 +2,7 @@
 //!
 //! Invariant: a handler runs only for a request that was authorized against the very bucket that
 //! the handler then uses. No byte of a body is read before admission, except a form's fields.
+//! A request is authorized again after its body, which the client can delay without a limit.
 
 mod authenticate;
 mod authorize;
@@ -143,7 +144,11 @@ impl Service {
             let _upload_guard = self.quotas.admit_upload(self, &request).await?;
             self.admit_request(&request).await?;
             request.read_document(&self.objects).await?;
-            match dispatch_request(self, &mut request).await {
+            let result = match self.confirm_authorization(&mut request).await {
+                Ok(()) => dispatch_request(self, &mut request).await,
+                Err(error) => Err(error),
+            };
+            match result {
                 Err(error) if error.code() == ErrorCode::NoSuchBucket => {
                     Box::pin(self.repeat_if_bucket_is_stale(&mut request, error)).await
                 }
@@ -179,6 +184,28 @@ impl Service {
         check_headers(request.operation, &request.head)?;
         request.encryption = EncryptionRequest::parse(&request.head.headers, request.is_https)?;
         self.authorize_options(request)
+    }
+
+    /// Fails unless the request's access key and bucket, as they are now, still permit it.
+    pub(crate) async fn confirm_authorization(&self, request: &mut Request<'_>) -> RequestResult {
+        let mut has_changed = false;
+        if let Some(key) = &mut request.caller.key {
+            let current = self.resolve_key(request.context, &key.credential.access_key).await?;
+            has_changed |= !Arc::ptr_eq(key, &current);
+            *key = current;
+        }
+        let bucket_id = request.bucket.as_ref().map(|bucket| bucket.id);
+        if let Some(bucket) = &request.bucket {
+            let current = self.catalog.find_bucket(request.context, &bucket.name).await?;
+            has_changed |= current.is_none_or(|current| !Arc::ptr_eq(bucket, &current));
+        }
+        if has_changed {
+            Box::pin(self.authorize_request(request)).await?;
+            let is_same_bucket = request.bucket.as_ref().map(|bucket| bucket.id) == bucket_id;
+            require_bucket(is_same_bucket.then_some(()))?;
+            self.check_options(request)?;
+        }
+        Ok(())
     }
 
     async fn admit_request(&self, request: &Request<'_>) -> RequestResult {

@@ -59,7 +59,8 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterOptions,
     },
-    /// Permanently disable an S3 access key and the URLs that it signed
+    /// Permanently disable an S3 access key and the URLs that it signed, and wait until no gateway
+    /// accepts it
     RevokeKey {
         access_key: String,
         #[command(flatten)]
@@ -106,6 +107,18 @@ impl KeyClient {
     async fn run_query<R: DeserializeOwned>(&self, query: catalog::Query) -> anyhow::Result<R> {
         let query = protocol::Query::Catalog(query);
         Ok(self.0.run_query(&query, Instant::now() + REQUEST_TIMEOUT).await?)
+    }
+
+    /// Returns once every gateway has the new expiry of `key`, or has stopped using its cache.
+    async fn wait_for_gateways(&self, key: &AccessKey) -> anyhow::Result<()> {
+        self.0.wait_for_gateway_caches(Instant::now() + REQUEST_TIMEOUT).await.with_context(|| {
+            let access_key = &key.credential.access_key;
+            format!(
+                "the expiry of access_key={access_key:?} is stored, but a gateway that is cut off \
+                 from the controller may still accept the key; run revoke-key when most index \
+                 nodes are up"
+            )
+        })
     }
 
     fn describe_key(&self, key: &AccessKey) -> Value {
@@ -180,11 +193,16 @@ impl Command {
                 let delay_ms = overlap.as_millis() as u64;
                 let command =
                     catalog::Command::ExpireKeyAfter { access_key, sent_unix_ms, delay_ms };
-                client.run_command(command).await?;
+                let old_key = client.run_command(command).await?;
+                if *overlap < catalog::CACHE_LEASE {
+                    client.wait_for_gateways(&old_key).await?;
+                }
             }
             Self::RevokeKey { access_key, .. } => {
                 let command = catalog::Command::ExpireKey { access_key, expires_unix_ms: 0 };
-                println!("{:#}", client.describe_key(&client.run_command(command).await?));
+                let key = client.run_command(command).await?;
+                client.wait_for_gateways(&key).await?;
+                println!("{:#}", client.describe_key(&key));
             }
         }
         Ok(())

@@ -18,11 +18,13 @@ use groupstore_tls::S3TlsOptions;
 use ipnet::IpNet;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use super::NodeOptions;
 use super::feed::FeedOptions;
 use super::identity::generate_node_id;
-use super::lifecycle::is_stopping;
+use super::lifecycle::{is_stopping, set_serving};
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
@@ -123,6 +125,19 @@ fn compute_default_memory_budget() -> anyhow::Result<ByteSize> {
     Ok(budget.clamp(MIN_MEMORY_BUDGET, MAX_DEFAULT_MEMORY_BUDGET))
 }
 
+/// A gateway without a lease on the catalog can authenticate no request.
+async fn track_readiness(mut lease_end: watch::Receiver<Instant>) {
+    loop {
+        let end = *lease_end.borrow_and_update();
+        let has_lease = end > Instant::now();
+        set_serving(has_lease);
+        tokio::select! {
+            result = lease_end.changed() => if result.is_err() { return },
+            () = sleep_until(end), if has_lease => {}
+        }
+    }
+}
+
 impl Options {
     pub fn check_options(&self) -> anyhow::Result<()> {
         self.node.check_addresses(Some(&self.s3_address))
@@ -177,6 +192,7 @@ impl Options {
         };
         tokio::spawn(cleanup_worker.run_when_first(node_id, maps));
         let catalog = Catalog::new(node.controller.clone());
+        let catalog_lease_end = catalog.watch_lease_end();
         let settings = Settings {
             region,
             domains: self.s3_domain,
@@ -198,6 +214,7 @@ impl Options {
             access_log: self.access_log,
         };
         tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
+        tokio::spawn(track_readiness(catalog_lease_end));
         let deregistration = tokio::spawn(node.deregister_at_shutdown(node_id));
         let server = serve_s3(options, objects, service, node.wait_for_shutdown());
         tokio::spawn(server).await??;

@@ -18,6 +18,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use groupstore_consensus::protocol::Peer;
+use groupstore_controller::catalog::start_witness;
 use groupstore_controller::{ControllerClient, NodeDescriptor, Role};
 use groupstore_rpc::{Client, Router};
 use groupstore_runtime::Listener;
@@ -160,6 +161,9 @@ impl Node {
             self.client().environment().clone(),
             self.metrics_address.clone(),
         );
+        if self.descriptor.role == Role::Index {
+            tokio::spawn(start_witness(self.controller.clone(), &mut router));
+        }
         // An index node is ready only once its replicas vote.
         lifecycle::set_serving(self.descriptor.role != Role::Index);
         router.serve(listener, self.client().environment().clone(), self.client().secret().clone())

@@ -121,14 +121,14 @@ impl ObjectStore {
         Ok(summary.checksum_scheme)
     }
 
-    /// `verify_digest` can reject the body before it becomes a part.
-    pub async fn upload_part<E: From<GatewayError>>(
+    /// `verify_body` can reject the body before it becomes a part.
+    pub async fn upload_part<E: From<GatewayError>, F: Future<Output = Result<(), E>>>(
         &self,
         context: &RequestContext,
         mut request: WriteRequest,
         part: PartTarget,
         mut source: BodySource<impl ReadBody<Error = E>>,
-        verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
+        verify_body: impl FnOnce(&BodyDigest) -> F,
     ) -> Result<ObjectSummary, E> {
         // The upload's own algorithm is unknown to a duplicate that outlives the upload.
         request.checksum_algorithm = source.checksum_algorithm;
@@ -149,7 +149,7 @@ impl ObjectStore {
             Err(error) => return Err(error.into()),
         }
         let (body, digest) = self.store_source(context, &request, source).await?;
-        verify_digest(&digest)?;
+        verify_body(&digest).await?;
         let identity = request.create_summary_identity(
             RequestScope::UploadPart(part),
             ("part", part, digest.size, digest.etag),

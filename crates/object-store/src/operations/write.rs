@@ -77,18 +77,18 @@ impl ObjectStore {
         Ok((body, BodyDigest { size, etag, checksum: reader.hasher.map(Hasher::finalize) }))
     }
 
-    /// Stores an object durably. `verify_digest` can reject the body before it becomes visible.
-    pub async fn put_object<E: From<GatewayError>>(
+    /// Stores an object durably. `verify_body` can reject the body before it becomes visible.
+    pub async fn put_object<E: From<GatewayError>, F: Future<Output = Result<(), E>>>(
         &self,
         context: &RequestContext,
         mut request: WriteRequest,
         attributes: Attributes,
         source: BodySource<impl ReadBody<Error = E>>,
-        verify_digest: impl FnOnce(&BodyDigest) -> Result<(), E>,
+        verify_body: impl FnOnce(&BodyDigest) -> F,
     ) -> Result<Written<BodyDigest>, E> {
         request.checksum_algorithm = source.checksum_algorithm;
         let (body, digest) = self.store_source(context, &request, source).await?;
-        verify_digest(&digest)?;
+        verify_body(&digest).await?;
         let identity = request.create_identity(
             RequestScope::PutObject,
             ("put", digest.size, digest.etag, &attributes),

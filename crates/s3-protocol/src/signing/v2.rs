@@ -124,7 +124,11 @@ fn format_subresources(head: &Head) -> S3Result<Vec<u8>> {
         }
         let is_subresource = SUBRESOURCES.contains(&&**name);
         if is_subresource || name.starts_with("response-") {
-            // The string to sign has decoded values, so this one could stand for two parameters.
+            // The string to sign has decoded names and values, so a separator in either could stand
+            // for other parameters.
+            if name.contains(['=', '&']) {
+                return Err(s3_error!(InvalidArgument, "SigV2 cannot sign a name with = or &."));
+            }
             let mut suffixes = value.split(|byte| *byte == b'&').skip(1);
             if suffixes.any(|suffix| is_subresource || starts_with_signed_name(suffix)) {
                 return Err(s3_error!(InvalidArgument, "SigV2 cannot sign this {name}: it has &."));

@@ -160,7 +160,9 @@ impl Gateway {
             Change::Put(body) => {
                 let source = BodySource::from_bytes(body);
                 self.objects
-                    .put_object(context, request, Attributes::default(), source, |_| Ok(()))
+                    .put_object(context, request, Attributes::default(), source, |_| async {
+                        Ok(())
+                    })
                     .await
                     .map(drop)
             }
@@ -226,7 +228,9 @@ impl Gateway {
             let source = BodySource::from_bytes(body);
             let context = &RequestContext::start_now();
             self.admit_request(context, RequestClass::Upload, &key).await?;
-            self.objects.upload_part(context, start_request(), target, source, |_| Ok(())).await?;
+            self.objects
+                .upload_part(context, start_request(), target, source, |_| async { Ok(()) })
+                .await?;
         }
         Ok(Change::CompleteUpload { upload_id, parts })
     }

@@ -86,7 +86,7 @@ impl Gateway {
                     request,
                     Attributes::default(),
                     source,
-                    |_| Ok(()),
+                    |_| async { Ok(()) },
                 );
                 put.await.map(|written| describe_write(&written, Some(&written.value)))
             }

@@ -207,7 +207,9 @@ fn absent_chunk_row_is_a_loss_for_copies_and_downloads_until_its_object_is_repla
         let put = async {
             let context = &RequestContext::start_now();
             store
-                .put_object(context, create_write("video"), Default::default(), source, |_| Ok(()))
+                .put_object(context, create_write("video"), Default::default(), source, |_| async {
+                    Ok(())
+                })
                 .await
         };
         cluster.hosts.run(put).unwrap();

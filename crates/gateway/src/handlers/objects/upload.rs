@@ -5,12 +5,12 @@ use groupstore_object_store::Written;
 use groupstore_s3_protocol::attributes::{MAX_OBJECT_TAG_COUNT, parse_tagging_document};
 use groupstore_s3_protocol::checksums::insert_checksum;
 use groupstore_s3_protocol::conditions::parse_write_conditions;
-use groupstore_s3_protocol::encode_key;
 use groupstore_s3_protocol::form::FormFields;
 use groupstore_s3_protocol::headers::insert_header;
 use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::versions::insert_new_version_id;
 use groupstore_s3_protocol::xml::Document;
+use groupstore_s3_protocol::{S3Result, encode_key};
 use groupstore_types::object::RequestSource;
 use groupstore_types::object::{BodyDigest, Tags};
 use http::{HeaderMap, StatusCode, Uri};
@@ -41,20 +41,27 @@ fn describe_new_object(
     headers
 }
 
+/// Runs between the last byte of an upload and its commit.
+async fn verify_upload(
+    service: &Service,
+    request: &mut Request<'_>,
+    digest_verification: S3Result,
+) -> RequestResult {
+    digest_verification?;
+    service.confirm_authorization(request).await
+}
+
 pub async fn put_object(service: &Service, request: &mut Request<'_>) -> RequestResult<Response> {
     let Upload { source, expected_digest, .. } = request.open_upload()?;
     let mut write = request.create_write(service)?;
-    // Frees the headers before the wait, so the next request reuses their memory while it is cached.
-    let headers = std::mem::take(&mut request.head.headers);
-    write.conditions = parse_write_conditions(&headers)?;
-    let attributes = extract_attributes(&headers)?;
-    drop(headers);
-    let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
+    write.conditions = parse_write_conditions(&request.head.headers)?;
+    let attributes = extract_attributes(&request.head.headers)?;
     let tags = attributes.tags.clone();
-    let written = service
-        .objects
-        .put_object(request.context, write, attributes, source, verify_digest)
-        .await?;
+    let context = request.context;
+    let upload = service.objects.put_object(context, write, attributes, source, |digest| {
+        verify_upload(service, request, expected_digest.verify_digest(digest))
+    });
+    let written = upload.await?;
     let mut response = Response::default();
     *response.headers_mut() = describe_new_object(service, request, &written, &tags);
     Ok(response)
@@ -66,16 +73,23 @@ pub async fn post_object(service: &Service, request: &mut Request<'_>) -> Reques
     write.conditions = parse_write_conditions(&request.head.headers)?;
     write.source = RequestSource::Form;
     let mut attributes = extract_attributes(&request.head.headers)?;
-    if let Some(xml) = form_fields.find_field("tagging") {
+    let tagging = form_fields.find_field("tagging");
+    if let Some(xml) = tagging {
         service.authorize_option(request, RequestOption::SetObjectTags)?;
         attributes.tags = parse_tagging_document(xml.as_bytes(), MAX_OBJECT_TAG_COUNT)?;
     }
-    let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
     let tags = attributes.tags.clone();
-    let written = service
-        .objects
-        .put_object(request.context, write, attributes, source, verify_digest)
-        .await?;
+    let context = request.context;
+    let upload = service.objects.put_object(context, write, attributes, source, |digest| {
+        let verification = expected_digest.verify_digest(digest);
+        let request = &mut *request;
+        async move {
+            verify_upload(service, request, verification).await?;
+            let option = RequestOption::SetObjectTags;
+            tagging.map_or(Ok(()), |_| service.authorize_option(request, option))
+        }
+    });
+    let written = upload.await?;
     let mut response = create_form_response(request, &form_fields, &written.value)?;
     response.headers_mut().extend(describe_new_object(service, request, &written, &tags));
     Ok(response)
@@ -128,9 +142,11 @@ pub async fn upload_part(service: &Service, request: &mut Request<'_>) -> Reques
     let part = parse_part_target(&request.head.query)?;
     let Upload { source, expected_digest, .. } = request.open_upload()?;
     let write = request.create_write(service)?;
-    let verify_digest = |digest: &_| Ok(expected_digest.verify_digest(digest)?);
-    let summary =
-        service.objects.upload_part(request.context, write, part, source, verify_digest).await?;
+    let context = request.context;
+    let upload = service.objects.upload_part(context, write, part, source, |digest| {
+        verify_upload(service, request, expected_digest.verify_digest(digest))
+    });
+    let summary = upload.await?;
     let mut response = Response::default();
     describe_data(response.headers_mut(), request, &summary.digest);
     Ok(response)

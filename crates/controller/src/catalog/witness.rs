@@ -1,0 +1,143 @@
+//! Bounds how long a gateway uses a cached bucket or access key that has changed.
+//!
+//! Every index node is a witness: it remembers the latest [`RecentChanges`] that it read from the
+//! controller. A gateway may use a cached row for [`CACHE_LEASE`] after it has asked the controller's
+//! leader, or at least half of the witnesses, and heard of no change to the row. So it continues
+//! while the controller has no leader.
+//!
+//! Invariant: [`CACHE_LEASE`] after a majority of the witnesses knows a change, no gateway uses the
+//! older row, because that majority intersects every half. A restarted witness does not count until
+//! it has read the controller.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use groupstore_rpc::{Lane, Method, Request, Router};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{Command, Query, RecentChanges};
+use crate::{ControllerClient, ControllerError, protocol};
+
+pub const CACHE_LEASE: Duration = Duration::from_secs(3);
+pub const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct GetWitnessedChanges;
+
+impl Method for GetWitnessedChanges {
+    const ID: u16 = 0x0408;
+    const LANE: Lane = Lane::Control;
+    type Response = Option<Arc<RecentChanges>>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PropagationError {
+    #[error(transparent)]
+    Controller(#[from] ControllerError),
+    #[error("only {informed_count} of {witness_count} index nodes have confirmed the change")]
+    NoMajority { informed_count: usize, witness_count: usize },
+}
+
+/// Makes this index node a witness. The returned future reads the controller's changes.
+pub fn start_witness(
+    controller: ControllerClient,
+    router: &mut Router,
+) -> impl Future<Output = ()> + use<> {
+    let latest = Arc::new(Mutex::new(None));
+    let served = latest.clone();
+    router.add_handler(move |_: Request<GetWitnessedChanges>, responder| {
+        let changes = served.lock().clone();
+        responder.respond(&changes);
+    });
+    async move {
+        let mut known_version = None;
+        loop {
+            if controller.get_cached_map().is_some() {
+                match controller.fetch_new_changes(known_version).await {
+                    Ok(None) => {}
+                    Ok(Some(changes)) => {
+                        known_version = changes.base_version.map(|_| changes.version);
+                        *latest.lock() = Some(Arc::new(changes));
+                    }
+                    Err(error) => tracing::debug!(%error, "cannot read the catalog's changes"),
+                }
+            }
+            sleep(WITNESS_POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl ControllerClient {
+    async fn query_catalog<R: DeserializeOwned>(
+        &self,
+        query: Query,
+        deadline: Instant,
+    ) -> Result<R, ControllerError> {
+        self.run_query(&protocol::Query::Catalog(query), deadline).await
+    }
+
+    /// Returns `None` if the catalog has `known_version`. Starts the tracking of changes if needed.
+    async fn fetch_new_changes(
+        &self,
+        known_version: Option<u64>,
+    ) -> Result<Option<RecentChanges>, ControllerError> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        if known_version == Some(self.query_catalog(Query::GetVersion, deadline).await?) {
+            return Ok(None);
+        }
+        let query = Query::ListChanges { after_version: 0 };
+        let changes: RecentChanges = self.query_catalog(query, deadline).await?;
+        if changes.base_version.is_none() {
+            let command = protocol::Command::Catalog(Command::TrackChanges);
+            if let Err(error) = self.run_command::<()>(&command, deadline).await {
+                tracing::debug!(%error, "cannot start tracking the catalog's changes");
+            }
+        }
+        Ok(Some(changes))
+    }
+
+    /// Asks each index node that holds a replica. Returns their count, and their answers.
+    pub fn poll_witnesses(&self) -> (usize, impl Stream<Item = Arc<RecentChanges>> + Unpin) {
+        let map = self.get_cached_map();
+        let peers = map.iter().flat_map(|map| {
+            let node_ids: BTreeSet<_> = map.groups.iter().flatten().collect();
+            node_ids.into_iter().filter_map(|node_id| map.find_peer(*node_id))
+        });
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let mut calls = FuturesUnordered::new();
+        for peer in peers {
+            calls.extend([async move {
+                self.rpc_client().call(&peer.address, &GetWitnessedChanges, deadline).await.ok()?
+            }]);
+        }
+        (calls.len(), calls.filter_map(std::future::ready))
+    }
+
+    /// Returns once no gateway uses a row that an earlier command has replaced. `deadline` limits
+    /// the wait for the witnesses, which [`CACHE_LEASE`] follows.
+    pub async fn wait_for_gateway_caches(&self, deadline: Instant) -> Result<(), PropagationError> {
+        let version: u64 = self.query_catalog(Query::GetVersion, deadline).await?;
+        loop {
+            self.refresh_map(Instant::now() + CACHE_LEASE).await?;
+            let (witness_count, answers) = self.poll_witnesses();
+            let majority_count = witness_count / 2 + 1;
+            let informed = answers.filter(|changes| std::future::ready(changes.version >= version));
+            let informed_count = informed.take(majority_count).count().await;
+            if informed_count == majority_count {
+                sleep(CACHE_LEASE).await;
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                return Err(PropagationError::NoMajority { informed_count, witness_count });
+            }
+            sleep(WITNESS_POLL_INTERVAL).await;
+        }
+    }
+}
