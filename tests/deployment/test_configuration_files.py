@@ -114,3 +114,13 @@ def test_secret_file_with_a_byte_order_mark_is_read(tmp_path, encoding):
     expected = run_command("cluster", "show-status-password", "--secret-file", path)
     path.write_text("\ufeff" + path.read_text(), encoding=encoding, newline="\r\n")
     assert run_command("cluster", "show-status-password", "--secret-file", path) == expected
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"), [("[]", ""), ('"a.test,b.test"', "a.test, b.test"), (None, "localhost")]
+)
+def test_list_overrides_its_default(tmp_path, value, expected):
+    path = tmp_path / "gateway.toml"
+    text = VALID_TEXT.partition("\n")[2] + 's3_address = "127.0.0.1:9000"\n'
+    path.write_text(text + (f"s3_domain = {value}" if value else ""))
+    assert check_file(path, "gateway")["s3_domain"] == expected

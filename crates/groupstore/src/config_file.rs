@@ -137,9 +137,19 @@ fn format_flags(key: &str, argument: &Arg, value: &Value) -> anyhow::Result<Vec<
         value => Ok(format!("{flag}={value}")),
     };
     match (argument.get_action(), value) {
+        // A list that has a default takes a flag without a value, which empties it.
+        (ArgAction::Append, Value::Array(values))
+            if values.is_empty() && !argument.get_default_values().is_empty() =>
+        {
+            Ok(vec![flag])
+        }
         (ArgAction::Append, Value::Array(values)) => values.iter().map(format_flag).collect(),
         (_, Value::Array(_)) => bail!("key {key:?} takes one value; remove the brackets"),
-        (action, value) if action.takes_values() => Ok(vec![format_flag(value)?]),
+        // A switch that the environment can set takes a value, so that `false` can override it.
+        (_, Value::Boolean(_)) if argument.is_require_equals_set() => Ok(vec![format_flag(value)?]),
+        (action, value) if action.takes_values() && !argument.is_require_equals_set() => {
+            Ok(vec![format_flag(value)?])
+        }
         (_, Value::Boolean(is_set)) => Ok(Vec::from_iter(is_set.then_some(flag))),
         _ => bail!("key {key:?} has the value {value}; use true or false, without quotes"),
     }
@@ -184,4 +194,20 @@ fn describe_usage_error(error: &clap::Error) -> Option<String> {
 fn is_address(text: &str) -> bool {
     text.parse::<http::uri::Authority>()
         .is_ok_and(|authority| !authority.host().is_empty() && authority.port_u16().is_some())
+}
+
+/// `false` produces no flag for a plain switch, and `[]` none for a list that needs a value.
+#[cfg(test)]
+#[test]
+fn file_can_override_every_variable_and_default() {
+    let command = <crate::Command as clap::CommandFactory>::command();
+    for role in ["gateway", "storage", "index"] {
+        for (key, argument) in list_keys(command.find_subcommand(role).unwrap()) {
+            if matches!(argument.get_action(), ArgAction::SetTrue | ArgAction::Append) {
+                assert_eq!(argument.get_env(), None, "role={role} key={key}");
+                let can_be_empty = argument.get_num_args().is_some_and(|x| x.min_values() == 0);
+                assert!(argument.get_default_values().is_empty() || can_be_empty, "key={key}");
+            }
+        }
+    }
 }

@@ -13,7 +13,8 @@ use groupstore_controller::catalog::{
     RecentChanges, RowName, WITNESS_POLL_INTERVAL,
 };
 use groupstore_controller::{ControllerClient, RECOVERY_HOLD_REASON, protocol};
-use groupstore_types::BucketId;
+use groupstore_types::{BucketId, codec};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -24,6 +25,8 @@ use crate::{GatewayError, RequestContext};
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// The index nodes are asked once the leader has not answered for this long.
 const MAX_LEADER_SILENCE: Duration = Duration::from_millis(600);
+/// `create-key` accepts 128 bytes, but an operator may have chosen a longer root key.
+const MAX_ACCESS_KEY_LENGTH: usize = 1024;
 const MAX_CONCURRENT_REFRESHES: usize = 64;
 
 pub struct Catalog {
@@ -34,6 +37,19 @@ pub struct Catalog {
     lease_end: watch::Sender<Instant>,
     /// Whether the buckets that [`Self::create_bucket`] creates have a public access block.
     pub blocks_new_buckets: bool,
+}
+
+/// Strings and lists take more memory than their encoding.
+fn estimate_row_bytes<T: Serialize>(row: &T) -> usize {
+    size_of::<T>() + 2 * codec::encode(row).len()
+}
+
+/// Includes the parsed policy, which lives as long as the bucket.
+fn estimate_bucket_bytes(bucket: &Bucket) -> usize {
+    estimate_row_bytes(bucket)
+        + size_of_val(&bucket.lifecycle_rules[..])
+        + size_of_val(&bucket.cors_rules[..])
+        + 8 * bucket.settings.policy.as_ref().map_or(0, String::len)
 }
 
 fn is_present(bucket: &Arc<Bucket>) -> bool {
@@ -50,11 +66,18 @@ impl Catalog {
     pub fn new(controller: ControllerClient) -> Self {
         Self {
             controller,
-            buckets: Cache::new(RowName::Bucket),
-            keys: Cache::new(RowName::AccessKey),
+            buckets: Cache::new(RowName::Bucket, estimate_bucket_bytes),
+            keys: Cache::new(RowName::AccessKey, estimate_row_bytes),
             lease_end: watch::Sender::new(Instant::now() + CACHE_LEASE),
             blocks_new_buckets: true,
         }
+    }
+
+    /// Limits the cached buckets to about `max_bytes`, and the access keys to as much.
+    pub fn with_cache_limit(mut self, max_bytes: usize) -> Self {
+        self.buckets.max_bytes = max_bytes;
+        self.keys.max_bytes = max_bytes;
+        self
     }
 
     pub fn controller(&self) -> &ControllerClient {
@@ -99,6 +122,10 @@ impl Catalog {
     ) -> Result<Option<Arc<AccessKey>>, GatewayError> {
         if let Some(key) = self.keys.find_value(access_key) {
             return Ok(Some(key));
+        }
+        // Such queries need no credential, and could fill the controller's queue.
+        if access_key.len() > MAX_ACCESS_KEY_LENGTH {
+            return Ok(None);
         }
         Box::pin(self.fetch_entry(context, &self.keys, access_key.into())).await
     }

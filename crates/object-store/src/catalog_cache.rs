@@ -1,7 +1,9 @@
-//! The cached rows of one kind, each with a lease.
+//! The cached rows of one kind, each with a lease, within a limit of bytes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use groupstore_controller::catalog::{CACHE_LEASE, RecentChanges, RowName};
 use parking_lot::RwLock;
@@ -16,16 +18,23 @@ struct CacheEntry<T> {
     /// `None` if the row may have changed after `version`.
     lease_end: Option<Instant>,
     value: Arc<T>,
+    byte_count: usize,
+    /// The cache's `poll_count` at the latest use.
+    last_use: AtomicU64,
 }
 
 pub(crate) struct Cache<T> {
     entries: RwLock<BTreeMap<String, CacheEntry<T>>>,
     create_row_name: fn(String) -> RowName,
+    estimate_bytes: fn(&T) -> usize,
+    pub max_bytes: usize,
+    poll_count: AtomicU64,
 }
 
 impl<T: PartialEq> Cache<T> {
-    pub fn new(create_row_name: fn(String) -> RowName) -> Self {
-        Self { entries: RwLock::default(), create_row_name }
+    pub fn new(create_row_name: fn(String) -> RowName, estimate_bytes: fn(&T) -> usize) -> Self {
+        let (entries, poll_count) = Default::default();
+        Self { entries, create_row_name, estimate_bytes, max_bytes: usize::MAX, poll_count }
     }
 
     pub fn get_row_name(&self, name: String) -> RowName {
@@ -36,6 +45,10 @@ impl<T: PartialEq> Cache<T> {
     pub fn find_value(&self, name: &str) -> Option<Arc<T>> {
         let entries = self.entries.read();
         let entry = entries.get(name).filter(|entry| entry.lease_end > Some(Instant::now()))?;
+        let poll_count = self.poll_count.load(Relaxed);
+        if entry.last_use.load(Relaxed) != poll_count {
+            entry.last_use.store(poll_count, Relaxed);
+        }
         Some(entry.value.clone())
     }
 
@@ -59,6 +72,7 @@ impl<T: PartialEq> Cache<T> {
     /// Ends the leases of the entries that may have changed. With `poll_start`, which is the time
     /// before `changes` was asked for, extends the other leases.
     pub fn apply_changes(&self, changes: &RecentChanges, poll_start: Option<Instant>) {
+        self.poll_count.fetch_add(1, Relaxed);
         let lease_end = poll_start.map(|start| start + CACHE_LEASE);
         for entry in self.entries.write().values_mut() {
             if !changes.is_row_current(&entry.row, entry.version) {
@@ -85,16 +99,34 @@ impl<T: PartialEq> Cache<T> {
         // Users compare addresses to detect a change.
         let cached_value = entries.get(&name).map(|entry| entry.value.clone());
         let value = if cached_value == value { cached_value } else { value };
-        if cached_version == initial_version || cached_version <= Some(version) {
-            match value.clone() {
-                Some(value) => {
-                    let row = self.get_row_name(name.clone());
-                    entries.insert(name, CacheEntry { row, version, lease_end, value })
-                }
-                None => entries.remove(&name),
-            };
+        if cached_version != initial_version && cached_version > Some(version) {
+            return Ok(value);
+        }
+        let previous = entries.remove(&name);
+        if let Some(value) = value.clone() {
+            let byte_count = (self.estimate_bytes)(&value);
+            if previous.as_ref().is_none_or(|previous| previous.byte_count < byte_count) {
+                evict_entries(&mut entries, self.max_bytes.saturating_sub(byte_count));
+            }
+            let last_use = previous
+                .map_or_else(|| self.poll_count.load(Relaxed).into(), |entry| entry.last_use);
+            let row = self.get_row_name(name.clone());
+            entries
+                .insert(name, CacheEntry { row, version, lease_end, value, byte_count, last_use });
         }
         Ok(value)
+    }
+}
+
+/// Removes the least recently used entries until the others take at most `max_bytes`.
+fn evict_entries<T>(entries: &mut BTreeMap<String, CacheEntry<T>>, max_bytes: usize) {
+    let mut byte_count: usize = entries.values().map(|entry| entry.byte_count).sum();
+    while byte_count > max_bytes
+        && let Some((name, oldest)) =
+            entries.iter().min_by_key(|(_, entry)| entry.last_use.load(Relaxed))
+    {
+        byte_count -= oldest.byte_count;
+        entries.remove(&name.clone());
     }
 }
 
@@ -110,7 +142,7 @@ mod tests {
 
     #[tokio::test]
     async fn delayed_answer_does_not_replace_a_newer_entry() {
-        let cache = Cache::new(RowName::AccessKey);
+        let cache = Cache::new(RowName::AccessKey, |()| 1);
         let delayed_query = async {
             cache.update_entry("key".into(), create_answer(2)).await?;
             create_answer(1).await
@@ -121,9 +153,20 @@ mod tests {
         assert_eq!(cache.entries.read()["key"].version, 1);
     }
 
+    #[tokio::test]
+    async fn least_recently_used_entry_is_evicted() {
+        let cache = Cache { max_bytes: 2, ..Cache::new(RowName::Bucket, |()| 1) };
+        for name in ["used", "idle", "new"] {
+            cache.update_entry(name.into(), create_answer(1)).await.unwrap();
+            cache.apply_changes(&RecentChanges::default(), None);
+            assert!(cache.find_value("used").is_some());
+        }
+        assert_eq!(Vec::from_iter(cache.entries.read().keys()), ["new", "used"]);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn lease_counts_from_the_start_of_a_poll_and_ends_with_a_change() {
-        let cache = Cache::new(RowName::AccessKey);
+        let cache = Cache::new(RowName::AccessKey, |()| 1);
         for name in ["revoked", "valid"] {
             cache.update_entry(name.into(), create_answer(1)).await.unwrap();
         }

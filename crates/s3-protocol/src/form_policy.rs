@@ -12,7 +12,9 @@ use crate::encryption::is_encryption_header;
 use crate::headers::insert_header;
 use crate::request_id::IDEMPOTENCY_KEY;
 use crate::signing::v4::{Credential, SigningKey};
-use crate::signing::{Mechanism, Proof, v2};
+use crate::signing::{
+    CLOUDFRONT_ID_HEADER, Mechanism, PAYLOAD_HEADER, Proof, create_unsigned_error, v2,
+};
 use crate::timestamps::parse_iso_date;
 use crate::{Head, S3Error, S3Result, check_key, s3_error};
 
@@ -207,14 +209,20 @@ impl FormFields {
         }
     }
 
-    /// Makes `head` that of the equivalent PUT. The request's own S3 headers are not signed, and
-    /// its content headers describe the form, so the fields replace both.
+    /// Makes `head` that of the equivalent PUT. The request's own S3 headers are not signed, so
+    /// they are refused. Its content headers describe the form, so the fields replace them.
     pub(crate) fn apply_to_head(&self, head: &mut Head) -> S3Result {
         let is_object_header = |name: &str| {
             name.starts_with("x-amz-") || name == "content-md5" || CONTENT_HEADERS.contains(&name)
         };
         if let Some(name) = head.headers.keys().find(|name| is_encryption_header(name)) {
             return Err(s3_error!(InvalidArgument, "{name} must be a field of the form."));
+        }
+        let is_unsigned = |name: &&str| {
+            name.starts_with("x-amz-") && *name != CLOUDFRONT_ID_HEADER && *name != PAYLOAD_HEADER
+        };
+        if let Some(name) = head.headers.keys().map(|name| name.as_str()).find(is_unsigned) {
+            return Err(create_unsigned_error(name));
         }
         let mut headers: HeaderMap = (head.headers.iter())
             .filter(|(name, _)| !is_object_header(name.as_str()))

@@ -1,7 +1,8 @@
 //! TLS for the S3 API.
 //!
-//! Invariant: the served certificate matches its key. A reload that finds anything else, such as a
-//! renewal that has replaced only one of the two files, keeps the previous pair.
+//! Invariant: the served certificate matches its key, and its chain is well-formed. A reload that
+//! finds anything else, such as a renewal that has replaced only one of the two files, keeps the
+//! previous pair.
 
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -10,7 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{CipherSuite, ServerConfig};
 use tokio::task::spawn_blocking;
@@ -119,6 +120,15 @@ impl CertificatePaths {
             .map_err(|error| {
                 CertificateError::Chain(self.chain.clone(), describe_pem_error(error))
             })?;
+        // A chain may end with a root that has an old version or an unknown extension.
+        let is_malformed = |certificate| {
+            let encoding_error = rustls::CertificateError::BadEncoding.into();
+            ParsedCertificate::try_from(certificate).is_err_and(|error| error == encoding_error)
+        };
+        if let Some(index) = chain.iter().position(is_malformed) {
+            let problem = format!("certificate {} of the file is malformed", index + 1);
+            return Err(CertificateError::Chain(self.chain.clone(), problem));
+        }
         let key = PrivateKeyDer::from_pem_file(&self.key)
             .map_err(|error| CertificateError::Key(self.key.clone(), describe_pem_error(error)))?;
         CertifiedKey::from_der(chain, key, &create_provider()).map_err(|error| {

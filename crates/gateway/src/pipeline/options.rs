@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use groupstore_controller::catalog::Bucket;
+use groupstore_index::rows::UploadRow;
 use groupstore_s3_protocol::Operation::CreateMultipartUpload;
 use groupstore_s3_protocol::attributes::parse_acl;
 use groupstore_s3_protocol::conditions::parse_delete_conditions;
@@ -22,6 +23,13 @@ pub struct OptionTarget<'a> {
     pub bucket: &'a Arc<Bucket>,
     pub key: &'a str,
     pub version_id: Option<VersionId>,
+}
+
+fn check_customer_key_block(bucket: &Bucket, has_customer_key: bool) -> RequestResult {
+    if has_customer_key && bucket.settings.encryption.blocks_customer_keys {
+        Err(s3_error!(AccessDenied, "The bucket's encryption settings block SSE-C."))?;
+    }
+    Ok(())
 }
 
 impl Service {
@@ -52,12 +60,13 @@ impl Service {
         if get_text(&head.headers, "x-amz-tagging").is_some() {
             self.authorize_option(request, RequestOption::SetObjectTags)?;
         }
-        if request.encryption.customer_key.is_some()
-            && bucket.settings.encryption.blocks_customer_keys
-        {
-            Err(s3_error!(AccessDenied, "The bucket's encryption settings block SSE-C."))?;
-        }
-        Ok(())
+        check_customer_key_block(bucket, request.encryption.customer_key.is_some())
+    }
+
+    /// Checks what an upload got at its creation against the blocks that `bucket` has now.
+    pub(crate) fn check_upload_blocks(&self, bucket: &Bucket, upload: &UploadRow) -> RequestResult {
+        self.check_new_acl(Some(bucket), upload.attributes.acl)?;
+        check_customer_key_block(bucket, upload.summary.customer_key_check.is_some())
     }
 
     /// Checks `option` on the object and the version that the request addresses.

@@ -1,7 +1,7 @@
 //! What an access key's grants and a bucket's policy say about one operation.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use groupstore_controller::catalog::{AccessKey, Bucket, Permission};
 use groupstore_s3_protocol::operation::RequiredGrant;
@@ -10,8 +10,6 @@ use groupstore_s3_protocol::{Operation, Query, s3_error};
 use parking_lot::RwLock;
 
 use super::RequestResult;
-
-const MAX_CACHED_POLICY_COUNT: usize = 10_000;
 
 pub fn get_identity(key: &AccessKey) -> Identity<'_> {
     Identity { access_key: &key.credential.access_key, name: &key.name }
@@ -44,7 +42,7 @@ pub(super) fn is_granted(
 
 struct CachedPolicy {
     /// The catalog replaces a bucket that changes, so its address identifies the policy's text.
-    bucket: Arc<Bucket>,
+    bucket: Weak<Bucket>,
     policy: Arc<Policy>,
 }
 
@@ -56,7 +54,7 @@ impl PolicyCache {
     pub(super) fn find_policy(&self, bucket: &Arc<Bucket>) -> RequestResult<Option<Arc<Policy>>> {
         let Some(json) = &bucket.settings.policy else { return Ok(None) };
         if let Some(cached) = self.0.read().get(&bucket.name)
-            && Arc::ptr_eq(&cached.bucket, bucket)
+            && cached.bucket.as_ptr() == Arc::as_ptr(bucket)
         {
             return Ok(Some(cached.policy.clone()));
         }
@@ -64,10 +62,8 @@ impl PolicyCache {
             s3_error!(InternalError, "Replace the bucket's stored policy. {}", error.message())
         })?);
         let mut entries = self.0.write();
-        if entries.len() == MAX_CACHED_POLICY_COUNT {
-            entries.clear();
-        }
-        let cached = CachedPolicy { bucket: bucket.clone(), policy: policy.clone() };
+        entries.retain(|_, cached| cached.bucket.strong_count() > 0);
+        let cached = CachedPolicy { bucket: Arc::downgrade(bucket), policy: policy.clone() };
         entries.insert(bucket.name.clone(), cached);
         Ok(Some(policy))
     }

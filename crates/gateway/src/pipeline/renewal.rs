@@ -77,6 +77,7 @@ impl RenewableAuthorization {
             query: &self.query,
             headers: &self.headers,
             is_payload_header_signed: self.is_payload_header_signed,
+            condition_results: &Default::default(),
         };
         let scope = get_scope(self.operation, &self.query, "")?;
         let is_permitted =

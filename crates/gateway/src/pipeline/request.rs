@@ -18,7 +18,7 @@ use groupstore_s3_protocol::checksums::{ExpectedDigest, parse_algorithm_header};
 use groupstore_s3_protocol::encryption::EncryptionRequest;
 use groupstore_s3_protocol::form::{Form, FormFields, FormFile};
 use groupstore_s3_protocol::operation::BodyKind;
-use groupstore_s3_protocol::policy::Requester;
+use groupstore_s3_protocol::policy::{ConditionResults, Requester};
 use groupstore_s3_protocol::request_id::{ClientRequestId, find_request_id};
 use groupstore_s3_protocol::{Head, Operation, s3_error};
 use groupstore_types::object::CannedAcl;
@@ -44,6 +44,7 @@ pub struct Request<'a> {
     pub is_https: bool,
     pub request_id: TraceId,
     client_address: IpAddr,
+    condition_results: ConditionResults,
     /// Set by authorization, unless the operation needs no existing bucket.
     pub(super) bucket: Option<Arc<Bucket>>,
     pub authority: Authority,
@@ -106,6 +107,7 @@ impl<'a> Request<'a> {
             is_https: record.is_https,
             request_id: record.request_id,
             client_address: record.client_address,
+            condition_results: ConditionResults::default(),
             bucket: None,
             authority: Authority::ObjectAcl,
             body,
@@ -137,6 +139,7 @@ impl<'a> Request<'a> {
             query: &self.head.query,
             headers: &self.head.headers,
             is_payload_header_signed: proof.is_some_and(|proof| proof.covers_payload_header),
+            condition_results: &self.condition_results,
         }
     }
 

@@ -42,6 +42,7 @@ pub struct Options {
     s3_address: String,
     /// The domains under which BUCKET.DOMAIN names a bucket; other hosts use the path style
     #[arg(long, value_name = "DOMAIN", value_delimiter = ',', default_value = "localhost", value_parser = parse_domain)]
+    #[arg(num_args = 0..=1)]
     s3_domain: Vec<String>,
     /// How long a multipart upload may go without a new part before it is aborted
     #[arg(long, value_name = "DURATION", default_value = "7d", env = "GROUPSTORE_UPLOAD_TIMEOUT")]
@@ -53,7 +54,9 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", default_value = "7d", env = "GROUPSTORE_ERASURE_DEADLINE", value_parser = crate::admin::parse_deadline)]
     erasure_deadline: Duration,
     /// Accept ACLs such as public-read, and serve the anonymous requests that they permit
-    #[arg(long, env = "GROUPSTORE_ALLOW_PUBLIC_ACLS")]
+    #[arg(long, env = "GROUPSTORE_ALLOW_PUBLIC_ACLS", action = clap::ArgAction::Set)]
+    #[arg(value_name = "BOOLEAN", num_args = 0..=1, require_equals = true)]
+    #[arg(default_value_t = false, default_missing_value = "true")]
     allow_public_acls: bool,
     /// The memory for bodies and for connections, of which each GiB allows about 5,900 [default: a quarter of the machine's or three quarters of the control group's, at most 16GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_budget)]
@@ -191,7 +194,7 @@ impl Options {
             download_grace: *self.download_grace,
         };
         tokio::spawn(cleanup_worker.run_when_first(node_id, maps));
-        let catalog = Catalog::new(node.controller.clone());
+        let catalog = Catalog::new(node.controller.clone()).with_cache_limit(unassigned_bytes / 4);
         let catalog_lease_end = catalog.watch_lease_end();
         let settings = Settings {
             region,

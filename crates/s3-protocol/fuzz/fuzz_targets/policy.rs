@@ -29,6 +29,7 @@ libfuzzer_sys::fuzz_target!(|input: &str| {
                 query: &head.query,
                 headers: &head.headers,
                 is_payload_header_signed: false,
+                condition_results: &Default::default(),
             };
             let mut effects = ["s3:GetObject", "s3:ListBucket"]
                 .into_iter()

@@ -1,7 +1,11 @@
 //! The `Condition` element of a statement.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ipnet::IpNet;
 
@@ -11,7 +15,10 @@ use super::{Effect, Requester, UNKNOWN_ADDRESS, matches_pattern};
 use crate::{Operation, S3Result};
 
 pub(super) struct Condition {
+    /// Unique in the process.
+    id: u64,
     key: Key,
+    key_name: String,
     test: Test,
     is_negated: bool,
     /// Whether a request without the key meets the condition.
@@ -20,6 +27,11 @@ pub(super) struct Condition {
     /// other sees the key's default value.
     tests_presence: bool,
 }
+
+/// The results of conditions in one request, by their IDs. A match can take as long as a header is,
+/// and a batch is checked for each of its keys.
+#[derive(Default)]
+pub struct ConditionResults(Mutex<BTreeMap<u64, bool>>);
 
 /// A request passes if it matches any of the values.
 enum Test {
@@ -47,10 +59,14 @@ impl Condition {
             create_error(format_args!("the condition key {key_name:?} is not supported"))
         })?;
         values.iter().try_for_each(|value| refuse_variables(value))?;
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        let id = NEXT_ID.fetch_add(1, Relaxed);
         if operator == "Null" {
             let is_negated = parse_boolean(&values)?;
             return Ok(Self {
+                id,
                 key,
+                key_name: key_name.into(),
                 test: Test::IsPresent,
                 is_negated,
                 is_met_if_absent: is_negated,
@@ -79,7 +95,9 @@ impl Condition {
         let is_negated = operator.contains("Not");
         let tests_presence = base_operator != operator;
         Ok(Self {
+            id,
             key,
+            key_name: key_name.into(),
             test,
             is_negated,
             is_met_if_absent: is_negated || tests_presence,
@@ -98,9 +116,44 @@ impl Condition {
         self.is_met_if_absent || Operation::ALL.iter().any(defines_key)
     }
 
+    /// Refuses a value that no request can have, whether or not the operator is negated.
+    pub fn check_values(&self) -> S3Result {
+        let find_impossible = |values: &[String], can_match: &dyn Fn(&str) -> bool| {
+            // Policies written for AWS list the empty value beside others.
+            let is_padding = |value: &str| value.is_empty() && values.len() > 1;
+            values.iter().find(|value| !is_padding(value) && !can_match(value)).cloned()
+        };
+        let key = self.key;
+        let impossible_value = match &self.test {
+            Test::Equals(values) => {
+                find_impossible(values, &|value| key.can_have_value(value, str::eq))
+            }
+            Test::EqualsIgnoringCase(values) => find_impossible(values, &|value| {
+                [value.to_lowercase(), value.to_uppercase()]
+                    .iter()
+                    .any(|value| key.can_have_value(value, str::eq_ignore_ascii_case))
+            }),
+            Test::MatchesPattern(patterns) => {
+                find_impossible(patterns, &|pattern| key.can_match_pattern(pattern))
+            }
+            // A request's address is converted to IPv4 if it can be.
+            Test::InNetwork(networks) => (networks.iter())
+                .find(|network| network.network().to_canonical() != network.network())
+                .map(IpNet::to_string),
+            Test::IsPresent => (self.is_negated && key.is_always_present()).then(|| "Null".into()),
+        };
+        impossible_value.map_or(Ok(()), |value| {
+            let Self { key_name, .. } = self;
+            let hint = key.describe_values();
+            Err(create_error(format_args!("{key_name} never matches {value:?}; it is {hint}")))
+        })
+    }
+
     /// `effect` is that of the condition's statement.
     pub fn is_met(&self, requester: Requester, action: &str, effect: Effect) -> bool {
-        if self.key.was_decided_for_upload(requester.operation, action) {
+        if self.key.was_decided_for_upload(requester.operation, action)
+            || self.key.is_decided_with_body(requester)
+        {
             return effect == Effect::Allow;
         }
         if self.key == Key::SourceAddress && requester.address == UNKNOWN_ADDRESS {
@@ -109,6 +162,15 @@ impl Condition {
         if !self.key.is_defined(requester.operation, action) {
             return self.is_met_if_absent;
         }
+        // A handler may supply the ACL later.
+        if self.key == Key::Acl {
+            return self.test_request(requester);
+        }
+        let mut results = requester.condition_results.0.lock().expect("a panic aborts the process");
+        *results.entry(self.id).or_insert_with(|| self.test_request(requester))
+    }
+
+    fn test_request(&self, requester: Requester) -> bool {
         let default = self.key.get_default().filter(|_| !self.tests_presence).map(Cow::from);
         let Some(text) = self.key.find_text(requester).or(default) else {
             return self.is_met_if_absent;
@@ -116,7 +178,8 @@ impl Condition {
         let is_match = |text: &str| match &self.test {
             Test::Equals(values) => values.iter().any(|value| value == text),
             Test::EqualsIgnoringCase(values) => {
-                values.iter().any(|value| value.to_lowercase() == text.to_lowercase())
+                let text = text.to_lowercase();
+                values.iter().any(|value| value.to_lowercase() == text)
             }
             Test::MatchesPattern(patterns) => {
                 patterns.iter().any(|pattern| matches_pattern(pattern, text))

@@ -163,7 +163,11 @@ fn parse_statement(document: StatementDocument, bucket: &str) -> S3Result<Statem
         return Err(create_error("NotPrincipal needs the effect Deny"));
     }
     let mut conditions = Vec::new();
+    let mut empty_operator = None;
     for (operator, keys) in document.condition.into_iter().flat_map(|operators| operators.0) {
+        if keys.0.is_empty() {
+            empty_operator = Some(operator.clone());
+        }
         for (key, values) in keys.0 {
             conditions.push(Condition::parse(&operator, &key, values.0)?);
         }
@@ -177,6 +181,7 @@ fn parse_statement(document: StatementDocument, bucket: &str) -> S3Result<Statem
         actions: parse_selector("Action", document.action, document.not_action, expand_actions)?,
         resources: parse_selector("Resource", resource, not_resource, parse_resources)?,
         conditions,
+        empty_operator,
     })
 }
 

@@ -4,8 +4,9 @@
 //! meet a condition with a header or a parameter that the operation ignores.
 
 use std::borrow::Cow;
+use std::net::IpAddr;
 
-use super::Requester;
+use super::{Requester, matches_pattern};
 use crate::Operation::{self, *};
 use crate::signing::{PAYLOAD_HEADER, UNSIGNED_PAYLOAD};
 
@@ -26,6 +27,10 @@ pub(super) enum Key {
 
 fn creates_object(operation: Operation) -> bool {
     matches!(operation, PutObject | PostObject | CopyObject | CreateMultipartUpload)
+}
+
+fn is_hex_or_wildcard(character: char) -> bool {
+    matches!(character, '0'..='9' | 'a'..='f' | '*' | '?')
 }
 
 impl Key {
@@ -85,6 +90,79 @@ impl Key {
         matches!(operation, UploadPart | UploadPartCopy | CompleteMultipartUpload)
             && self.describes_write()
             && self.is_defined(CreateMultipartUpload, action)
+    }
+
+    /// Whether the key is an ACL that the request does not have in its head. Its handler authorizes
+    /// it again, with that ACL as a header.
+    pub fn is_decided_with_body(self, requester: Requester) -> bool {
+        self == Self::Acl
+            && matches!(requester.operation, PutObjectAcl | PutBucketAcl)
+            && self.find_text(requester).is_none()
+    }
+
+    pub fn is_always_present(self) -> bool {
+        matches!(self, Self::SourceAddress | Self::SecureTransport)
+    }
+
+    /// Every value that S3 defines for the key, if they are few.
+    fn list_values(self) -> Option<&'static [&'static str]> {
+        Some(match self {
+            Self::SecureTransport => &["true", "false"],
+            Self::MetadataDirective => &["COPY", "REPLACE"],
+            Self::Acl => &[
+                "private",
+                "public-read",
+                "public-read-write",
+                "authenticated-read",
+                "aws-exec-read",
+                "bucket-owner-read",
+                "bucket-owner-full-control",
+                "log-delivery-write",
+            ],
+            Self::EncryptionHeader("x-amz-server-side-encryption") => {
+                &["AES256", "aws:kms", "aws:kms:dsse", "aws:fsx"]
+            }
+            Self::EncryptionHeader(_) => &["AES256"],
+            _ => return None,
+        })
+    }
+
+    /// Whether some request has `text` as the key's value. `is_match` compares it to a listed value.
+    pub fn can_have_value(self, text: &str, is_match: fn(&str, &str) -> bool) -> bool {
+        if let Some(values) = self.list_values() {
+            return values.iter().any(|value| is_match(text, value));
+        }
+        let is_uppercase = !text.contains(char::is_lowercase);
+        match self {
+            _ if text.is_empty() => self.get_default() == Some(""),
+            Self::SourceAddress => {
+                text.parse().is_ok_and(|address: IpAddr| address.to_canonical().to_string() == text)
+            }
+            Self::StorageClass => is_uppercase,
+            Self::PayloadDigest => is_uppercase || text.chars().all(is_hex_or_wildcard),
+            _ => true,
+        }
+    }
+
+    pub fn can_match_pattern(self, pattern: &str) -> bool {
+        match self {
+            Self::SourceAddress if pattern.contains(['*', '?']) => {
+                pattern.split(['.', ':']).all(|part| part.chars().all(is_hex_or_wildcard))
+            }
+            _ => self.can_have_value(pattern, matches_pattern),
+        }
+    }
+
+    pub fn describe_values(self) -> String {
+        match (self, self.list_values()) {
+            (_, Some(values)) => format!("one of {}", values.join(", ")),
+            (Self::SourceAddress, _) => {
+                "one address, in IPv4 if possible; a CIDR block needs IpAddress".into()
+            }
+            (Self::StorageClass, _) => "in upper case".into(),
+            (Self::PayloadDigest, _) => "a hexadecimal digest, or a name in upper case".into(),
+            _ => "absent instead of empty; use Null".into(),
+        }
     }
 
     /// The value that takes effect if a request omits the key, although it is defined.

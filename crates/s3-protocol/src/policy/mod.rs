@@ -12,6 +12,7 @@ mod validation;
 use std::net::{IpAddr, Ipv4Addr};
 
 use conditions::Condition;
+pub use conditions::ConditionResults;
 use http::HeaderMap;
 pub use options::RequestOption;
 
@@ -38,6 +39,9 @@ struct Statement {
     /// Patterns of `BUCKET` or `BUCKET/KEY`.
     resources: Selector<String>,
     conditions: Vec<Condition>,
+    /// A condition operator without keys, which only a stored policy can have. It holds in every
+    /// `Deny`, and in no `Allow`.
+    empty_operator: Option<String>,
 }
 
 struct ActionPattern {
@@ -78,6 +82,7 @@ pub struct Requester<'a> {
     pub headers: &'a HeaderMap,
     /// Whether the signature covers an `x-amz-content-sha256` in `headers`.
     pub is_payload_header_signed: bool,
+    pub condition_results: &'a ConditionResults,
 }
 
 /// What a policy is asked about.
@@ -122,6 +127,7 @@ impl Statement {
     /// Whether the statement applies to `action` on some resource.
     fn is_applicable(&self, requester: Requester, action: &str) -> bool {
         self.has_action(action)
+            && (self.empty_operator.is_none() || self.effect == Effect::Deny)
             && self.principals.is_selected(|principal| principal.matches(requester.identity))
             && self
                 .conditions

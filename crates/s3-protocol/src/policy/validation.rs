@@ -1,6 +1,7 @@
 //! Refuses a new policy with a statement that can match nothing, because such a `Deny` would seem to
 //! protect the bucket. A stored policy is not checked again, so that its other statements stay in force.
 
+use super::conditions::Condition;
 use super::document::{INERT_ACTIONS, create_error, list_actions};
 use super::{Identity, Policy, Principal, Statement, matches_pattern};
 use crate::{OWNER_ID, S3Result};
@@ -52,6 +53,15 @@ impl Statement {
         Ok(())
     }
 
+    fn check_conditions(&self) -> S3Result {
+        if let Some(operator) = &self.empty_operator {
+            return Err(create_error(format_args!(
+                "the operator {operator:?} has no condition key"
+            )));
+        }
+        self.conditions.iter().try_for_each(Condition::check_values)
+    }
+
     fn check_actions(&self, bucket: &str) -> S3Result {
         let can_match = |action: &str| {
             self.can_match_resource(action, bucket)
@@ -84,6 +94,7 @@ impl Policy {
     pub fn check_statements(&self, bucket: &str, identities: &[Identity]) -> S3Result {
         self.statements.iter().try_for_each(|statement| {
             statement.check_principals(identities)?;
+            statement.check_conditions()?;
             statement.check_actions(bucket)
         })
     }

@@ -2,7 +2,8 @@
 //! [`Signature::verify`] takes that key's secret.
 //!
 //! Invariant: every `x-amz-` header of a verified request is covered by its signature, except
-//! `x-amz-cf-id`, which has no effect, and `x-amz-content-sha256`, which can only refuse a body.
+//! `x-amz-cf-id`, which has no effect, and an `x-amz-content-sha256` that can only refuse a body.
+//! No unsigned header cancels a signed one.
 
 pub(crate) mod v2;
 pub(crate) mod v4;
@@ -18,7 +19,7 @@ pub(crate) const PAYLOAD_HEADER: HeaderName = HeaderName::from_static("x-amz-con
 pub(crate) const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 const DATE_HEADER: HeaderName = HeaderName::from_static("x-amz-date");
 /// CloudFront adds this to every request that it forwards, after the client has signed it.
-const CLOUDFRONT_ID_HEADER: &str = "x-amz-cf-id";
+pub(crate) const CLOUDFRONT_ID_HEADER: &str = "x-amz-cf-id";
 const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -122,6 +123,10 @@ fn check_clock_skew(skew_seconds: u64) -> S3Result {
 fn check_expiry(expiry_unix_seconds: u64, now_unix_seconds: u64) -> S3Result {
     let is_valid = now_unix_seconds < expiry_unix_seconds;
     is_valid.then_some(()).ok_or_else(|| s3_error!(AccessDenied, "Request has expired"))
+}
+
+pub(crate) fn create_unsigned_error(header_name: &str) -> S3Error {
+    s3_error!(AccessDenied, "The header {header_name} is not signed.")
 }
 
 fn create_mismatch() -> S3Error {

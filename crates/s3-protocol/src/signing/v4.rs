@@ -12,7 +12,7 @@ use time::macros::format_description;
 
 use super::{
     CLOUDFRONT_ID_HEADER, DATE_HEADER, Mechanism, PAYLOAD_HEADER, Proof, UNSIGNED_PAYLOAD,
-    check_clock_skew, check_expiry, create_mismatch, start_hmac,
+    check_clock_skew, check_expiry, create_mismatch, create_unsigned_error, start_hmac,
 };
 use crate::headers::get_text;
 use crate::request_id::IDEMPOTENCY_KEY;
@@ -22,6 +22,12 @@ pub(super) const SIGNATURE_PARAMETER: &str = "X-Amz-Signature";
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const SIGNED_CHUNKS_PAYLOAD: &str = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD";
 const MAX_URL_LIFETIME_SECONDS: u64 = 7 * 24 * 3600;
+/// Each first header can cancel the second, so it must be signed if that is.
+const OVERRIDING_HEADERS: [(&str, &str); 3] = [
+    ("if-range", "range"),
+    ("if-match", "if-unmodified-since"),
+    ("if-none-match", "if-modified-since"),
+];
 /// With distinct names, this bounds the canonical request by the size of the head.
 const MAX_SIGNED_HEADER_COUNT: usize = 100;
 const QUERY_ENCODED_BYTES: &AsciiSet =
@@ -217,7 +223,7 @@ impl<'a> SignatureV4<'a> {
         })
     }
 
-    /// Fails unless the names are distinct, and include the host and every `x-amz-` header.
+    /// Fails unless the names are distinct, and include every header that needs a signature.
     fn list_signed_names(&self, head: &Head) -> S3Result<Vec<&'a str>> {
         let mut names: Vec<&str> = Vec::with_capacity(16);
         for name in self.signed_names.split(';') {
@@ -231,16 +237,29 @@ impl<'a> SignatureV4<'a> {
             names.push(name);
         }
         let is_unsigned = |name: &&str| {
-            (name.starts_with("x-amz-") || *name == "host")
+            self.needs_signature(head, name, &names)
                 && !names.contains(name)
-                && *name != PAYLOAD_HEADER
-                && *name != CLOUDFRONT_ID_HEADER
                 && !head.is_header_from_query(name)
         };
         match head.headers.keys().map(|name| name.as_str()).find(is_unsigned) {
-            Some(name) => Err(s3_error!(AccessDenied, "The header {name} is not signed.")),
+            Some(name) => Err(create_unsigned_error(name)),
             None => Ok(names),
         }
+    }
+
+    fn needs_signature(&self, head: &Head, name: &str, signed_names: &[&str]) -> bool {
+        let is_in_header = self.mechanism == Mechanism::HeaderV4;
+        // Outside a URL, the canonical request ends with this header's value.
+        if name == PAYLOAD_HEADER {
+            let value = get_text(&head.headers, PAYLOAD_HEADER).unwrap_or_default();
+            return !is_in_header && value.starts_with("STREAMING-");
+        }
+        name == "host"
+            || name.starts_with("x-amz-") && name != CLOUDFRONT_ID_HEADER
+            // These have no effect with a presigned URL.
+            || name.starts_with("x-groupstore-") && is_in_header
+            || (OVERRIDING_HEADERS.iter())
+                .any(|(overriding, overridden)| name == *overriding && signed_names.contains(overridden))
     }
 
     fn hash_canonical_request(

@@ -30,6 +30,7 @@ fn evaluate_read(policy: &Policy, resource: Resource, address: &str) -> Option<E
         query: &head.query,
         headers: &head.headers,
         is_payload_header_signed: false,
+        condition_results: &Default::default(),
     };
     policy.evaluate(requester, "s3:GetObject", resource, false)
 }
@@ -138,5 +139,43 @@ fn only_a_narrow_address_range_makes_a_policy_private() {
     ] {
         let policy = parse_statement(&format!(r#"{PUBLIC_READ}, "Condition": {{{condition}}}"#));
         assert_eq!(policy.unwrap().is_public(), expected, "{condition}");
+    }
+}
+
+#[test]
+fn new_condition_that_can_match_nothing_is_refused() {
+    for (operator, key, impossible_value, possible_value) in [
+        ("StringEquals", "aws:SecureTransport", "False", "false"),
+        ("StringEqualsIgnoreCase", "aws:SecureTransport", "no", "False"),
+        ("Null", "aws:SecureTransport", "true", "false"),
+        ("StringNotEquals", "aws:SourceIp", "10.0.0.0/8", "10.0.0.1"),
+        ("StringEqualsIgnoreCase", "aws:SourceIp", "::FFFF:10.0.0.1", "FE80::1"),
+        ("StringLike", "aws:SourceIp", "10.*/8", "10.*"),
+        ("IpAddress", "aws:SourceIp", "::ffff:10.0.0.0/104", "::/0"),
+        ("StringLike", "s3:x-amz-storage-class", "reduced*", "REDUCED*"),
+        ("StringEquals", "s3:x-amz-storage-class", "glacier", "GLACIER"),
+        ("StringLike", "s3:x-amz-acl", "Public*", "public*"),
+        ("StringEquals", "s3:x-amz-metadata-directive", "copy", "COPY"),
+        ("StringEquals", "s3:x-amz-server-side-encryption", "aes256", "aws:kms"),
+        ("StringEquals", "s3:x-amz-content-sha256", "unsigned-payload", "UNSIGNED-PAYLOAD"),
+        ("StringEquals", "aws:Referer", "", "https://example.com/"),
+    ] {
+        for value in [impossible_value, possible_value] {
+            let condition = format!(r#""Condition": {{"{operator}": {{"{key}": "{value}"}}}}"#);
+            let members = format!("{}, {condition}", PUBLIC_READ.replace("Get", "Put"));
+            // A stored policy must still parse.
+            let result = parse_statement(&members).unwrap().check_statements("photos", &[]);
+            assert_eq!(result.is_ok(), value == possible_value, "{condition}");
+        }
+    }
+}
+
+#[test]
+fn operator_without_keys_is_refused_and_permits_nothing_if_stored() {
+    for (effect, expected) in [("Allow", None), ("Deny", Some(Effect::Deny))] {
+        let members = PUBLIC_READ.replace("Allow", effect) + r#", "Condition": {"IpAdress": {}}"#;
+        let policy = parse_statement(&members).unwrap();
+        assert!(policy.check_statements("photos", &[]).is_err());
+        assert_eq!(evaluate_read(&policy, Resource::Exact("photos/key"), "::1"), expected);
     }
 }

@@ -92,8 +92,9 @@ fn parse_completed_parts(xml: &[u8]) -> S3Result<Vec<CompletedPart>> {
     Ok(parts)
 }
 
-/// Checks the customer key and the checksum type that a completion may repeat from its upload.
-/// Returns whether the request's headers describe the upload's encryption, if the upload exists.
+/// Checks the bucket's blocks, and the customer key and the checksum type that a completion may
+/// repeat from its upload. Returns whether the request's headers describe the upload's encryption, if
+/// the upload exists.
 async fn check_upload(
     service: &Service,
     request: &Request<'_>,
@@ -104,11 +105,13 @@ async fn check_upload(
         .list_parts(request.context, &request.get_object(), upload_id, 0, 0)
         .await
     {
-        Ok(stored) => stored.upload.summary,
+        Ok(stored) => stored.upload,
         // The request may be the retry of a completion.
         Err(GatewayError::Rejected(Rejection::NoSuchUpload)) => return Ok(None),
         Err(error) => return Err(error.into()),
     };
+    service.check_upload_blocks(request.get_bucket(), &upload)?;
+    let upload = upload.summary;
     check_type_header(&request.head.headers, upload.checksum_scheme)?;
     let has_key = has_upload_key(request, &upload)?;
     // As on AWS, because the response has the object's checksum.
