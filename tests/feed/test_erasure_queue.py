@@ -275,6 +275,29 @@ def test_access_key_undeletes_its_prefix(cluster, client, bucket, key):
     assert list_keys(client, bucket) == ["users/1/photo"]
 
 
+def test_resent_undelete_gets_its_first_answer_and_reverts_no_write(cluster, client, bucket, key):
+    def send_undelete(request_id):
+        headers = {"Idempotency-Key": request_id}
+        response = send_request(cluster, key, f"/{bucket}?undelete", document, headers)
+        assert response.status == 200, response.data
+        return response.json()
+
+    set_versioning(client, bucket, "Enabled")
+    names = "users/deleted", "users/untouched"
+    for name in names:
+        client.put_object(Bucket=bucket, Key=name, Body=b"old")
+    document = {"prefix": "users/", "at": get_time_between_writes()}
+    client.delete_object(Bucket=bucket, Key=names[0])
+    report = send_undelete("restore-1")
+    assert report["restored_count"] == 1
+    for name in names:
+        client.put_object(Bucket=bucket, Key=name, Body=b"new")
+    versions = list_versions(client, bucket)
+    assert send_undelete("restore-1") == report
+    assert list_versions(client, bucket) == versions
+    assert send_undelete("restore-2")["restored_count"] == 2
+
+
 def test_slow_undelete_outlasts_the_request_timeout(tmp_path):
     with FeedCluster(tmp_path, "--shards=64", "--index-args=--sync-latency-ms=200..210") as cluster:
         client, bucket = cluster.create_client(), cluster.create_bucket()

@@ -25,6 +25,18 @@ pub enum Receipt {
         source_version_id: VersionId,
         receipt: Box<Receipt>,
     },
+    /// The record of a finished undelete.
+    Undeleted(UndeleteCounts),
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndeleteCounts {
+    /// In a dry run, the objects that would be restored.
+    pub restored_count: u64,
+    /// The versions that were removed for good while the undelete ran.
+    pub missing_count: u64,
+    /// The keys that stay as they are, because their version at the undelete's time is unknown.
+    pub uncertain_count: u64,
 }
 
 /// The version that a mutation created, changed or removed.

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::erasure::{ErasureKey, ErasureStep};
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryRule};
-pub use crate::outcome::{CustomerKeyError, Outcome, Receipt, Rejection, VersionReceipt};
+pub use crate::outcome::{
+    CustomerKeyError, Outcome, Receipt, Rejection, UndeleteCounts, VersionReceipt,
+};
 pub use crate::request_row::create_object_receipt;
 pub use crate::rows::KeyVersion;
 use crate::rows::{
@@ -67,7 +69,8 @@ pub enum Command {
     EraseVersions { bucket_id: BucketId, versions: Vec<KeyVersion> },
     /// Adds a bounded number of the object rows of formats 1 and 2 to their buckets' counts.
     CountObjects,
-    /// [`ErasureStep::FinishTasks`] as the logs of format 3 hold it.
+    /// Like [`ErasureStep::FinishTasks`], but counts nothing. For deleted buckets, and in the logs of
+    /// format 3.
     FinishTasks(Vec<CleanupKey>),
     /// Changes the consumers of a bucket's feed, or trims it.
     Feed(crate::feed::Command),
@@ -196,7 +199,7 @@ pub enum Query {
     ListVersions(ListQuery),
     /// Returns `Option<BTreeMap<BucketId, Usage>>`, which is `None` while old rows are being counted.
     GetUsage,
-    /// Returns `ScanPage<KeyVersion>`: the objects that were current at `at_unix_ms`, and are not now.
+    /// Returns `ScanPage<RestorableVersion>`: the objects that were current at `at_unix_ms`, and are not now.
     ListRestorable { scan: PrefixScan, at_unix_ms: u64 },
     /// Returns what the inner query documents.
     Feed(crate::feed::Query),

@@ -10,11 +10,11 @@ use tokio::time::Instant;
 
 use crate::IndexClient;
 use crate::expiry::{ExpiredKey, ExpiredQuery, ExpiryCursor};
-use crate::protocol::{IndexedChunk, KeyVersion, Outcome, Query, Rejection, UploadParts};
+use crate::protocol::{IndexedChunk, Outcome, Query, Rejection, UploadParts};
 use crate::rows::{
     CleanupKey, CleanupKind, ObjectRow, RequestIdentity, UploadId, Usage, VersionRow,
 };
-use crate::scan::{PrefixScan, ScanPage};
+use crate::scan::{PrefixScan, RestorableVersion, ScanPage};
 
 pub trait ShardQuery {
     type Response: DeserializeOwned;
@@ -179,7 +179,7 @@ pub struct ListRestorable {
 }
 
 impl ShardQuery for ListRestorable {
-    type Response = ScanPage<KeyVersion>;
+    type Response = ScanPage<RestorableVersion>;
 
     fn into_query(self) -> Query {
         Query::ListRestorable { scan: self.scan, at_unix_ms: self.at_unix_ms }

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BucketId, ObjectKey, codec};
+use groupstore_types::{BucketId, ObjectKey, VersionId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{Table, encode_versions_end};
-use crate::rows::{KeyVersion, VersionRow};
+use crate::keys::{Table, encode_version_key, encode_versions_end};
+use crate::rows::{KeyVersion, ObjectRow, VersionRow};
 use crate::versions::RowSource;
 
 const MAX_VISITED_ROW_COUNT: usize = 2048;
@@ -30,6 +30,14 @@ pub struct PrefixScan {
     pub prefix: String,
     /// Empty for the first page.
     pub cursor: Vec<u8>,
+}
+
+/// A version that an undelete selects.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestorableVersion {
+    pub version: KeyVersion,
+    /// False if the index cannot tell whether the version was current at the undelete's time.
+    pub is_certain: bool,
 }
 
 /// Calls `visit` with the key and the value of each row from `cursor` on, until the page is full.
@@ -56,7 +64,7 @@ pub(crate) fn list_restorable(
     reader: &Reader,
     PrefixScan { bucket_id, prefix, cursor }: PrefixScan,
     at_unix_ms: u64,
-) -> io::Result<ScanPage<KeyVersion>> {
+) -> io::Result<ScanPage<RestorableVersion>> {
     let range = Table::Versions.encode_range(bucket_id, &prefix);
     scan_prefix(reader, range, cursor, |row_key, value, found| {
         let row: VersionRow = codec::decode(value)?;
@@ -65,14 +73,39 @@ pub(crate) fn list_restorable(
         }
         let object = ObjectKey { bucket_id, key: Table::Versions.decode_key(row_key)?.into() };
         let next_key = encode_versions_end(&object);
-        if let VersionRow::Object(row) = row
-            && !row.history.was_noncurrent_at(at_unix_ms)
-            && reader.find_current(&object)?.is_none_or(|current| {
+        let VersionRow::Object(row) = row else { return Ok(ScanStep::Seek(next_key)) };
+        let was_noncurrent = row.history.was_noncurrent_at(at_unix_ms);
+        let current = reader.find_current(&object)?;
+        if was_noncurrent != Some(true)
+            && current.as_ref().is_none_or(|current| {
                 current.modified_unix_ms > at_unix_ms && current.value != row.value
             })
         {
-            found.push(KeyVersion { key: object.key, version_id: row.get_version().id });
+            let is_certain = was_noncurrent.is_some()
+                && !may_have_lost_successor(reader, &object, &row, current.as_ref())?;
+            let version = KeyVersion { key: object.key, version_id: row.get_version().id };
+            found.push(RestorableVersion { version, is_certain });
         }
         Ok(ScanStep::Seek(next_key))
     })
+}
+
+/// Only its successor tells when a version of format 3 became noncurrent, and a later null version
+/// may have replaced that one.
+fn may_have_lost_successor(
+    reader: &Reader,
+    object: &ObjectKey,
+    row: &ObjectRow,
+    current: Option<&ObjectRow>,
+) -> io::Result<bool> {
+    if !row.history.is_empty() {
+        return Ok(false);
+    }
+    let next_sequence = row.get_version().sequence + 1;
+    let null_version = match current.map(ObjectRow::get_version) {
+        Some(version) if version.id == VersionId::Null => Some(version),
+        _ => reader.find_version_row(object, VersionId::Null)?.map(|row| row.get_version()),
+    };
+    Ok(null_version.is_some_and(|version| version.sequence > next_sequence)
+        && reader.get_bytes(&encode_version_key(object, next_sequence))?.is_none())
 }

@@ -11,7 +11,7 @@ use groupstore_index::protocol::KeyVersion;
 use groupstore_object_store::{
     Catalog, ObjectStore, RequestContext, StoreOptions, UndeleteRequest,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::ClusterOptions;
 use super::access::AccessOptions;
@@ -119,8 +119,7 @@ impl UndeleteOptions {
             let document =
                 json!({ "prefix": prefix, "at": self.at.to_string(), "dry_run": self.dry_run });
             let path = format!("/{bucket_name}?undelete=");
-            println!("{:#}", gateway.send_request(&path, Some(document)).await?);
-            return Ok(());
+            return print_undelete_report(&gateway.send_request(&path, Some(document)).await?);
         }
         let client = BucketClient::connect(&self.access.cluster, &bucket_name).await?;
         let request = UndeleteRequest::new(
@@ -135,18 +134,31 @@ impl UndeleteOptions {
         let verb = if self.dry_run { "Would restore" } else { "Restored" };
         let undelete = client.objects.undelete_prefix(request, |progress| {
             bar.set_position(progress.finished_shard_count as u64);
-            bar.set_message(format!("{} objects", progress.restored_count));
+            bar.set_message(format!("{} objects", progress.counts.restored_count));
             for KeyVersion { key, version_id } in
                 progress.last_restored.iter().filter(|_| self.verbose)
             {
                 bar.suspend(|| eprintln!("{verb} key={key:?} version_id={version_id}"));
             }
+            for KeyVersion { key, version_id } in &progress.last_uncertain {
+                bar.suspend(|| eprintln!("Uncertain: key={key:?} version_id={version_id}"));
+            }
         });
         let report = undelete.await.context("the undelete is incomplete; repeat the command")?;
         bar.finish_and_clear();
-        println!("{:#}", json!(report));
-        Ok(())
+        print_undelete_report(&json!(report))
     }
+}
+
+fn print_undelete_report(report: &Value) -> anyhow::Result<()> {
+    println!("{report:#}");
+    let count = &report["uncertain_count"];
+    ensure!(
+        count == 0,
+        "{count} keys stay as they are, because the index cannot tell whether their version was \
+         current at that time; to restore one, copy that version onto its key"
+    );
+    Ok(())
 }
 
 impl QuotaOptions {

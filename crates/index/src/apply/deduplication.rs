@@ -10,7 +10,7 @@ use groupstore_types::ObjectKey;
 use super::versions::OpenKey;
 use super::{Applier, ApplyError, ApplyResult};
 use crate::duplicates::{Alias, RequestHistory, create_retry_alias, find_history};
-use crate::keys::encode_upload_key;
+use crate::keys::{FORMAT_KEY, encode_upload_key};
 use crate::protocol::{Condition, Mutation, Outcome, Receipt, Rejection};
 use crate::request_row::RequestRow;
 use crate::requests::{compute_applied_minute, is_recent_first_attempt};
@@ -40,6 +40,9 @@ impl Applier<'_, '_> {
         }
         if request.format_3.is_some() {
             self.switch_to_format_4();
+            if request.format_5.is_some() && !self.is_format_5()? {
+                self.transaction.put(FORMAT_KEY.to_vec(), &5_u8);
+            }
         }
         let mut key = self.open_key(object)?;
         let current = key.current.as_ref();

@@ -6,7 +6,7 @@ use std::io;
 use groupstore_types::{ObjectKey, VersionId, Versioning};
 
 use super::Applier;
-use crate::keys::{encode_null_version_key, encode_object_key, encode_version_key};
+use crate::keys::{FORMAT_KEY, encode_null_version_key, encode_object_key, encode_version_key};
 use crate::rows::{Content, DeleteMarker, ObjectRow, Version, VersionRow};
 use crate::versions::RowSource;
 
@@ -21,6 +21,11 @@ impl Applier<'_, '_> {
     pub(super) fn open_key<'a>(&self, object: &'a ObjectKey) -> io::Result<OpenKey<'a>> {
         let row_key = encode_object_key(object);
         Ok(OpenKey { object, current: self.transaction.get(&row_key)?, row_key })
+    }
+
+    /// Whether the shard has applied a mutation of format 5.
+    pub(super) fn is_format_5(&self) -> io::Result<bool> {
+        Ok(self.transaction.get_cached::<u8>(FORMAT_KEY)? >= Some(5))
     }
 
     pub(super) fn get_versioning(&mut self, object: &ObjectKey) -> io::Result<Versioning> {
@@ -114,7 +119,7 @@ impl Applier<'_, '_> {
             }
             row.version = Some(row.get_version());
             if self.is_format_4 {
-                row.history.start_noncurrent_period(self.time.unix_time_ms);
+                row.history.start_noncurrent_period(self.time.unix_time_ms, self.is_format_5()?);
             }
             self.move_inline_chunk(object, &mut row.value.content)?;
             self.insert_version_row(object, &VersionRow::Object(row))?;

@@ -34,16 +34,19 @@ struct NoncurrentPeriod {
 }
 
 impl VersionHistory {
-    /// Beyond this, the two oldest periods merge, and the time between them counts as noncurrent.
-    const MAX_PERIOD_COUNT: usize = 16;
+    /// Beyond this, the two oldest periods merge, and the time between them becomes unknown.
+    const MAX_PERIOD_COUNT: usize = 1024;
+    const FORMAT_4_MAX_PERIOD_COUNT: usize = 16;
 
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(crate) fn start_noncurrent_period(&mut self, start_unix_ms: u64) {
+    pub(crate) fn start_noncurrent_period(&mut self, start_unix_ms: u64, is_format_5: bool) {
         self.0.push(NoncurrentPeriod { start_unix_ms, end_unix_ms: None });
-        if self.0.len() > Self::MAX_PERIOD_COUNT {
+        let max_count =
+            if is_format_5 { Self::MAX_PERIOD_COUNT } else { Self::FORMAT_4_MAX_PERIOD_COUNT };
+        if self.0.len() > max_count {
             self.0[0].end_unix_ms = self.0.remove(1).end_unix_ms;
         }
     }
@@ -54,10 +57,13 @@ impl VersionHistory {
         }
     }
 
-    pub(crate) fn was_noncurrent_at(&self, unix_ms: u64) -> bool {
-        self.0.iter().any(|period| {
+    /// Returns `None` within a period that may have been merged from several.
+    pub(crate) fn was_noncurrent_at(&self, unix_ms: u64) -> Option<bool> {
+        let index = self.0.iter().position(|period| {
             period.start_unix_ms <= unix_ms && period.end_unix_ms.is_none_or(|end| unix_ms < end)
-        })
+        });
+        let may_be_merged = index == Some(0) && self.0.len() >= Self::FORMAT_4_MAX_PERIOD_COUNT;
+        (!may_be_merged).then_some(index.is_some())
     }
 }
 

@@ -1,19 +1,49 @@
 //! Which version an undelete selects. `version_model` checks it over random histories.
 
-use groupstore_index::expiry::{ExpiryRule, ExpiryTarget};
-use groupstore_index::protocol::{KeyVersion, Mutation, Query};
-use groupstore_index::scan::{PrefixScan, ScanPage};
-use groupstore_types::VersionId;
+use std::ops::RangeInclusive;
 
-use crate::versioned_shard::{create_chunk_put, get_version_id};
+use groupstore_index::expiry::{ExpiryRule, ExpiryTarget};
+use groupstore_index::protocol::{Command, KeyVersion, Mutation, Query, Receipt};
+use groupstore_index::rows::Format3Identity;
+use groupstore_index::scan::{PrefixScan, RestorableVersion, ScanPage};
+use groupstore_types::{VersionId, Versioning};
+
+use crate::versioned_shard::{create_chunk_put, create_command, get_version_id};
 use crate::{BUCKET_ID, Shard};
 
 impl Shard {
-    pub fn scan_restorable(&self, at_unix_ms: u64) -> Vec<KeyVersion> {
+    fn scan_candidates(&self, at_unix_ms: u64) -> Vec<RestorableVersion> {
         let scan = PrefixScan { bucket_id: BUCKET_ID, prefix: String::new(), cursor: Vec::new() };
-        let page: ScanPage<KeyVersion> = self.run_query(Query::ListRestorable { scan, at_unix_ms });
+        let page: ScanPage<_> = self.run_query(Query::ListRestorable { scan, at_unix_ms });
         assert_eq!(page.next_cursor, None);
         page.items
+    }
+
+    /// The versions that an undelete restores.
+    pub fn scan_restorable(&self, at_unix_ms: u64) -> Vec<KeyVersion> {
+        let items = self.scan_candidates(at_unix_ms).into_iter();
+        items.filter(|item| item.is_certain).map(|item| item.version).collect()
+    }
+
+    fn list_certainties(&self, at_unix_ms: u64) -> Vec<bool> {
+        self.scan_candidates(at_unix_ms).iter().map(|item| item.is_certain).collect()
+    }
+
+    /// In round `n`, the key is deleted from the time `10 * n` to `10 * n + 5`.
+    fn delete_and_recover(&mut self, rounds: RangeInclusive<u64>) {
+        for round in rounds {
+            let marker_id = self.mutate_at(round * 10, Mutation::Delete);
+            self.mutate_at(round * 10 + 5, Mutation::DeleteVersion(marker_id));
+        }
+    }
+
+    fn switch_to_format_5(&mut self) {
+        let mut command = create_command(u64::MAX, "other", Mutation::Confirm(Receipt::Done));
+        let Command::Mutate { request, .. } = &mut command else { unreachable!() };
+        request.format_3 =
+            Some(Format3Identity { fingerprint: [0; 8], scope: 0, has_customer_key: false });
+        request.format_5 = Some(Default::default());
+        self.run_command(command).unwrap();
     }
 
     fn mutate_at(&mut self, unix_time_ms: u64, mutation: Mutation) -> VersionId {
@@ -56,4 +86,40 @@ fn expiry_records_a_history_before_any_mutation_of_format_4() {
     shard.mutate_key("photo", create_chunk_put(2)).unwrap();
     shard.mutate_key("photo", Mutation::DeleteVersion(marker_id)).unwrap();
     assert_eq!([9, 15].map(|at_unix_ms| shard.scan_restorable(at_unix_ms).len()), [1, 0]);
+}
+
+#[test]
+fn only_the_merged_periods_of_a_history_are_uncertain() {
+    let mut shard = Shard::create_versioned();
+    shard.switch_to_format_4();
+    shard.mutate_at(1, create_chunk_put(1));
+    // Format 4 merges the rounds 1 and 2.
+    shard.delete_and_recover(1..=17);
+    shard.switch_to_format_5();
+    shard.delete_and_recover(18..=1000);
+    shard.mutate_at(20_000, Mutation::Delete);
+    assert_eq!(shard.list_certainties(15), [false]);
+    for round in 2..=1000 {
+        assert_eq!(shard.list_certainties(round * 10 + 5), [true], "round={round}");
+        assert_eq!(shard.scan_restorable(round * 10 + 4), [], "round={round}");
+    }
+}
+
+#[test]
+fn version_of_format_3_is_uncertain_only_if_a_null_version_may_have_replaced_its_successor() {
+    let create_shard = |versioning, mutations: Vec<Mutation>| {
+        let mut shard = Shard::create_versioned();
+        shard.mutate_at(1, create_chunk_put(1));
+        shard.configure_bucket(2, versioning);
+        for (number, mutation) in (1..).zip(mutations) {
+            shard.mutate_at(number * 10, mutation);
+        }
+        shard
+    };
+    let shard = create_shard(Versioning::Suspended, vec![Mutation::Delete, create_chunk_put(2)]);
+    assert_eq!(shard.list_certainties(15), [false]);
+    let shard = create_shard(Versioning::Suspended, vec![create_chunk_put(2)]);
+    assert_eq!(shard.list_certainties(5), [true]);
+    let shard = create_shard(Versioning::Enabled, vec![Mutation::Delete, create_chunk_put(2)]);
+    assert_eq!([5, 15].map(|unix_ms| shard.list_certainties(unix_ms)), [vec![true], vec![]]);
 }

@@ -6,10 +6,7 @@ use groupstore_consensus::{LogTime, RaftGroupId, Reader, StateMachine, Transacti
 use groupstore_index::ShardStateMachine;
 use groupstore_index::expiry::{ExpiryRule, ExpiryTarget};
 use groupstore_index::maintenance;
-use groupstore_index::protocol::{
-    Command, KeyVersion, ListQuery, Mutation, Query, Receipt, Rejection,
-};
-use groupstore_index::scan::{PrefixScan, ScanPage};
+use groupstore_index::protocol::{Command, ListQuery, Mutation, Query, Receipt, Rejection};
 use groupstore_types::object::ObjectFilter;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, VersionId, Versioning, codec};
 
@@ -29,9 +26,7 @@ impl Shard {
     }
 
     fn list_restorable(&self, at_unix_ms: u64) -> Vec<VersionId> {
-        let scan = PrefixScan { bucket_id: BUCKET_ID, prefix: "".into(), cursor: Vec::new() };
-        let page: ScanPage<KeyVersion> = self.run_query(Query::ListRestorable { scan, at_unix_ms });
-        page.items.iter().map(|version| version.version_id).collect()
+        self.scan_restorable(at_unix_ms).iter().map(|version| version.version_id).collect()
     }
 }
 

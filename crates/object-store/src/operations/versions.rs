@@ -6,16 +6,16 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_controller::catalog::Bucket;
 use groupstore_index::erasure::MAX_PREFIX_LENGTH;
-use groupstore_index::protocol::{KeyVersion, Mutation, Rejection};
+use groupstore_index::protocol::{KeyVersion, Mutation, Receipt, Rejection, UndeleteCounts};
 use groupstore_index::queries::ListRestorable;
-use groupstore_index::rows::Usage;
-use groupstore_index::scan::PrefixScan;
+use groupstore_index::rows::{RequestIdentity, Usage};
+use groupstore_index::scan::{PrefixScan, RestorableVersion};
 use groupstore_types::{BucketId, ObjectKey, RequestId, ShardId, Versioning};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::{RequestScope, WriteRequest};
+use super::{RequestScope, WriteRequest, compute_digest};
 use crate::{ErrorClass, GatewayError, ObjectStore, RequestContext, create_deadline};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,6 +42,8 @@ pub struct UndeleteRequest {
     prefix: String,
     at_unix_ms: u64,
     is_dry_run: bool,
+    /// The same in every attempt of a client's request.
+    id: Option<RequestId>,
 }
 
 impl UndeleteRequest {
@@ -64,8 +66,23 @@ impl UndeleteRequest {
         } else if prefix.ends_with('*') {
             Err(UndeleteError::Wildcard)
         } else {
-            Ok(Self { bucket_id: bucket.id, bucket_name, prefix, at_unix_ms, is_dry_run })
+            Ok(Self { bucket_id: bucket.id, bucket_name, prefix, at_unix_ms, is_dry_run, id: None })
         }
+    }
+
+    /// Makes the requests with `client_id` and the same parameters restore each key at most once,
+    /// and none after one of them has finished.
+    pub fn set_client_id(&mut self, client_id: impl Serialize) {
+        let scope = ("undelete", client_id, &self.bucket_name, &self.prefix, self.at_unix_ms);
+        self.id = (!self.is_dry_run).then(|| RequestId(compute_digest(&scope)));
+    }
+
+    /// The request under which the counts are recorded, in the shard of the prefix.
+    fn create_record_request(&self) -> Option<(WriteRequest, RequestIdentity)> {
+        let object = ObjectKey { bucket_id: self.bucket_id, key: self.prefix.clone() };
+        let request = WriteRequest::new(object, self.id?);
+        let identity = request.create_identity(RequestScope::CopyObject, "undelete");
+        Some((request, identity))
     }
 }
 
@@ -76,19 +93,25 @@ pub struct UndeleteReport {
     prefix: String,
     at: String,
     is_dry_run: bool,
-    restored_count: u64,
-    missing_count: u64,
+    #[serde(flatten)]
+    counts: UndeleteCounts,
 }
 
 #[derive(Debug, Default, Clone)]
 pub struct UndeleteProgress {
     pub finished_shard_count: usize,
-    /// In a dry run, the objects that would be restored.
-    pub restored_count: u64,
-    /// The versions that were removed for good while the undelete ran.
-    pub missing_count: u64,
+    pub counts: UndeleteCounts,
     /// The versions that the latest step restored.
     pub last_restored: Vec<KeyVersion>,
+    /// The versions that the latest step left, because they may not have been current at that time.
+    pub last_uncertain: Vec<KeyVersion>,
+}
+
+fn extract_counts(receipt: Receipt) -> Result<UndeleteCounts, GatewayError> {
+    match receipt {
+        Receipt::Undeleted(counts) => Ok(counts),
+        _ => Err(Rejection::RequestIdReused.into()),
+    }
 }
 
 /// Progress that the scans of several shards share.
@@ -127,13 +150,46 @@ impl ObjectStore {
         request: UndeleteRequest,
         on_progress: impl FnMut(&UndeleteProgress),
     ) -> Result<UndeleteReport, GatewayError> {
-        let reporter = ProgressReporter::new(on_progress);
-        self.scan_shards(|shard_id| self.undelete_shard(shard_id, &request, &reporter)).await?;
-        let UndeleteProgress { restored_count, missing_count, .. } = reporter.get_progress();
+        let counts = match self.find_recorded_counts(&request).await? {
+            Some(counts) => counts,
+            None => {
+                let reporter = ProgressReporter::new(on_progress);
+                self.scan_shards(|shard_id| self.undelete_shard(shard_id, &request, &reporter))
+                    .await?;
+                self.record_counts(&request, reporter.get_progress().counts).await?
+            }
+        };
         let UndeleteRequest { bucket_name: bucket, prefix, at_unix_ms, is_dry_run, .. } = request;
         let at = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at_unix_ms))
             .to_string();
-        Ok(UndeleteReport { bucket, prefix, at, is_dry_run, restored_count, missing_count })
+        Ok(UndeleteReport { bucket, prefix, at, is_dry_run, counts })
+    }
+
+    /// Returns `None` unless an attempt of `request` has finished.
+    async fn find_recorded_counts(
+        &self,
+        request: &UndeleteRequest,
+    ) -> Result<Option<UndeleteCounts>, GatewayError> {
+        let Some((request, identity)) = request.create_record_request() else { return Ok(None) };
+        let find = || async {
+            self.find_outcome(&RequestContext::start_now(), &request.object, identity).await
+        };
+        retry_refusals(find).await?.map(|outcome| extract_counts(outcome?)).transpose()
+    }
+
+    /// Returns the counts of the attempt that finished first.
+    async fn record_counts(
+        &self,
+        request: &UndeleteRequest,
+        counts: UndeleteCounts,
+    ) -> Result<UndeleteCounts, GatewayError> {
+        let Some((request, identity)) = request.create_record_request() else { return Ok(counts) };
+        let commit = || async {
+            let mutation = Mutation::Confirm(Receipt::Undeleted(counts));
+            let context = &RequestContext::start_now();
+            self.commit_mutation(context, request.clone(), identity, mutation).await
+        };
+        extract_counts(retry_refusals(commit).await?)
     }
 
     async fn scan_shards<F: Future<Output = Result<(), GatewayError>>>(
@@ -159,12 +215,17 @@ impl ObjectStore {
                 Ok(self.index().query(shard_id, query.clone(), create_deadline()).await?)
             })
             .await?;
+            // The page may show the writes that followed the response to a concurrent attempt.
+            if !page.items.is_empty() && self.find_recorded_counts(request).await?.is_some() {
+                break;
+            }
             next_cursor = page.next_cursor;
-            let found_count = page.items.len() as u64;
-            let restored: Vec<_> = stream::iter(page.items)
-                .map(|version| async move {
-                    let is_restored =
-                        is_dry_run || self.restore_version(bucket_id, &version).await?;
+            let (found, uncertain): (Vec<_>, Vec<_>) =
+                page.items.into_iter().partition(|item| item.is_certain);
+            let found_count = found.len() as u64;
+            let restored: Vec<_> = stream::iter(found)
+                .map(|RestorableVersion { version, .. }| async move {
+                    let is_restored = is_dry_run || self.restore_version(request, &version).await?;
                     Ok::<_, GatewayError>(is_restored.then_some(version))
                 })
                 .buffered(MAX_CONCURRENT_RESTORES_PER_SHARD)
@@ -172,8 +233,10 @@ impl ObjectStore {
                 .try_collect()
                 .await?;
             reporter.update_progress(|progress| {
-                progress.restored_count += restored.len() as u64;
-                progress.missing_count += found_count - restored.len() as u64;
+                progress.counts.restored_count += restored.len() as u64;
+                progress.counts.missing_count += found_count - restored.len() as u64;
+                progress.counts.uncertain_count += uncertain.len() as u64;
+                progress.last_uncertain = uncertain.into_iter().map(|item| item.version).collect();
                 progress.finished_shard_count += usize::from(next_cursor.is_none());
                 progress.last_restored = restored;
             });
@@ -184,20 +247,25 @@ impl ObjectStore {
     /// Returns false if the version no longer exists.
     async fn restore_version(
         &self,
-        bucket_id: BucketId,
+        undelete: &UndeleteRequest,
         version: &KeyVersion,
     ) -> Result<bool, GatewayError> {
-        let object = ObjectKey { bucket_id, key: version.key.clone() };
-        let request = WriteRequest::new(object, RequestId(self.environment().generate_bytes()));
+        let object = ObjectKey { bucket_id: undelete.bucket_id, key: version.key.clone() };
+        let id = match undelete.id {
+            Some(id) => compute_digest(&(id, &version.key)),
+            None => self.environment().generate_bytes(),
+        };
+        let request = WriteRequest::new(object, RequestId(id));
         let restore = || async {
             let mutation = Mutation::RestoreVersion(version.version_id);
             let context = &RequestContext::start_now();
             self.commit_bodiless(context, request.clone(), RequestScope::CopyObject, mutation).await
         };
         match retry_refusals(restore).await {
-            Err(GatewayError::Rejected(Rejection::NoSuchVersion | Rejection::DeleteMarker)) => {
-                Ok(false)
-            }
+            // With `RequestIdReused`, an earlier attempt selected another version, which is gone.
+            Err(GatewayError::Rejected(
+                Rejection::NoSuchVersion | Rejection::DeleteMarker | Rejection::RequestIdReused,
+            )) => Ok(false),
             result => result.map(|_| true),
         }
     }
