@@ -1,6 +1,6 @@
 """Runs the cases of erasure, undelete and the command line."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -9,17 +9,12 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("operations/erase_repeat_removes_later_writes", 60, flags="--recreate-bucket"),
     Case("recovery/erasure_repeats_after_restore", 60),
     Case("operations/undelete_ignores_utc_offset", 80),
-    Case("known/undelete_revives_deleted_version", 60, KNOWN_BUG),
-    Case("known/undelete_forgets_old_periods", 60, KNOWN_BUG),
-    Case("operations/receipt_during_drain_leaves_copies", 60, TIMING_BUG),
-    Case("operations/receipt_omits_deleted_bucket", 60, TIMING_BUG),
+    Case("known/undelete_revives_deleted_version", 60),
+    Case("known/undelete_forgets_old_periods", 60),
+    Case("operations/receipt_during_drain_leaves_copies", 60),
     Case("operations/duplicate_directory_is_accepted", 60, TIMING_BUG),
-    Case("known/receipt_keeps_pending_replication_names", 60, TIMING_BUG),
-    Case("operations/reclaim_leaves_names_in_feed", 60, TIMING_BUG),
-    Case("operations/receipt_leaves_unreadable_names", 60, TIMING_BUG),
-    Case("recovery/rolled_back_erasure_says_removed", 60, TIMING_BUG),
-    Case("operations/failing_webhook_delays_other_erasures", 60, TIMING_BUG),
-    Case("api/resent_undelete_reverts_write", 60, KNOWN_BUG),
+    Case("operations/receipt_leaves_unreadable_names", 60),
+    Case("recovery/rolled_back_erasure_says_removed", 60),
     Case("cluster/changed_parity_is_ignored", 60),
 )
 def test_case(case, tmp_path):

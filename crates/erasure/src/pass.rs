@@ -1,7 +1,7 @@
 //! Erases from every node's files what was removed from the index before the pass began.
 //!
-//! The order matters. Each release must reach its disk before that disk erases its dead records, and
-//! the index nodes are last, because releases hold names.
+//! The order matters. Each release and each running copy must reach its disk before that disk erases
+//! its dead records, and the index nodes are last, because releases hold names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use groupstore_controller::{ClusterMap, ControllerClient, MapWatch};
 use groupstore_maintenance::protocol::EraseDeadRecords;
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, ReleaseBarrier, erase_dead_records, list_unreached_nodes,
-    run_store_passes,
+    run_store_passes, wait_for_running_copies,
 };
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::DiskId;
@@ -41,9 +41,11 @@ impl Pass<'_> {
             get_event_counter("requested_erasure_pass").inc();
             let environment = self.controller.rpc_client().environment();
             let request_id = environment.generate_in_range(0..u64::MAX);
+            wait_for_running_copies(self.controller.rpc_client(), &self.get_map()).await?;
             let gap_disks = self.wait_for_releases().await?;
             let request = EraseDeadRecords { request_id, gap_disks };
             let erased_disks = self.wait_for_storage_nodes(&request).await;
+            self.index.remove_stale_names().await?;
             if self.wait_for_index_nodes(request_id).await {
                 return Ok(list_unreached_nodes(&self.get_map(), |id| erased_disks.contains(id)));
             }

@@ -15,6 +15,7 @@ use groupstore_index::protocol::{Command, KeyVersion, ListPage, ListQuery, Recei
 use groupstore_index::queries::ShardQuery;
 use groupstore_index::rows::VersionSummary;
 use groupstore_types::{BucketId, ShardId};
+use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::worker::start_deadline;
@@ -24,12 +25,12 @@ const MAX_VERSIONS_PER_COMMAND: usize = 256;
 /// Each takes two seeks, on a thread that also answers GETs.
 const MAX_PREFIXES_PER_QUERY: usize = 32;
 
+/// Removes the versions and uploads. Returns the result of each prefix.
 pub async fn remove_prefixes(
-    subscriptions: &Subscriptions,
+    index: &IndexClient,
     erasure: ErasureKey,
-    Removal { bucket_id, prefixes, delivery_timeout }: Removal,
-) -> Result<RemovalResult> {
-    let index = &subscriptions.index;
+    Removal { bucket_id, prefixes, .. }: Removal,
+) -> Result<Vec<PrefixResult>> {
     let secret = index.groups().rpc_client().secret();
     let digests = &Vec::from_iter(prefixes.as_slice().iter().map(|prefix| {
         let scope = [&bucket_id.0.to_be_bytes(), prefix.as_bytes()].concat();
@@ -49,13 +50,27 @@ pub async fn remove_prefixes(
             result.has_own_removals |= row.erasure == erasure;
         }
     }
-    let site_names = (subscriptions.fetch_settings().await?.list_subscriptions(bucket_id))
+    Ok(results)
+}
+
+/// Removes the feed entries, once the targets have them or `wait_deadline` has passed. `prefixes` is
+/// the result of [`remove_prefixes`].
+pub async fn remove_changes(
+    subscriptions: &Subscriptions,
+    bucket_name: &str,
+    removal: Removal,
+    prefixes: Vec<PrefixResult>,
+    wait_deadline: Instant,
+) -> Result<RemovalResult> {
+    let Removal { bucket_id, prefixes: names, .. } = &removal;
+    let site_names = (subscriptions.fetch_settings().await?.subscriptions.into_iter())
+        .filter(|x| x.bucket_name == bucket_name && x.bucket_id <= *bucket_id)
         .filter(|subscription| matches!(subscription.kind, SubscriptionKind::Replication(_)))
-        .map(|subscription| subscription.target_name.clone())
+        .map(|subscription| subscription.target_name)
         .collect();
     let late_target_names =
-        subscriptions.erase_changes(bucket_id, prefixes, delivery_timeout).await?;
-    Ok(RemovalResult { prefixes: results, site_names, late_target_names })
+        subscriptions.erase_changes(*bucket_id, bucket_name, names, wait_deadline).await?;
+    Ok(RemovalResult { prefixes, site_names, late_target_names })
 }
 
 struct ShardRemoval<'a> {
@@ -88,8 +103,11 @@ impl ShardRemoval<'_> {
     }
 
     async fn run_step(&self, step: ErasureStep) -> Result<Receipt> {
-        let command = Command::Erase { erasure: self.erasure, step };
-        Ok(self.index.run_command(self.shard_id, &command, start_deadline()).await??)
+        self.run_command(&Command::Erase { erasure: self.erasure, step }).await
+    }
+
+    async fn run_command(&self, command: &Command) -> Result<Receipt> {
+        Ok(self.index.run_command(self.shard_id, command, start_deadline()).await??)
     }
 
     /// One query and one command serve many prefixes, because a shard has few versions of each.
@@ -136,12 +154,16 @@ impl ShardRemoval<'_> {
                 next_cursor = page.next_cursor;
                 page.items.sort_by_key(|task| task.prefix_index);
                 let groups = page.items.chunk_by(|a, b| a.prefix_index == b.prefix_index);
-                let steps = Vec::from_iter(groups.map(|tasks| ErasureStep::FinishTasks {
-                    digest: self.digests[tasks[0].prefix_index],
-                    keys: tasks.iter().map(|task| task.key).collect(),
+                let commands = Vec::from_iter(groups.map(|tasks| {
+                    let keys = tasks.iter().map(|task| task.key).collect();
+                    let Some(index) = tasks[0].prefix_index else {
+                        return Command::FinishTasks(keys);
+                    };
+                    let step = ErasureStep::FinishTasks { digest: self.digests[index], keys };
+                    Command::Erase { erasure: self.erasure, step }
                 }));
-                for step in steps {
-                    while self.run_step(step.clone()).await? == Receipt::CleanupPending {}
+                for command in commands {
+                    while self.run_command(&command).await? == Receipt::CleanupPending {}
                 }
             }
         }

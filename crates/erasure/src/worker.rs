@@ -4,32 +4,38 @@
 //! pause or stop at any point. Clocks decide only when a pass starts, never what a receipt says.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join4;
+use futures::future::join5;
 use futures::stream::FuturesUnordered;
-use groupstore_controller::erasures::{Blockers, Command, PassOutcome, Query, Queue, Summary};
+use groupstore_controller::erasures::{
+    Blockers, Command, PassOutcome, Query, Queue, Removal, Summary,
+};
 use groupstore_controller::{ClusterMap, ControllerClient, MapWatch, Role};
 use groupstore_feed::Subscriptions;
 use groupstore_index::erasure::{ErasureKey, FindOpenErasures};
 use groupstore_index::protocol::{self, Receipt};
 use groupstore_maintenance::MaintenanceIndex;
 use groupstore_runtime::warn_rate_limited;
-use groupstore_types::NodeId;
+use groupstore_types::{BucketId, NodeId};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::ErasureClient;
 use crate::error::Result;
 use crate::pass::Pass;
-use crate::removal::remove_prefixes;
+use crate::removal::{remove_changes, remove_prefixes};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A large removal, or one that waits for a webhook, must not delay all others.
+/// The limit for the removals of versions, so that a large one does not delay all others. Each
+/// bucket has it again for the removals that wait for its targets.
 const MAX_CONCURRENT_REMOVALS: usize = 8;
+/// The pause between two searches for rolled-back erasures, as a multiple of their duration.
+const ROLLBACK_CHECK_PAUSE_FACTOR: u32 = 8;
 /// A command rewrites the row of each erasure, which has up to 30 KB.
 const MAX_ERASURES_PER_COMMAND: usize = 128;
 /// Each round of expiries sends a command to every shard.
@@ -50,7 +56,7 @@ pub async fn run_erasure_worker(controller: ControllerClient, mut maps: MapWatch
         tokio::select! {
             biased;
             result = maps.wait_for(|map| !is_first(map)) => if result.is_err() { return },
-            _ = join4(worker.track_summary(), worker.run_removals(), worker.run_passes(), worker.run_expiries()) => {}
+            _ = join5(worker.track_summary(), worker.run_removals(), worker.run_passes(), worker.run_expiries(), worker.detect_rollbacks()) => {}
         }
     }
 }
@@ -64,6 +70,8 @@ struct Worker {
     summary: Mutex<Summary>,
     /// The running removals, each with its last error if it has failed repeatedly.
     removals: Mutex<BTreeMap<ErasureKey, Option<Failure>>>,
+    version_slots: Semaphore,
+    feed_slots: Mutex<BTreeMap<BucketId, Weak<Semaphore>>>,
     pass_blocker: Mutex<Option<String>>,
 }
 
@@ -84,6 +92,8 @@ impl Worker {
             maps,
             summary: Mutex::default(),
             removals: Mutex::default(),
+            version_slots: Semaphore::new(MAX_CONCURRENT_REMOVALS),
+            feed_slots: Mutex::default(),
             pass_blocker: Mutex::default(),
         }
     }
@@ -115,33 +125,31 @@ impl Worker {
     async fn run_removals(&self) {
         let mut tasks = FuturesUnordered::new();
         loop {
-            let next_id = self.find_next_removal();
+            let next_keys = self.find_next_removals();
             let run_tasks = async {
                 while tasks.next().await.is_some() {}
                 std::future::pending().await
             };
-            let key = tokio::select! {
+            let keys = tokio::select! {
                 biased;
-                key = next_id => key,
+                keys = next_keys => keys,
                 never = run_tasks => never,
             };
-            self.removals.lock().insert(key, None);
-            tasks.push(self.retry_removal(key));
+            self.removals.lock().extend(keys.iter().map(|key| (*key, None)));
+            tasks.extend(keys.into_iter().map(|key| self.retry_removal(key)));
         }
     }
 
-    /// Waits for a free slot, and for a removal that is not running.
-    async fn find_next_removal(&self) -> ErasureKey {
+    /// Waits for removals that are not running.
+    async fn find_next_removals(&self) -> Vec<ErasureKey> {
         loop {
             let running_count = self.removals.lock().len();
-            let removing_count = self.summary.lock().removing_count as usize;
-            if running_count < removing_count.min(MAX_CONCURRENT_REMOVALS) {
+            if running_count < self.summary.lock().removing_count as usize {
                 match self.client.list_queue(Queue::Removal, u64::MAX).await {
-                    Ok(keys) => {
-                        let removals = self.removals.lock();
-                        if let Some(key) = keys.into_iter().find(|key| !removals.contains_key(key))
-                        {
-                            return key;
+                    Ok(mut keys) => {
+                        keys.retain(|key| !self.removals.lock().contains_key(key));
+                        if !keys.is_empty() {
+                            return keys;
                         }
                     }
                     Err(error) => warn_rate_limited!(%error, "cannot list the erasures"),
@@ -165,12 +173,33 @@ impl Worker {
         self.removals.lock().remove(&key);
     }
 
+    /// Holds the prefixes only together with a slot, which bounds the memory of waiting removals.
     async fn run_removal(&self, key: ErasureKey) -> Result {
-        let Some(removal) = self.client.run_query(Query::GetRemoval(key)).await? else {
-            return Ok(());
-        };
-        let result = remove_prefixes(&self.subscriptions, key, removal).await?;
+        let fetch_removal = || self.client.run_query::<Option<Removal>>(Query::GetRemoval(key));
+        let version_slot = self.version_slots.acquire().await;
+        let Some(removal) = fetch_removal().await? else { return Ok(()) };
+        let Removal { bucket_id, delivery_timeout, .. } = removal;
+        let prefixes = remove_prefixes(&self.subscriptions.index, key, removal).await?;
+        drop(version_slot);
+
+        let wait_deadline = Instant::now() + delivery_timeout;
+        let _feed_slot = self.get_feed_slots(bucket_id).acquire_owned().await;
+        let Some(removal) = fetch_removal().await? else { return Ok(()) };
+        let Some(erasure) = self.client.fetch_erasure(key.id).await? else { return Ok(()) };
+        let bucket_name = &erasure.bucket_name;
+        let result =
+            remove_changes(&self.subscriptions, bucket_name, removal, prefixes, wait_deadline)
+                .await?;
         Ok(self.client.run_command(Command::FinishRemoval { key, result }).await?)
+    }
+
+    fn get_feed_slots(&self, bucket_id: BucketId) -> Arc<Semaphore> {
+        let mut buckets = self.feed_slots.lock();
+        buckets.retain(|_, slots| slots.strong_count() > 0);
+        let slots = (buckets.get(&bucket_id).and_then(Weak::upgrade))
+            .unwrap_or_else(|| Arc::new(Semaphore::new(MAX_CONCURRENT_REMOVALS)));
+        buckets.insert(bucket_id, Arc::downgrade(&slots));
+        slots
     }
 
     async fn run_expiries(&self) {
@@ -241,22 +270,55 @@ impl Worker {
         Ok(())
     }
 
+    /// Every recovery starts a reclamation hold, so this searches during a hold and once after it.
+    /// The first search covers what happened without a worker.
+    async fn detect_rollbacks(&self) {
+        let mut maps = self.maps.clone();
+        loop {
+            let start = Instant::now();
+            let was_held = maps.borrow().reclamation_hold.is_some();
+            match self.finish_rolled_back_erasures().await {
+                Ok(()) if was_held => {
+                    sleep(POLL_INTERVAL.max(start.elapsed() * ROLLBACK_CHECK_PAUSE_FACTOR)).await
+                }
+                Ok(()) if maps.wait_for(|map| map.reclamation_hold.is_some()).await.is_ok() => {}
+                Ok(()) => return,
+                Err(error) => {
+                    warn_rate_limited!(%error, "cannot search for rolled-back erasures");
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn finish_rolled_back_erasures(&self) -> Result {
+        let keys = self.client.list_queue(Queue::Pass, u64::MAX).await?;
+        for keys in keys.chunks(MAX_ERASURES_PER_COMMAND) {
+            self.finish_open_erasures(keys).await?;
+        }
+        Ok(())
+    }
+
     /// A shard closes an erasure after its last step, so one that is open again has lost steps.
-    async fn finish_erasures(&self, keys: &[ErasureKey], outcome: &PassOutcome) -> Result {
+    async fn finish_open_erasures(&self, keys: &[ErasureKey]) -> Result {
         let index = &self.index.client;
         let mut open_keys = BTreeSet::new();
         for shard_id in index.list_shards() {
             let query = FindOpenErasures(keys.into());
             open_keys.extend(index.query(shard_id, query, start_deadline()).await?);
         }
-        let (rolled_back, erased) =
-            keys.iter().partition::<Vec<_>, _>(|key| open_keys.contains(key));
-        for (keys, outcome) in [(rolled_back, &PassOutcome::RolledBack), (erased, outcome)] {
-            if !keys.is_empty() {
-                let command = Command::FinishPass { keys, outcome: outcome.clone() };
-                self.client.run_command::<()>(command).await?;
-            }
+        if !open_keys.is_empty() {
+            let keys = open_keys.into_iter().collect();
+            let command = Command::FinishPass { keys, outcome: PassOutcome::RolledBack };
+            self.client.run_command::<()>(command).await?;
         }
         Ok(())
+    }
+
+    /// `outcome` applies only to those of `keys` that are not rolled back, and so still pending.
+    async fn finish_erasures(&self, keys: &[ErasureKey], outcome: &PassOutcome) -> Result {
+        self.finish_open_erasures(keys).await?;
+        let command = Command::FinishPass { keys: keys.into(), outcome: outcome.clone() };
+        Ok(self.client.run_command(command).await?)
     }
 }

@@ -4,18 +4,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::ExecuteError;
 use groupstore_index::erasure::PrefixSet;
 use groupstore_index::feed::{
-    Action, FindErasedEntries, GetCheckpoint, ReadFeed, SavedConsumer, Sequence,
+    Action, BucketFeed, Checkpoint, ConsumerReport, ConsumerRequest, Cursor, DeadLetterId,
+    FindErasedEntries, GetCheckpoint, ListFeeds, ReadFeed, SavedConsumer, Sequence,
 };
-use groupstore_index::protocol::Outcome;
-use groupstore_types::{BucketId, ShardId};
+use groupstore_index::protocol::{Outcome, Receipt, Rejection};
+use groupstore_index::queries::GetVersion;
+use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::consumer::run_action;
-use crate::{Subscription, SubscriptionError, Subscriptions};
+use crate::replication::State;
+use crate::{DeadLetterReader, FeedSettings, Subscription, SubscriptionError, Subscriptions};
 
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// A watcher holds its own cursor, so it gets this long to read the deletions.
 const WATCHER_DELAY: Duration = Duration::from_secs(1);
@@ -25,27 +30,58 @@ struct ShardErasure<'a> {
     shard_id: ShardId,
     bucket_id: BucketId,
     prefixes: &'a PrefixSet,
-    subscriptions: &'a [Subscription],
+    settings: &'a FeedSettings,
 }
 
 impl Subscriptions {
-    /// Removes the entries and dead letters of the keys under `prefixes` that no longer exist. It first
-    /// gives the consumers `max_wait` to deliver them, and returns the targets that have not. Those
+    /// Removes the entries, dead letters and replication tasks of the keys under `prefixes` that no
+    /// longer exist, also from the feeds of earlier buckets with `bucket_name`. It first gives the
+    /// consumers until `wait_deadline` to deliver them, and returns the targets that have not. Those
     /// are told of the erasure, and so is a watcher that is behind.
     pub async fn erase_changes(
         &self,
         bucket_id: BucketId,
+        bucket_name: &str,
         prefixes: &PrefixSet,
-        max_wait: Duration,
+        wait_deadline: Instant,
     ) -> Result<BTreeSet<String>, SubscriptionError> {
-        let settings = self.fetch_settings().await?;
-        let subscriptions = &Vec::from_iter(settings.list_subscriptions(bucket_id).cloned());
-        let wait_deadline = Instant::now() + max_wait;
-        let erasures = self.index.list_shards().map(|shard_id| {
-            ShardErasure { client: self, shard_id, bucket_id, prefixes, subscriptions }
-                .run(wait_deadline)
+        let settings = &self.fetch_settings().await?;
+        let erasures = self.index.list_shards().map(|shard_id| async move {
+            let create_erasure =
+                |bucket_id| ShardErasure { client: self, shard_id, bucket_id, prefixes, settings };
+            let mut erasures = vec![create_erasure(bucket_id)];
+            for feed in self.index.query(shard_id, ListFeeds, self.compute_deadline()).await? {
+                let erasure = create_erasure(feed.bucket_id);
+                // The feed of a deleted bucket that has only watchers does not tell its name.
+                if feed.bucket_id < bucket_id
+                    && erasure.list_subscriptions().all(|x| x.bucket_name == bucket_name)
+                    && erasure.find_absence("").await? == Some(Rejection::BucketDeleted)
+                {
+                    erasures.push(erasure);
+                }
+            }
+            try_join_all(erasures.into_iter().map(|erasure| erasure.run(wait_deadline))).await
         });
-        Ok(try_join_all(erasures).await?.into_iter().flatten().collect())
+        Ok(try_join_all(erasures).await?.into_iter().flatten().flatten().collect())
+    }
+
+    /// Removes the entries that no reader needs. Returns the buckets whose feeds still name a key
+    /// that no longer exists.
+    pub async fn trim_feeds(&self) -> Result<BTreeSet<BucketId>, SubscriptionError> {
+        let settings = &self.fetch_settings().await?;
+        let prefixes = &PrefixSet::new(vec![String::new()]).expect("one empty prefix is valid");
+        let trims = self.index.list_shards().map(|shard_id| async move {
+            let mut bucket_ids = Vec::new();
+            let feeds = self.index.query(shard_id, ListFeeds, self.compute_deadline()).await?;
+            for BucketFeed { bucket_id, state } in feeds {
+                let feed = ShardErasure { client: self, shard_id, bucket_id, prefixes, settings };
+                let trim = Action::Trim { retention_ms: u64::MAX };
+                while feed.run_action(trim.clone()).await? == Ok(Receipt::CleanupPending) {}
+                bucket_ids.extend(feed.has_erased_keys(state.head).await?.then_some(bucket_id));
+            }
+            Ok::<_, ExecuteError>(bucket_ids)
+        });
+        Ok(try_join_all(trims).await?.into_iter().flatten().collect())
     }
 }
 
@@ -72,13 +108,67 @@ impl ShardErasure<'_> {
         while let Some(sequences) = self.read_erased_entries(&mut position, last_sequence).await? {
             _ = self.run_action(Action::EraseEntries { sequences }).await?;
         }
-        // Only now can no consumer turn one of those entries into a dead letter.
-        for subscription in self.subscriptions {
-            if self.erase_dead_letters(subscription).await? {
+        // Only now can no consumer turn one of those entries into a task or a dead letter.
+        for subscription in self.list_subscriptions() {
+            if self.erase_pending_keys(subscription).await? {
                 late_targets.push(subscription.target_name.clone());
             }
         }
         Ok(late_targets)
+    }
+
+    fn list_subscriptions(&self) -> impl Iterator<Item = &Subscription> {
+        self.settings.list_subscriptions(self.bucket_id)
+    }
+
+    /// Returns `None` if `key` has a version or a delete marker.
+    async fn find_absence(&self, key: &str) -> Result<Option<Rejection>, ExecuteError> {
+        let Self { client, shard_id, bucket_id, .. } = *self;
+        let query =
+            GetVersion { object: ObjectKey { bucket_id, key: key.into() }, version_id: None };
+        Ok(client.index.query(shard_id, query, client.compute_deadline()).await?.err())
+    }
+
+    /// Returns those of `keys` that have one of the prefixes and no row.
+    async fn select_erased_keys(
+        &self,
+        mut keys: BTreeSet<String>,
+    ) -> Result<BTreeSet<String>, ExecuteError> {
+        // The dead letter of a notice has no key.
+        keys.retain(|key| !key.is_empty() && self.prefixes.find_prefix(key).is_some());
+        let lookups = stream::iter(keys)
+            .map(|key| async move { Ok(self.find_absence(&key).await?.map(|_| key)) });
+        let erased_keys = lookups.buffered(MAX_CONCURRENT_LOOKUPS);
+        erased_keys.try_filter_map(|key| std::future::ready(Ok(key))).try_collect().await
+    }
+
+    async fn fetch_consumer(
+        &self,
+        subscription: &Subscription,
+    ) -> Result<Option<SavedConsumer>, ExecuteError> {
+        let Self { client, shard_id, bucket_id, .. } = *self;
+        let query = GetCheckpoint { bucket_id, consumer_id: subscription.id };
+        client.index.query(shard_id, query, client.compute_deadline()).await
+    }
+
+    /// Whether an entry up to `head`, a dead letter or a checkpoint names an erased key.
+    async fn has_erased_keys(&self, head: Sequence) -> Result<bool, ExecuteError> {
+        if self.read_erased_entries(&mut Some(Sequence(0)), head).await?.is_some() {
+            return Ok(true);
+        }
+        for subscription in self.list_subscriptions() {
+            let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
+            if self.read_erased_letters(&mut reader).await?.is_some() {
+                return Ok(true);
+            }
+            let saved = self.fetch_consumer(subscription).await?;
+            if let Some(state) = saved.as_ref().and_then(decode_replication_state)
+                && !self.select_erased_keys(state.list_keys()).await?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn run_action(&self, action: Action) -> Result<Outcome, ExecuteError> {
@@ -110,11 +200,9 @@ impl ShardErasure<'_> {
         last_sequence: Sequence,
         head: Sequence,
     ) -> Result<Vec<String>, ExecuteError> {
-        let Self { client, shard_id, bucket_id, .. } = *self;
         let mut late_targets = Vec::new();
-        for subscription in self.subscriptions {
-            let query = GetCheckpoint { bucket_id, consumer_id: subscription.id };
-            let saved = client.index.query(shard_id, query, client.compute_deadline()).await?;
+        for subscription in self.list_subscriptions() {
+            let saved = self.fetch_consumer(subscription).await?;
             if let Some(SavedConsumer { position, checkpoint, .. }) = saved
                 && let pending_unix_ms = checkpoint.report.oldest_pending_unix_ms
                 && (position < last_sequence
@@ -126,22 +214,85 @@ impl ShardErasure<'_> {
         Ok(late_targets)
     }
 
-    /// Returns whether `subscription` had dead letters under the prefixes.
-    async fn erase_dead_letters(&self, subscription: &Subscription) -> Result<bool, ExecuteError> {
-        let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
-        let mut has_letters = false;
+    /// Returns the next dead letters of erased keys, of which there is at least one.
+    async fn read_erased_letters(
+        &self,
+        reader: &mut DeadLetterReader<'_>,
+    ) -> Result<Option<Vec<DeadLetterId>>, ExecuteError> {
         while let Some(page) = reader.read_page().await? {
             let mut ids = Vec::from_iter(page.into_iter().map(|letter| letter.id));
-            ids.retain(|id| self.prefixes.find_prefix(&id.key).is_some());
-            if ids.is_empty() {
-                continue;
+            let keys =
+                self.select_erased_keys(ids.iter().map(|id| id.key.clone()).collect()).await?;
+            ids.retain(|id| keys.contains(&id.key));
+            if !ids.is_empty() {
+                return Ok(Some(ids));
             }
-            has_letters = true;
-            // A rejection means that the subscription is removed, and its dead letters with it.
-            _ = self
-                .run_action(Action::EraseDeadLetters { consumer_id: subscription.id, ids })
-                .await?;
         }
-        Ok(has_letters)
+        Ok(None)
     }
+
+    /// Removes the erased keys from the checkpoint and the dead letters, and returns whether there
+    /// were any. The owner moves keys between the two, so it ends only when both have none.
+    async fn erase_pending_keys(&self, subscription: &Subscription) -> Result<bool, ExecuteError> {
+        let consumer_id = subscription.id;
+        let mut had_keys = false;
+        let mut had_letters = false;
+        loop {
+            let had_tasks = self.erase_checkpoint_keys(subscription, had_letters).await?;
+            if had_tasks {
+                let requests = vec![ConsumerRequest::ReportErasure];
+                // A rejection means that the subscription is removed, and its rows with it.
+                _ = self.run_action(Action::AppendRequests { consumer_id, requests }).await?;
+            }
+            had_letters = false;
+            let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
+            while let Some(ids) = self.read_erased_letters(&mut reader).await? {
+                had_letters = true;
+                _ = self.run_action(Action::EraseDeadLetters { consumer_id, ids }).await?;
+            }
+            if !had_tasks && !had_letters {
+                return Ok(had_keys);
+            }
+            had_keys = true;
+        }
+    }
+
+    /// Returns whether a replication's checkpoint named erased keys. Replacing it makes its owner
+    /// start again from it, and `restarts_owner` does so even if it named none.
+    async fn erase_checkpoint_keys(
+        &self,
+        subscription: &Subscription,
+        restarts_owner: bool,
+    ) -> Result<bool, ExecuteError> {
+        loop {
+            let Some(saved) = self.fetch_consumer(subscription).await? else { return Ok(false) };
+            let Some(mut state) = decode_replication_state(&saved) else { return Ok(false) };
+            let keys = self.select_erased_keys(state.list_keys()).await?;
+            if keys.is_empty() && !restarts_owner {
+                return Ok(false);
+            }
+            let environment = self.client.controller.rpc_client().environment();
+            state.remove_keys(&keys, environment.system.get_unix_time_ms());
+            let SavedConsumer { position, checkpoint, .. } = saved;
+            let action = Action::SaveCheckpoint {
+                cursor: Cursor { consumer_id: subscription.id, position },
+                expected_token: checkpoint.token,
+                checkpoint: Checkpoint {
+                    token: u64::from_le_bytes(environment.generate_bytes()),
+                    // The message may name a key.
+                    report: ConsumerReport { error: None, ..checkpoint.report },
+                    state: state.encode(),
+                },
+            };
+            if self.run_action(action).await?.is_ok() {
+                return Ok(!keys.is_empty());
+            }
+        }
+    }
+}
+
+/// A webhook's state is empty.
+fn decode_replication_state(saved: &SavedConsumer) -> Option<State> {
+    let bytes = &saved.checkpoint.state;
+    (!bytes.is_empty()).then(|| State::decode(bytes))
 }

@@ -9,7 +9,7 @@ use std::ops::AddAssign;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BlobId, BucketId, ObjectKey, codec};
+use groupstore_types::{BlobId, BucketId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{CLEANUP_TAG, RowTag, decode_cleanup_key, encode_blob_key};
@@ -17,6 +17,7 @@ use crate::listing::list_versions;
 pub use crate::prefix_set::{MAX_PREFIX_LENGTH, PrefixSet, PrefixSetError};
 use crate::protocol::{self, KeyVersion, ListPage, ListQuery};
 use crate::queries::ShardQuery;
+use crate::query::is_bucket_deleted;
 use crate::rows::{BlobRow, CleanupKey, CleanupTask, VersionSummary};
 use crate::scan::{ScanPage, scan_prefix};
 
@@ -135,7 +136,8 @@ pub struct PrefixRow {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListVersionPages(pub Vec<ListQuery>);
 
-/// The cleanup tasks that must run before no row names a key with one of `prefixes`.
+/// The cleanup tasks that must run before no row names a key with one of `prefixes`. That includes
+/// the deleted buckets with lower IDs, any of which may have had the same name.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListPrefixTasks {
     pub bucket_id: BucketId,
@@ -146,7 +148,8 @@ pub struct ListPrefixTasks {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct PrefixTask {
-    pub prefix_index: usize,
+    /// `None` for a deleted bucket, whose uploads are not counted.
+    pub prefix_index: Option<usize>,
     pub key: CleanupKey,
 }
 
@@ -211,24 +214,34 @@ impl ListVersionPages {
 impl ListPrefixTasks {
     fn run(self, reader: &Reader) -> io::Result<ScanPage<PrefixTask>> {
         let Self { bucket_id, prefixes, cursor } = self;
-        let find_prefix = |object: &ObjectKey| {
-            prefixes.find_prefix(&object.key).filter(|_| object.bucket_id == bucket_id)
-        };
         let range = vec![CLEANUP_TAG]..vec![CLEANUP_TAG + 1];
         scan_prefix(reader, range, cursor, |row_key, value, found| {
             let key = decode_cleanup_key(row_key)?;
-            let prefix_index = match codec::decode(value)? {
-                CleanupTask::AbortUpload(object) => find_prefix(&object),
+            let object = match codec::decode(value)? {
+                CleanupTask::AbortUpload(object) => Some(object),
                 // The blobs of one task belong to one key, and the first is removed last.
                 CleanupTask::AbortBlob | CleanupTask::RemoveBlobs(_) => {
                     let blob: Option<BlobRow> = reader.get(&encode_blob_key(BlobId(key.id)))?;
-                    blob.and_then(|blob| find_prefix(&blob.object))
+                    blob.map(|blob| blob.object)
                 }
                 // It does not name its key. Running it early only schedules other tasks, and
                 // counts nothing.
-                CleanupTask::RemoveParts { .. } => Some(0),
+                CleanupTask::RemoveParts { .. } => {
+                    found.push(PrefixTask { prefix_index: Some(0), key });
+                    None
+                }
             };
-            found.extend(prefix_index.map(|prefix_index| PrefixTask { prefix_index, key }));
+            if let Some(object) = object
+                && let prefix_index @ Some(_) = prefixes.find_prefix(&object.key)
+            {
+                if object.bucket_id == bucket_id {
+                    found.push(PrefixTask { prefix_index, key });
+                } else if object.bucket_id < bucket_id
+                    && is_bucket_deleted(reader, object.bucket_id)?
+                {
+                    found.push(PrefixTask { prefix_index: None, key });
+                }
+            }
             Ok(ScanStep::Next)
         })
     }

@@ -114,7 +114,7 @@ fn merge_shards<T: Listable + Serialize>(
     Ok(codec::encode(&Ok::<_, Rejection>(merged)))
 }
 
-fn is_bucket_deleted(reader: &Reader, bucket_id: BucketId) -> io::Result<bool> {
+pub(crate) fn is_bucket_deleted(reader: &Reader, bucket_id: BucketId) -> io::Result<bool> {
     Ok(reader.get(&encode_deletion_key(bucket_id))? == Some(BucketState::Deleted))
 }
 

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::error::Result;
 use crate::outbox::ReleaseOutbox;
 use crate::pacer::Pacer;
+use crate::running_copies::RunningCopies;
 use crate::{MaintenanceIndex, MaintenanceOptions};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,6 +38,7 @@ pub struct Context {
     /// For the whole chunks that the scrubs of this node's shards read.
     pub scrub_pacer: Pacer,
     pub rebuild_memory: Semaphore,
+    pub running_copies: RunningCopies,
     pub release_outbox: ReleaseOutbox,
     /// The latest failure to verify or repair since a pass was requested. The command that waits
     /// for the pass prints it.
@@ -67,6 +69,7 @@ impl Context {
             repair_pacer: Pacer::new(options.repair_bytes_per_second),
             verify_pacer: Pacer::new(options.repair_bytes_per_second),
             rebuild_memory: Semaphore::new(MAX_REBUILD_BYTES_IN_PROGRESS as usize),
+            running_copies: RunningCopies::default(),
             release_outbox: ReleaseOutbox::new(),
             last_repair_error: Mutex::default(),
             out_of_space_at: Mutex::default(),

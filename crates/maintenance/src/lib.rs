@@ -22,8 +22,10 @@ mod relink;
 pub mod removal;
 mod requested_erasure;
 mod requested_pass;
+mod running_copies;
 mod service;
 mod shard;
+mod stale_names;
 mod status;
 mod verify;
 
@@ -37,5 +39,6 @@ pub use options::MaintenanceOptions;
 pub use registration::{DiskRegistration, bind_directory, fetch_recovery_id};
 pub use requested_erasure::{ReleaseBarrier, erase_dead_records, list_unreached_nodes};
 pub use requested_pass::{PassTracker, request_pass};
+pub use running_copies::wait_for_running_copies;
 pub use service::{DiskWorkers, start_maintenance};
 pub use status::{MaintenanceProblem, MaintenanceStatus, Progress, fetch_status};

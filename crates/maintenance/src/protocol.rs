@@ -102,6 +102,16 @@ pub struct ErasureProgress {
     pub errors: Vec<String>,
 }
 
+/// Returns a number for each copy of fragments that the node is making.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListRunningCopies;
+
+impl Method for ListRunningCopies {
+    const ID: u16 = 0x0521;
+    const LANE: Lane = Lane::Control;
+    type Response = BTreeSet<u64>;
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetProgress;
 

@@ -163,6 +163,12 @@ impl Context {
         let _memory = self.rebuild_memory.acquire_many(cost).await;
         self.repair_pacer.consume_units(cost.into()).await;
 
+        let _copy = self.running_copies.start_copy();
+        // It precedes the lookup, so a node that was paused since then writes nothing.
+        let deadline = start_deadline();
+        if self.index.find_chunk(owner).await?.is_none() {
+            return Ok(());
+        }
         let start = Instant::now();
         let excluded_disks = match exclusion {
             Exclusion::None => Vec::new(),
@@ -171,7 +177,7 @@ impl Context {
         };
         let excludes_full_disks =
             matches!(exclusion, Exclusion::NearlyFullDisks) && !excluded_disks.is_empty();
-        let write = write(excluded_disks, start_deadline());
+        let write = write(excluded_disks, deadline);
         let result = async { self.index.relocate_chunk(owner, chunk, write.await?).await }.await;
         // Repairs may still use those disks, so the pacer is not paused.
         if excludes_full_disks

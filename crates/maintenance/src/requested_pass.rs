@@ -13,7 +13,7 @@ use crate::context::start_deadline;
 use crate::error::{MaintenanceError, Result};
 use crate::protocol::{AcceptedPass, RequestPass};
 use crate::status::list_up_storage_nodes;
-use crate::{MaintenanceIndex, MaintenanceStatus};
+use crate::{MaintenanceIndex, MaintenanceStatus, wait_for_running_copies};
 
 /// Has every storage node that is up collect all its groups. [`ScanMode::Payloads`] makes that a
 /// scrub, in which the shards also verify their references to those nodes.
@@ -26,6 +26,9 @@ pub async fn request_pass(
         return Err(MaintenanceError::ReclamationHeld(reason.clone()));
     }
     let client = controller.rpc_client();
+    if mode == ScanMode::Headers {
+        wait_for_running_copies(client, map).await?;
+    }
     let request = RequestPass(mode);
     let calls = list_up_storage_nodes(map)
         .map(|(_, node)| client.call(&node.address, &request, start_deadline()));

@@ -19,8 +19,8 @@ use crate::fsck::CheckChunks;
 use crate::index_passes::request_periodic_passes;
 use crate::outbox::deliver_releases;
 use crate::protocol::{
-    EraseDeadRecords, ErasureProgress, GetProgress, NodeProgress, RecoveryPhase, ReportReleases,
-    RequestPass,
+    EraseDeadRecords, ErasureProgress, GetProgress, ListRunningCopies, NodeProgress, RecoveryPhase,
+    ReportReleases, RequestPass,
 };
 use crate::removal::RemoveUnreadable;
 use crate::shard::supervise_shard;
@@ -140,6 +140,9 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
             progress
         },
     );
+    router.add_async_handler(state, |(context, _), _: Request<ListRunningCopies>| async move {
+        context.running_copies.list_numbers()
+    });
     router.add_async_handler(state, |(context, workers), _: Request<GetProgress>| async move {
         let mut progress = NodeProgress::default();
         for (disk_id, worker) in workers.iter() {

@@ -5,10 +5,8 @@ import os
 import signal
 import sys
 import tempfile
-import threading
 import traceback
 import urllib.request
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from botocore.exceptions import ClientError
@@ -78,40 +76,6 @@ def find_files_with(directory, needle):
         except FileNotFoundError:
             pass
     return sorted(paths)
-
-
-class Webhook:
-    """Answers each POST with `status`, and keeps the accepted documents."""
-
-    def __init__(self, status=200):
-        self.status, self.documents = status, []
-        webhook = self
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_POST(self):
-                document = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-                status = webhook.status
-                if status == 200:
-                    webhook.documents.append(document)
-                self.send_response(status)
-                self.send_header("Content-Length", "0")
-                self.end_headers()
-
-            def log_message(self, *_):
-                pass
-
-        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-        self.url = f"http://127.0.0.1:{self.server.server_port}/events"
-        threading.Thread(target=self.server.serve_forever, daemon=True).start()
-
-    def subscribe_bucket(self, client, bucket, name="worker"):
-        rule = {
-            "QueueArn": f"arn:groupstore:target:::{name}",
-            "Events": ["s3:ObjectCreated:*", "s3:ObjectRemoved:*"],
-        }
-        client.put_bucket_notification_configuration(
-            Bucket=bucket, NotificationConfiguration={"QueueConfigurations": [rule]}
-        )
 
 
 def run_case(check):

@@ -8,7 +8,7 @@
 //! leaves the checkpoint only after the target has answered its write, or has fenced it. So a write
 //! of a former owner, or a delayed one, cannot follow a later write of its key. Where no fence is
 //! possible, the write itself is saved before it is sent, and its key is checked for its effect
-//! until it has expired.
+//! until it has expired. The exception is an erased key, which is left to a comparison of all keys.
 
 mod attempts;
 mod cause;
@@ -33,7 +33,8 @@ use self::cause::Cause;
 pub use self::object::Replication;
 use self::object::{AttemptResult, WriteIntent};
 use self::recheck::DueRecheck;
-use self::state::{Phase, Scan, State, Successor, Task};
+pub use self::state::State;
+use self::state::{Phase, Scan, Successor, Task};
 use self::sweep::Sweep;
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call, run_action};
 

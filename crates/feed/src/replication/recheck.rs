@@ -84,13 +84,36 @@ impl Rechecks {
         }
     }
 
-    /// `write` is `None` for a groupstore, which tells the origin of its objects.
-    pub fn add_key(&mut self, key: &str, write: Option<SentWrite>, now_unix_ms: u64) {
+    pub fn list_keys(&self) -> impl Iterator<Item = &String> {
+        self.keys.keys()
+    }
+
+    /// Returns whether `key` was present.
+    pub fn remove_key(&mut self, key: &str) -> bool {
+        self.keys.remove(key).is_some()
+    }
+
+    /// Leaves a key whose name must not be stored to the scan of the whole shard.
+    pub fn add_unnamed_key(&mut self, now_unix_ms: u64) {
+        self.restart_intervals(now_unix_ms);
+        self.has_overflowed = true;
+    }
+
+    fn is_empty(&self) -> bool {
+        self.keys.is_empty() && !self.has_overflowed
+    }
+
+    fn restart_intervals(&mut self, now_unix_ms: u64) {
         let due_unix_ms = now_unix_ms + MIN_INTERVAL_MS;
-        if self.keys.is_empty() || due_unix_ms < self.due_unix_ms {
+        if self.is_empty() || due_unix_ms < self.due_unix_ms {
             self.due_unix_ms = due_unix_ms;
         }
         self.added_unix_ms = now_unix_ms;
+    }
+
+    /// `write` is `None` for a groupstore, which tells the origin of its objects.
+    pub fn add_key(&mut self, key: &str, write: Option<SentWrite>, now_unix_ms: u64) {
+        self.restart_intervals(now_unix_ms);
         if self.keys.len() < MAX_KEY_COUNT {
             self.keys.entry(key.into()).or_default();
         }
@@ -102,7 +125,7 @@ impl Rechecks {
     }
 
     pub fn take_due(&mut self, now_unix_ms: u64) -> DueRecheck {
-        if self.keys.is_empty() || now_unix_ms < self.due_unix_ms {
+        if self.is_empty() || now_unix_ms < self.due_unix_ms {
             return DueRecheck::Nothing;
         }
         let keys = self.keys.keys().cloned().collect();

@@ -1,6 +1,6 @@
 //! What a shard's replication keeps in its checkpoint. Performs no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use groupstore_types::codec;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,13 @@ pub struct Scan {
     pub start: Vec<u8>,
     /// What the task of each object gets.
     pub cause: Cause,
+}
+
+impl Scan {
+    /// The successor of a key is that key and a NUL.
+    fn get_last_key(&self) -> String {
+        String::from_utf8_lossy(self.start.strip_suffix(b"\0").unwrap_or_default()).into()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +127,32 @@ impl State {
         codec::encode_after(ENCODING_PREFIX.to_vec(), self)
     }
 
+    /// Every key whose name the state holds.
+    pub fn list_keys(&self) -> BTreeSet<String> {
+        // The pattern has no `..`, so a new field does not compile until it is used here.
+        let Self { tasks, scan, sweep, rechecks, sent_writes } = self;
+        let keys = tasks.keys().chain(sent_writes.keys()).chain(rechecks.list_keys()).cloned();
+        let sweep_key = sweep.as_ref().map(|sweep| sweep.start_after.clone());
+        keys.chain(scan.as_ref().map(Scan::get_last_key)).chain(sweep_key).collect()
+    }
+
+    /// Forgets `keys`. A scan or a sweep that has reached one of them starts again.
+    pub fn remove_keys(&mut self, keys: &BTreeSet<String>, now_unix_ms: u64) {
+        for key in keys {
+            self.sent_writes.remove(key);
+            // A write of the key may still reach the target.
+            if self.tasks.remove(key).is_some() | self.rechecks.remove_key(key) {
+                self.rechecks.add_unnamed_key(now_unix_ms);
+            }
+        }
+        if let Some(scan) = self.scan.as_mut().filter(|scan| keys.contains(&scan.get_last_key())) {
+            scan.start.clear();
+        }
+        if let Some(sweep) = self.sweep.as_mut().filter(|sweep| keys.contains(&sweep.start_after)) {
+            sweep.start_after.clear();
+        }
+    }
+
     /// Starts the scan from the first object. It also does the work of one that is running.
     pub fn restart_scan(&mut self, cause: Cause) {
         let cause = self.scan.as_ref().map_or(cause, |scan| scan.cause.merge(cause));
@@ -181,7 +214,27 @@ impl Format3State {
 
 #[cfg(test)]
 mod tests {
+    use super::super::recheck::DueRecheck;
     use super::*;
+
+    #[test]
+    fn removed_keys_leave_no_name_and_end_in_a_comparison_of_all_keys() {
+        let mut state = State::decode(&[]);
+        for key in ["erased", "kept"] {
+            state.tasks.insert(key.into(), Task::new(1, Cause::SCAN, None));
+            state.sent_writes.insert(key.into(), SentWrite::Deletion);
+        }
+        state.rechecks.add_key("erased", Some(SentWrite::Deletion), 0);
+        state.scan = Some(Scan { start: b"erased\0".into(), cause: Cause::SCAN });
+        Sweep::request(&mut state.sweep, false);
+        Sweep::advance(&mut state.sweep, Some("erased".into()));
+        assert_eq!(Vec::from_iter(state.list_keys()), ["erased", "kept"]);
+
+        state.remove_keys(&["erased".into()].into(), 0);
+        assert!(!String::from_utf8_lossy(&state.encode()).contains("erased"));
+        assert!(state.tasks.contains_key("kept") && state.scan.is_some() && state.sweep.is_some());
+        assert_eq!(state.rechecks.take_due(3_600_000), DueRecheck::Everything);
+    }
 
     #[test]
     fn a_state_of_format_4_keeps_its_tasks_and_rechecks() {

@@ -16,7 +16,7 @@ const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sweep {
-    start_after: String,
+    pub start_after: String,
     /// Whether keys that are not known to be copies are deleted too.
     prunes: bool,
     /// What was requested after this sweep had started.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use groupstore_controller::catalog::{Bucket, Query};
+use groupstore_controller::catalog::{Bucket, Deletion, Query};
 use groupstore_controller::erasures::{Blockers, DEFAULT_DEADLINE, MAX_DEADLINE, Removal, Request};
 use groupstore_controller::{Role, protocol};
 use groupstore_erasure::receipt::Receipt;
@@ -169,7 +169,8 @@ impl Client {
         let query = protocol::Query::Catalog(Query::GetBucket(bucket_name.into()));
         let (_, bucket): (u64, Option<Bucket>) =
             client.controller.run_query(&query, (client.get_deadline)()).await?;
-        let bucket = bucket.with_context(|| format!("bucket={bucket_name:?} does not exist"))?;
+        let bucket = (bucket.filter(|bucket| bucket.deletion != Some(Deletion::Committed)))
+            .with_context(|| format!("bucket={bucket_name:?} does not exist"))?;
         let default_deadline = if options.no_wait { DEFAULT_DEADLINE } else { Duration::ZERO };
         let id = ErasureId(client.controller.rpc_client().environment().generate_bytes());
         let request = Request {

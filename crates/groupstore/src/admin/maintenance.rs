@@ -8,10 +8,12 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use groupstore_consensus::store::passes::{PassKind, PassTrigger, RunStorePass};
 use groupstore_controller::{ClusterMap, ControllerClient, DiskState, MapWatch};
+use groupstore_feed::Subscriptions;
 use groupstore_maintenance::{
     MaintenanceError, MaintenanceIndex, MaintenanceStatus, PassTracker, StorePassProgress,
     fetch_status, list_unreached_nodes, request_pass, run_store_passes,
 };
+use groupstore_object_store::{Catalog, RequestContext};
 use groupstore_storage::ScanMode;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep};
@@ -184,7 +186,12 @@ impl PassOptions {
         if self.no_wait {
             return Ok(());
         }
-        let status = pass.wait_until_finished(tracker).await?;
+        let status = pass.wait_for_storage_nodes(tracker).await?;
+        let feed_names = match mode {
+            ScanMode::Headers => pass.trim_feeds().await?,
+            ScanMode::Payloads => BTreeSet::new(),
+        };
+        pass.wait_for_index_nodes().await?;
         if mode == ScanMode::Payloads {
             check_lost_disks_rebuilt(&pass.get_map(), &pass.fetch_status().await)?;
         }
@@ -194,6 +201,12 @@ impl PassOptions {
         );
         if mode == ScanMode::Headers {
             pass.find_remains(&status).await?.print_warnings();
+        }
+        for name in feed_names {
+            println!(
+                "Not erased: deleted names in the change feed of {name}, because a target has \
+                 not received them or a watcher may still read them."
+            );
         }
         Ok(())
     }
@@ -232,6 +245,22 @@ impl Pass {
         let status = self.wait_for_storage_nodes(tracker).await?;
         self.wait_for_index_nodes().await?;
         Ok(status)
+    }
+
+    /// Describes the buckets whose change feeds keep deleted names. It must precede the index nodes'
+    /// part, whose files keep every row that exists at its start.
+    async fn trim_feeds(&self) -> anyhow::Result<BTreeSet<String>> {
+        let controller = self.controller.clone();
+        let index = self.index.client.clone();
+        let subscriptions = Subscriptions { controller, index, timeout: REQUEST_TIMEOUT };
+        let bucket_ids = subscriptions.trim_feeds().await?;
+        let catalog = Catalog::new(subscriptions.controller);
+        let buckets = catalog.list_buckets(&RequestContext::start_now()).await?;
+        let describe_bucket = |bucket_id| match buckets.iter().find(|x| x.id == bucket_id) {
+            Some(bucket) => format!("bucket={:?}", bucket.name),
+            None => "a deleted bucket".into(),
+        };
+        Ok(bucket_ids.into_iter().map(describe_bucket).collect())
     }
 
     pub(super) async fn find_remains(
@@ -291,6 +320,9 @@ impl Pass {
     }
 
     async fn wait_for_index_nodes(&self) -> anyhow::Result<()> {
+        if self.mode == ScanMode::Headers {
+            self.index.remove_stale_names().await?;
+        }
         let progress = create_progress_bar(0, "MiB")?;
         let mut timer = FailureTimer::default();
         loop {

@@ -48,6 +48,17 @@ pub fn scan_chunks(
     Ok(ChunkPage { next_cursor, ..scan.page })
 }
 
+/// See [`super::Query::RefreshCursor`].
+pub fn refresh_cursor(reader: &Reader, cursor: Vec<u8>) -> io::Result<Vec<u8>> {
+    let [tag @ (OBJECT_TAG | VERSION_TAG), ..] = cursor[..] else { return Ok(cursor) };
+    let mut next_row_key = vec![tag + 1];
+    reader.scan(&cursor, &[tag + 1], &mut |row_key, _| {
+        next_row_key = row_key.to_vec();
+        Ok(ScanStep::Stop)
+    })?;
+    Ok(next_row_key)
+}
+
 struct ChunkScan<'a> {
     reader: &'a Reader<'a>,
     filter: Option<&'a GroupRanges>,

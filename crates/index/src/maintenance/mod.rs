@@ -177,6 +177,9 @@ pub enum Query {
     FindDamage(ChunkOwner),
     /// Returns [`BlobUserPage`]. A listing starts with an empty `cursor`.
     ListBlobUsers { owner: ChunkOwner, cursor: Vec<u8> },
+    /// Returns `Vec<u8>`: a cursor of [`Self::ScanChunks`] that continues like this one, and names
+    /// no deleted key.
+    RefreshCursor(Vec<u8>),
 }
 
 /// A compare-and-swap of the locations in which `relocated` differs from `expected`.

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::blob_users::list_blob_users;
-use super::chunk_scan::{MAX_CHUNKS_PER_PAGE, scan_chunks};
+use super::chunk_scan::{MAX_CHUNKS_PER_PAGE, refresh_cursor, scan_chunks};
 use super::{
     Answer, ChunkDamage, DAMAGE_COUNTS_KEY, DAMAGE_TAG, INDEX_ID_KEY, MISSED_RELEASES_KEY,
     MaintenanceState, Query, RELEASE_ROW_VERSION, RELEASE_TAG, REPAIR_STATE_KEY, References,
@@ -33,6 +33,7 @@ pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
         Query::ScanChunks { cursor, filter } => {
             encode_answer(reader, scan_chunks(reader, &cursor, filter.as_ref())?)
         }
+        Query::RefreshCursor(cursor) => encode_answer(reader, refresh_cursor(reader, cursor)?),
         Query::ListReleases { min_elapsed_ms } => {
             encode_answer(reader, list_releases(reader, min_elapsed_ms)?)
         }

@@ -28,7 +28,10 @@ impl Collection<'_> {
         let mut reader = self.open_reader(mode, skipped_extents).await?;
         while let Some(batch) = reader.read_batch(max_batch_bytes).await? {
             let extents: Vec<_> = batch.iter().map(|record| record.extent.clone()).collect();
+            // Any other move is a rebuild, which has a guard of its own.
+            let copy = is_local.then(|| self.context.running_copies.start_copy());
             self.move_records(self.classify_records(batch, LookupCause::Relocation).await?).await?;
+            drop(copy);
             if is_incremental {
                 self.erase_extents(&extents).await?;
             }

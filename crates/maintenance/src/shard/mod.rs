@@ -21,6 +21,7 @@ use groupstore_controller::{ClusterMap, DiskEntry, DiskState};
 use groupstore_index::maintenance::{
     Command, DamageCounts, GroupRanges, MaintenanceState, Query, RepairState,
 };
+use groupstore_index::protocol::Rejection;
 use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{DiskId, NodeId, ShardId, codec};
 use page::Goal;
@@ -35,7 +36,7 @@ use unreadable::UnreadableChunks;
 use crate::MaintenanceIndex;
 use crate::context::{Context, select_disk_ranges, start_deadline};
 use crate::domains::ALL_GROUPS;
-use crate::error::Result;
+use crate::error::{MaintenanceError, Result};
 use crate::index_passes::remove_overdue_blobs;
 use crate::status::list_up_storage_nodes;
 
@@ -79,6 +80,31 @@ impl ShardProgress {
 
     pub async fn fetch_all(index: &MaintenanceIndex) -> Result<Vec<Self>> {
         try_join_all(index.client.list_shards().map(|shard_id| Self::fetch(index, shard_id))).await
+    }
+
+    /// Moves the cursor of each unfinished scan to the next row that exists. The worker of such a
+    /// scan loses its unsaved progress, whose cursor may name a deleted key too.
+    pub(crate) async fn refresh_cursors(index: &MaintenanceIndex, shard_id: ShardId) -> Result {
+        loop {
+            let Self { mut checkpoint, stored, .. } = Self::fetch(index, shard_id).await?;
+            let Checkpoint { evacuation, verification, scrub, .. } = &mut checkpoint;
+            let passes = [evacuation, verification, scrub];
+            if passes.iter().all(|pass| pass.is_finished()) {
+                return Ok(());
+            }
+            for pass in passes {
+                pass.refresh_cursor(index, shard_id).await?;
+            }
+            let command = Command::SaveCheckpoint {
+                expected_version: stored.version,
+                checkpoint: codec::encode(&checkpoint),
+                taken_suspects: GroupRanges::default(),
+            };
+            match index.run_command(shard_id, command).await {
+                Err(MaintenanceError::Rejected(Rejection::Conflict)) => {}
+                result => return result,
+            }
+        }
     }
 
     /// The disks with suspect groups whose verification has not finished.

@@ -10,7 +10,7 @@ use std::mem::take;
 use futures::stream::try_unfold;
 use futures::{StreamExt, TryStreamExt};
 use groupstore_controller::ClusterMap;
-use groupstore_index::maintenance::GroupRanges;
+use groupstore_index::maintenance::{GroupRanges, Query};
 use groupstore_types::{DiskId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::page::{Goal, PageRepair, Urgency};
 use crate::context::Context;
 use crate::error::Result;
-use crate::index::SCAN_DELAY_PER_ROW;
+use crate::index::{MaintenanceIndex, SCAN_DELAY_PER_ROW};
 
 /// The first scan of an evacuation only counts, so that progress has a total. Past this many rows
 /// the count takes too long, and it also repairs the chunks that have no spare fragment.
@@ -63,6 +63,15 @@ impl Pass {
 
     pub fn is_between_scans(&self) -> bool {
         self.cursor.is_empty()
+    }
+
+    /// Replaces the cursor by an equivalent one that names no deleted key.
+    pub async fn refresh_cursor(&mut self, index: &MaintenanceIndex, shard_id: ShardId) -> Result {
+        if !self.is_between_scans() {
+            let query = Query::RefreshCursor(self.cursor.clone());
+            self.cursor = index.run_query(shard_id, query).await?;
+        }
+        Ok(())
     }
 
     /// Whether a whole scan of this verification has left chunks unverified or unrepaired.
