@@ -1,6 +1,6 @@
 """Runs the cases of retries, copies and S3 responses."""
 
-from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -9,7 +9,7 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("clients/crt_retry_applied_twice", 13),
     Case("clients/retry_signed_earlier", 6),
     Case("clients/conditional_self_copy", 18),
-    Case("known/resent_bucket_operations", 6, KNOWN_BUG),
+    Case("known/resent_bucket_operations", 6),
     Case("operations/batch_delete_retry_after_upgrade", 1),
     Case("known/retry_gets_quota_exceeded", 8),
     Case("known/copy_retry_without_source_bucket", 8),
@@ -19,7 +19,7 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/slow_copy_lacks_version_id", 35),
     Case("history/upload_listing_with_nul_key", 22),
     Case("clients/small_wrong_answers", 5),
-    Case("history/marker_deletions_stall_shard", 87, TIMING_BUG),
+    Case("history/marker_deletions_stall_shard", 87),
     Case("history/versions_repeat_common_prefix", 14),
     Case("api/rejected_copy_applied_when_resent", 5),
     Case("api/empty_version_id_deletes", 6),
@@ -31,6 +31,9 @@ from case_runner import KNOWN_BUG, TIMING_BUG, Case, parametrize_cases, run_case
     Case("cluster/retried_completion_lacks_encryption", 6),
     Case("clients/aborted_copy_looks_complete", 25),
     Case("clients/aborted_copy_looks_complete", 25, flags="--chain --kill"),
+    Case("clients/forked_upload_not_applied", 15),
+    Case("clients/forked_copy_gets_stale_error", 10),
+    Case("clients/silent_copy_times_out", 50),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

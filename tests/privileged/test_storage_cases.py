@@ -26,6 +26,8 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("storage/rack_labels_added_together", 45),
     Case("storage/upgrade_on_full_disk", 30),
     Case("storage/bad_sector_says_readable", 40),
+    Case("storage/drain_reencoding_fills_disks", 60),
+    Case("storage/drain_reencoding_fills_disks", 60, flags="--fits"),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

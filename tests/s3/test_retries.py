@@ -133,10 +133,7 @@ def test_retried_bucket_deletion_keeps_a_new_bucket_that_holds_objects(
 
     # The gateway that receives the retry has cached the first bucket's ID.
     assert list_keys(reader, bucket) == []
-    with (
-        drop_first_response(cluster, recreate_bucket, expected_statuses=[204, 409]) as client,
-        expect_error("BucketNotEmpty"),
-    ):
+    with drop_first_response(cluster, recreate_bucket, expected_statuses=[204, 204]) as client:
         client.delete_bucket(Bucket=bucket)
     assert read_object(reader, bucket, "photo") == b"new"
 
@@ -162,3 +159,19 @@ def test_retry_leaves_an_object_of_a_recreated_bucket_unchanged(
         writer.put_object(**target, Body=b"new")
         assert send_raw_request(*request)[0] == status
         assert read_object(writer, bucket, "photo") == b"new"
+
+
+def test_retried_bucket_deletion_gets_its_success_while_the_name_is_free(cluster, bucket):
+    request = (cluster, "DELETE", f"/{bucket}", b"")
+    statuses = [send_raw_request(*request, {"Idempotency-Key": key})[0] for key in "112"]
+    assert statuses == [204, 204, 404]
+
+
+def test_retried_bucket_creation_does_not_undo_a_deletion(cluster, writer, bucket):
+    writer.delete_bucket(Bucket=bucket)
+    request = (cluster, "PUT", f"/{bucket}", b"", {"Idempotency-Key": "1"})
+    assert send_raw_request(*request)[0] == 200
+    writer.delete_bucket(Bucket=bucket)
+    assert send_raw_request(*request)[0] == 200
+    with expect_error("NoSuchBucket"):
+        writer.list_objects_v2(Bucket=bucket)

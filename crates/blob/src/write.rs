@@ -260,10 +260,18 @@ impl ChunkWrite<'_> {
 
 impl<'a> Appends<'a> {
     fn choose_disk(&self, now: Instant) -> Result<&'a DiskTarget, BlobError> {
+        self.choose_disk_beside(&[], now)
+    }
+
+    fn choose_disk_beside(
+        &self,
+        chosen_disks: &[&'a DiskTarget],
+        now: Instant,
+    ) -> Result<&'a DiskTarget, BlobError> {
         let synced_disks = self.synced.iter().flatten().map(|synced| synced.disk);
         let disks = self.in_flight.iter().map(|(_, disk)| disk).chain(synced_disks);
         let occupied_domains: PerFragment<_> = disks
-            .chain(self.write.kept_disks.iter().copied())
+            .chain(self.write.kept_disks.iter().chain(chosen_disks).copied())
             .map(|disk| disk.domain_index)
             .collect();
         let is_eligible = |disk: &DiskTarget| {
@@ -286,9 +294,12 @@ impl<'a> Appends<'a> {
                 .for_each(|(slot, disk)| self.start_append(slot, disk, now));
             return Ok(());
         }
-        for slot in 0..self.synced.len() {
-            self.start_append(slot, self.choose_disk(now)?, now);
+        // Nothing releases the fragments of a chunk that then lacks a disk.
+        let mut disks = PerFragment::new();
+        for _ in 0..self.synced.len() {
+            disks.push(self.choose_disk_beside(&disks, now)?);
         }
+        disks.into_iter().enumerate().for_each(|(slot, disk)| self.start_append(slot, disk, now));
         if joins_run {
             let disk_ids = self.in_flight.iter().map(|(_, disk)| disk.disk_id).collect();
             topology.start_run(self.chooser.set.clone(), disk_ids, now);

@@ -106,13 +106,17 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
             catalog::Command::CreateBucket { .. }
             | catalog::Command::CreateBucketWithoutBlock { .. },
         ) => SpaceLevel::Normal,
-        Command::Catalog(catalog::Command::ChangeBucket { change, .. }) => match change {
+        Command::Catalog(
+            catalog::Command::ChangeBucket { change, .. }
+            | catalog::Command::ChangeBucketOnce { change, .. },
+        ) => match change {
             BucketChange::BeginDeletion
             | BucketChange::DecideDeletion { .. }
             | BucketChange::FinishDeletion => SpaceLevel::Critical,
             BucketChange::SetLifecycleRules(_) => SpaceLevel::Low,
             _ => SpaceLevel::Normal,
         },
+        Command::Catalog(catalog::Command::RecordRequest { .. }) => SpaceLevel::Critical,
         Command::Erasure(crate::erasures::Command::Request(_)) => SpaceLevel::Critical,
         _ => SpaceLevel::Exhausted,
     }

@@ -212,7 +212,7 @@ pub fn read_stored_map(store: &dyn Store) -> io::Result<Option<ClusterMap>> {
     Reader::new(store, CONTROLLER_RAFT_GROUP_ID, meta.generation).get(MAP_KEY)
 }
 
-fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {
+pub(crate) fn load_map(transaction: &Transaction) -> io::Result<ClusterMap> {
     require_map(transaction.get(MAP_KEY)?)
 }
 

@@ -53,6 +53,21 @@ pub trait RowSource {
         Ok(rows)
     }
 
+    /// Like [`Self::find_newest_version_row`], but ignores the rows up to `sequence`.
+    fn find_version_row_above(
+        &self,
+        object: &ObjectKey,
+        sequence: u64,
+    ) -> io::Result<Option<VersionRow>> {
+        let [start, end] = [u64::MAX, sequence].map(|bound| encode_version_key(object, bound));
+        let mut row = None;
+        self.scan_rows(&start, &end, &mut |_, value| {
+            row = Some(codec::decode(value)?);
+            Ok(ScanStep::Stop)
+        })?;
+        Ok(row)
+    }
+
     fn find_newest_version_row(&self, object: &ObjectKey) -> io::Result<Option<VersionRow>> {
         Ok(self.list_version_rows(object, u64::MAX, 1)?.pop())
     }

@@ -25,9 +25,11 @@ struct DomainSpace {
 
 impl DrainSpace {
     /// Omits the disks that are unavailable: their fragments must be rebuilt, with or without space.
+    /// `object_bytes` is a lower bound of the size of all objects.
     pub fn estimate(
         map: &ClusterMap,
         status: &MaintenanceStatus,
+        object_bytes: u64,
         is_drained: impl Fn(DiskId, &DiskEntry) -> bool,
     ) -> Self {
         let get_live_bytes = |disk_id: &DiskId| {
@@ -40,7 +42,7 @@ impl DrainSpace {
         let (sources, targets): (Vec<_>, Vec<_>) = disks.partition(|(disk_id, disk)| {
             disk.state == DiskState::Draining || is_drained(**disk_id, disk)
         });
-        let required_bytes = sources.iter().map(|(disk_id, _)| get_live_bytes(disk_id)).sum();
+        let required_bytes: u64 = sources.iter().map(|(disk_id, _)| get_live_bytes(disk_id)).sum();
 
         let mut domains = BTreeMap::<_, DomainSpace>::new();
         for (disk_id, disk) in targets {
@@ -49,6 +51,12 @@ impl DrainSpace {
             domain.live_bytes += get_live_bytes(disk_id);
             domain.free_bytes += disk.space.free_bytes.saturating_sub(headroom_bytes);
         }
+        // A chunk that is wider than the remaining domains is encoded again, with more overhead.
+        let domain_count = domains.len() as u64;
+        let data_count = domain_count.saturating_sub(map.settings.parity_count.into()).max(1);
+        let growth_bytes = (object_bytes / data_count * domain_count).saturating_sub(total_bytes);
+        let (total_bytes, required_bytes) =
+            (total_bytes + growth_bytes, required_bytes + growth_bytes);
         // A domain holds at most one of a chunk's fragments, however much space it has.
         let max_domain_bytes = total_bytes.div_ceil(u64::from(map.settings.parity_count) + 1);
         let usable_bytes = domains.values().map(|domain| {

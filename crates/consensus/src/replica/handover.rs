@@ -1,14 +1,19 @@
 //! Both sides of [`crate::rejoin::handover`]: leaving a floor before a shutdown, and keeping one.
 
+use std::time::Duration;
+
 use groupstore_types::NodeId;
 use raft::StateRole;
 
 use super::Replica;
+use super::writes::PendingWrite;
 use crate::context::Context;
 use crate::messages::RaftGroupMessage;
 use crate::peers::PeerState;
 use crate::rejoin::Floor;
 use crate::rejoin::handover::HandoverMessage;
+
+const STUCK_WRITE_DURATION: Duration = Duration::from_secs(2);
 
 /// `custodian_id` is final once `is_silent` is set, so only one peer ever receives the floor.
 pub struct Handover {
@@ -47,6 +52,12 @@ impl Replica {
     /// Sends the next request of a stopping replica. Returns false once the floor is stored, or no
     /// running peer can store it.
     pub fn continue_handover(&mut self, context: &mut Context) -> bool {
+        // This process may have claimed the previous floor, and has none to leave until it has rejoined.
+        if self.is_rejoining() && self.is_handover_incomplete() {
+            let mut peers =
+                self.log().membership.voters.iter().filter(|id| **id != context.node_id);
+            return peers.any(|id| context.peers.get(*id).is_none_or(|peer| !peer.is_disconnected));
+        }
         let custodians = self.list_custodians(context);
         let custodian_id = match self.handover {
             Some(Handover { custodian_id, is_silent: true, is_stored }) => {
@@ -117,7 +128,8 @@ impl Replica {
         }
     }
 
-    /// Returns the floor once the log is synced. Until then the request is repeated.
+    /// Returns the floor once the log is synced, or its disk is stuck. Until then the request is
+    /// repeated. A floor above the synced log is safe, but only a peer's log may reach it.
     fn stop_voting(&mut self, context: &Context, sender_id: NodeId) -> Option<Floor> {
         let is_allowed = self.leader_term.is_none() && self.can_hand_over(context, sender_id);
         let handover = self.handover.as_mut()?;
@@ -129,7 +141,8 @@ impl Replica {
         if raft.state != StateRole::Follower {
             raft.become_follower(raft.term, raft::INVALID_ID);
         }
-        let is_synced = self.pending_writes.is_empty() && !self.node.has_ready();
-        is_synced.then(|| Floor { term: self.node.raft.term, last_entry: self.get_last_entry() })
+        let is_stuck = |write: &PendingWrite| write.started_at.elapsed() >= STUCK_WRITE_DURATION;
+        let is_final = self.pending_writes.front().is_none_or(is_stuck) && !self.node.has_ready();
+        is_final.then(|| Floor { term: self.node.raft.term, last_entry: self.get_last_entry() })
     }
 }

@@ -163,7 +163,7 @@ impl SharedLog {
     /// Reads a sealed file, and fails unless every record up to `last_offset` is intact.
     pub async fn verify_file(&self, file_id: u64, last_offset: u64) -> io::Result<()> {
         let name = format_file_name(file_id, EXTENSION);
-        let mut scanner = Scanner::new(self.disk.open_file(&name).await?, file_id);
+        let mut scanner = Scanner::new(self.disk.open_direct_file(&name).await?, file_id);
         let mut is_complete = false;
         let mut paused_offset = 0;
         while let Some(record) = scanner.read_next().await? {

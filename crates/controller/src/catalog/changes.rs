@@ -48,12 +48,16 @@ pub(super) fn find_changed_row(command: &Command) -> Option<RowName> {
     match command {
         Command::CreateBucket { name }
         | Command::CreateBucketWithoutBlock { name }
-        | Command::ChangeBucket { name, .. } => Some(RowName::Bucket(name.clone())),
+        | Command::ChangeBucket { name, .. }
+        | Command::ChangeBucketOnce { name, .. } => Some(RowName::Bucket(name.clone())),
         Command::CreateKey(key) => Some(RowName::AccessKey(key.credential.access_key.clone())),
         Command::ExpireKey { access_key, .. } | Command::ExpireKeyAfter { access_key, .. } => {
             Some(RowName::AccessKey(access_key.clone()))
         }
-        Command::AddDataKey { .. } | Command::ReplaceFeeds { .. } | Command::TrackChanges => None,
+        Command::AddDataKey { .. }
+        | Command::ReplaceFeeds { .. }
+        | Command::RecordRequest { .. }
+        | Command::TrackChanges => None,
     }
 }
 

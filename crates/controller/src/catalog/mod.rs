@@ -11,6 +11,8 @@
 //! | `f` | [`FeedDocument`] |
 //! | `g`, slot | a recent change: its version and [`RowName`] |
 //! | `h` | the version after which changes are recorded |
+//! | `i`, request ID | [`RequestOutcome`] |
+//! | `j`, elapsed time, request ID | the request ID, in the order of expiry |
 //! | `k`, access key | [`AccessKey`] |
 
 mod buckets;
@@ -19,6 +21,7 @@ mod data_keys;
 mod feeds;
 mod keys;
 mod lifecycle;
+mod requests;
 mod witness;
 
 use std::io;
@@ -29,9 +32,10 @@ pub use data_keys::{DataKeyEntry, DataKeyPurpose, generate_data_key};
 pub use feeds::FeedDocument;
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Reader, Transaction};
-use groupstore_types::{BucketId, DataKey, codec};
+use groupstore_types::{BucketId, DataKey, RequestId, codec};
 pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_root_key};
 pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
+pub use requests::RequestOutcome;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use witness::{CACHE_LEASE, PropagationError, WITNESS_POLL_INTERVAL, start_witness};
@@ -63,10 +67,17 @@ pub enum Command {
     CreateBucketWithoutBlock { name: String },
     /// Makes every later command record the row that it changes. Returns `()`.
     TrackChanges,
+    /// Like `ChangeBucket`, unless `request_id` has a record. Returns
+    /// `Result<Option<Bucket>, RequestOutcome>`.
+    ChangeBucketOnce { request_id: RequestId, name: String, id: BucketId, change: BucketChange },
+    /// Returns the [`RequestOutcome`] that was recorded first.
+    RecordRequest { request_id: RequestId, outcome: RequestOutcome },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Query {
+    /// Returns `Option<RequestOutcome>`.
+    FindRequest(RequestId),
     /// Returns `u64`.
     GetVersion,
     /// Returns the version and `Option<Bucket>`.
@@ -135,6 +146,9 @@ fn list_rows<T: DeserializeOwned, U>(
 pub(crate) fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     let Counters { version, .. } = reader.get(COUNTERS_KEY)?.unwrap_or_default();
     Ok(match query {
+        Query::FindRequest(id) => {
+            encode_success(reader.get::<RequestOutcome>(&requests::encode_row_key(id))?)
+        }
         Query::GetVersion => encode_success(version),
         Query::ListChanges { after_version } => {
             encode_success(changes::list_changes(reader, version, after_version)?)
@@ -196,6 +210,21 @@ pub(crate) fn apply_command(
         }
         Command::ChangeBucket { name, id, change } => {
             encode_success(buckets::change_bucket(transaction, &mut counters, &name, id, change)?)
+        }
+        Command::ChangeBucketOnce { request_id, name, id, change } => {
+            let apply_change = |transaction: &mut Transaction, change| {
+                buckets::change_bucket(transaction, &mut counters, &name, id, change)
+            };
+            encode_success(requests::change_once(
+                transaction,
+                time,
+                request_id,
+                change,
+                apply_change,
+            )?)
+        }
+        Command::RecordRequest { request_id, outcome } => {
+            encode_success(requests::record_request(transaction, time, request_id, outcome)?)
         }
         Command::CreateKey(key) => encode_success(keys::create_key(transaction, key)?),
         Command::ExpireKey { access_key, expires_unix_ms } => {

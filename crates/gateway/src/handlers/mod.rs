@@ -11,6 +11,7 @@ mod objects;
 mod origin;
 mod undelete;
 
+pub use buckets::answer_repeated_deletion;
 use futures::future::BoxFuture;
 use groupstore_http1::Response;
 use groupstore_runtime::Prefetched;

@@ -39,7 +39,7 @@ pub use renewal::RenewableAuthorization;
 pub use request::{Request, Upload};
 use response::create_error_response;
 
-use crate::handlers::dispatch_request;
+use crate::handlers::{answer_repeated_deletion, dispatch_request};
 use crate::server::RequestRecord;
 
 #[derive(Clone)]
@@ -155,7 +155,15 @@ impl Service {
                 result => result,
             }
         };
-        let result = result.await;
+        let result = match result.await {
+            Err(error)
+                if request.operation == Operation::DeleteBucket
+                    && error.code() == ErrorCode::NoSuchBucket =>
+            {
+                Box::pin(answer_repeated_deletion(self, &request, error)).await
+            }
+            result => result,
+        };
         *used_bucket = request.bucket;
         result
     }

@@ -156,11 +156,8 @@ impl<'a> Request<'a> {
         self.create_write_for_key(service, &self.head.key)
     }
 
-    pub fn create_write_for_key(
-        &self,
-        service: &Service,
-        key: &str,
-    ) -> RequestResult<WriteRequest> {
+    /// `key` is empty for an operation on the bucket.
+    pub fn create_token(&self, service: &Service, key: &str) -> RequestResult<RequestToken> {
         let proof = self.caller.proof.as_ref();
         // Another site must be able to fence a write that it sent with its previous access key.
         let owner = match self.get_source().get_origin() {
@@ -181,6 +178,15 @@ impl<'a> Request<'a> {
                 RequestToken::Invocation { id: scope_id(&id), attempt: attempt.unwrap_or_default() }
             }
         };
+        Ok(token)
+    }
+
+    pub fn create_write_for_key(
+        &self,
+        service: &Service,
+        key: &str,
+    ) -> RequestResult<WriteRequest> {
+        let token = self.create_token(service, key)?;
         let object = ObjectKey { bucket_id: self.get_bucket().id, key: key.into() };
         Ok(WriteRequest {
             customer_key: self.encryption.customer_key.clone(),

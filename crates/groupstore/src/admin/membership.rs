@@ -210,8 +210,15 @@ impl DrainScope {
             map = controller.refresh_map(deadline).await?;
         }
         let status = fetch_status(controller, &map, Instant::now() + STATUS_TIMEOUT).await;
+        // Without the usage, the estimate omits the growth of chunks that are encoded again.
+        let usage =
+            controller.create_index_client(&map).fetch_usage(Instant::now() + STATUS_TIMEOUT).await;
+        let object_bytes =
+            usage.iter().flatten().flatten().map(|(_, usage)| usage.byte_count).sum();
         let DrainSpace { required_bytes, available_bytes } =
-            DrainSpace::estimate(&map, &status, |disk_id, disk| self.contains_disk(disk_id, disk));
+            DrainSpace::estimate(&map, &status, object_bytes, |disk_id, disk| {
+                self.contains_disk(disk_id, disk)
+            });
         ensure!(
             required_bytes <= available_bytes,
             "the drain would move {}, but the other disks have space for {}; add disks or delete \

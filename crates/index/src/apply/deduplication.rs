@@ -7,6 +7,7 @@ use std::io;
 
 use groupstore_types::ObjectKey;
 
+use super::mutations::check_conditions;
 use super::versions::OpenKey;
 use super::{Applier, ApplyError, ApplyResult};
 use crate::duplicates::{Alias, RequestHistory, create_retry_alias, find_history};
@@ -58,7 +59,7 @@ impl Applier<'_, '_> {
                     self.record_duplicate_retry(current, request, alias)?;
                 }
                 if request.format_5.is_some_and(|options| options.may_share_id)
-                    && !self.is_outcome_current(&key, &mutation, &outcome)?
+                    && !self.is_outcome_current(&key, conditions, &mutation, &outcome)?
                 {
                     return Err(Rejection::AmbiguousDuplicate.into());
                 }
@@ -69,6 +70,9 @@ impl Applier<'_, '_> {
         self.check_bucket(object.bucket_id)?;
         if let Some(content) = mutation.get_new_content() {
             self.check_new_content(&key, content)?;
+        }
+        if request.format_5.is_some() && matches!(mutation, Mutation::DeleteVersion(_)) {
+            self.enable_marker_hints()?;
         }
         let written_row_count = self.transaction.count_written_rows();
         let result = self.apply_mutation(&mut key, request, conditions, mutation);
@@ -106,17 +110,40 @@ impl Applier<'_, '_> {
     fn is_outcome_current(
         &self,
         key: &OpenKey,
+        conditions: &[Condition],
         mutation: &Mutation,
         outcome: &Outcome,
     ) -> io::Result<bool> {
         let version = self.find_version(key, mutation.get_version_id())?;
-        let stored = version.as_ref().and_then(VersionRow::as_object).map(|row| &row.value);
+        let row = version.as_ref().and_then(VersionRow::as_object);
+        let stored = row.map(|row| &row.value);
         Ok(match (mutation, outcome) {
             // The gateway reports the deletion of an absent key as a success.
             (Mutation::Delete | Mutation::DeleteVersion(_), Ok(_) | Err(Rejection::NoSuchKey)) => {
                 version.is_none()
             }
-            (_, Err(_)) => true,
+            (_, Err(Rejection::RequestIdReused)) => true,
+            (Mutation::Reject(rejection), Err(recorded)) if rejection == recorded => true,
+            (_, Err(recorded)) => match (check_conditions(conditions, row), recorded) {
+                (Err(error), _) => {
+                    matches!(error, ApplyError::Rejected(rejection) if rejection == *recorded)
+                }
+                (_, Rejection::PreconditionFailed) => false,
+                (_, Rejection::NoSuchUpload) => true,
+                // The error concerned the source of a copy, which has been read since.
+                _ if matches!(
+                    mutation,
+                    Mutation::Put(_) | Mutation::PutPart(_) | Mutation::Reject(_)
+                ) =>
+                {
+                    false
+                }
+                (_, Rejection::NoSuchKey) => row.is_none(),
+                _ => true,
+            },
+            (Mutation::CompleteUpload(completion), _) => row.is_some_and(|row| {
+                row.is_completion_of(completion.upload_id, completion.value.digest.etag)
+            }),
             (_, Ok(Receipt::UploadCreated(upload_id))) => {
                 let row_key = encode_upload_key(key.object, *upload_id);
                 self.transaction.get::<UploadRow>(&row_key)?.is_some()
@@ -140,7 +167,6 @@ impl Applier<'_, '_> {
             // These name an upload, whose ID no later upload has.
             (
                 Mutation::PutPart(_)
-                | Mutation::CompleteUpload(_)
                 | Mutation::AbortUpload(_)
                 | Mutation::Confirm(_)
                 | Mutation::Reject(Rejection::NoSuchUpload),

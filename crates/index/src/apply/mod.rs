@@ -5,6 +5,7 @@ mod cleanup;
 mod deduplication;
 mod deletions;
 mod erasure;
+mod marker_hints;
 mod mutations;
 mod part_usage;
 mod timestamps;

@@ -6,6 +6,7 @@ use std::io;
 use groupstore_types::{ObjectKey, VersionId, Versioning};
 
 use super::Applier;
+use super::marker_hints::MarkerHint;
 use crate::keys::{FORMAT_KEY, encode_null_version_key, encode_object_key, encode_version_key};
 use crate::rows::{Content, DeleteMarker, ObjectRow, Version, VersionRow};
 use crate::versions::RowSource;
@@ -145,29 +146,49 @@ impl Applier<'_, '_> {
             self.release_content(key.object, &row)?;
             // Starting at this sequence skips the tombstones of newer versions.
             if let Some(Version { sequence, .. }) = row.version {
-                self.promote_version(key, sequence)?;
+                self.promote_version(key, sequence, None)?;
             }
             return Ok(Some(VersionRow::Object(row)));
         }
         let Some(row) = self.transaction.find_version_row(key.object, version_id)? else {
             return Ok(None);
         };
+        let may_be_latest = key.current.is_none() && row.as_object().is_none();
+        let hint = if may_be_latest { self.find_marker_hint(key.object)? } else { None };
         self.destroy_version_row(key.object, &row)?;
-        if key.current.is_none() && row.as_object().is_none() {
-            self.promote_version(key, u64::MAX)?;
+        if may_be_latest {
+            self.promote_version(key, u64::MAX, hint)?;
         }
         Ok(Some(row))
     }
 
     /// Moves the newest version row, which is not above `max_sequence`, to the vacant object row.
     /// A delete marker stays where it is.
-    fn promote_version(&mut self, key: &mut OpenKey, max_sequence: u64) -> io::Result<()> {
+    fn promote_version(
+        &mut self,
+        key: &mut OpenKey,
+        max_sequence: u64,
+        hint: Option<MarkerHint>,
+    ) -> io::Result<()> {
         assert!(key.current.is_none(), "a promotion would overwrite the current version");
         let bucket = self.buckets.load_bucket(self.transaction, key.object.bucket_id)?;
         if bucket.usage.noncurrent_count == 0 {
             return Ok(());
         }
+        let last_sequence = bucket.last_sequence;
+        let max_sequence = match hint {
+            Some(hint) => {
+                (self.transaction.find_version_row_above(key.object, hint.last_sequence)?)
+                    .map_or(hint.sequence, |row| row.get_version().sequence)
+            }
+            None => max_sequence,
+        };
         let newest = self.transaction.list_version_rows(key.object, max_sequence, 1)?.pop();
+        if let Some(VersionRow::DeleteMarker(marker)) = &newest {
+            let bucket_id = key.object.bucket_id;
+            let sequence = marker.version.sequence;
+            self.replace_marker_hint(hint, MarkerHint { bucket_id, sequence, last_sequence })?;
+        }
         if let Some(row @ VersionRow::Object(_)) = newest {
             self.delete_version_row(key.object, &row)?;
             let mut row = row.into_object();

@@ -5,11 +5,13 @@
 //! with a stale ID never reports absence. The cleanup worker resumes an interrupted deletion.
 
 use futures::future::{join_all, try_join_all};
-use groupstore_controller::catalog::{Bucket, BucketChange, BucketSettings, Deletion};
+use groupstore_controller::catalog::{
+    Bucket, BucketChange, BucketSettings, Deletion, RequestOutcome,
+};
 use groupstore_index::protocol::{Command, ListPage, ListQuery, Rejection};
 use groupstore_index::queries::ListBucketFences;
 use groupstore_index::rows::{BucketState, VersionSummary};
-use groupstore_types::BucketId;
+use groupstore_types::{BucketId, RequestId};
 
 use crate::{Catalog, GatewayError, ObjectStore, RequestContext};
 
@@ -17,6 +19,17 @@ use crate::{Catalog, GatewayError, ObjectStore, RequestContext};
 pub enum DeletionResult {
     Deleted,
     NotEmpty,
+    /// Another attempt of the request deleted the bucket that had the name then.
+    Duplicate,
+}
+
+impl From<RequestOutcome> for DeletionResult {
+    fn from(outcome: RequestOutcome) -> Self {
+        match outcome {
+            RequestOutcome::Applied => Self::Duplicate,
+            RequestOutcome::BucketNotEmpty => Self::NotEmpty,
+        }
+    }
 }
 
 impl ObjectStore {
@@ -41,13 +54,20 @@ impl ObjectStore {
         context: &RequestContext,
         catalog: &Catalog,
         name: &str,
+        request_id: RequestId,
     ) -> Result<DeletionResult, GatewayError> {
         let id = catalog.fetch_bucket(context, name).await?.ok_or(Rejection::BucketDeleted)?.id;
         // A fence refuses writes, so a bucket that has objects must not get one.
         if !self.is_bucket_empty(context, id).await? {
-            return Ok(DeletionResult::NotEmpty);
+            let outcome = RequestOutcome::BucketNotEmpty;
+            return Ok(catalog.record_request(context, request_id, outcome).await?.into());
         }
-        let bucket = catalog.change_bucket(context, name, id, BucketChange::BeginDeletion).await?;
+        let change_once =
+            |change| catalog.change_bucket_once(context, request_id, name, id, change);
+        let bucket = match change_once(BucketChange::BeginDeletion).await? {
+            Ok(bucket) => bucket,
+            Err(outcome) => return Ok(outcome.into()),
+        };
         let Some(Deletion::Tentative { attempt }) = bucket.and_then(|bucket| bucket.deletion)
         else {
             return Err(Rejection::BucketDeleted.into());
@@ -62,30 +82,37 @@ impl ObjectStore {
             self.is_bucket_empty(context, id).await
         };
         let is_empty = fence_and_check.await;
-        if self
-            .decide_deletion(context, catalog, name, id, attempt, matches!(is_empty, Ok(true)))
-            .await?
-        {
+        let decision = match is_empty {
+            Ok(true) => change_once(BucketChange::DecideDeletion { attempt, is_empty: true })
+                .await?
+                .map(drop),
+            _ => Ok(()),
+        };
+        let is_deleted = self.end_attempt(context, catalog, name, id, attempt).await?;
+        if let Err(outcome) = decision {
+            Ok(outcome.into())
+        } else if is_deleted {
+            catalog.record_request(context, request_id, RequestOutcome::Applied).await?;
             Ok(DeletionResult::Deleted)
         } else if is_empty? {
             // Another attempt superseded this one.
             Err(Rejection::BucketFenced.into())
         } else {
-            Ok(DeletionResult::NotEmpty)
+            let outcome = RequestOutcome::BucketNotEmpty;
+            Ok(catalog.record_request(context, request_id, outcome).await?.into())
         }
     }
 
-    /// Ends `attempt`, and returns whether the bucket is deleted.
-    async fn decide_deletion(
+    /// Cancels `attempt` unless it has committed, and returns whether the bucket is deleted.
+    async fn end_attempt(
         &self,
         context: &RequestContext,
         catalog: &Catalog,
         name: &str,
         id: BucketId,
         attempt: u32,
-        is_empty: bool,
     ) -> Result<bool, GatewayError> {
-        let change = BucketChange::DecideDeletion { attempt, is_empty };
+        let change = BucketChange::DecideDeletion { attempt, is_empty: false };
         let bucket = catalog.change_bucket(context, name, id, change).await?;
         let is_deleted = bucket.is_none_or(|bucket| bucket.deletion == Some(Deletion::Committed));
         if is_deleted {
@@ -157,7 +184,7 @@ impl ObjectStore {
                     self.finish_deletion(context, catalog, name, id).await?
                 }
                 Some(Deletion::Tentative { attempt }) if stalled_attempts.contains(&attempt) => {
-                    self.decide_deletion(context, catalog, name, id, attempt, false).await?;
+                    self.end_attempt(context, catalog, name, id, attempt).await?;
                 }
                 Some(Deletion::Tentative { attempt }) => tentative_attempts.push(attempt),
             }

@@ -186,6 +186,7 @@ impl ObjectStore {
         // Another process's success answers this request only if it copied the same bytes.
         if (options.part.is_some() || !request.token.may_share_id())
             && let Some(outcome) = self.find_outcome(context, &request.object, identity).await?
+            && (outcome.is_ok() || !request.token.may_share_id())
         {
             return Ok(outcome?);
         }

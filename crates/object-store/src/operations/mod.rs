@@ -3,6 +3,7 @@
 //! Invariant: the response to a mutation is the outcome that its shard recorded for the request
 //! ID, also when the gateway itself found the reason to refuse it.
 
+mod bucket_requests;
 mod buckets;
 mod copy;
 mod encryption;

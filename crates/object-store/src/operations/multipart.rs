@@ -196,7 +196,14 @@ impl ObjectStore {
                 if let Some(outcome) =
                     self.find_original_outcome(context, object, full_identity).await?
                 {
-                    return extract_summary(outcome?, &cipher);
+                    let receipt = outcome?;
+                    // Forked processes share an upload too, and this may be the second one's completion.
+                    let find =
+                        self.find_completed(context, object, &completion, customer_key.as_ref());
+                    if request.token.may_share_id() && find.await?.is_none() {
+                        return Err(Rejection::AmbiguousDuplicate.into());
+                    }
+                    return extract_summary(receipt, &cipher);
                 }
                 match self
                     .find_completed(context, object, &completion, customer_key.as_ref())

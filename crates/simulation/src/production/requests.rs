@@ -104,7 +104,12 @@ impl Gateway {
 
     pub async fn delete_bucket(self) -> anyhow::Result<()> {
         let context = &RequestContext::start_now();
-        Ok(self.objects.delete_bucket(context, &self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
+        let request_id = groupstore_types::RequestId(self.objects.environment().generate_bytes());
+        Ok(self
+            .objects
+            .delete_bucket(context, &self.catalog, EPHEMERAL_BUCKET, request_id)
+            .await
+            .map(drop)?)
     }
 
     async fn resolve_key(

@@ -52,11 +52,8 @@ pub async fn put_bucket_lifecycle(
     if !matches!(minimum_size, None | Some(DEFAULT_MINIMUM_SIZE | "varies_by_storage_class")) {
         Err(s3_error!(InvalidArgument, "The value of {MINIMUM_SIZE_HEADER} is unknown."))?;
     }
-    let settings = &request.fetch_bucket(service).await?.settings;
-    if settings.transition_minimum_size.as_deref() != minimum_size {
-        let change = BucketChange::SetTransitionMinimumSize(minimum_size.map(String::from));
-        configure_bucket(service, request, change, StatusCode::OK).await?;
-    }
+    let change = BucketChange::SetTransitionMinimumSize(minimum_size.map(String::from));
+    configure_bucket(service, request, change, StatusCode::OK).await?;
     let change = BucketChange::SetLifecycleRules(rules);
     let mut response = configure_bucket(service, request, change, StatusCode::OK).await?;
     insert_minimum_size(&mut response, minimum_size);

@@ -10,27 +10,50 @@ pub mod versioning;
 
 use std::sync::Arc;
 
-use groupstore_controller::catalog::{BucketChange, Deletion};
+use groupstore_controller::catalog::{BucketChange, Deletion, RequestOutcome};
 use groupstore_http1::Response;
-use groupstore_object_store::DeletionResult;
+use groupstore_object_store::{DeletionResult, RequestToken, compute_digest};
 use groupstore_s3_protocol::attributes::{MAX_BUCKET_TAG_COUNT, parse_acl, parse_tag_set};
 use groupstore_s3_protocol::headers::{format_header_value, insert_header};
 use groupstore_s3_protocol::policy::RequestOption;
 use groupstore_s3_protocol::xml::Element;
 use groupstore_s3_protocol::{S3Result, s3_error};
-use groupstore_types::codec;
 use groupstore_types::object::{CannedAcl, Tags};
+use groupstore_types::{RequestId, codec};
 use http::{StatusCode, header};
 
 use crate::pipeline::response::{
     create_empty_response, create_xml_response, write_owner, write_time,
 };
 use crate::pipeline::{
-    OptionTarget, Request, RequestResult, Service, create_denial, require_bucket,
+    OptionTarget, Request, RequestError, RequestResult, Service, create_denial, require_bucket,
 };
 
 const MAX_BUCKETS_PER_PAGE: usize = 10_000;
 const MAX_CONFIGURATION_BYTES: usize = 256 << 10;
+
+/// The ID under which the controller records `step` of the request. It covers the request's content.
+fn derive_request_id(
+    service: &Service,
+    request: &Request,
+    step: impl serde::Serialize,
+) -> RequestResult<RequestId> {
+    let (RequestToken::Exact(id)
+    | RequestToken::Invocation { id, .. }
+    | RequestToken::Generated { id, .. }) = request.create_token(service, "")?;
+    Ok(RequestId(compute_digest(&(id, request.operation.get_name(), request.get_document(), step))))
+}
+
+/// Refuses a duplicate that may be the request of another process, because it was not applied.
+fn check_duplicate(service: &Service, request: &Request) -> RequestResult {
+    if request.create_token(service, "")?.may_share_id() {
+        Err(s3_error!(
+            OperationAborted,
+            "An identical request with this invocation ID was applied, so this one was not."
+        ))?;
+    }
+    Ok(())
+}
 
 /// Applies `change` to the request's bucket. This gateway uses the result at once.
 pub async fn configure_bucket(
@@ -43,9 +66,17 @@ pub async fn configure_bucket(
         Err(s3_error!(InvalidRequest, "The rules exceed {MAX_CONFIGURATION_BYTES} bytes."))?;
     }
     let bucket = request.fetch_bucket(service).await?;
-    require_bucket(
-        service.catalog.change_bucket(request.context, &bucket.name, bucket.id, change).await?,
-    )?;
+    let is_preliminary = matches!(change, BucketChange::SetTransitionMinimumSize(_));
+    let acl = request.head.headers.get("x-amz-acl").map(|value| value.as_bytes());
+    let request_id = derive_request_id(service, request, (is_preliminary, acl))?;
+    let catalog = &service.catalog;
+    match catalog
+        .change_bucket_once(request.context, request_id, &bucket.name, bucket.id, change)
+        .await?
+    {
+        Ok(bucket) => drop(require_bucket(bucket)?),
+        Err(_) => check_duplicate(service, request)?,
+    }
     service.catalog.fetch_bucket(request.context, &bucket.name).await?;
     Ok(create_empty_response(status))
 }
@@ -86,7 +117,10 @@ pub async fn create_bucket(
         (!tags.is_empty()).then_some((RequestOption::SetBucketTags, BucketChange::SetTags(tags))),
     );
     let is_admin = request.caller.is_admin();
-    if is_admin {
+    let request_id = derive_request_id(service, request, acl)?;
+    let is_duplicate =
+        is_admin && service.catalog.find_request(request.context, request_id).await?.is_some();
+    if is_admin && !is_duplicate {
         let bucket = service.objects.create_bucket(request.context, &service.catalog, name).await?;
         service.check_new_acl(Some(&bucket), acl)?;
         let bucket = Arc::new(bucket);
@@ -97,9 +131,16 @@ pub async fn create_bucket(
         for (_, change) in changes.drain(..) {
             service.catalog.change_bucket(request.context, name, bucket.id, change).await?;
         }
+        service
+            .catalog
+            .record_request(request.context, request_id, RequestOutcome::Applied)
+            .await?;
     }
     // The lookup also replaces a cached bucket of the same name.
     let exists = service.catalog.fetch_bucket(request.context, name).await?.is_some();
+    if is_duplicate && !(exists && changes.is_empty()) {
+        check_duplicate(service, request)?;
+    }
     if !(is_admin || exists && changes.is_empty()) {
         return Err(create_denial().into());
     }
@@ -115,9 +156,29 @@ pub async fn delete_bucket(
     // The policy of the bucket that has the name now decides, and not that of a cached one.
     let bucket = service.fetch_bucket(request.context, &request.head.bucket).await?;
     service.check_access(request, request.operation, &bucket, "")?;
-    match service.objects.delete_bucket(request.context, &service.catalog, &bucket.name).await? {
-        DeletionResult::Deleted => Ok(create_empty_response(StatusCode::NO_CONTENT)),
+    let request_id = derive_request_id(service, request, ())?;
+    match service
+        .objects
+        .delete_bucket(request.context, &service.catalog, &bucket.name, request_id)
+        .await?
+    {
+        DeletionResult::Deleted => {}
+        DeletionResult::Duplicate => check_duplicate(service, request)?,
         DeletionResult::NotEmpty => Err(s3_error!(BucketNotEmpty, "The bucket is not empty."))?,
+    }
+    Ok(create_empty_response(StatusCode::NO_CONTENT))
+}
+
+/// Answers a DeleteBucket whose bucket does not exist, which its own earlier attempt may have deleted.
+pub async fn answer_repeated_deletion(
+    service: &Service,
+    request: &Request<'_>,
+    error: RequestError,
+) -> RequestResult<Response> {
+    let request_id = derive_request_id(service, request, ())?;
+    match service.catalog.find_request(request.context, request_id).await? {
+        Some(RequestOutcome::Applied) => Ok(create_empty_response(StatusCode::NO_CONTENT)),
+        _ => Err(error),
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use groupstore_controller::catalog::RequestOutcome;
 use groupstore_feed::{
     EventFilter, LISTENER_SLOTS, NotificationRule, SubscriptionError, SubscriptionKind,
     Subscriptions, TARGET_ARN_PREFIX, WatchItem, Watcher, is_event_name,
@@ -16,6 +17,7 @@ use serde_json::json;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use super::{check_duplicate, derive_request_id};
 use crate::pipeline::response::{create_typed_response, create_xml_response};
 use crate::pipeline::{RenewableAuthorization, Request, RequestError, RequestResult, Service};
 
@@ -114,7 +116,16 @@ pub async fn put_notification(
     let rules = Element::parse(request.get_document(), &["NotificationConfiguration"])?
         .read_children(parse_rules)?;
     let bucket = request.fetch_bucket(service).await?;
-    create_subscriptions(service, request).set_notifications(&bucket, &rules).await?;
+    let request_id = derive_request_id(service, request, ())?;
+    if service.catalog.find_request(request.context, request_id).await?.is_some() {
+        check_duplicate(service, request)?;
+    } else {
+        create_subscriptions(service, request).set_notifications(&bucket, &rules).await?;
+        service
+            .catalog
+            .record_request(request.context, request_id, RequestOutcome::Applied)
+            .await?;
+    }
     Ok(Response::default())
 }
 

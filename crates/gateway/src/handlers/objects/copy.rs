@@ -16,7 +16,7 @@ use groupstore_s3_protocol::conditions::{
 };
 use groupstore_s3_protocol::headers::get_text;
 use groupstore_s3_protocol::policy::RequestOption;
-use groupstore_s3_protocol::request_id::is_cpp_sdk;
+use groupstore_s3_protocol::request_id::{is_cpp_sdk, is_retry};
 use groupstore_s3_protocol::versions::{insert_new_version_id, insert_source_version_id};
 use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
@@ -113,8 +113,9 @@ fn choose_head_deadline(request: &Request, source_bucket: &Bucket) -> Instant {
     let has_version_ids = [source_bucket, request.get_bucket()]
         .iter()
         .any(|bucket| bucket.settings.versioning != Versioning::Unversioned);
-    // The C++ SDK gives up after 3 s without a byte.
-    let can_wait = has_version_ids && !is_cpp_sdk(&request.head.headers);
+    // The C++ SDK gives up after 3 s without a byte, and any retry may follow such a timeout.
+    let headers = &request.head.headers;
+    let can_wait = has_version_ids && !is_cpp_sdk(headers) && !is_retry(headers);
     let delay = if can_wait { VERSIONED_HEAD_DELAY } else { Duration::ZERO };
     request.context.get_deadline() + delay
 }
