@@ -202,3 +202,23 @@ def test_refusals_keep_the_connection_and_are_spaced(tmp_path):
                 refusal_count += b"SlowDown" in response.read()
                 assert response.status in (200, 503) and not response.will_close
             assert time.monotonic() - start >= 0.5
+
+
+def test_distant_clients_beyond_the_connection_limit_get_slow_down(tmp_path):
+    with start_cluster(tmp_path) as (cluster, client), contextlib.ExitStack() as stack:
+        # This allows 116 connections without a slot, of which 58 wait for one.
+        restart_gateway(cluster, client, prefix=["prlimit", "--nofile=1024"])
+        upload_head = format_head(client, "PUT", "key", 10, "Expect: 100-continue\r\n")
+        while True:
+            connection = stack.enter_context(open_connection(client))
+            connection.sendall(upload_head)
+            if not connection.recv(25).startswith(b"HTTP/1.1 100"):
+                break
+            connection.sendall(b"x")
+        head = format_head(client, "GET", "absent")
+        connections = [stack.enter_context(open_connection(client)) for _ in range(100)]
+        time.sleep(0.3)
+        for connection in connections:
+            connection.sendall(head)
+        statuses = {receive_response(connection).status for connection in connections}
+        assert statuses - {404} == {503}

@@ -11,8 +11,8 @@ use std::time::Duration;
 use groupstore_http1::{Slot, SlotTable, WaitKind};
 use groupstore_runtime::metrics::{get_event_counter, get_state_gauge};
 use groupstore_runtime::warn_rate_limited;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Capacity;
 
@@ -27,7 +27,8 @@ const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a refused client has to read the refusal.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replaces it in the second half of the overflow, so that the listener's backlog keeps moving.
+/// Replaces it for the oldest connection in the second half of the overflow while another connection
+/// needs its permit, so that the listener's backlog keeps moving.
 const SHORT_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At shutdown, busy clients get this long to see `Connection: close` before idle connections are
 /// closed, which could race with their next request.
@@ -39,7 +40,7 @@ const SHUTDOWN_HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct OverflowPermit {
     _permit: OwnedSemaphorePermit,
     slot_timeout: Duration,
-    pub refusal_timeout: Duration,
+    min_refusal_duration: Duration,
 }
 
 pub struct ConnectionLimits {
@@ -48,6 +49,8 @@ pub struct ConnectionLimits {
     waiting_permits: Arc<Semaphore>,
     /// Bound the further connections, which are refused at once.
     refusal_permits: Arc<Semaphore>,
+    /// Each notification ends the oldest refusal that has had its minimum duration.
+    permit_demand: Notify,
     waiting_count: AtomicUsize,
     is_draining: AtomicBool,
     stall_timeout: Duration,
@@ -60,6 +63,7 @@ impl ConnectionLimits {
             slots: SlotTable::new(capacity.connection_count),
             waiting_permits: create_permits(),
             refusal_permits: create_permits(),
+            permit_demand: Notify::new(),
             waiting_count: 0.into(),
             is_draining: false.into(),
             stall_timeout,
@@ -72,7 +76,11 @@ impl ConnectionLimits {
 
     /// Waits for at most [`SHORT_REFUSAL_TIMEOUT`].
     pub async fn acquire_overflow_permit(&self) -> OverflowPermit {
-        let (permit, slot_timeout, refusal_timeout) = tokio::select! {
+        if self.waiting_permits.available_permits() + self.refusal_permits.available_permits() == 0
+        {
+            self.permit_demand.notify_one();
+        }
+        let (permit, slot_timeout, min_refusal_duration) = tokio::select! {
             biased;
             permit = self.waiting_permits.clone().acquire_owned() => {
                 (permit, SLOT_TIMEOUT, REFUSAL_TIMEOUT)
@@ -82,7 +90,16 @@ impl ConnectionLimits {
             }
         };
         let _permit = permit.expect("the semaphore is never closed");
-        OverflowPermit { _permit, slot_timeout, refusal_timeout }
+        OverflowPermit { _permit, slot_timeout, min_refusal_duration }
+    }
+
+    /// Returns when a connection that is being refused must be closed.
+    pub async fn wait_for_refusal_timeout(&self, permit: &OverflowPermit) {
+        let deadline = Instant::now() + REFUSAL_TIMEOUT;
+        sleep(permit.min_refusal_duration).await;
+        if Instant::now() < deadline {
+            drop(timeout_at(deadline, self.permit_demand.notified()).await);
+        }
     }
 
     pub async fn wait_for_slot(&self, permit: &OverflowPermit) -> Option<Slot> {
