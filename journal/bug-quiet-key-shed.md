@@ -10,4 +10,4 @@
 
 **Cost.** None was measured.
 
-**Test.** `tests/cases/overload/quiet_key_shed.py`. It has not been repeated often enough to be required to pass.
+**Test.** `tests/cases/overload/quiet_key_shed.py`.

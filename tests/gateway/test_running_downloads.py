@@ -7,10 +7,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from raw_http import format_head, open_connection, receive_response
 
 from benchmark.host import read_peak_mebibytes
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, read_object
 
 VIDEO = random.Random(0).randbytes(24 << 20)
@@ -85,3 +86,45 @@ def test_download_continues_after_its_storage_nodes_were_removed(tmp_path):
             time.sleep(0.1)
         removal.result()
         assert received + response.read() == body
+
+
+@pytest.mark.parametrize(("size", "count"), [(4_000_000, 12), (len(VIDEO), 2)])
+def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(tmp_path, size, count):
+    """The cleanup runs on one of the two gateways, and each has half of the downloads."""
+    arguments = (
+        "--storage-args=--group-size=1MiB",
+        "--gateway-args=--memory-budget=128MiB --download-grace=1s",
+    )
+    keys = [str(index) for index in range(count)]
+
+    def count_stored_bytes():
+        total = 0
+        for path in tmp_path.rglob("*.group"):
+            with contextlib.suppress(FileNotFoundError):
+                total += 512 * path.stat().st_blocks
+        return total
+
+    with LocalCluster(tmp_path, *arguments) as cluster, contextlib.ExitStack() as stack:
+        client = store_objects(cluster, dict.fromkeys(keys, VIDEO[:size]))
+        downloaded_bytes = count_stored_bytes()
+        client.put_object(Bucket="photos", Key="unread", Body=4 * VIDEO)
+        clients = [client, create_client(cluster, 1)] * count
+        responses = [
+            receive_response(send_get(stack, reader, key))
+            for reader, key in zip(clients, keys, strict=False)
+        ]
+        time.sleep(1)
+        for key in [*keys, "unread"]:
+            client.put_object(Bucket="photos", Key=key, Body=b"new")
+
+        def is_unread_object_freed():
+            nonlocal read_length
+            for response in responses:
+                assert response.read(1024) == VIDEO[read_length : read_length + 1024]
+            read_length += 1024
+            return count_stored_bytes() < downloaded_bytes + len(VIDEO)
+
+        read_length = 0
+        wait_until(is_unread_object_freed, 50)
+        assert all(response.read() == VIDEO[read_length:size] for response in responses)
+        wait_until(lambda: count_stored_bytes() < downloaded_bytes / 2, 50)

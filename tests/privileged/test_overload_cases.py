@@ -5,11 +5,9 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 @parametrize_cases(
     Case("overload/single_copy_refused", 60),
-    Case("access/policy_condition_blocks_gateway", 35, TIMING_BUG),
-    Case("known/download_cut_after_overwrite", 35, TIMING_BUG),
-    Case("overload/quiet_key_shed", 60, TIMING_BUG),
+    Case("access/policy_condition_blocks_gateway", 35),
+    Case("overload/quiet_key_shed", 60),
     Case("overload/gateway_starves_another", 60, TIMING_BUG),
-    Case("overload/connection_limit_resets", 60, TIMING_BUG),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

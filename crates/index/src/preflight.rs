@@ -24,6 +24,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::WithMinTime { .. }
         | Command::AppendChunk { .. }
         | Command::AppendUnits { .. }
+        | Command::MoveInlineChunk { .. }
         | Command::StoreDataKey(_) => SpaceLevel::Normal,
         Command::AbortBlob(_)
         | Command::AdvanceBucket { .. }

@@ -81,6 +81,9 @@ pub enum Command {
     /// Removes a bounded number of the rows of the erasures below `min_number`. Answers `Done` once
     /// none remains.
     ExpireErasures { min_number: u64 },
+    /// Gives the current version's inline chunk rows of its own, and so the download grace, if its
+    /// blob is `blob_id` and it is movable.
+    MoveInlineChunk { object: ObjectKey, blob_id: BlobId },
 }
 
 /// A change that is applied at most once per request ID.

@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use crate::admission::{Admission, ClusterLatencies};
 use crate::stages::RequestStage;
 use crate::thresholds::{BATCH_BYTES_PER_KEY, BATCH_DOCUMENT_COPY_COUNT, CONTINUATION_TIMEOUT};
-use crate::transfer::{BodyMemory, LossMonitor, Md5Batcher, ProgressClock, Reservation, Stage};
+use crate::transfer::{
+    BodyMemory, DownloadRegistry, LossMonitor, Md5Batcher, ProgressClock, Reservation, Stage,
+};
 use crate::{
     AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass, RequestContext,
     RequestSize,
@@ -45,6 +47,7 @@ pub struct ObjectStore {
     pub(crate) memory: BodyMemory,
     pub(crate) write_progress: ProgressClock,
     pub(crate) read_progress: ProgressClock,
+    pub(crate) download_registry: DownloadRegistry,
     pub(crate) losses: LossMonitor,
     pub(crate) chunk_length: u32,
 }
@@ -84,6 +87,7 @@ impl ObjectStore {
             memory,
             write_progress: ProgressClock::default(),
             read_progress: ProgressClock::default(),
+            download_registry: DownloadRegistry::default(),
             losses: LossMonitor::default(),
             chunk_length: options.chunk_length,
         })

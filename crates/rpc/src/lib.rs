@@ -40,7 +40,7 @@ impl Lane {
 }
 
 /// A request type. The high byte of `ID` names the service: 1 storage, 2 consensus, 3 node,
-/// 4 controller, 5 maintenance.
+/// 4 controller, 5 maintenance, 6 archive, 7 gateway.
 pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     const ID: u16;
     const LANE: Lane;

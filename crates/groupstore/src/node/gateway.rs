@@ -12,7 +12,6 @@ use groupstore_gateway::{
     Capacity, MIN_DESCRIPTOR_LIMIT, ProxySettings, ServerOptions, Service, Settings, serve_s3,
 };
 use groupstore_object_store::{Catalog, CleanupWorker, KeyLimit, ObjectStore, StoreOptions};
-use groupstore_rpc::Router;
 use groupstore_runtime::TcpNetwork;
 use groupstore_tls::S3TlsOptions;
 use ipnet::IpNet;
@@ -47,7 +46,7 @@ pub struct Options {
     /// How long a multipart upload may go without a new part before it is aborted
     #[arg(long, value_name = "DURATION", default_value = "7d", env = "GROUPSTORE_UPLOAD_TIMEOUT")]
     upload_timeout: humantime::Duration,
-    /// How long a running download can outlast the deletion of its large object
+    /// How long the chunks of a deleted large object are kept. A running download extends it
     #[arg(long, value_name = "DURATION", default_value = "10m", env = "GROUPSTORE_DOWNLOAD_GRACE")]
     download_grace: humantime::Duration,
     /// When the receipt of an erasure is due; only an admin key may ask for an earlier one
@@ -216,8 +215,8 @@ impl Options {
             },
             access_log: self.access_log,
         };
-        tokio::spawn(node.serve_rpc(Router::default(), rpc_listener));
         tokio::spawn(track_readiness(catalog_lease_end));
+        tokio::spawn(node.serve_rpc(objects.create_router(), rpc_listener));
         let deregistration = tokio::spawn(node.deregister_at_shutdown(node_id));
         let server = serve_s3(options, objects, service, node.wait_for_shutdown());
         tokio::spawn(server).await??;

@@ -153,6 +153,31 @@ impl Applier<'_, '_> {
         Ok(is_inline)
     }
 
+    /// Changes nothing that a client or the change feed can see.
+    pub(super) fn move_current_chunk(
+        &mut self,
+        object: &ObjectKey,
+        blob_id: BlobId,
+    ) -> io::Result<()> {
+        let mut key = self.open_key(object)?;
+        if let Some(mut row) = key.current.clone()
+            && row.value.content.find_movable_blob_id() == Some(blob_id)
+        {
+            self.move_inline_chunk(object, &mut row.value.content)?;
+            self.update_version(&mut key, row);
+        }
+        Ok(())
+    }
+
+    /// A duplicate that outlived its request's record must not refer to a chunk that was moved, because
+    /// the removal of its blob releases it.
+    pub(super) fn check_not_moved(&self, content: &Content) -> ApplyResult {
+        match content.find_movable_blob_id() {
+            Some(blob_id) if self.get_blob(blob_id)?.is_some() => Err(Rejection::BlobClosed.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Adds `change` to the number of versions that have `extents`, and returns the new number.
     fn change_version_count(&mut self, extents: &[BlobExtent], change: i64) -> io::Result<u64> {
         let Some(first) = extents.iter().find(|extent| extent.size > 0) else { return Ok(0) };

@@ -74,6 +74,9 @@ impl Applier<'_, '_> {
         if request.format_5.is_some() && matches!(mutation, Mutation::DeleteVersion(_)) {
             self.enable_marker_hints()?;
         }
+        if let Mutation::Put(value) = &mutation {
+            self.check_not_moved(&value.content)?;
+        }
         let written_row_count = self.transaction.count_written_rows();
         let result = self.apply_mutation(&mut key, request, conditions, mutation);
         if let Err(ApplyError::Rejected(rejection)) = &result {

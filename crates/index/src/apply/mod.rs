@@ -108,6 +108,9 @@ impl<'a, 'store> Applier<'a, 'store> {
             Command::Maintenance(command) => {
                 self.locations.apply_command(self.transaction, command)?;
             }
+            Command::MoveInlineChunk { object, blob_id } => {
+                self.move_current_chunk(&object, blob_id)?
+            }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
                 let target = ExpiryTarget::CurrentOfFormat3;

@@ -147,6 +147,32 @@ pub enum Content {
     Blobs(Vec<BlobExtent>),
 }
 
+/// An inline chunk of up to this length stays inline in a bucket that was never versioned.
+pub const MAX_FIXED_INLINE_LENGTH: u32 = 256 << 10;
+
+impl Content {
+    /// Returns the ID of the cleanup task that removes this content once it is released.
+    pub fn find_first_blob_id(&self) -> Option<BlobId> {
+        match self {
+            Self::Empty => None,
+            Self::Inline { blob_id, .. } => Some(*blob_id),
+            Self::Blobs(extents) => {
+                extents.iter().find(|extent| extent.size > 0).map(|extent| extent.blob_id)
+            }
+        }
+    }
+
+    /// Returns the blob of an inline chunk that is longer than [`MAX_FIXED_INLINE_LENGTH`].
+    pub fn find_movable_blob_id(&self) -> Option<BlobId> {
+        match self {
+            Self::Inline { blob_id, chunk } if chunk.length > MAX_FIXED_INLINE_LENGTH => {
+                Some(*blob_id)
+            }
+            _ => None,
+        }
+    }
+}
+
 /// A blob, measured in units of `chunk_length` bytes. The chunk with index `i` starts at unit `i`,
 /// and every chunk but the last is a whole number of units long. So indexes have gaps, except in
 /// formats 1 and 2, where each chunk is one unit.

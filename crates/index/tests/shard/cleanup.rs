@@ -3,7 +3,9 @@ use groupstore_index::protocol::{
     Command, Completion, IndexedChunk, Mutation, NewPart, Outcome, Query, Receipt, Rejection,
 };
 use groupstore_index::queries::ShardQuery;
-use groupstore_index::rows::{BlobExtent, CleanupKind, Content, ObjectValue, UploadId};
+use groupstore_index::rows::{
+    BlobExtent, CleanupKind, Content, MAX_FIXED_INLINE_LENGTH, ObjectValue, UploadId,
+};
 use groupstore_index::scan::ScanPage;
 use groupstore_types::{BlobId, Chunk, ChunkOwner, Layout};
 
@@ -206,4 +208,29 @@ fn finishing_the_tasks_of_a_prefix_removes_its_uploads_and_blobs_at_any_age() {
         }
         assert_eq!(shard.count_rows(BLOB_ROW_TAGS), expected_row_count, "prefix={prefix}");
     }
+}
+
+#[test]
+fn moved_inline_chunk_outlasts_its_object_and_gets_no_second_reference() {
+    let shard = &mut Shard::default();
+    let length = MAX_FIXED_INLINE_LENGTH + 1;
+    let layout = Layout { data_count: 1, parity_count: 0 };
+    let chunk = Chunk { length, layout, locations: Default::default(), seal: None };
+    let content = Content::Inline { blob_id: BlobId([1; 16]), chunk };
+    let put = Mutation::Put(Box::new(ObjectValue { content, ..Default::default() }));
+    shard.mutate_object(1, put.clone()).unwrap();
+    for (number, expected_row_count) in [(2, 0), (1, 2), (1, 2)] {
+        let blob_id = BlobId([number; 16]);
+        shard
+            .run_command(Command::MoveInlineChunk { object: create_object_key(), blob_id })
+            .unwrap();
+        assert_eq!(shard.count_rows(b"bc"), expected_row_count);
+    }
+    assert_eq!(shard.mutate_object(2, put.clone()), Err(Rejection::BlobClosed));
+    shard.mutate_object(3, Mutation::Delete).unwrap();
+    assert_eq!(shard.mutate_object(4, put), Err(Rejection::BlobClosed));
+    shard.run_cleanup(1, MIN_AGE_MS - 1);
+    assert_eq!(shard.count_rows(b"bc"), 2);
+    shard.run_cleanup(1, 1);
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
 }

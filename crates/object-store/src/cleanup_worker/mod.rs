@@ -3,8 +3,10 @@
 //! Invariant: every step is idempotent and is decided at apply, so any number of workers may
 //! run, pause or stop at any point.
 
+mod downloads;
 mod lifecycle;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,14 +18,18 @@ use groupstore_index::protocol::{Command, Receipt};
 use groupstore_index::queries::{GetUsage, ListCleanupTasks};
 use groupstore_index::rows::CleanupKind;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
-use groupstore_types::{NodeId, ShardId};
+use groupstore_types::{BlobId, NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
+use self::downloads::DownloadLists;
 use self::lifecycle::LifecycleScanner;
 use crate::{Catalog, GatewayError, ObjectStore, create_deadline};
 
 /// Longer than the slowest accepted client needs for one chunk.
 const OPEN_BLOB_TIMEOUT: Duration = Duration::from_hours(6);
+/// A shard's cleanup skips at most this many blobs for their downloads. It is half of one listing of
+/// tasks, so downloads cannot keep the tasks behind theirs from running.
+const MAX_SKIPPED_TASK_COUNT: usize = 128;
 /// Between two commands that count old rows, for each shard of the cluster. All shards together then
 /// count at most 200,000 rows per second, which takes a tenth of a core for each replica.
 const COUNT_PAUSE_PER_SHARD: Duration = Duration::from_millis(5);
@@ -35,7 +41,7 @@ pub struct CleanupWorker {
     pub interval: Duration,
     /// How long an upload may go without new data before it is aborted.
     pub upload_timeout: Duration,
-    /// How long the chunks of a deleted large object stay readable.
+    /// How long the chunks of a deleted large object stay readable, unless a download still reads them.
     pub download_grace: Duration,
 }
 
@@ -103,9 +109,16 @@ impl CleanupWorker {
         };
         let clean_shards = async {
             let mut monitor = TaskMonitor::new("the cleanup of uploads and deleted objects");
+            let mut lists = DownloadLists::default();
+            let client = self.objects.index().groups().rpc_client();
             loop {
                 sleep(self.interval).await;
-                monitor.record_result(visit_shards(&self.objects, |id| self.clean_shard(id)).await);
+                let map = maps.borrow().clone();
+                // The other half of the grace is for this pass, and for calls that fail.
+                let read_blob_ids =
+                    lists.refresh_lists(client, &map, self.download_grace / 2).await;
+                let clean_shard = |shard_id| self.clean_shard(shard_id, &read_blob_ids);
+                monitor.record_result(visit_shards(&self.objects, clean_shard).await);
             }
         };
         let apply_lifecycle = async {
@@ -145,7 +158,11 @@ impl CleanupWorker {
         Ok(())
     }
 
-    async fn clean_shard(&self, shard_id: ShardId) -> Result<(), GatewayError> {
+    async fn clean_shard(
+        &self,
+        shard_id: ShardId,
+        read_blob_ids: &BTreeSet<BlobId>,
+    ) -> Result<(), GatewayError> {
         let index = self.objects.index();
         // A full shard may get no other command, and request records expire only at a command.
         if index.groups().get_space_level(get_raft_group_id(shard_id)) > SpaceLevel::Normal {
@@ -159,7 +176,12 @@ impl CleanupWorker {
         ] {
             let min_age_ms = min_age.as_millis() as u64;
             loop {
-                let keys = index.query(shard_id, ListCleanupTasks(kind), create_deadline()).await?;
+                let mut keys =
+                    index.query(shard_id, ListCleanupTasks(kind), create_deadline()).await?;
+                let mut skips = 0..MAX_SKIPPED_TASK_COUNT;
+                keys.retain(|key| {
+                    !read_blob_ids.contains(&BlobId(key.id)) || skips.next().is_none()
+                });
                 if keys.is_empty() {
                     break;
                 }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::etag_check::EtagCheck;
 use super::planner::{PlannedWindow, WindowPlanner, is_abundant};
 use super::progress::{MAX_IN_FLIGHT_COUNT, adjust_in_flight_limit};
+use super::registry::DownloadRegistration;
 use super::window::Window;
 use crate::thresholds::{ADMISSION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, MAX_DOWNLOAD_WINDOW_LENGTH};
 use crate::{GatewayError, ObjectStore, RefusalReason, RequestContext, check_customer_key};
@@ -53,10 +54,14 @@ impl ObjectStore {
         )?;
         context.charge_bytes(request.range.end - request.range.start);
         let mut etag_check = EtagCheck::new(&request);
-        let mut planner = WindowPlanner::new(request);
+        let mut planner = WindowPlanner::new(&request);
         let deadline = context.get_deadline();
         let Some(mut planned) = planner.plan_window(self, deadline).await? else {
             return Ok(stream::empty().boxed());
+        };
+        let registration = match planner.is_finished() {
+            true => None,
+            false => self.register_download(&request.object, &request.value.content),
         };
         let memory_deadline = context.get_partial_deadline(ADMISSION_TIMEOUT);
         let read_memory = timeout_at(memory_deadline, self.reserve_read_memory(&planned)).await;
@@ -74,8 +79,15 @@ impl ObjectStore {
         }
         let store = self.clone();
         let trace_id = TraceId::get_current();
-        let download =
-            Download { store, trace_id, planner, etag_check, reads: VecDeque::new(), read_limit };
+        let download = Download {
+            store,
+            trace_id,
+            planner,
+            etag_check,
+            reads: VecDeque::new(),
+            read_limit,
+            _registration: registration,
+        };
         let rest = stream::try_unfold(download, |mut download| async move {
             let result = download.read_bytes().await;
             let bytes = result.inspect_err(|error| error.log_failure(download.trace_id))?;
@@ -105,6 +117,7 @@ struct Download {
     /// Dropping a handle cancels its task.
     reads: VecDeque<RemoteHandle<Result<CompletedRead, GatewayError>>>,
     read_limit: usize,
+    _registration: Option<DownloadRegistration>,
 }
 
 impl Download {

@@ -67,7 +67,7 @@ impl EtagCheck {
             hasher.unhashed_part_sizes = extents.iter().rev().map(|extent| extent.size).collect();
         }
         let mut planner =
-            WindowPlanner::new(DownloadRequest { range: 0..self.offset, ..self.request.clone() });
+            WindowPlanner::new(&DownloadRequest { range: 0..self.offset, ..self.request.clone() });
         while let Some(mut planned) = planner.plan_window_with_retries(store).await? {
             let data = store.read_window_with_retries(&mut planned).await?;
             hasher = hasher.add_bytes(store, data.bytes).await;

@@ -16,6 +16,7 @@ mod memory;
 mod planner;
 mod progress;
 mod receive;
+mod registry;
 mod upload;
 mod window;
 
@@ -24,6 +25,7 @@ pub(crate) use loss::LossMonitor;
 pub use memory::Reservation;
 pub(crate) use memory::{BodyMemory, Stage};
 pub(crate) use progress::ProgressClock;
+pub(crate) use registry::{DownloadRegistry, ListDownloads};
 pub(crate) use upload::StoredBody;
 
 pub(crate) use self::md5::Md5Batcher;

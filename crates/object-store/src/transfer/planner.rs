@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use groupstore_index::protocol::IndexedChunk;
-use groupstore_index::rows::{BlobExtent, Content};
+use groupstore_index::rows::{BlobExtent, Content, MAX_FIXED_INLINE_LENGTH};
 use groupstore_types::{BlobId, ChunkOwner, CustomerKey, ObjectKey};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::Instant;
@@ -44,6 +44,7 @@ struct BlobRange {
 
 pub struct WindowPlanner {
     object: ObjectKey,
+    object_size: u64,
     is_inline: bool,
     md5: Option<[u8; 16]>,
     customer_key: Option<CustomerKey>,
@@ -54,21 +55,22 @@ pub struct WindowPlanner {
 }
 
 impl WindowPlanner {
-    pub fn new(DownloadRequest { object, value, range, customer_key }: DownloadRequest) -> Self {
+    pub fn new(DownloadRequest { object, value, range, customer_key }: &DownloadRequest) -> Self {
+        let (object, range, customer_key) = (object.clone(), range.clone(), customer_key.clone());
         let is_inline = matches!(value.content, Content::Inline { .. });
-        let digest = value.digest;
+        let digest = &value.digest;
         let md5 = (is_inline && digest.etag.part_count == 0).then_some(digest.etag.md5);
-        let (mut blob_ranges, chunks) = match value.content {
+        let (mut blob_ranges, chunks) = match &value.content {
             Content::Empty => Default::default(),
-            Content::Inline { blob_id, chunk } => (
+            &Content::Inline { blob_id, ref chunk } => (
                 smallvec![BlobRange { blob_id, unit_length: chunk.length.into(), range }],
-                vec![IndexedChunk { chunk_index: 0, chunk }],
+                vec![IndexedChunk { chunk_index: 0, chunk: chunk.clone() }],
             ),
-            Content::Blobs(extents) => (split_range(&extents, range), Vec::new()),
+            Content::Blobs(extents) => (split_range(extents, range), Vec::new()),
         };
         blob_ranges.retain(|blob| !blob.range.is_empty());
         blob_ranges.reverse();
-        Self { object, is_inline, md5, customer_key, blob_ranges, chunks }
+        Self { object, object_size: digest.size, is_inline, md5, customer_key, blob_ranges, chunks }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -123,7 +125,9 @@ impl WindowPlanner {
         let [start, max_end] =
             [range.start, range.end.min(chunk_end)].map(|offset| (offset - chunk_offset) as usize);
         let pool = &store.memory.downloads;
-        let end = if self.is_inline && is_abundant(pool, max_end - start) {
+        let is_only_chunk = self.is_inline || u64::from(chunk.length) == self.object_size;
+        let is_short = chunk.length <= MAX_FIXED_INLINE_LENGTH;
+        let end = if is_only_chunk && (is_short || is_abundant(pool, max_end - start)) {
             // One read cannot be interrupted by the object's deletion.
             max_end
         } else {

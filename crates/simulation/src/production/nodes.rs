@@ -235,7 +235,7 @@ impl Node {
             connection_limit: 64,
         };
         tokio::spawn(feed_worker.run(node_id, maps));
-        self.start_server(Router::default()).await?;
+        self.start_server(objects.create_router()).await?;
         let catalog = Arc::new(Catalog::new(controller.clone()));
         let gateway = Gateway { objects, catalog, controller: controller.clone() };
         self.gateway.lock().running = Some((Handle::current(), gateway));
