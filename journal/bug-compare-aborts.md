@@ -10,4 +10,4 @@ Found by the independent check of connectors, a model.
 
 **Cost.** None.
 
-**Test.** tests/feed/test_replication_errors.py
+**Test.** tests/feed/test_replication_errors.py, tests/feed/test_minio_replication.py

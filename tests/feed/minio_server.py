@@ -1,5 +1,6 @@
 """A MinIO server on loopback. `make test-minio` installs it, with mc and rclone."""
 
+import base64
 import contextlib
 import os
 import subprocess
@@ -10,6 +11,7 @@ from local_cluster import REPOSITORY, reserve_base_port, wait_until
 from s3_clients import create_client, send_unsigned_request
 
 PROGRAM_DIRECTORY = REPOSITORY / "target/minio/bin"
+KMS_KEY_ID = "test-key"
 
 
 class MinioServer(contextlib.ExitStack):
@@ -29,6 +31,7 @@ class MinioServer(contextlib.ExitStack):
             "MINIO_UPDATE": "off",
             "MINIO_CALLHOME_ENABLE": "off",
             "MINIO_BROWSER": "off",
+            "MINIO_KMS_SECRET_KEY": f"{KMS_KEY_ID}:{base64.b64encode(bytes(32)).decode()}",
         }
         command = [PROGRAM_DIRECTORY / "minio", "server", "--quiet", self.directory / "data"]
         command += [f"--address={self.address}", f"--certs-dir={self.directory / 'certificates'}"]

@@ -21,7 +21,8 @@ class Request:
 @dataclass
 class Refusal:
     status: int
-    code: str
+    # Without it, the body is a page of the proxy and no S3 error.
+    code: str | None = None
 
 
 class ProxyHandler(BaseHTTPRequestHandler):
@@ -42,8 +43,9 @@ class ProxyHandler(BaseHTTPRequestHandler):
         self.send_response_only(response.status)
         for name, value in response.getheaders():
             is_hidden = proxy.hides_groupstore and name.lower().startswith("x-groupstore")
+            is_hidden |= proxy.hides_request_ids and name.lower() == "x-amz-request-id"
             if not is_hidden and name.lower() not in ("transfer-encoding", "content-length"):
-                self.send_header(name, value)
+                self.send_header(name, proxy.rewrite_header(name.lower(), value))
         is_head = request.method == "HEAD"
         self.send_header(
             "Content-Length", response.getheader("Content-Length", 0) if is_head else len(body)
@@ -53,6 +55,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     def send_refusal(self, refusal):
         body = f"<Error><Code>{refusal.code}</Code></Error>".encode()
+        body = body if refusal.code else b"<html></html>"
         self.send_response_only(refusal.status)
         self.send_header("Content-Length", len(body))
         self.end_headers()
@@ -71,6 +74,7 @@ class SiteProxy(ThreadingHTTPServer):
         self.upstream = urlsplit(endpoint).netloc
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.hides_groupstore = hides_groupstore
+        self.hides_request_ids = False
         self.is_partitioned = False
         self.held_method = None
         self.held_request = None
@@ -80,6 +84,7 @@ class SiteProxy(ThreadingHTTPServer):
         # It may change or delay a request, or return a `Refusal` to answer it with.
         self.inspect_request = lambda request: None
         self.rewrite_body = lambda body: body
+        self.rewrite_header = lambda name, value: value
 
     def __enter__(self):
         threading.Thread(target=self.serve_forever, daemon=True).start()

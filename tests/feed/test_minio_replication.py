@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from minio_server import MinioServer
+from minio_server import KMS_KEY_ID, MinioServer
 from replicated_bucket import Replication, check_stable_replicas, post_fields, put_raw_headers
 
 from s3_clients import read_object, set_versioning
@@ -60,3 +60,26 @@ def test_parts_and_tags_are_copied_once(replication):
     replication.set_tag("video", "other")
     replication.delete_object("a  b~")
     assert list(replication.check_convergence()) == ["video"]
+
+
+def test_objects_that_kms_encrypts_are_copied_once_and_compared(replication):
+    client, bucket = replication.destination_client, replication.bucket
+    default = {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": KMS_KEY_ID}
+    configuration = {"Rules": [{"ApplyServerSideEncryptionByDefault": default}]}
+    client.put_bucket_encryption(Bucket=bucket, ServerSideEncryptionConfiguration=configuration)
+    replication.upload_parts("video", [random.Random(1).randbytes(9 << 20), b"the last part"])
+    replication.put_object("photo", b"photo", ContentEncoding="gzip")
+    replication.put_object("empty")
+    check_stable_replicas(replication, 3)
+    client.put_object(Bucket=bucket, Key="photo", Body=b"other")
+    assert replication.list_differences() == {"photo": "content"}
+    replication.start("--resync").wait_until_caught_up()
+    assert replication.list_differences() == {}
+
+
+def test_an_object_with_many_metadata_entries_is_compared_and_deleted(replication):
+    replication.put_object("photo", Metadata={f"{number:x}": "x" for number in range(85)})
+    replication.wait_until_caught_up()
+    assert replication.list_differences("--metadata") == {}
+    replication.delete_object("photo")
+    assert replication.check_convergence() == {}

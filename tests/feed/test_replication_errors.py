@@ -2,9 +2,13 @@
 
 import pytest
 from replicated_bucket import Replication, replicate_through_proxy
-from site_proxy import Refusal
+from site_proxy import Refusal, SiteProxy
 
 from local_cluster import wait_until
+from s3_clients import list_keys
+
+ALL_METHODS = ["DELETE", "GET", "HEAD", "POST", "PUT"]
+MAINTENANCE_PAGE = Refusal(200)
 
 
 def wait_for_failure(replication):
@@ -14,11 +18,22 @@ def wait_for_failure(replication):
 
 
 @pytest.mark.parametrize("hides_groupstore", [False, True])
-def test_a_deletion_outlasts_a_target_that_answers_400(primary, secondary, hides_groupstore):
+@pytest.mark.parametrize(
+    ("methods", "refusal"),
+    [
+        (ALL_METHODS, Refusal(400, "BadRequest")),
+        (ALL_METHODS, Refusal(404)),
+        (["DELETE"], MAINTENANCE_PAGE),
+    ],
+    ids=["400", "404", "200"],
+)
+def test_a_deletion_outlasts_the_answers_of_a_proxy(
+    primary, secondary, hides_groupstore, methods, refusal
+):
     with replicate_through_proxy(primary, secondary, hides_groupstore) as (replication, proxy):
         replication.put_object("photo")
         replication.wait_until_caught_up()
-        proxy.inspect_request = lambda request: Refusal(400, "BadRequest")
+        proxy.refuse_requests(methods, "", refusal)
         replication.delete_object("photo")
         assert not wait_for_failure(replication)["is_caught_up"]
         proxy.inspect_request = lambda request: None
@@ -65,15 +80,6 @@ def test_a_write_with_the_previous_access_key_is_fenced(primary, secondary):
         assert replication.check_convergence() == {}
 
 
-def test_an_object_with_many_metadata_entries_is_compared_and_deleted(primary, secondary):
-    replication = Replication(primary, secondary).start()
-    replication.put_object("photo", Metadata={f"{number:x}": "x" for number in range(85)})
-    replication.wait_until_caught_up()
-    assert replication.list_differences("--metadata") == {}
-    replication.delete_object("photo")
-    assert replication.check_convergence() == {}
-
-
 def test_compare_outlasts_a_deletion_between_its_requests(primary, secondary):
     with replicate_through_proxy(primary, secondary) as (replication, proxy):
         replication.put_object("photo")
@@ -85,3 +91,30 @@ def test_compare_outlasts_a_deletion_between_its_requests(primary, secondary):
 
         proxy.inspect_request = delete_before_tagging
         assert replication.list_differences("--metadata") == {"photo": "missing_at_target"}
+
+
+def test_a_store_without_request_ids_confirms_an_absence_with_its_error_code(primary, secondary):
+    with SiteProxy(secondary.manifest["endpoints"][0], hides_groupstore=True) as proxy:
+        proxy.hides_request_ids = True
+        replication = Replication(primary, secondary, proxy.url).start()
+        for key in ["kept", "deleted"]:
+            replication.put_object(key)
+        replication.wait_until_caught_up()
+        proxy.refuse_requests(ALL_METHODS, "", Refusal(404))
+        replication.delete_object("deleted")
+        assert not wait_for_failure(replication)["is_caught_up"]
+        proxy.inspect_request = lambda request: None
+        assert replication.check_convergence() == {"kept": b""}
+
+
+def test_a_maintenance_page_does_not_turn_an_echo_into_a_change(sites):
+    forward, backward = sites.forward, sites.backward
+    sites.backward_proxy.refuse_requests(ALL_METHODS, "", MAINTENANCE_PAGE)
+    forward.put_object("photo")
+    forward.wait_until_caught_up()
+    assert wait_for_failure(backward)["error"]
+    sites.forward_proxy.is_partitioned = True
+    forward.delete_object("photo")
+    sites.backward_proxy.inspect_request = lambda request: None
+    backward.wait_until_caught_up()
+    assert list_keys(forward.source_client, forward.bucket) == []

@@ -12,7 +12,7 @@ from replicated_bucket import Replication, replicate_through_proxy
 from site_proxy import Refusal
 
 from local_cluster import create_certificate, wait_until
-from s3_clients import list_keys, read_object, set_versioning
+from s3_clients import list_keys, list_versions, read_object, set_versioning
 
 
 def wait_for_recheck(replication, proxy, key):
@@ -176,3 +176,17 @@ def test_a_prune_keeps_an_object_whose_metadata_is_not_utf_8(primary, secondary,
     writer.put_object(Bucket=bucket, Key="photo", Body=b"only copy")
     replication.start("--resync", "--prune").wait_until_caught_up()
     assert read_object(client, bucket, "photo") == b"only copy"
+
+
+def test_a_rewrite_of_the_same_bytes_renews_the_copy_at_another_store(primary, secondary):
+    """Otherwise a lifecycle rule of the target counts the days from the first write."""
+    with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        set_versioning(client, bucket, "Enabled")
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+        old_date = "Wed, 01 Jan 2020 00:00:00 GMT"
+        proxy.rewrite_header = lambda name, value: old_date if name == "last-modified" else value
+        replication.put_object("photo")
+        replication.wait_until_caught_up()
+        assert len(list_versions(client, bucket)) > 1

@@ -163,7 +163,10 @@ impl Comparison<'_> {
             (None, None) => None,
             (Some(_), None) => Some(DifferenceKind::MissingAtTarget),
             (None, Some(_)) => Some(DifferenceKind::OnlyAtTarget),
-            (Some(value), Some(remote)) => {
+            (Some(value), Some(mut remote)) => {
+                if remote.size == value.digest.size {
+                    remote.resolve_plain_etag(self.site, key).await?;
+                }
                 let is_metadata_equal = !self.checks_metadata
                     || remote.matches_headers(&value)
                         && self.site.get_tags(key).await? == value.attributes.tags;

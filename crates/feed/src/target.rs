@@ -11,7 +11,7 @@ use groupstore_object_store::{
 };
 use groupstore_s3_protocol::timestamps::{format_http_date, parse_date};
 use groupstore_types::ObjectKey;
-use groupstore_types::object::{ReplicaOrigin, ReplicaWrite, Tags, Timestamps};
+use groupstore_types::object::{ETag, ReplicaOrigin, ReplicaWrite, Tags, Timestamps};
 
 use crate::{Event, Target};
 
@@ -71,6 +71,9 @@ pub trait Site: Send + Sync {
 
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey>;
 
+    /// Reads all bytes of an object that has no [`RemoteObject::plain_etag`].
+    async fn compute_plain_etag(&self, key: &str, object: &RemoteObject) -> TargetResult<ETag>;
+
     async fn get_tags(&self, key: &str) -> TargetResult<Tags>;
 
     /// Lists the keys after `start_after`, in ascending order.
@@ -114,6 +117,8 @@ pub struct RemoteObject {
     pub size: u64,
     /// Without quotes.
     pub etag: String,
+    /// The ETag that its bytes have here. Unknown at first if KMS encrypts the object.
+    pub plain_etag: Option<String>,
     pub modified_unix_ms: u64,
     /// As [`normalize_headers`] returns them.
     pub headers: Vec<(String, Vec<u8>)>,
@@ -220,13 +225,24 @@ impl RemoteObject {
         self.has_customer_key || self.origin.is_some() && self.headers.iter().any(is_unsignable)
     }
 
+    pub async fn resolve_plain_etag(&mut self, site: &dyn Site, key: &str) -> TargetResult {
+        if self.plain_etag.is_none() {
+            self.plain_etag = Some(site.compute_plain_etag(key, self).await?.to_string());
+        }
+        Ok(())
+    }
+
+    pub fn has_plain_etag(&self, etag: ETag) -> bool {
+        self.plain_etag == Some(etag.to_string())
+    }
+
     /// Compares everything but the tags.
     pub fn matches_value(&self, value: &ObjectValue) -> bool {
         self.matches_body(value) && self.matches_headers(value)
     }
 
     pub fn matches_body(&self, value: &ObjectValue) -> bool {
-        self.size == value.digest.size && self.etag == value.digest.etag.to_string()
+        self.size == value.digest.size && self.has_plain_etag(value.digest.etag)
     }
 
     pub fn matches_headers(&self, value: &ObjectValue) -> bool {

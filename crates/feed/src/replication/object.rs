@@ -238,7 +238,9 @@ impl Replication {
         let items = page.into_iter().flat_map(|page| page.items);
         let versions = items.filter(|item| item.name == object.key);
         let mut digests = versions.filter_map(|item| item.summary?.digest);
-        Ok(digests.any(|digest| digest.etag.to_string() == remote.etag))
+        let mut remote = remote.clone();
+        remote.resolve_plain_etag(&*self.site, &object.key).await?;
+        Ok(digests.any(|digest| remote.has_plain_etag(digest.etag)))
     }
 
     /// Whether `remote` is the effect of one of the attempt's late writes, which `row` has replaced.
@@ -253,7 +255,7 @@ impl Replication {
             let is_applied = match (write, remote) {
                 _ if Some(write) == current_write => false,
                 (SentWrite::Deletion, None) => true,
-                (SentWrite::Object { etag, .. }, Some(remote)) => etag.to_string() == remote.etag,
+                (SentWrite::Object { etag, .. }, Some(remote)) => remote.has_plain_etag(etag),
                 (SentWrite::Tags { .. }, Some(remote)) => {
                     row.is_some_and(|row| remote.matches_value(&row.value))
                         && SentWrite::from_tags(&self.site.get_tags(&attempt.key).await?) == write
@@ -288,7 +290,7 @@ impl Replication {
         self.check_hold()?;
         let row = local.row.as_ref();
         let needs_copy = row.is_some_and(|row| row.value.customer_key_check.is_none());
-        let remote = match remote {
+        let mut remote = match remote {
             Err(_) if is_echo(cause, target_site_id) => return Ok(AttemptResult::Ignored),
             Err(TargetError::InvalidKey(_)) if !needs_copy => RemoteKey::default(),
             Err(_) if !needs_copy && !self.rule.replicates_deletions => RemoteKey::default(),
@@ -297,6 +299,12 @@ impl Replication {
             }
             result => result?,
         };
+        if let Some(remote) = &mut remote.object
+            && (row.is_some_and(|row| row.value.digest.size == remote.size)
+                || !attempt.late_writes.is_empty())
+        {
+            remote.resolve_plain_etag(&*self.site, key).await?;
+        }
         let origin = remote.object.as_ref().and_then(|remote| remote.origin);
         if self.has_late_write(attempt, row, remote.object.as_ref()).await? {
             cause = cause.merge(Cause::CHANGE);

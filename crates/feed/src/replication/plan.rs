@@ -15,6 +15,8 @@ use groupstore_types::object::{ReplicaOrigin, Timestamps};
 use super::cause::Cause;
 use crate::{RemoteKey, RemoteObject, ReplicationRule, Subscription};
 
+/// S3 refuses a request whose time differs by more.
+const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
 const CUSTOMER_KEY_REASON: &str = "it is encrypted with a customer's key (SSE-C)";
 const UNREPLICABLE_REASON: &str =
     "the target's object cannot be replicated, because of SSE-C or its metadata";
@@ -147,6 +149,10 @@ impl KeyState<'_> {
 
     /// A new write of the same bytes restarts the lifetime that the target's rules count.
     fn is_rewritten(&self, row: &ObjectRow, remote: &RemoteObject) -> bool {
+        if remote.origin.is_none() {
+            let copied_unix_ms = remote.modified_unix_ms + MAX_CLOCK_SKEW_MS;
+            return row.modified_unix_ms > copied_unix_ms.max(self.subscription.created_unix_ms);
+        }
         (self.cause.content_unix_ms > 0 || self.is_own_copy(remote))
             && !self.is_target(row.get_written_origin())
             && is_written_after(row, remote)

@@ -16,7 +16,7 @@ use groupstore_feed::{
     RemoteWrite, Site, SourceObject, Target, TargetError, TargetResult, list_replicated_headers,
 };
 use groupstore_types::VersionId;
-use groupstore_types::object::Tags;
+use groupstore_types::object::{ETag, Tags};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
@@ -47,10 +47,12 @@ pub struct TargetState {
     pub condition: TargetCondition,
     /// Replaces the random duration of each write to the second site.
     pub fixed_transfer_time: Option<Duration>,
+    /// Whether the second site is a store without fences and origins.
+    pub is_other_store: bool,
     pub deliveries: BTreeMap<String, Vec<Delivery>>,
     pub gap_count: u64,
     pub replica_states: BTreeMap<String, Vec<ReplicaState>>,
-    objects: BTreeMap<String, RemoteObject>,
+    pub objects: BTreeMap<String, RemoteObject>,
     used_write_ids: BTreeSet<u64>,
     /// By the event's sequencer.
     first_refusals: BTreeMap<u64, Instant>,
@@ -198,13 +200,17 @@ impl EventSink for Targets {
 #[async_trait]
 impl Site for Targets {
     async fn fetch_site_id(&self) -> TargetResult<Option<u64>> {
-        self.send_request(|_| Ok(Some(SITE_ID))).await
+        self.send_request(|state| Ok((!state.is_other_store).then_some(SITE_ID))).await
     }
 
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
         let key = key.to_owned();
         let object = self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await?;
         Ok(RemoteKey { object, may_be_lost: false })
+    }
+
+    async fn compute_plain_etag(&self, key: &str, _: &RemoteObject) -> TargetResult<ETag> {
+        unreachable!("the object with key={key} is not encrypted")
     }
 
     async fn get_tags(&self, _: &str) -> TargetResult<Tags> {
@@ -234,10 +240,11 @@ impl Site for Targets {
         let object = RemoteObject {
             size: digest.size,
             etag: digest.etag.to_string(),
+            plain_etag: Some(digest.etag.to_string()),
             modified_unix_ms: write.origin.modified_unix_ms,
             headers: list_replicated_headers(&source.value),
             rewrites_headers: false,
-            origin: Some(write.origin),
+            origin: (!self.state.lock().is_other_store).then_some(write.origin),
             tags_origin: None,
             has_customer_key: false,
         };

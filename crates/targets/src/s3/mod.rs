@@ -1,5 +1,9 @@
 //! A bucket of any S3 endpoint.
+//!
+//! A proxy can answer any request with 404 or 200 itself. So an answer without a request ID counts
+//! only if the endpoint confirms it with a body in S3's format.
 
+mod download;
 mod headers;
 mod mirror;
 mod sdk;
@@ -12,8 +16,9 @@ use async_trait::async_trait;
 use aws_sdk_s3::Client;
 use aws_sdk_s3::config::http::HttpRequest;
 use aws_sdk_s3::error::{ProvideErrorMetadata, SdkError};
+use aws_sdk_s3::operation::RequestId;
 use aws_sdk_s3::primitives::DateTime;
-use aws_sdk_s3::types::{EncodingType, Tag, Tagging};
+use aws_sdk_s3::types::{EncodingType, ServerSideEncryption, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
     CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, RemoteItem, RemoteKey, RemoteObject, RemotePage,
@@ -21,7 +26,7 @@ use groupstore_feed::{
     TargetError, TargetResult, format_origin, format_timestamps, normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
-use groupstore_types::object::{ReplicaOrigin, Tags, Timestamps};
+use groupstore_types::object::{ETag, ReplicaOrigin, Tags, Timestamps};
 
 use self::headers::HeaderCapture;
 pub use self::mirror::S3MirrorTarget;
@@ -30,6 +35,7 @@ use crate::transport::describe_error;
 
 /// No object has this ETag.
 const IMPOSSIBLE_ETAG: &str = "fence";
+const REQUEST_ID_HEADER: &str = "x-amz-request-id";
 const UNKNOWN_ORIGIN: ReplicaOrigin = ReplicaOrigin { site_id: 0, modified_unix_ms: 0 };
 
 pub struct S3Site {
@@ -37,6 +43,8 @@ pub struct S3Site {
     bucket_name: String,
     /// From the latest HEAD of an object, which precedes every write.
     is_minio: AtomicBool,
+    /// From the latest confirmed HEAD of the bucket.
+    has_request_ids: AtomicBool,
 }
 
 impl S3Site {
@@ -45,22 +53,56 @@ impl S3Site {
             client: create_client(target),
             bucket_name: bucket_name.into(),
             is_minio: AtomicBool::new(false),
+            has_request_ids: AtomicBool::new(false),
         }
     }
 
-    /// The answer to a HEAD has no error code, so a GET finds the reason for a status of 400.
-    async fn explain_bad_request(&self, key: &str) -> TargetError {
+    /// The answer to a HEAD has no error code, so a GET finds the reason for its `status`. Succeeds
+    /// only if the key is absent.
+    async fn confirm_absence(&self, key: &str, status: u16) -> TargetResult {
         let request = self.client.get_object().bucket(&self.bucket_name).key(escape_key(key));
         let send = async {
             match request.range("bytes=0-0").send().await {
-                Err(error) if needs_customer_key(&error) => Ok(TargetError::Rejected(
+                Err(error) if error.code() == Some("NoSuchKey") && status == 404 => Ok(Ok(())),
+                Err(error) if needs_customer_key(&error) => Ok(Err(TargetError::Rejected(
                     "the target's object is encrypted with a customer's key (SSE-C)".into(),
-                )),
-                result => result.map(|_| TargetError::Failed("the target answered 400".into())),
+                ))),
+                result => result
+                    .map(|_| Err(TargetError::Failed(format!("the target answered {status}")))),
             }
         };
-        run_request(0, send).await.unwrap_or_else(|error| error)
+        run_request(0, send).await?
     }
+
+    fn check_request_id(&self, answer: &impl RequestId) -> TargetResult {
+        if self.has_request_ids.load(Relaxed) {
+            require_field(answer.request_id(), REQUEST_ID_HEADER)?;
+        }
+        Ok(())
+    }
+
+    async fn head_bucket(&self) -> TargetResult<Option<u64>> {
+        let capture = HeaderCapture::default();
+        let request = self.client.head_bucket().bucket(&self.bucket_name).customize();
+        let request = request.mutate_request(request_origin).interceptor(capture.clone());
+        let output = run_request(0, request.send()).await?;
+        let site_id = find_origin(&capture.take_headers()).map(|origin| origin.site_id);
+        if site_id.is_none() && output.request_id().is_none() {
+            let request = self.client.list_objects_v2().bucket(&self.bucket_name).max_keys(1);
+            let listing = run_request(0, request.send()).await?;
+            require_field(listing.name(), "Name")?;
+            if listing.request_id().is_some() {
+                require_field(output.request_id(), REQUEST_ID_HEADER)?;
+            }
+        }
+        self.has_request_ids.store(output.request_id().is_some(), Relaxed);
+        Ok(site_id)
+    }
+}
+
+/// The ETag of an object that KMS encrypts is no MD5.
+fn is_kms(encryption: Option<&ServerSideEncryption>) -> bool {
+    encryption.is_some_and(|name| name.as_str().starts_with("aws:kms"))
 }
 
 fn needs_customer_key(error: &impl ProvideErrorMetadata) -> bool {
@@ -115,13 +157,9 @@ fn parse_etag(etag: Option<&str>) -> TargetResult<String> {
 #[async_trait]
 impl Site for S3Site {
     async fn fetch_site_id(&self) -> TargetResult<Option<u64>> {
-        let capture = HeaderCapture::default();
-        let request = self.client.head_bucket().bucket(&self.bucket_name).customize();
-        let request = request.mutate_request(request_origin).interceptor(capture.clone());
-        run_request(0, request.send()).await.map_err(|error| {
+        self.head_bucket().await.map_err(|error| {
             TargetError::Unavailable(format!("cannot use bucket={:?}: {error}", self.bucket_name))
-        })?;
-        Ok(find_origin(&capture.take_headers()).map(|origin| origin.site_id))
+        })
     }
 
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
@@ -132,17 +170,20 @@ impl Site for S3Site {
         let send = async {
             match request.send().await {
                 Err(SdkError::ServiceError(error)) => match error.raw().status().as_u16() {
-                    404 => Ok(Some(None)),
-                    400 => Ok(None),
+                    status @ (400 | 404) => Ok(Err(status)),
                     _ => Err(SdkError::ServiceError(error)),
                 },
-                result => result.map(|output| Some(Some(output))),
+                result => result.map(Ok),
             }
         };
-        let Some(output) = run_request(0, send).await? else {
-            return Err(self.explain_bad_request(key).await);
-        };
+        let output = run_request(0, send).await?;
         let response_headers = capture.take_headers();
+        if let Err(status) = output
+            && (status != 404 || response_headers.request_id().is_none())
+        {
+            self.confirm_absence(key, status).await?;
+        }
+        self.check_request_id(&response_headers)?;
         let is_minio = response_headers.get("server").is_some_and(|x| x.starts_with("MinIO"));
         self.is_minio.store(is_minio, Relaxed);
         // MinIO drops a key's empty segments, so a write would change another object.
@@ -152,15 +193,17 @@ impl Site for S3Site {
             ));
         }
         let state = response_headers.get(STATE_HEADER);
-        let Some(output) = output else {
+        let Ok(output) = output else {
             return Ok(RemoteKey { object: None, may_be_lost: state == Some(LOST_STATE) });
         };
         let stored_headers =
             response_headers.iter_bytes().filter(|(name, _)| is_stored_header(name));
         let modified_time = require_field(output.last_modified, "Last-Modified")?;
+        let etag = parse_etag(output.e_tag())?;
         let object = RemoteObject {
             size: require_field(output.content_length, "Content-Length")? as u64,
-            etag: parse_etag(output.e_tag())?,
+            plain_etag: (!is_kms(output.server_side_encryption())).then(|| etag.clone()),
+            etag,
             modified_unix_ms: modified_time.secs().max(0) as u64 * 1000,
             headers: normalize_headers(stored_headers),
             rewrites_headers: is_minio,
@@ -169,6 +212,10 @@ impl Site for S3Site {
             has_customer_key: state == Some(CUSTOMER_KEY_STATE),
         };
         Ok(RemoteKey { object: Some(object), may_be_lost: false })
+    }
+
+    async fn compute_plain_etag(&self, key: &str, object: &RemoteObject) -> TargetResult<ETag> {
+        self.hash_object(key, object).await
     }
 
     async fn get_tags(&self, key: &str) -> TargetResult<Tags> {
@@ -219,7 +266,7 @@ impl Site for S3Site {
         let request =
             self.client.put_object_tagging().bucket(&self.bucket_name).key(escape_key(&write.key));
         let request = request.tagging(tagging).customize().mutate_request(identify_write(write));
-        run_request(0, request.send()).await.map(drop)
+        self.check_request_id(&run_request(0, request.send()).await?)
     }
 
     async fn delete_object(&self, write: &RemoteWrite) -> TargetResult {
@@ -230,7 +277,8 @@ impl Site for S3Site {
         let request = (request.set_if_match(format_if_match(write)))
             .set_if_match_last_modified_time(modified_time)
             .customize();
-        run_request(0, request.mutate_request(identify_write(write)).send()).await.map(drop)
+        let request = request.mutate_request(identify_write(write));
+        self.check_request_id(&run_request(0, request.send()).await?)
     }
 
     /// A groupstore records the failed condition as the outcome of the ID.

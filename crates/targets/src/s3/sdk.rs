@@ -151,7 +151,7 @@ where
     result.map_err(|error| io::Error::other(format!("{operation_name} failed: {error}")))
 }
 
-fn limit_request<T>(
+pub fn limit_request<T>(
     byte_count: u64,
     request: impl Future<Output = TargetResult<T>>,
 ) -> impl Future<Output = TargetResult<T>> {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use aws_sdk_s3::primitives::ByteStream;
-use aws_sdk_s3::types::{CompletedMultipartUpload, CompletedPart, ServerSideEncryption};
+use aws_sdk_s3::types::{CompletedMultipartUpload, CompletedPart};
 use base64_simd::STANDARD;
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_feed::{RemoteWrite, SourceObject, TargetError, TargetResult};
@@ -20,7 +20,8 @@ use sync_wrapper::SyncStream;
 use super::headers::ObjectHeaders;
 use super::sdk::{escape_key, run_request};
 use super::{
-    S3Site, format_if_match, format_if_none_match, identify_write, parse_etag, require_field,
+    S3Site, format_if_match, format_if_none_match, identify_write, is_kms, parse_etag,
+    require_field,
 };
 use crate::transport::sanitize_text;
 
@@ -51,15 +52,9 @@ async fn compute_md5(source: &SourceObject, range: Range<u64>) -> TargetResult<M
 }
 
 /// Detects corruption at a target that ignores `Content-MD5`.
-fn check_etag(
-    expected: ETag,
-    actual: Option<&str>,
-    encryption: Option<&ServerSideEncryption>,
-) -> TargetResult {
-    // The ETag of an object that KMS encrypts is no MD5.
-    let has_md5 = !encryption.is_some_and(|name| name.as_str().starts_with("aws:kms"));
+fn check_etag(expected: ETag, actual: Option<&str>, uses_kms: bool) -> TargetResult {
     let actual = parse_etag(actual)?;
-    if has_md5 && actual != expected.to_string() {
+    if !uses_kms && actual != expected.to_string() {
         let description = format!("the target stored etag={actual} instead of etag={expected}");
         return Err(TargetError::Failed(sanitize_text(&description)));
     }
@@ -68,6 +63,7 @@ fn check_etag(
 
 struct UploadedPart {
     md5: Md5Digest,
+    uses_kms: bool,
     description: CompletedPart,
 }
 
@@ -103,7 +99,7 @@ impl S3Site {
         let request = request.customize().interceptor(self.create_headers(source)?);
         let request = request.mutate_request(identify_write(write));
         let output = run_request(digest.size, request.send()).await?;
-        check_etag(digest.etag, output.e_tag(), output.server_side_encryption())
+        check_etag(digest.etag, output.e_tag(), is_kms(output.server_side_encryption()))
     }
 
     pub(super) async fn put_multipart_object(
@@ -147,6 +143,8 @@ impl S3Site {
         if Md5::digest(Vec::from_iter(parts.iter().flat_map(|part| part.md5)))[..] != etag.md5 {
             return Err(convert_read_error(format!("its bytes do not have etag={etag}")));
         }
+        // MinIO does not name the encryption in its answer to a completion.
+        let uses_kms = parts.iter().any(|part| part.uses_kms);
         let parts = Vec::from_iter(parts.into_iter().map(|part| part.description));
         let request = (self.client.complete_multipart_upload().bucket(&self.bucket_name))
             .key(escape_key(&write.key))
@@ -157,7 +155,7 @@ impl S3Site {
         let request = request.customize().mutate_request(identify_write(write));
         let output =
             run_request(source.value.digest.size / ASSEMBLY_SPEEDUP, request.send()).await?;
-        check_etag(etag, output.e_tag(), output.server_side_encryption())
+        check_etag(etag, output.e_tag(), uses_kms || is_kms(output.server_side_encryption()))
     }
 
     async fn upload_part(
@@ -177,8 +175,9 @@ impl S3Site {
             .content_md5(STANDARD.encode_to_string(md5))
             .body(open_body(source, range).await?);
         let output = run_request(size, request.send()).await?;
-        check_etag(ETag { md5, part_count: 0 }, output.e_tag(), output.server_side_encryption())?;
+        let uses_kms = is_kms(output.server_side_encryption());
+        check_etag(ETag { md5, part_count: 0 }, output.e_tag(), uses_kms)?;
         let description = CompletedPart::builder().part_number(part_number).set_e_tag(output.e_tag);
-        Ok(UploadedPart { md5, description: description.build() })
+        Ok(UploadedPart { md5, uses_kms, description: description.build() })
     }
 }
