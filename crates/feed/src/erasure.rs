@@ -1,15 +1,20 @@
 //! Removes the names of erased keys from a bucket's feeds, and leaves every other change.
+//!
+//! A replication that is behind still owes its target the deletions. So a digest of each such key is
+//! recorded first, by which a listing of the target finds the key again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::ExecuteError;
+use groupstore_index::IndexClient;
 use groupstore_index::erasure::PrefixSet;
 use groupstore_index::feed::{
-    Action, BucketFeed, Checkpoint, ConsumerReport, ConsumerRequest, Cursor, DeadLetterId,
-    FindErasedEntries, GetCheckpoint, ListFeeds, ReadFeed, SavedConsumer, Sequence,
+    Action, BucketFeed, Checkpoint, ConsumerReport, ConsumerRequest, Cursor, DeadLetter,
+    DeadLetterChange, ErasedEntries, ErasedKey, FindErasedEntries, GetCheckpoint, KeyDigest,
+    ListFeeds, ReadFeed, SavedConsumer, Sequence,
 };
 use groupstore_index::protocol::{Outcome, Receipt, Rejection};
 use groupstore_index::queries::GetVersion;
@@ -17,8 +22,11 @@ use groupstore_types::{BucketId, ObjectKey, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::consumer::run_action;
-use crate::replication::State;
-use crate::{DeadLetterReader, FeedSettings, Subscription, SubscriptionError, Subscriptions};
+use crate::replication::{State, decode_deferred_key, find_change_timestamp};
+use crate::{
+    DeadLetterReader, FeedSettings, Subscription, SubscriptionError, SubscriptionKind,
+    Subscriptions,
+};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,6 +39,12 @@ struct ShardErasure<'a> {
     bucket_id: BucketId,
     prefixes: &'a PrefixSet,
     settings: &'a FeedSettings,
+}
+
+pub fn compute_key_digest(index: &IndexClient, bucket_id: BucketId, key: &str) -> KeyDigest {
+    let scope = [b"key:", &bucket_id.0.to_be_bytes(), key.as_bytes()].concat();
+    let digest = index.groups().rpc_client().secret().derive_stable_erasure_id(&scope);
+    KeyDigest(*digest.first_chunk().expect("it has 32 bytes"))
 }
 
 impl Subscriptions {
@@ -93,8 +107,8 @@ impl ShardErasure<'_> {
             client.index.query(shard_id, query, client.compute_deadline()).await?.next_position;
         let mut last_sequence = Sequence(0);
         let mut position = Some(Sequence(0));
-        while let Some(sequences) = self.read_erased_entries(&mut position, head).await? {
-            last_sequence = sequences.into_iter().fold(last_sequence, Sequence::max);
+        while let Some(page) = self.read_erased_entries(&mut position, head).await? {
+            last_sequence = page.sequences.into_iter().fold(last_sequence, Sequence::max);
         }
         if last_sequence > Sequence(0) {
             sleep(WATCHER_DELAY).await;
@@ -105,8 +119,12 @@ impl ShardErasure<'_> {
             late_targets = self.list_late_targets(last_sequence, head).await?;
         }
         let mut position = Some(Sequence(0));
-        while let Some(sequences) = self.read_erased_entries(&mut position, last_sequence).await? {
-            _ = self.run_action(Action::EraseEntries { sequences }).await?;
+        while let Some(page) = self.read_erased_entries(&mut position, last_sequence).await? {
+            for late in self.list_subscriptions().filter(|x| late_targets.contains(&x.target_name))
+            {
+                self.record_keys(late, &page.change_timestamps).await?;
+            }
+            _ = self.run_action(Action::EraseEntries { sequences: page.sequences }).await?;
         }
         // Only now can no consumer turn one of those entries into a task or a dead letter.
         for subscription in self.list_subscriptions() {
@@ -158,7 +176,10 @@ impl ShardErasure<'_> {
         }
         for subscription in self.list_subscriptions() {
             let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
-            if self.read_erased_letters(&mut reader).await?.is_some() {
+            let mut rechecks = self.read_deferred_rechecks(subscription);
+            if self.read_erased_letters(&mut reader, get_letter_key).await?.is_some()
+                || self.read_erased_letters(&mut rechecks, decode_deferred_key).await?.is_some()
+            {
                 return Ok(true);
             }
             let saved = self.fetch_consumer(subscription).await?;
@@ -176,19 +197,36 @@ impl ShardErasure<'_> {
         run_action(&client.index, shard_id, bucket_id, action, client.compute_deadline()).await
     }
 
+    /// Does nothing unless `subscription` replicates deletions.
+    async fn record_keys(
+        &self,
+        subscription: &Subscription,
+        timestamps: &BTreeMap<String, u64>,
+    ) -> Result<(), ExecuteError> {
+        let SubscriptionKind::Replication(rule) = &subscription.kind else { return Ok(()) };
+        if !rule.replicates_deletions || timestamps.is_empty() {
+            return Ok(());
+        }
+        let keys = timestamps.iter().map(|(key, &deleted_unix_ms)| ErasedKey {
+            digest: compute_key_digest(&self.client.index, self.bucket_id, key),
+            deleted_unix_ms,
+        });
+        self.run_action(Action::RecordErasedKeys { keys: keys.collect() }).await.map(drop)
+    }
+
     /// Returns the next nonempty page, and advances `position`.
     async fn read_erased_entries(
         &self,
         position: &mut Option<Sequence>,
         through: Sequence,
-    ) -> Result<Option<Vec<Sequence>>, ExecuteError> {
+    ) -> Result<Option<ErasedEntries>, ExecuteError> {
         let Self { client, shard_id, bucket_id, prefixes, .. } = *self;
         while let Some(after) = *position {
             let query = FindErasedEntries { bucket_id, prefixes: prefixes.clone(), after, through };
             let page = client.index.query(shard_id, query, client.compute_deadline()).await?;
             *position = page.next_position;
             if !page.sequences.is_empty() {
-                return Ok(Some(page.sequences));
+                return Ok(Some(page));
             }
         }
         Ok(None)
@@ -214,21 +252,26 @@ impl ShardErasure<'_> {
         Ok(late_targets)
     }
 
-    /// Returns the next dead letters of erased keys, of which there is at least one.
+    /// Returns the next rows of erased keys, of which there is at least one.
     async fn read_erased_letters(
         &self,
         reader: &mut DeadLetterReader<'_>,
-    ) -> Result<Option<Vec<DeadLetterId>>, ExecuteError> {
-        while let Some(page) = reader.read_page().await? {
-            let mut ids = Vec::from_iter(page.into_iter().map(|letter| letter.id));
-            let keys =
-                self.select_erased_keys(ids.iter().map(|id| id.key.clone()).collect()).await?;
-            ids.retain(|id| keys.contains(&id.key));
-            if !ids.is_empty() {
-                return Ok(Some(ids));
+        get_key: fn(&DeadLetter) -> Option<String>,
+    ) -> Result<Option<Vec<DeadLetter>>, ExecuteError> {
+        while let Some(mut page) = reader.read_page().await? {
+            let keys = self.select_erased_keys(page.iter().filter_map(get_key).collect()).await?;
+            page.retain(|letter| get_key(letter).is_some_and(|key| keys.contains(&key)));
+            if !page.is_empty() {
+                return Ok(Some(page));
             }
         }
         Ok(None)
+    }
+
+    fn read_deferred_rechecks(&self, subscription: &Subscription) -> DeadLetterReader<'_> {
+        let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
+        reader.query.queue = reader.query.queue.get_deferred_queue();
+        reader
     }
 
     /// Removes the erased keys from the checkpoint and the dead letters, and returns whether there
@@ -246,9 +289,21 @@ impl ShardErasure<'_> {
             }
             had_letters = false;
             let mut reader = self.client.read_dead_letters(subscription, self.shard_id, "");
-            while let Some(ids) = self.read_erased_letters(&mut reader).await? {
+            while let Some(page) = self.read_erased_letters(&mut reader, get_letter_key).await? {
                 had_letters = true;
+                let timestamps = (page.iter())
+                    .filter_map(|letter| get_letter_key(letter).zip(find_change_timestamp(letter)));
+                self.record_keys(subscription, &timestamps.collect()).await?;
+                let ids = page.into_iter().map(|letter| letter.id).collect();
                 _ = self.run_action(Action::EraseDeadLetters { consumer_id, ids }).await?;
+            }
+            let mut reader = self.read_deferred_rechecks(subscription);
+            while let Some(page) =
+                self.read_erased_letters(&mut reader, decode_deferred_key).await?
+            {
+                had_letters = true;
+                let changes = page.into_iter().map(|x| DeadLetterChange::Remove(x.id)).collect();
+                _ = self.run_action(Action::ChangeDeferredWork { consumer_id, changes }).await?;
             }
             if !had_tasks && !had_letters {
                 return Ok(had_keys);
@@ -271,6 +326,7 @@ impl ShardErasure<'_> {
             if keys.is_empty() && !restarts_owner {
                 return Ok(false);
             }
+            self.record_keys(subscription, &state.list_change_timestamps(&keys)).await?;
             let environment = self.client.controller.rpc_client().environment();
             state.remove_keys(&keys, environment.system.get_unix_time_ms());
             let SavedConsumer { position, checkpoint, .. } = saved;
@@ -289,6 +345,10 @@ impl ShardErasure<'_> {
             }
         }
     }
+}
+
+fn get_letter_key(letter: &DeadLetter) -> Option<String> {
+    Some(letter.id.key.clone())
 }
 
 /// A webhook's state is empty.

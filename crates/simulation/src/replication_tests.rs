@@ -28,11 +28,17 @@ const START_DURATION: Duration = Duration::from_millis(300);
 const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 /// Enough for a consumer to handle a request and to save its checkpoint.
 const QUERY_DELAY: Duration = Duration::from_millis(1500);
+const MAX_RETRY_COUNT: u32 = 100;
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 const CLOCK_STEP_MS: u64 = 86_400_000;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns a cluster whose empty bucket has a replication that has caught up.
 fn start_cluster(shard_count: u16) -> anyhow::Result<World> {
+    start_cluster_with_target(shard_count, false)
+}
+
+fn start_cluster_with_target(shard_count: u16, is_other_store: bool) -> anyhow::Result<World> {
     let random = Random::new(0);
     let parameters = Parameters {
         shard_count,
@@ -40,6 +46,7 @@ fn start_cluster(shard_count: u16) -> anyhow::Result<World> {
         ..Parameters::draw(&random)
     };
     let mut world = World::new(random, parameters);
+    world.targets.state.lock().is_other_store = is_other_store;
     world.run_client_task(Operator(world.create_node(0)).initialize_cluster())??;
     world.run_for(Duration::from_secs(5))?;
     world.run_client_task(Operator(world.create_node(0)).create_expiring_bucket())??;
@@ -56,6 +63,19 @@ fn run_action(world: &mut World, shard_id: ShardId, action: Action) -> anyhow::R
         gateway.objects.index().run_command(shard_id, &command, create_deadline()).await??;
         Ok(())
     })
+}
+
+fn write_key(world: &mut World, key: &str, action: VersionedAction) -> anyhow::Result<()> {
+    let request_id = world.random.draw_number(0..u128::MAX);
+    let request = VersionedRequest { key: key.into(), request_id, action };
+    // The shard's queue is small, and a checkpoint with many tasks fills it.
+    for _ in 0..MAX_RETRY_COUNT {
+        if world.call_gateway(|gateway| gateway.write_version(request.clone())).is_ok() {
+            return Ok(());
+        }
+        world.run_for(RETRY_DELAY)?;
+    }
+    world.call_gateway(|gateway| gateway.write_version(request)).map(drop)
 }
 
 /// Returns the index of the host that leads each shard.
@@ -141,25 +161,56 @@ fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::R
 #[test]
 fn a_scan_replaces_a_copy_from_before_the_clocks_were_set_back() -> anyhow::Result<()> {
     let mut world = start_cluster(1)?;
-    let write = |world: &mut World, action| {
-        let request_id = world.random.draw_number(0..u128::MAX);
-        let request = VersionedRequest { key: "key".into(), request_id, action };
-        world.call_gateway(|gateway| gateway.write_version(request))
-    };
-    write(&mut world, VersionedAction::Put("old".into()))?;
+    write_key(&mut world, "key", VersionedAction::Put("old".into()))?;
     world.run_for(CATCH_UP_DURATION)?;
     for host in &world.hosts {
         host.system.unix_time_ms.fetch_sub(CLOCK_STEP_MS, Ordering::Relaxed);
     }
     world.run_for(CATCH_UP_DURATION)?;
     // The gap leaves both changes to the scan.
-    write(&mut world, VersionedAction::Delete { version_id: None })?;
-    write(&mut world, VersionedAction::Put("new".into()))?;
+    write_key(&mut world, "key", VersionedAction::Delete { version_id: None })?;
+    write_key(&mut world, "key", VersionedAction::Put("new".into()))?;
     run_action(&mut world, ShardId(0), Action::Trim { retention_ms: 0 })?;
     world.run_for(CATCH_UP_DURATION)?;
     world.call_gateway(Gateway::check_subscriptions)?;
     let targets = world.targets.state.lock();
     let contents = Vec::from_iter(targets.replica_states["key"].iter().map(|state| state.content));
     ensure!(matches!(contents[..], [State::Present(_), State::Present(_)]), "{contents:?}");
+    Ok(())
+}
+
+#[test]
+fn late_writes_of_many_keys_are_undone_and_other_writes_are_kept() -> anyhow::Result<()> {
+    const WRITE_DELAY: Duration = Duration::from_secs(150);
+    const SIGNATURE_LIFETIME_MS: u64 = 20 * 60_000;
+    let mut world = start_cluster_with_target(1, true)?;
+    write_key(&mut world, "other", VersionedAction::Put("old".into()))?;
+    world.run_for(CATCH_UP_DURATION)?;
+    let other_object = {
+        let mut targets = world.targets.state.lock();
+        targets.fixed_transfer_time = Some(WRITE_DELAY);
+        let object = targets.objects.get_mut("other").context("it was not replicated")?;
+        object.size += 1;
+        object.clone()
+    };
+    let keys = Vec::from_iter((0..600).map(|number| format!("key/{number}")));
+    for key in &keys {
+        write_key(&mut world, key, VersionedAction::Put("body".into()))?;
+    }
+    world.run_for(WRITE_DELAY / 3)?;
+    world.targets.state.lock().fixed_transfer_time = Some(Duration::ZERO);
+    for key in &keys {
+        write_key(&mut world, key, VersionedAction::Delete { version_id: None })?;
+    }
+    world.run_for(WRITE_DELAY)?;
+    let stored_count = world.targets.state.lock().objects.len();
+    ensure!(stored_count > 50, "only stored_count={stored_count} late writes remain");
+    for host in &world.hosts {
+        host.system.unix_time_ms.fetch_add(SIGNATURE_LIFETIME_MS, Ordering::Relaxed);
+    }
+    world.run_for(CATCH_UP_DURATION * 4)?;
+    let targets = world.targets.state.lock();
+    ensure!(targets.objects.keys().eq(["other"]), "{:?}", targets.objects.keys());
+    ensure!(targets.objects["other"] == other_object, "another writer's object was replaced");
     Ok(())
 }

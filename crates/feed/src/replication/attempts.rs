@@ -55,13 +55,15 @@ impl Replicator {
             }
         }
         for (key, task) in due_tasks {
+            let mut late_writes = self.state.rechecks.list_writes(key);
+            late_writes.extend(self.state.deferred.due_writes.get(key).into_iter().flatten());
             let attempt = Attempt {
                 key: key.clone(),
                 write_id: task.write_id,
                 cause: task.cause,
                 is_fence: task.phase == Phase::Uncertain,
                 is_retry: task.failure.is_some() || task.has_dead_letter,
-                late_writes: self.state.rechecks.list_writes(key),
+                late_writes,
                 signal: self.consumer.clone_signal(),
                 intent_sender: self.intent_sender.clone(),
             };
@@ -117,7 +119,9 @@ impl Replicator {
 
     fn add_recheck(&mut self, key: &str, write: Option<SentWrite>) {
         let now_unix_ms = self.get_unix_time_ms();
-        self.state.rechecks.add_key(key, write, now_unix_ms);
+        if !self.state.rechecks.add_key(key, write, now_unix_ms) {
+            self.defer_recheck(key, Vec::from_iter(write));
+        }
     }
 
     fn complete_task(&mut self, key: String, task: Task, successor: Option<Successor>) {
@@ -147,6 +151,12 @@ impl Replicator {
     /// Gives the task a new write ID, or makes it a dead letter after its final failure.
     async fn continue_task(&mut self, key: String, mut task: Task) {
         if let Some(failure) = task.failure.take_if(|failure| failure.is_final) {
+            // A dead letter does not have the writes whose effect was to be checked.
+            if let Some(writes) = self.state.deferred.due_writes.remove(&key)
+                && !writes.is_empty()
+            {
+                self.defer_recheck(&key, writes);
+            }
             if task.has_dead_letter && task.pending_since_unix_ms.is_none() {
                 // The dead letter is still stored, unless an operator has just skipped it.
                 return;

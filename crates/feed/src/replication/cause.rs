@@ -1,6 +1,7 @@
 //! Why a key is synchronized, which decides whether it may replace another site's write.
 
-use groupstore_index::feed::{ChangeKind, ObjectChange};
+use groupstore_index::feed::{ChangeKind, DeadLetter, ObjectChange};
+use groupstore_types::codec;
 use groupstore_types::object::{ETag, Timestamps};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,11 @@ pub struct Cause {
     pub expired_etag: Option<ETag>,
 }
 
+/// The timestamp of the change that a replication's dead letter stands for, if it has one.
+pub fn find_change_timestamp(letter: &DeadLetter) -> Option<u64> {
+    codec::decode::<Cause>(&letter.payload).ok()?.find_timestamp(letter.unix_time_ms)
+}
+
 impl Cause {
     pub const SCAN: Self = Self {
         trigger: Trigger::Scan,
@@ -47,6 +53,11 @@ impl Cause {
 
     pub fn has_change(self) -> bool {
         self.trigger == Trigger::Change
+    }
+
+    /// Returns `None` without a change. An expiry has the timestamp of its object, which is earlier.
+    pub fn find_timestamp(self, pending_since_unix_ms: u64) -> Option<u64> {
+        self.has_change().then_some(self.content_unix_ms.max(pending_since_unix_ms))
     }
 
     /// Returns `None` if the change concerns nothing that is replicated.

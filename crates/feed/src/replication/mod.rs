@@ -8,10 +8,11 @@
 //! leaves the checkpoint only after the target has answered its write, or has fenced it. So a write
 //! of a former owner, or a delayed one, cannot follow a later write of its key. Where no fence is
 //! possible, the write itself is saved before it is sent, and its key is checked for its effect
-//! until it has expired. The exception is an erased key, which is left to a comparison of all keys.
+//! until it has expired. The exception is an erased key, which is left to a sweep of the target.
 
 mod attempts;
 mod cause;
+mod deferred_rechecks;
 mod object;
 mod plan;
 mod recheck;
@@ -22,7 +23,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_index::feed::{Action, ConsumerRequest, Entry, EntryContent};
+use groupstore_index::feed::{Action, ConsumerRequest, DeadLetterChange, Entry, EntryContent};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_types::ShardId;
 use tokio::sync::mpsc;
@@ -30,6 +31,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use self::cause::Cause;
+pub use self::cause::find_change_timestamp;
+pub use self::deferred_rechecks::decode_deferred_key;
 pub use self::object::Replication;
 use self::object::{AttemptResult, WriteIntent};
 use self::recheck::DueRecheck;
@@ -58,6 +61,7 @@ struct Replicator {
     intent_sender: mpsc::UnboundedSender<WriteIntent>,
     /// While the target fails, attempts start one at a time, and the next one at this time.
     next_probe_at: Option<Instant>,
+    unsaved_rechecks: Vec<DeadLetterChange>,
 }
 
 pub async fn replicate_shard(
@@ -76,6 +80,7 @@ pub async fn replicate_shard(
         intent_receiver,
         intent_sender,
         next_probe_at: None,
+        unsaved_rechecks: Vec::new(),
     };
     replicator.run_feed_action(replicator.consumer.shard_id, Action::EnableTimestamps).await;
     loop {
@@ -89,6 +94,8 @@ impl Replicator {
             let (key, result) = result.expect("a panic aborts the process");
             self.finish_attempt(key, result).await;
         }
+        self.save_deferred_rechecks().await;
+        self.start_deferred_rechecks().await?;
         self.start_rechecks().await;
         self.read_changes().await?;
         self.scan_objects().await;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
-use groupstore_index::feed::{GetCheckpoint, GetKeyRecord};
+use groupstore_index::feed::{GetCheckpoint, GetErasedKey, GetKeyRecord};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_index::rows::{ObjectRow, VersionSummary};
 use groupstore_object_store::{ObjectStore, create_deadline};
@@ -22,6 +22,7 @@ use super::cause::{Cause, Trigger};
 use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, is_echo};
 use super::recheck::SentWrite;
 use crate::consumer::FeedSignal;
+use crate::erasure::compute_key_digest;
 use crate::limiter::TargetLimiter;
 use crate::{
     RemoteKey, RemoteObject, RemoteWrite, ReplicationRule, Site, SourceObject, Subscription,
@@ -227,6 +228,22 @@ impl Replication {
         Ok(())
     }
 
+    /// Returns the pending deletion of `remote` that an erasure has removed from the feed.
+    async fn find_erased_deletion(
+        &self,
+        object: &ObjectKey,
+        remote: &RemoteObject,
+    ) -> TargetResult<Option<Cause>> {
+        let index = self.objects.index();
+        let ObjectKey { bucket_id, ref key } = *object;
+        let query = GetErasedKey { bucket_id, digest: compute_key_digest(index, bucket_id, key) };
+        let result = index.query(index.find_shard(object), query, create_deadline()).await;
+        let written_unix_ms = remote.origin.map_or(remote.modified_unix_ms, |x| x.modified_unix_ms);
+        let unix_ms = result.map_err(convert_index_error)?.filter(|&x| written_unix_ms <= x);
+        Ok(unix_ms
+            .map(|unix_ms| Cause { deleted_unix_ms: unix_ms, ..Cause::from_request(unix_ms) }))
+    }
+
     /// Whether a version of `object` has the bytes of `remote`.
     async fn has_version(&self, object: &ObjectKey, remote: &RemoteObject) -> TargetResult<bool> {
         let index = self.objects.index();
@@ -299,11 +316,15 @@ impl Replication {
             }
             result => result?,
         };
-        if let Some(remote) = &mut remote.object
-            && (row.is_some_and(|row| row.value.digest.size == remote.size)
-                || !attempt.late_writes.is_empty())
-        {
-            remote.resolve_plain_etag(&*self.site, key).await?;
+        if let Some(remote) = &mut remote.object {
+            if row.is_some_and(|row| row.value.digest.size == remote.size)
+                || !attempt.late_writes.is_empty()
+            {
+                remote.resolve_plain_etag(&*self.site, key).await?;
+            }
+            if row.is_none() && cause.trigger == Trigger::Scan {
+                cause = self.find_erased_deletion(&object, remote).await?.unwrap_or(cause);
+            }
         }
         let origin = remote.object.as_ref().and_then(|remote| remote.origin);
         if self.has_late_write(attempt, row, remote.object.as_ref()).await? {

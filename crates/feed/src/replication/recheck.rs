@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 
 const MIN_INTERVAL_MS: u64 = 2000;
 /// Exceeds the 15 minutes for which S3 accepts a signed request.
-const MAX_REQUEST_AGE_MS: u64 = 20 * 60_000;
+pub const MAX_REQUEST_AGE_MS: u64 = 20 * 60_000;
 /// Lets the requests of the last recheck pass through the feed.
 const REMOVAL_DELAY_MS: u64 = 60_000;
-/// Further keys are left to one scan of the whole shard.
+/// Further keys are deferred, and checked only once.
 const MAX_KEY_COUNT: usize = 512;
 
-/// Of one key. Its further writes are left to the scan too.
+/// Of one key. Its further writes are deferred too.
 const MAX_WRITE_COUNT: usize = 16;
 
 /// A write that was sent to a site without fences, in a form by which its effect is recognized.
@@ -49,6 +49,7 @@ fn compute_digest(value: &impl Serialize) -> u64 {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Rechecks<Writes = Vec<SentWrite>> {
     keys: BTreeMap<String, Writes>,
+    /// Format 4 left further keys to one scan of the whole shard.
     has_overflowed: bool,
     /// When the latest key was added, or the last recheck was requested.
     added_unix_ms: u64,
@@ -88,44 +89,32 @@ impl Rechecks {
         self.keys.keys()
     }
 
-    /// Returns whether `key` was present.
-    pub fn remove_key(&mut self, key: &str) -> bool {
-        self.keys.remove(key).is_some()
+    pub fn remove_key(&mut self, key: &str) {
+        self.keys.remove(key);
     }
 
-    /// Leaves a key whose name must not be stored to the scan of the whole shard.
-    pub fn add_unnamed_key(&mut self, now_unix_ms: u64) {
-        self.restart_intervals(now_unix_ms);
-        self.has_overflowed = true;
-    }
-
-    fn is_empty(&self) -> bool {
-        self.keys.is_empty() && !self.has_overflowed
-    }
-
-    fn restart_intervals(&mut self, now_unix_ms: u64) {
-        let due_unix_ms = now_unix_ms + MIN_INTERVAL_MS;
-        if self.is_empty() || due_unix_ms < self.due_unix_ms {
-            self.due_unix_ms = due_unix_ms;
-        }
-        self.added_unix_ms = now_unix_ms;
-    }
-
-    /// `write` is `None` for a groupstore, which tells the origin of its objects.
-    pub fn add_key(&mut self, key: &str, write: Option<SentWrite>, now_unix_ms: u64) {
-        self.restart_intervals(now_unix_ms);
+    /// `write` is `None` for a groupstore, which tells the origin of its objects. Returns `false` if
+    /// there is no room for it.
+    pub fn add_key(&mut self, key: &str, write: Option<SentWrite>, now_unix_ms: u64) -> bool {
+        let is_first = self.keys.is_empty();
         if self.keys.len() < MAX_KEY_COUNT {
             self.keys.entry(key.into()).or_default();
         }
         match self.keys.get_mut(key) {
             Some(writes) if write.is_none_or(|write| writes.contains(&write)) => {}
             Some(writes) if writes.len() < MAX_WRITE_COUNT => writes.extend(write),
-            _ => self.has_overflowed = true,
+            _ => return false,
         }
+        let due_unix_ms = now_unix_ms + MIN_INTERVAL_MS;
+        if is_first || due_unix_ms < self.due_unix_ms {
+            self.due_unix_ms = due_unix_ms;
+        }
+        self.added_unix_ms = now_unix_ms;
+        true
     }
 
     pub fn take_due(&mut self, now_unix_ms: u64) -> DueRecheck {
-        if self.is_empty() || now_unix_ms < self.due_unix_ms {
+        if self.keys.is_empty() || now_unix_ms < self.due_unix_ms {
             return DueRecheck::Nothing;
         }
         let keys = self.keys.keys().cloned().collect();
@@ -152,7 +141,9 @@ mod tests {
         let mut rechecks = Rechecks::default();
         let mut seconds = Vec::new();
         let mut last = None;
-        (0..key_count).for_each(|number| rechecks.add_key(&number.to_string(), None, 0));
+        for number in 0..key_count {
+            assert_eq!(rechecks.add_key(&number.to_string(), None, 0), number < MAX_KEY_COUNT);
+        }
         for second in 0..3600 {
             let due = rechecks.take_due(second * 1000);
             if due != DueRecheck::Nothing {
@@ -171,7 +162,8 @@ mod tests {
     }
 
     #[test]
-    fn too_many_keys_end_in_a_scan() {
-        assert_eq!(run_rechecks(MAX_KEY_COUNT + 1).1, DueRecheck::Everything);
+    fn too_many_keys_are_refused_and_start_no_scan() {
+        let expected_keys = (0..MAX_KEY_COUNT).map(|number| number.to_string()).collect();
+        assert_eq!(run_rechecks(MAX_KEY_COUNT + 1).1, DueRecheck::Keys(expected_keys));
     }
 }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cause::Cause;
-use super::recheck::{Rechecks, SentWrite};
+use super::deferred_rechecks::DeferredRechecks;
+use super::recheck::{MAX_REQUEST_AGE_MS, Rechecks, SentWrite};
 use super::sweep::Sweep;
 
 /// Format 3 starts with its number of tasks, a varint that is never this large.
@@ -22,6 +23,7 @@ pub struct State {
     pub rechecks: Rechecks,
     /// What each task has sent with its write ID to a site without fences.
     pub sent_writes: BTreeMap<String, SentWrite>,
+    pub deferred: DeferredRechecks,
 }
 
 /// A pass over the shard's existing objects.
@@ -120,6 +122,7 @@ impl State {
             sweep: None,
             rechecks: Rechecks::default(),
             sent_writes: BTreeMap::new(),
+            deferred: DeferredRechecks::default(),
         })
     }
 
@@ -130,21 +133,33 @@ impl State {
     /// Every key whose name the state holds.
     pub fn list_keys(&self) -> BTreeSet<String> {
         // The pattern has no `..`, so a new field does not compile until it is used here.
-        let Self { tasks, scan, sweep, rechecks, sent_writes } = self;
-        let keys = tasks.keys().chain(sent_writes.keys()).chain(rechecks.list_keys()).cloned();
+        let Self { tasks, scan, sweep, rechecks, sent_writes, deferred } = self;
+        let keys = tasks.keys().chain(sent_writes.keys()).chain(rechecks.list_keys());
+        let keys = keys.chain(deferred.due_writes.keys()).cloned();
         let sweep_key = sweep.as_ref().map(|sweep| sweep.start_after.clone());
         keys.chain(scan.as_ref().map(Scan::get_last_key)).chain(sweep_key).collect()
+    }
+
+    /// The timestamps of the pending changes of `keys`.
+    pub fn list_change_timestamps(&self, keys: &BTreeSet<String>) -> BTreeMap<String, u64> {
+        let tasks = self.tasks.iter().filter(|(key, _)| keys.contains(*key));
+        let timestamps = tasks.filter_map(|(key, task)| {
+            let unix_ms = task.cause.find_timestamp(task.pending_since_unix_ms.unwrap_or(0))?;
+            Some((key.clone(), unix_ms))
+        });
+        timestamps.collect()
     }
 
     /// Forgets `keys`. A scan or a sweep that has reached one of them starts again.
     pub fn remove_keys(&mut self, keys: &BTreeSet<String>, now_unix_ms: u64) {
         for key in keys {
             self.sent_writes.remove(key);
-            // A write of the key may still reach the target.
-            if self.tasks.remove(key).is_some() | self.rechecks.remove_key(key) {
-                self.rechecks.add_unnamed_key(now_unix_ms);
-            }
+            self.tasks.remove(key);
+            self.rechecks.remove_key(key);
+            self.deferred.due_writes.remove(key);
         }
+        // A write of an erased key may still reach the target.
+        self.deferred.sweep_due_unix_ms = Some(now_unix_ms + MAX_REQUEST_AGE_MS);
         if let Some(scan) = self.scan.as_mut().filter(|scan| keys.contains(&scan.get_last_key())) {
             scan.start.clear();
         }
@@ -171,7 +186,14 @@ struct Format4State {
 impl Format4State {
     fn upgrade(self) -> State {
         let Self { tasks, scan, sweep, rechecks } = self;
-        State { tasks, scan, sweep, rechecks: rechecks.upgrade(), sent_writes: BTreeMap::new() }
+        State {
+            tasks,
+            scan,
+            sweep,
+            rechecks: rechecks.upgrade(),
+            sent_writes: BTreeMap::new(),
+            deferred: DeferredRechecks::default(),
+        }
     }
 }
 
@@ -214,11 +236,10 @@ impl Format3State {
 
 #[cfg(test)]
 mod tests {
-    use super::super::recheck::DueRecheck;
     use super::*;
 
     #[test]
-    fn removed_keys_leave_no_name_and_end_in_a_comparison_of_all_keys() {
+    fn removed_keys_leave_no_name_and_end_in_a_sweep() {
         let mut state = State::decode(&[]);
         for key in ["erased", "kept"] {
             state.tasks.insert(key.into(), Task::new(1, Cause::SCAN, None));
@@ -233,7 +254,7 @@ mod tests {
         state.remove_keys(&["erased".into()].into(), 0);
         assert!(!String::from_utf8_lossy(&state.encode()).contains("erased"));
         assert!(state.tasks.contains_key("kept") && state.scan.is_some() && state.sweep.is_some());
-        assert_eq!(state.rechecks.take_due(3_600_000), DueRecheck::Everything);
+        assert_eq!(state.deferred.sweep_due_unix_ms, Some(MAX_REQUEST_AGE_MS));
     }
 
     #[test]

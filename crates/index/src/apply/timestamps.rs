@@ -92,7 +92,7 @@ impl Applier<'_, '_> {
     pub(super) fn remove_timestamp_rows(&mut self, bucket_id: BucketId) -> io::Result<()> {
         if self.find_timestamp_floor(bucket_id)?.is_some() {
             let start = encode_floor_key(bucket_id);
-            let end = [&start[..], &[1]].concat();
+            let end = [&start[..], &[u8::MAX]].concat();
             self.transaction.delete_range(start..end);
         }
         Ok(())

@@ -81,6 +81,16 @@ impl FeedWriter {
                 feed.find_cursor(consumer_id)?;
                 feed.get_queue(consumer_id).apply_changes(feed.transaction, changes)?;
             }
+            Action::ChangeDeferredWork { consumer_id, changes } => {
+                feed.find_cursor(consumer_id)?;
+                let queue = feed.get_queue(consumer_id).get_deferred_queue();
+                queue.apply_changes(feed.transaction, changes)?;
+            }
+            Action::RecordErasedKeys { keys } => {
+                for key in keys {
+                    key.store(feed.transaction, feed.bucket_id)?;
+                }
+            }
             Action::EraseEntries { sequences } => feed.erase_entries(&sequences)?,
             Action::EraseDeadLetters { consumer_id, ids } => {
                 feed.erase_dead_letters(consumer_id, ids)?
@@ -155,7 +165,9 @@ impl<'a, 'store> Feed<'a, 'store> {
         let is_removed = |cursor: &mut Cursor| !consumer_ids.contains(&cursor.consumer_id);
         for cursor in Vec::from_iter(self.state.cursors.extract_if(.., is_removed)) {
             self.transaction.delete(encode_checkpoint_key(self.bucket_id, cursor.consumer_id));
-            self.get_queue(cursor.consumer_id).remove_all(self.transaction)?;
+            let queue = self.get_queue(cursor.consumer_id);
+            queue.remove_all(self.transaction)?;
+            queue.get_deferred_queue().remove_all(self.transaction)?;
         }
         Ok(())
     }

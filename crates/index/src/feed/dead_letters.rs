@@ -94,6 +94,11 @@ pub struct FoundDeadLetters {
 }
 
 impl DeadLetterQueue {
+    /// The consumer's second queue, for the work that does not fit in its checkpoint.
+    pub fn get_deferred_queue(self) -> Self {
+        Self { consumer_id: ConsumerId(!self.consumer_id.0), ..self }
+    }
+
     fn encode_key(self, table_prefix: &[u8], suffix: &[u8]) -> Vec<u8> {
         let Self { bucket_id, consumer_id } = self;
         [table_prefix, &bucket_id.0.to_be_bytes(), &consumer_id.0.to_be_bytes(), suffix].concat()

@@ -1,13 +1,16 @@
-//! Finds the feed entries that name erased keys.
+//! Finds the feed entries that name erased keys, and keeps what a replication needs of them.
 
+use std::collections::BTreeMap;
 use std::io;
 
-use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
+use groupstore_consensus::{Reader, Transaction};
 use groupstore_types::{BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{ConsumerRequest, Entry, EntryContent, Sequence, encode_entry_successor};
+use super::{
+    ConsumerRequest, Entry, EntryContent, Sequence, encode_entry_successor, encode_floor_key,
+};
 use crate::erasure::PrefixSet;
 use crate::versions::RowSource;
 
@@ -27,8 +30,48 @@ pub struct FindErasedEntries {
 pub struct ErasedEntries {
     /// In ascending order.
     pub sequences: Vec<Sequence>,
+    /// The timestamp of each key's latest change of its current object among these entries.
+    pub change_timestamps: BTreeMap<String, u64>,
     /// The `after` of the next page, if there is one.
     pub next_position: Option<Sequence>,
+}
+
+/// A hash of a key's name, which is keyed by a secret that the index does not hold.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct KeyDigest(pub [u8; 16]);
+
+/// An erased key whose deletion may not have reached a replication's target.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ErasedKey {
+    pub digest: KeyDigest,
+    pub deleted_unix_ms: u64,
+}
+
+/// Returns [`ErasedKey::deleted_unix_ms`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetErasedKey {
+    pub bucket_id: BucketId,
+    pub digest: KeyDigest,
+}
+
+impl KeyDigest {
+    pub(super) fn encode_key(self, bucket_id: BucketId) -> Vec<u8> {
+        [&encode_floor_key(bucket_id)[..], &[1], &self.0].concat()
+    }
+}
+
+impl ErasedKey {
+    pub(super) fn store(
+        self,
+        transaction: &mut Transaction,
+        bucket_id: BucketId,
+    ) -> io::Result<()> {
+        let row_key = self.digest.encode_key(bucket_id);
+        if transaction.get(&row_key)? < Some(self.deleted_unix_ms) {
+            transaction.put(row_key, &self.deleted_unix_ms);
+        }
+        Ok(())
+    }
 }
 
 /// A key that was written again is not erased: its name is stored anyway, and its consumers need it.
@@ -52,9 +95,14 @@ impl FindErasedEntries {
         let mut candidates = Vec::new();
         let mut visited_count = 0;
         reader.scan(&start, &end, &mut |_, value| {
-            let Entry { sequence, content, .. } = codec::decode(value)?;
+            let Entry { sequence, content, unix_time_ms, .. } = codec::decode(value)?;
+            let mut timestamp = None;
             let key = match content {
-                EntryContent::Change(change) => Some(change.key),
+                EntryContent::Change(change) => {
+                    let unix_ms = change.timestamps.map_or(0, |x| x.content_unix_ms);
+                    timestamp = change.affects_current.then_some(unix_ms.max(unix_time_ms));
+                    Some(change.key)
+                }
                 EntryContent::Request {
                     request:
                         ConsumerRequest::CheckKey(key)
@@ -64,9 +112,8 @@ impl FindErasedEntries {
                 } => Some(key),
                 EntryContent::Request { .. } | EntryContent::Erased => None,
             };
-            candidates.extend(
-                key.filter(|key| self.prefixes.find_prefix(key).is_some()).zip(Some(sequence)),
-            );
+            let key = key.filter(|key| self.prefixes.find_prefix(key).is_some());
+            candidates.extend(key.map(|key| (key, sequence, timestamp)));
             visited_count += 1;
             if visited_count < MAX_VISITED_ENTRY_COUNT && candidates.len() < MAX_FOUND_ENTRY_COUNT {
                 return Ok(ScanStep::Next);
@@ -74,9 +121,10 @@ impl FindErasedEntries {
             found.next_position = Some(sequence);
             Ok(ScanStep::Stop)
         })?;
-        for (key, sequence) in candidates {
+        for (key, sequence, timestamp) in candidates {
             if is_key_erased(reader, self.bucket_id, &key)? {
                 found.sequences.push(sequence);
+                found.change_timestamps.extend(timestamp.map(|unix_ms| (key, unix_ms)));
             }
         }
         Ok(found)

@@ -14,6 +14,7 @@
 //! | `e`, 4, erasure ID | [`ErasureRecord`](crate::erasure::ErasureRecord) |
 //! | `e`, 8, bucket ID | the timestamp floor of a replicated bucket |
 //! | `e`, 8, bucket ID, 0, hash of a key | [`KeyRecord::lost_unix_ms`] |
+//! | `e`, 8, bucket ID, 1, [`KeyDigest`] | [`ErasedKey::deleted_unix_ms`] |
 //! | `e`, 9, bucket ID | the [`WatchLease`]s that [`FeedState::watch`] combines, if there are several |
 //! | `j`, bucket ID, sequence | [`Entry`] |
 
@@ -29,7 +30,7 @@ pub use dead_letters::{
     DeadLetter, DeadLetterChange, DeadLetterId, DeadLetterQueue, FindDeadLetters, FoundDeadLetters,
     GetDeadLetter, ListDeadLetters,
 };
-pub use erasure::{ErasedEntries, FindErasedEntries};
+pub use erasure::{ErasedEntries, ErasedKey, FindErasedEntries, GetErasedKey, KeyDigest};
 use groupstore_types::object::{ETag, ReplicaOrigin, Timestamps};
 use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
@@ -247,6 +248,15 @@ pub enum Action {
     /// Records entries for at least `retention_ms` from now, and keeps each for at least that long.
     RenewWatch {
         retention_ms: u64,
+    },
+    /// The records stay until the bucket is deleted.
+    RecordErasedKeys {
+        keys: Vec<ErasedKey>,
+    },
+    /// Like `ChangeDeadLetters`, for [`DeadLetterQueue::get_deferred_queue`].
+    ChangeDeferredWork {
+        consumer_id: ConsumerId,
+        changes: Vec<DeadLetterChange>,
     },
 }
 

@@ -86,7 +86,7 @@ impl GetKeyRecord {
     }
 }
 
-/// The keys of the bucket's losses start with it.
+/// The keys of the bucket's losses and erased keys start with it.
 pub(crate) fn encode_floor_key(bucket_id: BucketId) -> Vec<u8> {
     [&[RowTag::FeedState as u8, 8][..], &bucket_id.0.to_be_bytes()].concat()
 }
