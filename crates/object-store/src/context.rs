@@ -186,7 +186,7 @@ impl RequestContext {
             let Some(ticket) = &mut self.state.lock().ticket else { return Ok(None) };
             own_slot = ticket.slot.take();
             gate = ticket.gate.clone();
-            claim = Claim { slot_count, ..ticket.claim };
+            claim = Claim { slot_count, is_batch: size.is_batch(), ..ticket.claim };
             client_wait = take(&mut ticket.client_wait);
             is_first = !replace(&mut ticket.has_chunk, true);
             counted_slot_count = if is_first { ticket.claim.slot_count } else { 0 };

@@ -4,6 +4,7 @@
 //! queries, and `transfer` moves its bytes within the memory budget.
 
 mod admission;
+mod batches;
 mod catalog;
 mod catalog_cache;
 mod cleanup_worker;

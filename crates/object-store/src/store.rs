@@ -1,6 +1,8 @@
 //! The clients, pools and gates that all requests of a gateway share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use groupstore_blob::{BlobClient, ClusterKeys, DamageReport};
 use groupstore_consensus::ExecuteError;
@@ -14,10 +16,7 @@ use tokio::time::Instant;
 
 use crate::admission::{Admission, ClusterLatencies};
 use crate::stages::RequestStage;
-use crate::thresholds::{BATCH_BYTES_PER_KEY, BATCH_DOCUMENT_COPY_COUNT, CONTINUATION_TIMEOUT};
-use crate::transfer::{
-    BodyMemory, DownloadRegistry, LossMonitor, Md5Batcher, ProgressClock, Reservation, Stage,
-};
+use crate::transfer::{BodyMemory, DownloadRegistry, LossMonitor, Md5Batcher, ProgressClock};
 use crate::{
     AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass, RequestContext,
     RequestSize,
@@ -48,6 +47,8 @@ pub struct ObjectStore {
     pub(crate) write_progress: ProgressClock,
     pub(crate) read_progress: ProgressClock,
     pub(crate) download_registry: DownloadRegistry,
+    /// For each shard, whether its latest command got no answer.
+    pub(crate) is_shard_failing: Box<[AtomicBool]>,
     pub(crate) losses: LossMonitor,
     pub(crate) chunk_length: u32,
 }
@@ -88,6 +89,7 @@ impl ObjectStore {
             write_progress: ProgressClock::default(),
             read_progress: ProgressClock::default(),
             download_registry: DownloadRegistry::default(),
+            is_shard_failing: (0..shard_count).map(|_| false.into()).collect(),
             losses: LossMonitor::default(),
             chunk_length: options.chunk_length,
         })
@@ -110,9 +112,7 @@ impl ObjectStore {
         if let RequestSize::Bytes(length) = &mut request.size {
             *length = (*length).min(self.chunk_length as usize);
         }
-        // The shard does not depend on the bucket.
-        let create_object = |key: &str| ObjectKey { bucket_id: BucketId(0), key: key.into() };
-        let shard_id = request.object_key.map(|key| self.index.find_shard(&create_object(key)));
+        let shard_id = request.object_key.map(|key| self.find_key_shard(key));
         context.update_stage_times(|times| times.shard_id = shard_id);
         // The shard would refuse the upload's command, but only after its body was stored.
         let is_full =
@@ -123,19 +123,9 @@ impl ObjectStore {
         Ok(self.admission.admit_request(context, request, shard_id).await?)
     }
 
-    /// Admits `key_count` concurrent mutations, which a document of `document_size` bytes names. The
-    /// result pays for their memory, and for that of the parsed document and of the response.
-    pub async fn admit_batch(
-        &self,
-        context: &RequestContext,
-        key_count: usize,
-        document_size: usize,
-    ) -> Result<Reservation, GatewayError> {
-        let slot = context.admit_work(RequestSize::Keys(key_count), context.get_deadline()).await?;
-        context.keep_slot(slot);
-        let length = key_count * BATCH_BYTES_PER_KEY + document_size * BATCH_DOCUMENT_COPY_COUNT;
-        let deadline = context.get_partial_deadline(CONTINUATION_TIMEOUT);
-        Ok(self.memory.batches.reserve_bytes(length, Stage::Encoding, deadline).await?)
+    /// The shard does not depend on the bucket.
+    pub(crate) fn find_key_shard(&self, key: &str) -> ShardId {
+        self.index.find_shard(&ObjectKey { bucket_id: BucketId(0), key: key.into() })
     }
 
     /// Returns once `command` is committed on a durable quorum and applied.
@@ -149,8 +139,12 @@ impl ObjectStore {
         let start = Instant::now();
         let outcome = self.index.run_command(shard_id, command, deadline).await;
         context.record_stage(RequestStage::Commit, start);
-        if let Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. }) = outcome
-        {
+        let has_failed = matches!(
+            outcome,
+            Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. })
+        );
+        self.is_shard_failing[usize::from(shard_id.0)].store(has_failed, Relaxed);
+        if has_failed {
             context.record_shard_failure();
         }
         Ok(outcome??)

@@ -191,6 +191,7 @@ impl Gate {
         let claim = Claim {
             shard_id,
             slot_count: request.size.count_slots(),
+            is_batch: request.size.is_batch(),
             is_retry: request.is_retry || history.was_refused(request.object_key),
             key_id,
             key_usage: history.shares.get_usage(key_id),
@@ -259,6 +260,7 @@ impl Gate {
         let claim = Claim {
             shard_id: None,
             slot_count: RequestSize::Bytes(length).count_slots(),
+            is_batch: false,
             is_retry: false,
             key_id: KeyId::new(""),
             key_usage: 1.0,

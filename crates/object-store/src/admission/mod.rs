@@ -64,6 +64,10 @@ pub enum RequestSize {
 }
 
 impl RequestSize {
+    pub(crate) fn is_batch(self) -> bool {
+        matches!(self, Self::Keys(count) if count > KEYS_PER_SLOT)
+    }
+
     pub(crate) fn count_slots(self) -> usize {
         match self {
             Self::Unit => 1,

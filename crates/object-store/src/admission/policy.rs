@@ -1,7 +1,8 @@
 //! Counts the slots in use and the recent refusals, from which a gate decides. Performs no I/O.
 //!
 //! A second lane of the same size is for requests that did not cause the backlog: those of an access
-//! key that uses less than another, and those that avoid a shard which holds most slots.
+//! key that uses less than another, those that avoid a shard which holds most slots, and single
+//! mutations while batches hold most.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -23,6 +24,8 @@ const REFUSED_KEY_CAPACITY: usize = 1 << 18;
 pub struct Claim {
     pub shard_id: Option<ShardId>,
     pub slot_count: usize,
+    /// Whether it is for the mutations of several slots, on any shards.
+    pub is_batch: bool,
     pub is_retry: bool,
     pub key_id: KeyId,
     /// See [`KeyShares::get_usage`].
@@ -54,6 +57,7 @@ pub struct Load {
     bypass: usize,
     /// These are parts of `main`.
     retries: usize,
+    batches: usize,
     shards: Box<[ShardLoad]>,
     /// The last shard that held more than half of `main`.
     busiest_shard_id: ShardId,
@@ -62,7 +66,7 @@ pub struct Load {
 impl Load {
     pub fn new(shard_count: usize) -> Self {
         let shards = vec![ShardLoad::default(); shard_count].into();
-        Self { main: 0, bypass: 0, retries: 0, shards, busiest_shard_id: ShardId(0) }
+        Self { main: 0, bypass: 0, retries: 0, batches: 0, shards, busiest_shard_id: ShardId(0) }
     }
 
     pub fn add_claim(&mut self, claim: &Claim, lane: Lane) {
@@ -81,6 +85,9 @@ impl Load {
             return update(&mut self.bypass);
         }
         update(&mut self.main);
+        if claim.is_batch {
+            update(&mut self.batches);
+        }
         if claim.is_retry {
             update(&mut self.retries);
         }
@@ -111,14 +118,18 @@ impl Load {
             && self.has_majority(self.busiest_shard_id)
     }
 
-    /// Whether the backlog is due to other access keys or to another shard.
+    fn avoids_backlog(&self, claim: &Claim) -> bool {
+        self.avoids_busy_shard(claim) || !claim.is_batch && 2 * self.batches > self.main
+    }
+
+    /// Whether the backlog is due to other access keys, to another shard or to batches.
     pub fn has_priority(&self, claim: &Claim) -> bool {
-        claim.has_quiet_key() || self.avoids_busy_shard(claim)
+        claim.has_quiet_key() || self.avoids_backlog(claim)
     }
 
     /// The less its access key has used, the further a claim may fill the bypass lane.
     pub fn has_bypass_slot(&self, claim: &Claim, limit: usize) -> bool {
-        let fraction = if self.avoids_busy_shard(claim) { 1.0 } else { 1.0 - claim.key_usage };
+        let fraction = if self.avoids_backlog(claim) { 1.0 } else { 1.0 - claim.key_usage };
         self.bypass < (limit as f32 * fraction) as usize
     }
 

@@ -7,7 +7,9 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
-use groupstore_object_store::{BatchEntry, GatewayError, RequestContext, WriteRequest, Written};
+use groupstore_object_store::{
+    BatchEntry, GatewayError, RequestContext, Reservation, WriteRequest, Written,
+};
 use groupstore_s3_protocol::conditions::{
     create_delete_conditions, create_etag_condition, parse_delete_conditions,
 };
@@ -166,16 +168,32 @@ fn write_target(xml: &mut XmlWriter, target: &Target) {
     xml.write_texts("VersionId", &target.version_id);
 }
 
+/// The reservation pays for the parsed document, its deletions and its response.
+async fn admit_deletions(
+    service: &Service,
+    request: &Request<'_>,
+) -> RequestResult<(Deletions, Reservation)> {
+    let size = request.get_document().len();
+    let reservation =
+        service.objects.admit_batch(request.context, estimate_key_count(size), size).await?;
+    let root = Element::parse(request.get_document(), &["Delete"])?;
+    Ok((root.read_children(parse_deletions)?, reservation))
+}
+
 /// Each target has its own request ID, so a retry repeats only the deletions that were not decided.
 pub async fn delete_objects(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let size = request.get_document().len();
-    let _reservation =
-        service.objects.admit_batch(request.context, estimate_key_count(size), size).await?;
-    let Deletions { targets, is_quiet } =
-        Element::parse(request.get_document(), &["Delete"])?.read_children(parse_deletions)?;
+    let (mut batch, mut reservation) = admit_deletions(service, request).await?;
+    let keys = batch.targets.iter().map(|target| &*target.key);
+    let failing_shard_ids = service.objects.find_failing_shards(keys);
+    if !failing_shard_ids.is_empty() {
+        drop((batch, reservation));
+        service.objects.wait_for_shards(request.context, &failing_shard_ids).await?;
+        (batch, reservation) = admit_deletions(service, request).await?;
+    }
+    let (Deletions { targets, is_quiet }, _reservation) = (batch, reservation);
     let deletions = (targets.iter().zip(list_variant_indexes(&targets)))
         .map(|(target, variant_index)| delete_target(service, request, target, variant_index));
     let mut results = run_concurrently(deletions).await;
