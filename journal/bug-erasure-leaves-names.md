@@ -17,3 +17,4 @@ rewrite their files, every erasing pass removes the rows of deleted chunks, and 
 running repair scan repeat its unsaved pages. A listing of a target that still has the keys brings their names back until they are deleted there.
 
 **Tests.** Two tests in `tests/feed/test_erasure_remains.py`, and `operations/receipt_leaves_unreadable_names` in `tests/privileged/test_erasure_cases.py`.
+The cursor's query has a test in `crates/index/tests/shard/scan_cursors.rs`.

@@ -1,6 +1,6 @@
 """Runs the cases of erasure, undelete and the command line."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -12,7 +12,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/undelete_revives_deleted_version", 60),
     Case("known/undelete_forgets_old_periods", 60),
     Case("operations/receipt_during_drain_leaves_copies", 60),
-    Case("operations/duplicate_directory_is_accepted", 60, TIMING_BUG),
+    Case("operations/duplicate_directory_is_accepted", 60),
     Case("operations/receipt_leaves_unreadable_names", 60),
     Case("recovery/rolled_back_erasure_says_removed", 60),
     Case("cluster/changed_parity_is_ignored", 60),

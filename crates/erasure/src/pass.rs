@@ -45,7 +45,10 @@ impl Pass<'_> {
             let gap_disks = self.wait_for_releases().await?;
             let request = EraseDeadRecords { request_id, gap_disks };
             let erased_disks = self.wait_for_storage_nodes(&request).await;
-            self.index.remove_stale_names().await?;
+            // Returning the error would repeat the storage nodes' part.
+            while let Err(error) = self.index.remove_stale_names().await {
+                self.wait_for_next_poll(vec![error.to_string()]).await;
+            }
             if self.wait_for_index_nodes(request_id).await {
                 return Ok(list_unreached_nodes(&self.get_map(), |id| erased_disks.contains(id)));
             }

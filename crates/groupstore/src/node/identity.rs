@@ -1,12 +1,12 @@
 //! The identity that ties a data directory to its node and cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -147,6 +147,7 @@ impl Node {
         let cluster_id = self.client().secret().cluster_id;
         let role = self.descriptor.role;
         let mut node_id = None;
+        let mut directory_paths = BTreeMap::new();
         let mut opened = Vec::new();
         let mut disk_errors = Vec::new();
         let mut omitted_paths = Vec::new();
@@ -156,11 +157,22 @@ impl Node {
         for (path, result) in paths.iter().zip(join_all(openings).await) {
             let result = result.unwrap_or_else(|elapsed| Err(elapsed.into())).and_then(
                 |(disk, identity)| {
-                    if let Some(Identity { node_id: found_id, .. }) = identity {
+                    if let Some(Identity { node_id: found_id, directory_id, .. }) = identity {
                         ensure!(
                             *node_id.get_or_insert(found_id) == found_id,
                             "it belongs to another node, node_id={found_id}"
                         );
+                        // Only one of the two would be read, reclaimed and erased.
+                        if let Some(other_path) =
+                            directory_paths.insert(directory_id, path.as_ref())
+                            && role == Role::Storage
+                        {
+                            bail!(
+                                "it and {} are copies of one directory; keep the one that was \
+                                 used last, and empty the other",
+                                other_path.display()
+                            );
+                        }
                     }
                     Ok((disk, identity))
                 },

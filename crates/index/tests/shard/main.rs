@@ -10,6 +10,7 @@ mod merged_listing;
 mod null_versions;
 mod periods;
 mod repeated_ids;
+mod scan_cursors;
 mod undelete;
 mod upgraded_requests;
 mod uploads;
