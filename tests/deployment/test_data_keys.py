@@ -5,17 +5,15 @@ import random
 import re
 import shutil
 import struct
-import subprocess
-from pathlib import Path
 
 import pytest
 from configured_cluster import ConfiguredCluster, run_command
 
+from fixture_archive import extract_cluster
 from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, list_keys, read_object
 
 BUCKET = "photos"
-FORMAT_2_ARCHIVE = Path(__file__).parents[1] / "fixtures/format-2.tar.gz"
 # The tag, head CRC, header length, payload length and payload CRC of a format 2 record.
 RECORD_PREFIX = struct.Struct("<2sIHII")
 
@@ -164,8 +162,8 @@ def test_shard_that_is_newer_than_the_recovered_controller_has_its_own_keys(clus
 
 @pytest.fixture
 def old_directory(tmp_path):
-    subprocess.run(["tar", "-xf", FORMAT_2_ARCHIVE, "-C", tmp_path], check=True)
-    return tmp_path / "cluster"
+    with extract_cluster("format-2.tar.gz", tmp_path) as directory:
+        yield directory
 
 
 def run_local_admin(cluster, *arguments):

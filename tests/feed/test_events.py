@@ -140,6 +140,15 @@ def test_bad_targets_are_refused(cluster):
         assert "URL" in cluster.read_error("admin", "create-target", "bad", "--webhook", url)
 
 
+def test_a_webhook_url_is_read_from_a_file(cluster, client, bucket, tmp_path):
+    with WebhookReceiver() as receiver:
+        (tmp_path / "url").write_text(f"\ufeff{receiver.url}/secret\r\n")
+        cluster.read_json("admin", "create-target", receiver.name, f"--webhook-file={tmp_path}/url")
+        set_rules(client, bucket, receiver.create_rule(CREATED))
+        client.put_object(Bucket=bucket, Key="photo")
+        wait_until(lambda: len(receiver.list_records()) == 1)
+
+
 def test_a_failing_webhook_delays_no_other_and_shows_no_secret(
     cluster, client, bucket, receiver, tmp_path
 ):

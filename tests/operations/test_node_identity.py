@@ -59,7 +59,7 @@ def test_copy_of_a_running_cluster_does_not_start(tmp_path):
         command = [BINARY, "cluster", "up", f"--data-dir={copy}", f"--base-port={base_port}"]
         result = run_command(["timeout", "20", *command])
         assert result.returncode == 1, result.stderr
-        assert any(REFUSAL in path.read_text() for path in copy.glob("*.log")), result.stderr
+        assert "is already running from a copy" in result.stderr
 
 
 @pytest.mark.parametrize("role", ["index", "storage"])

@@ -31,6 +31,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("consensus/half_full_index_is_never_rebuilt", 90),
     Case("consensus/sigterm_restart_on_full_disk", 40),
     Case("consensus/second_sigterm_loses_floor", 40),
+    Case("operations/copies_start_together", 40),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -1,5 +1,8 @@
 //! Starts the nodes of a local cluster, and keeps `cluster.json` current as nodes come and go.
 
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -61,10 +64,27 @@ pub struct Launcher {
     state: LauncherState,
     commands: CommandOptions,
     client: Client,
+    _cluster_lock: UnixDatagram,
     requests: mpsc::Receiver<(AddNode, Responder<AddNode>)>,
     /// Lists the nodes that have been started.
     pub manifest: Manifest,
     pub supervisor: Supervisor,
+}
+
+/// A copy of the directory holds its original's addresses, so the two would join each other. An
+/// abstract socket's name has the scope of the loopback addresses, and ends with its process.
+fn lock_cluster_id(secret: &ClusterSecret) -> anyhow::Result<UnixDatagram> {
+    let cluster_id = hex::encode(secret.cluster_id);
+    match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!(
+        "groupstore-{cluster_id}"
+    ))?) {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+            bail!(
+                "cluster_id={cluster_id} is already running from a copy of this directory; stop that one first"
+            )
+        }
+        result => Ok(result?),
+    }
 }
 
 impl Launcher {
@@ -78,6 +98,7 @@ impl Launcher {
             ClusterSecret::generate(&Environment::new_production())
         })?;
         let client = SecretOptions::from(secret_file.clone()).create_client()?;
+        let _cluster_lock = lock_cluster_id(client.secret())?;
         let listener = client.environment().network.listen("127.0.0.1:0").await?;
         let manifest = Manifest {
             endpoints: Vec::new(),
@@ -95,7 +116,16 @@ impl Launcher {
         });
         tokio::spawn(router.serve(listener, client.environment().clone(), client.secret().clone()));
         let supervisor = Supervisor::default();
-        Ok(Self { directory, state, commands, client, requests, manifest, supervisor })
+        Ok(Self {
+            directory,
+            state,
+            commands,
+            client,
+            _cluster_lock,
+            requests,
+            manifest,
+            supervisor,
+        })
     }
 
     pub async fn start_cluster(&mut self) -> anyhow::Result<()> {

@@ -20,6 +20,9 @@ pub struct TargetOptions {
     /// Where to POST events
     #[arg(long, value_name = "URL", group = "endpoint")]
     webhook: Option<String>,
+    /// A file with that URL, if its path or query is a secret
+    #[arg(long, value_name = "FILE", group = "endpoint", conflicts_with_all = ["credential_file", "region"])]
+    webhook_file: Option<PathBuf>,
     /// A file with the value of the webhook's Authorization header, such as "Bearer TOKEN"
     #[arg(long, value_name = "FILE", conflicts_with = "s3_endpoint")]
     authorization_file: Option<PathBuf>,
@@ -57,7 +60,10 @@ impl TargetOptions {
         };
         let target = Target {
             name: self.name,
-            url: self.webhook.or(self.s3_endpoint).context("set --webhook or --s3-endpoint")?,
+            url: read_text_file(self.webhook_file.as_deref())?
+                .or(self.webhook)
+                .or(self.s3_endpoint)
+                .context("set --webhook or --s3-endpoint")?,
             ca_certificates: read_text_file(self.ca_file.as_deref())?,
             protocol,
         };
