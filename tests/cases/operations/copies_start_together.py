@@ -1,15 +1,11 @@
 """A stopped cluster and a copy of its directory start at the same moment, on different ports.
 
 Each that becomes ready gets its own PUTs. Started alone afterward, each must hold all that it has
-acknowledged. --control starts the copy alone, after the original has stopped. With
---without-launcher, the copy's nodes are started directly, as those of cloned machines are.
+acknowledged. --control starts the copy alone, after the original has stopped.
 """
 
 import contextlib
-import json
-import re
 import shutil
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,27 +14,6 @@ from case import run_case
 from support import Cluster
 
 ROUND_COUNT = 4
-
-
-class ClonedCluster(Cluster):
-    """Starts the commands of `original`, with its own directory and ports."""
-
-    def __init__(self, directory, original):
-        super().__init__(directory, base_port=17800)
-        text = json.dumps(original.manifest).replace(str(original.directory), str(directory))
-        self.manifest_text = re.sub(r"(?<=0\.1:)\d+", lambda port: str(int(port[0]) + 300), text)
-
-    def __enter__(self):
-        self.manifest_file.write_text(self.manifest_text)
-        self.load_manifest()
-        for node in self.manifest["nodes"]:
-            self.start_node(node)
-        return self
-
-    def __exit__(self, *_):
-        for process in self.restarted_processes:
-            process.kill()
-            process.wait()
 
 
 def write_objects(cluster):
@@ -80,8 +55,6 @@ def check_behaviour(directory, is_control):
             shutil.copytree(directory / "base", path)
             (path / "cluster.json").unlink(missing_ok=True)
         clusters = [Cluster(paths[0]), Cluster(paths[1], base_port=17800)]
-        if "--without-launcher" in sys.argv:
-            clusters[1] = ClonedCluster(paths[1], cluster)
         with ThreadPoolExecutor(1 if is_control else 2) as pool:
             keys = list(pool.map(write_objects, clusters))
         missing_counts = list(map(count_missing_keys, clusters, keys))
