@@ -82,8 +82,10 @@ class LocalCluster:
         cpus: str | None = None,
         binary: str = BINARY,
         variables: Mapping[str, str] | None = None,
+        base_port: int | None = None,
     ) -> None:
         self.binary = binary
+        self.base_port = base_port
         self.variables = dict(variables or {})
         self.directory = directory
         self.manifest_file = directory / "cluster.json"
@@ -93,7 +95,10 @@ class LocalCluster:
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as stack:
             command = [self.binary, "cluster", "up", f"--data-dir={self.directory}"]
-            command += [f"--base-port={reserve_base_port(stack)}", *self.arguments]
+            command += [
+                f"--base-port={self.base_port or reserve_base_port(stack)}",
+                *self.arguments,
+            ]
             self.manifest_file.unlink(missing_ok=True)
             self.launcher = stack.enter_context(
                 subprocess.Popen(
