@@ -1,5 +1,6 @@
 """A node ID belongs to one process, whichever directories are copied, moved or damaged."""
 
+import json
 import os
 import shutil
 import signal
@@ -91,6 +92,12 @@ def test_moved_disk_does_not_take_the_id_of_its_former_node(tmp_path):
         cluster.stop_node(node)
         cluster.start_node(source)
         assert_refused(change_addresses(cluster, target)["command"])
+        assert is_running(source["pid"])
+        descriptors = [entry["descriptor"] for entry in cluster.get_map()["nodes"].values()]
+        addresses = {descriptor["name"]: descriptor["address"] for descriptor in descriptors}
+        assert addresses[node["name"]] == node["rpc_address"]
+        with cluster.run_load():
+            cluster.wait_for_writes(source)
 
 
 @pytest.mark.parametrize("moved_count", [2, 3])
@@ -103,6 +110,15 @@ def test_index_nodes_return_at_new_addresses(tmp_path, moved_count):
         for node in moved:
             cluster.restart_node(replace_flag(node, "join", seed))
         wait_until(lambda: all(is_answering(node, "/readyz") for node in moved), 30)
+        addresses = ",".join(node["rpc_address"] for node in moved + nodes[moved_count:])
+
+        def has_every_leader():
+            secret_flag = f"--secret-file={cluster.manifest['secret_file']}"
+            result = run_command([BINARY, "status", "--json", f"--join={addresses}", secret_flag])
+            groups = json.loads(result.stdout or "{}").get("groups")
+            return groups and all(group["leader"] is not None for group in groups)
+
+        wait_until(has_every_leader, 30)
 
 
 def test_storage_node_runs_without_a_disk_whose_identity_is_corrupt(tmp_path):

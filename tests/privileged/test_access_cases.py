@@ -6,6 +6,11 @@ from case_runner import Case, parametrize_cases, run_case
 @parametrize_cases(
     Case("access/presigned_v2_dropped_parameters", 8),
     Case("access/presigned_range_if_range", 8),
+    Case("access/batch_delete_memory", 10),
+    Case("access/unread_response_memory", 10, flags="--echo"),
+    Case("access/document_pool_starvation", 19),
+    Case("access/anonymous_forms_hold_slots", 63),
+    Case("access/anonymous_query_memory", 12),
     Case("access/unsigned_headers_accepted", 7),
     Case("known/sse_c_digests_in_index_files", 7),
     Case("operations/file_false_loses_to_environment", 4),

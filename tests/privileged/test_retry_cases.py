@@ -6,6 +6,11 @@ from case_runner import Case, parametrize_cases, run_case
 @parametrize_cases(
     Case("clients/mc_move_loses_object", 16),
     Case("clients/nginx_copy_cut_short", 14),
+    Case("clients/nginx_copy_cut_short", 14, flags="--control"),
+    Case("api/key_rotation_retry_gets_400", 22),
+    Case("history/copy_retry_source_version", 4),
+    Case("history/lifecycle_blocked_by_nul_key", 8),
+    Case("known/forked_sdk_write_not_applied", 6),
     Case("clients/crt_retry_applied_twice", 13),
     Case("clients/retry_signed_earlier", 6),
     Case("clients/conditional_self_copy", 18),

@@ -303,3 +303,37 @@ async fn random_requests_get_the_same_responses_at_any_segmentation() {
         assert_eq!(summarize_responses(&output), expected, "seed={seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_body_is_drained_only_until_a_turn_is_refused() {
+    const TURN_LENGTH: usize = 512 << 10;
+    const WINDOW_LENGTH: usize = 4096;
+    for granted_turn_count in [0, 2] {
+        let (mut client, server) = duplex(WINDOW_LENGTH);
+        let mut connection = Connection::new(Transport::InMemory(server), None);
+        // Without `abandon_body`, a body of this length would keep the connection.
+        client.write_all(b"PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n").await.unwrap();
+        connection.read_head().await.unwrap().unwrap();
+        connection.abandon_body();
+        let response = create_response(StatusCode::SERVICE_UNAVAILABLE, "");
+        assert!(!connection.send_response(response, false).await.unwrap());
+
+        let mut turns = 0..granted_turn_count;
+        let close = connection.close_with_pacing(|| std::future::ready(turns.next().is_some()));
+        let send = async {
+            let mut output = String::new();
+            client.read_to_string(&mut output).await.unwrap();
+            assert_eq!(summarize_responses(&output), ["503 "]);
+            let mut sent_length = 0;
+            while sent_length < 8 * TURN_LENGTH
+                && let Ok(length) = client.write(&[0; WINDOW_LENGTH]).await
+            {
+                sent_length += length;
+            }
+            sent_length
+        };
+        let (result, sent_length) = tokio::join!(close, send);
+        result.unwrap();
+        assert_eq!(sent_length / TURN_LENGTH, granted_turn_count, "sent_length={sent_length}");
+    }
+}

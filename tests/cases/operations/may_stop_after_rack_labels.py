@@ -31,15 +31,9 @@ def check_stop_advice(directory):
         time.sleep(2)
         if IS_CONTROL:
             write_objects(client)
-        exit_codes = [
-            cluster.run_command("admin", *command).returncode
-            for command in (["scrub"], ["fsck", "--strict"])
-        ]
+        # `scrub` and `fsck` would start the repair themselves, so neither runs before the verdict.
         status = cluster.get_status()
-        summary = (
-            f"scrub and fsck --strict: {exit_codes}; {status['health']}, survives "
-            f"{status['tolerated_storage_failures']} racks"
-        )
+        summary = f"{status['health']}, survives {status['tolerated_storage_failures']} racks"
         stopped_count = 0
         for node in nodes[:3]:
             report = next(
@@ -57,7 +51,7 @@ def check_stop_advice(directory):
             if body != expected
         ]
         return (
-            not errors,
+            stopped_count > 0 and not errors,
             f"{summary}; {stopped_count} nodes of one rack could stop; then {len(errors)} of "
             f"{len(bodies)} GETs failed {set(errors)}",
         )

@@ -58,7 +58,12 @@ def check_behaviour(directory, stack):
         return [name for name in names if count_messages(name) > counts[name]]
 
     def has_resumed():
-        return not list_waiting_nodes() and cluster.get_status()["tolerated_index_failures"] == 1
+        put_count = len(success_times)
+        return (
+            not list_waiting_nodes()
+            and len(success_times) > put_count
+            and cluster.get_status()["tolerated_index_failures"] == 1
+        )
 
     for round_number in range(1, ROUND_COUNT + 1):
         time.sleep(3)

@@ -1,8 +1,7 @@
 """The storage nodes of a cluster with objects get rack labels, by a rolling restart.
 
-Expected: the change is refused, or `status` reports the reduced redundancy, or the fragments are
-moved to distinct racks. So the racks that `status` says may fail can fail. `--control` sets the
-labels before the uploads.
+Expected: the nodes move the fragments to distinct racks without a command, and two racks can fail
+as soon as `status` says so. `--control` sets the labels before the uploads.
 """
 
 import signal
@@ -41,22 +40,24 @@ def check_behaviour(directory, stack):
         assert set_rack_labels(cluster)
         wait_until(lambda: cluster.get_status()["health"] == "healthy")
     put_objects(client, KEYS, SIZE)
-    if not IS_CONTROL and not set_rack_labels(cluster):
-        return True, "a node with fragments refused its new failure domain"
-    time.sleep(5)
-    scrub_code = cluster.run_command("admin", "scrub").returncode
-    fsck_code = cluster.run_command("admin", "fsck", "--strict", "--read-data").returncode
+    if not IS_CONTROL:
+        assert set_rack_labels(cluster)
+    deadline = time.monotonic() + 120
+    # `scrub` and `fsck` would start the repair themselves, so neither runs before the verdict.
     status = cluster.get_status()
+    while status["tolerated_storage_failures"] < 2 and time.monotonic() < deadline:
+        time.sleep(0.2)
+        status = cluster.get_status()
     failed_racks = "ab"[: status["tolerated_storage_failures"]]
     for node, rack in zip(cluster.list_nodes("storage"), RACKS, strict=False):
         if rack in failed_racks:
             cluster.stop_node(node)
     results = count_read_results(cluster.create_client(), KEYS, SIZE)
     message = (
-        f"scrub exit={scrub_code}, fsck --strict exit={fsck_code}, health={status['health']}, "
-        f"survives {len(failed_racks)} racks; GETs without those racks: {results}"
+        f"health={status['health']}, survives {len(failed_racks)} racks; "
+        f"GETs without those racks: {results}"
     )
-    return results == {"ok": len(KEYS)}, message
+    return failed_racks == "ab" and results == {"ok": len(KEYS)}, message
 
 
 run_case(check_behaviour)

@@ -1,0 +1,11 @@
+"""Runs the cases of a gateway whose core is saturated."""
+
+from case_runner import Case, parametrize_cases, run_case
+
+
+@parametrize_cases(
+    Case("overload/spike_stalls_writes", 60),
+    Case("overload/batch_deletes_overload", 30),
+)
+def test_case(case, tmp_path):
+    run_case(case, tmp_path)
