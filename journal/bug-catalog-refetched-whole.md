@@ -9,6 +9,8 @@
 **Fix.** The controller records which rows its latest 1,024 commands changed. A gateway stops using just those at once, and fetches them. The cache
 drops the least recently used rows beyond a quarter of the memory that is not assigned to bodies and connections. Parsed policies no longer keep
 their buckets alive.
+A rerun of the case showed that the gateway that applies lifecycle rules kept two more copies of every rule: 1,172 MiB in all, with a budget of 4 GiB.
+Its own cache now has 1 MiB, and it remembers a digest of the rules.
 
 **Cost.** A request for an evicted bucket waits for the controller, and gets `SlowDown` while that is unavailable.
 

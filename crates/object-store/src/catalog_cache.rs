@@ -11,6 +11,9 @@ use tokio::time::Instant;
 
 use crate::GatewayError;
 
+/// For background work, which reads each row from the controller.
+const DEFAULT_MAX_BYTES: usize = 1 << 20;
+
 struct CacheEntry<T> {
     row: RowName,
     /// The latest version of the catalog at which `value` is known to be current.
@@ -34,7 +37,7 @@ pub(crate) struct Cache<T> {
 impl<T: PartialEq> Cache<T> {
     pub fn new(create_row_name: fn(String) -> RowName, estimate_bytes: fn(&T) -> usize) -> Self {
         let (entries, poll_count) = Default::default();
-        Self { entries, create_row_name, estimate_bytes, max_bytes: usize::MAX, poll_count }
+        Self { entries, create_row_name, estimate_bytes, max_bytes: DEFAULT_MAX_BYTES, poll_count }
     }
 
     pub fn get_row_name(&self, name: String) -> RowName {

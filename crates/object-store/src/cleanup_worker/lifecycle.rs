@@ -14,13 +14,16 @@ use groupstore_index::rows::UploadSummary;
 use groupstore_types::{BucketId, ObjectKey, RequestId, ShardId};
 
 use super::visit_shards;
-use crate::{Catalog, GatewayError, ObjectStore, RequestContext, WriteRequest, create_deadline};
+use crate::{
+    Catalog, GatewayError, ObjectStore, RequestContext, WriteRequest, compute_digest,
+    create_deadline,
+};
 
 /// A complete scan of one bucket.
 #[derive(PartialEq)]
 struct Pass {
     day: u64,
-    rules: Vec<LifecycleRule>,
+    rules_digest: [u8; 16],
 }
 
 pub struct LifecycleScanner<'a> {
@@ -79,7 +82,8 @@ impl<'a> LifecycleScanner<'a> {
         let Some(bucket) = catalog.fetch_bucket(&RequestContext::start_now(), name).await? else {
             return Ok(());
         };
-        let pass = Pass { day: now_unix_ms / DAY_MS, rules: bucket.lifecycle_rules.clone() };
+        let rules_digest = compute_digest(&bucket.lifecycle_rules);
+        let pass = Pass { day: now_unix_ms / DAY_MS, rules_digest };
         if self.latest_passes.get(&bucket.id) != Some(&pass) {
             for rule in bucket.lifecycle_rules.iter().filter(|rule| rule.is_enabled) {
                 let scan = RuleScan { objects, catalog, bucket: &bucket, rule, now_unix_ms };
