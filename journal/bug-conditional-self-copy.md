@@ -1,9 +1,16 @@
-# Conditional self copy
+# A conditional copy onto itself reverted a concurrent PUT
 
 **Found by** the independent check of clients, a model.
 
-**Symptom.** A metadata self-copy with `CopySourceIfMatch` reverts a concurrent acknowledged PUT, 98 times in 100.
+**Symptom.** A PUT raced with a copy onto the same key that had `MetadataDirective=REPLACE` and `CopySourceIfMatch`.
+Both succeeded, and the key had the old bytes in 96 to 98 of 100 rounds.
 
-**Fix** (fixed). A copy onto itself commits only if its source row is unchanged.
+**Cause.** Only a copy without source conditions used the atomic `ReplaceAttributes`. Any other tested its conditions on
+a read, and then stored the bytes unconditionally. Copies that changed the encryption or the checksum did the same.
 
-**Test.** `tests/cases/clients/conditional_self_copy.py`, `tests/s3/test_self_copies.py`.
+**Fix.** Every copy onto itself that reads its source commits with `Condition::SourceUnchanged`, which names the row
+that it read. If the row has changed, the gateway starts again, and after its deadline answers `SlowDown`.
+
+**Cost.** A copy that races with a write is repeated. Format 5 has a new condition and a new rejection.
+
+**Tests.** `tests/cases/clients/conditional_self_copy.py`, `tests/s3/test_self_copies.py`.

@@ -1,10 +1,17 @@
-# Crt retry applied twice
+# A retry by the AWS CLI's CRT client was applied twice
 
 **Found by** the independent check of clients, a model.
 
-**Symptom.** A retry by the AWS CLI's CRT client is applied twice, over a newer PUT. **This breaks P4.**
+**Symptom.** The response to a PUT was lost, and another client wrote the key. The CLI's retry then replaced that write.
+One SIGKILL of a gateway during 2,500 uploads left 4 keys with two versions.
 
-**Fix** (fixed). The invocation ID alone identifies a request, whatever its attempt number or clock. Cost (not
-measured): up to 4 more index lookups for each SDK mutation.
+**Cause.** That CRT signs each retry again, but marks it `attempt=1`. The index took a first attempt with another
+signature for a new request of a forked worker, and applied that rule to every client.
 
-**Test.** `tests/cases/clients/crt_retry_applied_twice.py`, `tests/s3/test_repeated_invocation_ids.py`.
+**Fix.** The invocation ID alone identifies a request, whatever its attempt number or signature. The rule for forked
+workers remains only for the C++ SDK's own HTTP client, which `is_cpp_sdk` recognizes.
+
+**Cost.** Up to 4 more index lookups for each mutation of an SDK; not measured. A first attempt of the C++ SDK that a
+proxy signs again is still applied again.
+
+**Tests.** `tests/cases/clients/crt_retry_applied_twice.py`, `tests/s3/test_repeated_invocation_ids.py`.

@@ -1,10 +1,17 @@
-# Key rotation retry gets 400
+# An SSE-C key rotation committed, and its retry got 400
 
-**Found by** the independent check of api, a model.
+**Found by** the independent check of the S3 API, a model.
 
-**Symptom.** An SSE-C key rotation commits, and its retry gets 400, so the client may discard the only key. A copy that
-got 400 is applied when resent.
+**Symptom.** A copy onto itself from one customer key to another was resent just before it committed. In 9 and 14 of 400
+rotations the retry got 400, although only the new key read the object. A copy that had got 400 was also applied when it
+was resent later.
 
-**Fix** (fixed). A copy's SSE-C errors are recorded, and a committed attempt prevails. The rotation race has no test.
+**Cause.** The retry found no record yet, and then read the rotated row. The source's key was checked when the download
+opened, and that error was returned without going through the log.
 
-**Test.** `tests/cases/api/rejected_copy_applied_when_resent.py`.
+**Fix.** The key is checked while the copy is planned, and its error is committed as a rejection. If another attempt has
+committed first, the shard answers with that outcome.
+
+**Cost.** A copy with a wrong key takes a commit. Format 5 has a new rejection.
+
+**Tests.** `tests/cases/api/key_rotation_retry_gets_400.py`, `tests/cases/api/rejected_copy_applied_when_resent.py`.

@@ -1,10 +1,15 @@
-# Mc move loses object
+# `mc mv` on busy disks destroyed objects and exited 0
 
 **Found by** the independent check of clients, a model.
 
-**Symptom.** `mc mv` on busy disks destroys the objects and exits 0: the copy's SlowDown arrives inside a 200.
+**Symptom.** Of four objects of 60 MiB on disks of 40 MB/s, three or four existed under neither key afterwards.
 
-**Fix** (fixed). A copy that fails after its early 200 aborts the response, so `mc mv` keeps the source. Tried with mc
-only.
+**Cause.** A copy that runs for 1.6 s gets an early 200. If it was shed later, the gateway sent an `Error` document as
+the end of a complete response. mc took that for a success, and deleted the source.
 
-**Test.** `tests/cases/clients/mc_move_loses_object.py`.
+**Fix.** A failure after the early 200 aborts the response within its body. Behind some proxies that was not enough: see
+`bug-aborted-copy-looks-complete.md`.
+
+**Cost.** The client sees a broken connection, and not the code of the error.
+
+**Tests.** `tests/cases/clients/mc_move_loses_object.py`, `only_a_late_failure_follows_a_200`.

@@ -1,9 +1,16 @@
-# Small wrong answers
+# `If-Range` with a date mixed two versions, and a completion ignored its checksum's algorithm
 
 **Found by** the independent check of clients, a model.
 
-**Symptom.** `If-Range` with a date mixes two versions. A completion ignores its checksum's algorithm.
+**Symptom.** After an overwrite within one second, a resumed download got 206 from the new object. A completion accepted
+a CRC32C that equalled the upload's CRC32.
 
-**Fix** (fixed). `If-Range` with a date returns the whole object. Completions check the checksum's algorithm.
+**Cause.** A date was used as a strong validator, although it has whole seconds. The parser of a completion kept a
+checksum's value and dropped its algorithm.
 
-**Test.** `tests/cases/clients/small_wrong_answers.py`.
+**Fix.** `If-Range` matches only an ETag, so a date gets the whole object. A completion compares the algorithm too, for
+the object and for each part.
+
+**Cost.** A download that resumes by date starts again.
+
+**Tests.** `tests/cases/clients/small_wrong_answers.py`.

@@ -1,10 +1,16 @@
-# Sse c digests in index files
+# Short SSE-C content was recovered from index files without its key
 
-**Found by** the independent check of known, a model.
+**Found by** the independent check of known issues, a model.
 
-**Symptom.** Short SSE-C content is recovered from an index directory or a backup, without its key.
+**Symptom.** Trying 10,000 values recovered a PIN that was stored with SSE-C, from an index directory or a backup.
 
-**Fix** (fixed for new writes). No unkeyed digest of SSE-C content is logged or stored. Rows and backups of 0.4.0 keep
-theirs.
+**Cause.** A request's fingerprint for older formats was an unkeyed hash of the content's MD5, and was logged. A
+completion's fingerprint hashed the checksums of the plaintext.
 
-**Test.** `tests/cases/known/sse_c_digests_in_index_files.py`.
+**Fix.** Every logged fingerprint of an SSE-C write includes the customer key, and that of a completion omits the
+checksums.
+
+**Cost.** Rows, logs and backups that 0.4.0 wrote keep their digests until the object is written again and those files
+are replaced.
+
+**Tests.** `tests/cases/known/sse_c_digests_in_index_files.py`.

@@ -293,3 +293,25 @@ def test_no_file_holds_the_checksum_of_a_customer_encrypted_body(client, https_d
     assert not is_stored(composite_digest)
     client.put_object(**source, Body=body, ChecksumAlgorithm="SHA256")
     assert is_stored(digest)
+
+
+@pytest.mark.parametrize(("upload_key", "completion_key"), [({}, {}), (KEY, KEY), (KEY, {})])
+def test_resent_completion_describes_the_encryption_of_a_deleted_object(
+    client, upload_key, completion_key
+):
+    target = {"Bucket": "photos", "Key": "resent"}
+    upload_id = client.create_multipart_upload(**target, **upload_key)["UploadId"]
+    upload = target | {"UploadId": upload_id}
+    etag = client.upload_part(**upload, **upload_key, PartNumber=1, Body=b"part")["ETag"]
+    parts = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+    descriptions = []
+    for _ in range(2):
+        with add_headers(client, {"Idempotency-Key": upload_id}):
+            response = client.complete_multipart_upload(
+                **upload, **completion_key, MultipartUpload=parts
+            )
+        headers = response["ResponseMetadata"]["HTTPHeaders"]
+        descriptions.append({name: headers[name] for name in headers if "encryption" in name})
+        client.delete_object(**target)
+    assert descriptions[0] == descriptions[1]
+    assert bool(descriptions[0]) == (upload_key == completion_key)

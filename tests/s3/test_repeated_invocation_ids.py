@@ -100,3 +100,19 @@ def test_cpp_duplicate_gets_no_closed_upload(send_attempt, writer, bucket, targe
     with expect_error("OperationAborted"):
         send_attempt("create_multipart_upload", CPP_USER_AGENT)
     assert list_keys(writer, bucket) == []
+
+
+@pytest.mark.parametrize("attempt_number", [1, 2])
+@pytest.mark.parametrize("operation", ["put_object", "complete_multipart_upload"])
+def test_cpp_duplicate_does_not_meet_a_condition_again(
+    send_attempt, writer, bucket, target, operation, attempt_number
+):
+    arguments = {"Body": b"lock"}
+    if operation == "complete_multipart_upload":
+        upload = {"UploadId": writer.create_multipart_upload(**target)["UploadId"]}
+        etag = writer.upload_part(**target, **upload, **arguments, PartNumber=1)["ETag"]
+        arguments = upload | {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
+    send_attempt(operation, CPP_USER_AGENT, IfNoneMatch="*", **arguments)
+    with expect_error("OperationAborted"):
+        send_attempt(operation, CPP_USER_AGENT, attempt_number, IfNoneMatch="*", **arguments)
+    assert read_object(writer, bucket, "photo") == b"lock"

@@ -4,7 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from s3_clients import list_keys, read_object
+from request_headers import add_headers
+from s3_clients import list_keys, put_version, read_object, set_versioning
 
 ROUND_COUNT = 10
 
@@ -41,3 +42,14 @@ def test_self_copy_keeps_a_concurrent_write(writer, reader, bucket, operation, o
                 assert read_object(writer, bucket, "photo")[:8] == b"new"
             else:
                 assert writer.get_object_tagging(**target)["TagSet"] == tags
+
+
+def test_metadata_copy_and_its_retry_name_their_source_version(writer, reader, bucket):
+    target = {"Bucket": bucket, "Key": "photo"}
+    set_versioning(writer, bucket, "Enabled")
+    version_id = put_version(writer, bucket, "photo")
+    for _ in range(2):
+        with add_headers(writer, {"Idempotency-Key": "copy"}):
+            response = writer.copy_object(**target, CopySource=target, MetadataDirective="REPLACE")
+        assert response["CopySourceVersionId"] == version_id
+        put_version(reader, bucket, "photo")

@@ -67,6 +67,9 @@ impl Applier<'_, '_> {
             }
         };
         request.format_3 = None;
+        if request.format_5.is_some() && matches!(mutation, Mutation::ReplaceAttributes { .. }) {
+            request.source_version_id = current.and_then(ObjectRow::get_version_id);
+        }
         self.check_bucket(object.bucket_id)?;
         if let Some(content) = mutation.get_new_content() {
             self.check_new_content(&key, content)?;
@@ -121,6 +124,8 @@ impl Applier<'_, '_> {
         let row = version.as_ref().and_then(VersionRow::as_object);
         let stored = row.map(|row| &row.value);
         Ok(match (mutation, outcome) {
+            // Of two requests with one condition, only the first may hear that it was met.
+            (_, Ok(_)) if check_conditions(conditions, row).is_err() => false,
             // The gateway reports the deletion of an absent key as a success.
             (Mutation::Delete | Mutation::DeleteVersion(_), Ok(_) | Err(Rejection::NoSuchKey)) => {
                 version.is_none()

@@ -27,7 +27,8 @@ impl Applier<'_, '_> {
     ) -> ApplyResult<Receipt> {
         let object = key.object;
         // The completion that lost a race with an identical one must not fail on its own object.
-        if request.format_5.is_some()
+        // Forked processes share uploads, so there the object may be that of another process.
+        if request.format_5.is_some_and(|options| !options.may_share_id || conditions.is_empty())
             && let Mutation::CompleteUpload(completion) = &mutation
             && let Some(row) = &key.current
             && row.is_completion_of(completion.upload_id, completion.value.digest.etag)

@@ -160,20 +160,23 @@ impl ObjectStore {
         Ok(extract_summary(receipt, &cipher)?.value)
     }
 
+    /// Also returns whether the upload had a customer key. A record of formats 1 to 4 says no.
     pub async fn complete_upload(
         &self,
         context: &RequestContext,
         mut request: WriteRequest,
         completion: CompletionRequest,
-    ) -> Result<Written<ObjectSummary>, GatewayError> {
+    ) -> Result<(Written<ObjectSummary>, bool), GatewayError> {
         let cipher = request.create_checksum_cipher();
         // A completion may repeat the key of its upload, but stores no bytes.
         let customer_key = request.customer_key.take();
         let scope = RequestScope::CompleteUpload(completion.upload_id);
         let full_identity = request.create_summary_identity(scope, ("complete", &completion));
         // A hash of the checksums of SSE-C content would let its reader test guesses of that content.
-        let mut identity =
-            request.create_summary_identity(scope, ("complete", completion.omit_checksums()));
+        let key_bytes = customer_key.as_ref().map(|key| key.0);
+        let parameters = ("complete with SSE-C", completion.omit_checksums(), key_bytes);
+        let customer_identity = request.create_summary_identity(scope, parameters);
+        let mut identity = customer_identity;
         let object = &request.object;
         let parts =
             self.list_parts(context, object, completion.upload_id, 1, MAX_PART_NUMBER.into());
@@ -197,19 +200,24 @@ impl ObjectStore {
                     self.find_original_outcome(context, object, full_identity).await?
                 {
                     let receipt = outcome?;
+                    request.check_single_winner()?;
                     // Forked processes share an upload too, and this may be the second one's completion.
                     let find =
                         self.find_completed(context, object, &completion, customer_key.as_ref());
                     if request.token.may_share_id() && find.await?.is_none() {
                         return Err(Rejection::AmbiguousDuplicate.into());
                     }
-                    return extract_summary(receipt, &cipher);
+                    return Ok((extract_summary(receipt, &cipher)?, false));
                 }
                 match self
                     .find_completed(context, object, &completion, customer_key.as_ref())
                     .await?
                 {
                     Some(row) => {
+                        request.check_single_winner()?;
+                        if row.value.customer_key_check.is_none() {
+                            identity = full_identity;
+                        }
                         // The conditions concerned the object that this very upload replaced.
                         request.conditions.clear();
                         completion.confirm_object(ObjectRow { request: identity, ..row }, &cipher)
@@ -219,7 +227,13 @@ impl ObjectStore {
             }
             Err(error) => return Err(error),
         };
-        extract_summary(self.commit_mutation(context, request, identity, mutation).await?, &cipher)
+        let is_object_gone = matches!(mutation, Mutation::Reject(Rejection::NoSuchUpload));
+        let may_share_id = request.token.may_share_id();
+        let receipt = self.commit_mutation(context, request, identity, mutation).await?;
+        if is_object_gone && may_share_id {
+            return Err(Rejection::AmbiguousDuplicate.into());
+        }
+        Ok((extract_summary(receipt, &cipher)?, identity == customer_identity))
     }
 
     /// Recognizes the retry of a client that sends no request ID.
@@ -239,6 +253,14 @@ impl ObjectStore {
             check_customer_key(row.value.customer_key_check.as_ref(), customer_key)?;
         }
         Ok(row)
+    }
+}
+
+impl WriteRequest {
+    /// Refuses to confirm an earlier conditional completion, if that may be another process's.
+    fn check_single_winner(&self) -> Result<(), Rejection> {
+        let is_ambiguous = self.token.may_share_id() && !self.conditions.is_empty();
+        (!is_ambiguous).then_some(()).ok_or(Rejection::AmbiguousDuplicate)
     }
 }
 

@@ -154,8 +154,8 @@ impl ObjectStore {
             Some(counts) => counts,
             None => {
                 let reporter = ProgressReporter::new(on_progress);
-                self.scan_shards(|shard_id| self.undelete_shard(shard_id, &request, &reporter))
-                    .await?;
+                let shard_ids = self.index().list_shards();
+                scan_shards(shard_ids, |id| self.undelete_shard(id, &request, &reporter)).await?;
                 self.record_counts(&request, reporter.get_progress().counts).await?
             }
         };
@@ -190,14 +190,6 @@ impl ObjectStore {
             self.commit_mutation(context, request.clone(), identity, mutation).await
         };
         extract_counts(retry_refusals(commit).await?)
-    }
-
-    async fn scan_shards<F: Future<Output = Result<(), GatewayError>>>(
-        &self,
-        scan_shard: impl Fn(ShardId) -> F,
-    ) -> Result<(), GatewayError> {
-        let shard_ids = stream::iter(self.index().list_shards()).map(Ok);
-        shard_ids.try_for_each_concurrent(MAX_CONCURRENT_SHARDS, scan_shard).await
     }
 
     async fn undelete_shard(
@@ -271,6 +263,20 @@ impl ObjectStore {
     }
 }
 
+/// An error cancels the other scans. It is returned once their commands can no longer be appended
+/// to a log, so that none of them replaces a write that starts after it.
+async fn scan_shards<F: Future<Output = Result<(), GatewayError>>>(
+    shard_ids: impl Iterator<Item = ShardId>,
+    scan_shard: impl Fn(ShardId) -> F,
+) -> Result<(), GatewayError> {
+    let shard_ids = stream::iter(shard_ids).map(Ok);
+    let result = shard_ids.try_for_each_concurrent(MAX_CONCURRENT_SHARDS, scan_shard).await;
+    if result.is_err() {
+        tokio::time::sleep_until(create_deadline()).await;
+    }
+    result
+}
+
 /// Lets a long operation outlast a failover or a spike of load.
 async fn retry_refusals<T, F: Future<Output = Result<T, GatewayError>>>(
     attempt: impl Fn() -> F,
@@ -287,4 +293,22 @@ async fn retry_refusals<T, F: Future<Output = Result<T, GatewayError>>>(
             result => return result,
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn error_follows_the_deadlines_of_the_cancelled_commands() {
+    let command_deadline = Mutex::new(None);
+    let scan_shard = |shard_id: ShardId| {
+        let command_deadline = &command_deadline;
+        async move {
+            if shard_id == ShardId(0) {
+                *command_deadline.lock() = Some(create_deadline());
+                std::future::pending::<()>().await;
+            }
+            Err(Rejection::BucketFenced.into())
+        }
+    };
+    assert!(scan_shards([0, 1].map(ShardId).into_iter(), scan_shard).await.is_err());
+    assert!(Instant::now() >= command_deadline.lock().unwrap());
 }

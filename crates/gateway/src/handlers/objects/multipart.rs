@@ -122,20 +122,23 @@ async fn check_upload(
 }
 
 /// Whether the request's headers describe the encryption of the object that `upload_id` became.
+/// `None` if that object is gone.
 async fn has_object_key(
     service: &Service,
     request: &Request<'_>,
     upload_id: UploadId,
     written: &Written<ObjectSummary>,
-) -> RequestResult<bool> {
+) -> RequestResult<Option<bool>> {
     let object = request.get_object();
     match service.objects.get_version(request.context, &object, written.version_id).await {
-        Ok(row) => Ok(row.as_object().is_some_and(|row| {
+        Ok(row) => {
             let key = request.encryption.customer_key.as_ref();
-            row.is_completion_of(upload_id, written.value.digest.etag)
-                && check_customer_key(row.value.customer_key_check.as_ref(), key).is_ok()
-        })),
-        Err(GatewayError::Rejected(_)) => Ok(false),
+            let row = row.as_object();
+            let row = row.filter(|row| row.is_completion_of(upload_id, written.value.digest.etag));
+            Ok(row
+                .map(|row| check_customer_key(row.value.customer_key_check.as_ref(), key).is_ok()))
+        }
+        Err(GatewayError::Rejected(_)) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }
@@ -167,10 +170,13 @@ pub async fn complete_multipart_upload(
     let mut write = request.create_write(service)?;
     write.conditions = parse_write_conditions(&head.headers)?;
     let has_key = check_upload(service, request, upload_id).await?;
-    let written = service.objects.complete_upload(request.context, write, completion).await?;
+    let (written, has_customer_key) =
+        service.objects.complete_upload(request.context, write, completion).await?;
     let is_encryption_known = match has_key {
         Some(has_key) => has_key,
-        None => has_object_key(service, request, upload_id, &written).await?,
+        None => has_object_key(service, request, upload_id, &written)
+            .await?
+            .unwrap_or(has_customer_key == request.encryption.customer_key.is_some()),
     };
     let mut response = create_xml_response("CompleteMultipartUploadResult", |xml| {
         xml.write_text("Location", head.format_object_url(request.is_https));
