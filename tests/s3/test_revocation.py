@@ -144,3 +144,22 @@ def test_index_nodes_extend_the_lease_while_the_controller_has_no_quorum(tmp_pat
         assert read_object(client, "photos", "photo") == b"new"
         url = f"http://{cluster.list_nodes('gateway')[0]['metrics_address']}/readyz"
         assert send_unsigned_request("GET", url).status == 200
+
+
+def test_revocation_is_unconfirmed_while_two_index_nodes_are_silent(tmp_path):
+    """They could be half of the index nodes that a gateway with an outdated map knows."""
+    with LocalCluster(tmp_path, "--index-nodes=5", "--shards=8", "--gateways=1") as cluster:
+        key = run_key_command(cluster, "create-key", "leaked", "--admin")
+        signer = create_client(cluster, key=key, signature_version="s3v4")
+        url = signer.generate_presigned_url("list_buckets")
+        assert send_unsigned_request("GET", url).status == 200
+        voters = cluster.get_status()["groups"][0]["voters"]
+        nodes = [node for node in cluster.list_nodes("index") if node["name"] not in voters]
+        cluster.kill_nodes(nodes)
+        arguments = ["revoke-key", key["access_key"]]
+        result = cluster.run_admin(*arguments, f"--cluster={cluster.manifest_file}")
+        assert result.returncode == 1
+        assert "only 3 of 5 index nodes" in result.stderr
+        assert send_unsigned_request("GET", url).status == 403
+        cluster.restart_node(nodes[0])
+        run_key_command(cluster, *arguments)

@@ -5,8 +5,9 @@
 //! leader, or at least half of the witnesses, and heard of no change to the row. So it continues
 //! while the controller has no leader.
 //!
-//! Invariant: [`CACHE_LEASE`] after a majority of the witnesses knows a change, no gateway uses the
-//! older row, because that majority intersects every half. A restarted witness does not count until
+//! Invariant: [`CACHE_LEASE`] after all but a minority of one Raft group's size know a change, no
+//! gateway uses the older row. The other witnesses are less than half of any list of witnesses, and
+//! so also of the outdated list of a gateway that is cut off. A restarted witness does not count until
 //! it has read the controller.
 
 use std::collections::BTreeSet;
@@ -41,8 +42,10 @@ impl Method for GetWitnessedChanges {
 pub enum PropagationError {
     #[error(transparent)]
     Controller(#[from] ControllerError),
-    #[error("only {informed_count} of {witness_count} index nodes have confirmed the change")]
-    NoMajority { informed_count: usize, witness_count: usize },
+    #[error(
+        "only {informed_count} of {witness_count} index nodes have confirmed it, of {required_count} required"
+    )]
+    Unconfirmed { informed_count: usize, witness_count: usize, required_count: usize },
 }
 
 /// Makes this index node a witness. The returned future reads the controller's changes.
@@ -125,17 +128,22 @@ impl ControllerClient {
     pub async fn wait_for_gateway_caches(&self, deadline: Instant) -> Result<(), PropagationError> {
         let version: u64 = self.query_catalog(Query::GetVersion, deadline).await?;
         loop {
-            self.refresh_map(Instant::now() + CACHE_LEASE).await?;
+            let map = self.refresh_map(Instant::now() + CACHE_LEASE).await?;
+            let replica_count = map.groups.iter().map(Vec::len).min().unwrap_or(0);
             let (witness_count, answers) = self.poll_witnesses();
-            let majority_count = witness_count / 2 + 1;
+            let required_count = witness_count.saturating_sub(replica_count.saturating_sub(1) / 2);
             let informed = answers.filter(|changes| std::future::ready(changes.version >= version));
-            let informed_count = informed.take(majority_count).count().await;
-            if informed_count == majority_count {
+            let informed_count = informed.take(required_count).count().await;
+            if informed_count == required_count {
                 sleep(CACHE_LEASE).await;
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                return Err(PropagationError::NoMajority { informed_count, witness_count });
+                return Err(PropagationError::Unconfirmed {
+                    informed_count,
+                    witness_count,
+                    required_count,
+                });
             }
             sleep(WITNESS_POLL_INTERVAL).await;
         }

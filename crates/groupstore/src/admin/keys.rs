@@ -115,8 +115,8 @@ impl KeyClient {
             let access_key = &key.credential.access_key;
             format!(
                 "the expiry of access_key={access_key:?} is stored, but a gateway that is cut off \
-                 from the controller may still accept the key; run revoke-key when most index \
-                 nodes are up"
+                 from the controller may still accept the key; run revoke-key when the index \
+                 nodes are back or replaced"
             )
         })
     }
