@@ -13,7 +13,7 @@ until neither the checkpoint nor the dead letters have one. A listing of the tar
 rewrite their files, every erasing pass removes the rows of deleted chunks, and moves each scan's cursor to an existing row.
 `reclaim` trims the feeds, and names each bucket whose feed still has a deleted name, because it must not drop undelivered events.
 
-**Cost.** A dropped task may have a write on its way, so its shard is compared with the target 20 minutes later. Each pass makes a
+**Cost.** A dropped task may have a write on its way, so the target is listed again 20 minutes later. Each pass makes a
 running repair scan repeat its unsaved pages. A listing of a target that still has the keys brings their names back until they are deleted there.
 
 **Tests.** Two tests in `tests/feed/test_erasure_remains.py`, and `operations/receipt_leaves_unreadable_names` in `tests/privileged/test_erasure_cases.py`.

@@ -47,6 +47,22 @@ def test_pending_replications_lose_their_names_and_the_target_still_converges(cl
         assert replication.check_convergence() == {"dave/photo": b"photo"}
 
 
+def test_delayed_write_of_an_erased_key_cannot_follow_its_later_writes(cluster, secondary):
+    with replicate_through_proxy(cluster, secondary) as (replication, proxy):
+        replication.wait_until_caught_up()
+        proxy.hold_next("PUT", is_silent=True)
+        replication.put_object("alice/photo", b"erased")
+        wait_until(lambda: proxy.held_request)
+        scope = f"{replication.bucket}/alice/"
+        cluster.read_json("admin", "erase", scope, "--delivery-timeout=1s")
+        replication.put_object("alice/photo", b"new")
+        assert replication.check_convergence() == {"alice/photo": b"new"}
+        replication.delete_object("alice/photo")
+        assert replication.check_convergence() == {}
+        proxy.forward_request(proxy.held_request)
+        assert list_keys(replication.destination_client, replication.bucket) == []
+
+
 def test_erasure_covers_an_earlier_bucket_of_its_name_and_no_other(cluster, client):
     name = create_marker("earlier bucket")
     other_bucket, bucket = cluster.create_bucket(), cluster.create_bucket()

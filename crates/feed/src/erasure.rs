@@ -29,6 +29,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// The pause while a checkpoint has no room for the write IDs of further erased keys.
+const FULL_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// A watcher holds its own cursor, so it gets this long to read the deletions.
 const WATCHER_DELAY: Duration = Duration::from_secs(1);
@@ -326,9 +328,17 @@ impl ShardErasure<'_> {
             if keys.is_empty() && !restarts_owner {
                 return Ok(false);
             }
-            self.record_keys(subscription, &state.list_change_timestamps(&keys)).await?;
             let environment = self.client.controller.rpc_client().environment();
-            state.remove_keys(&keys, environment.system.get_unix_time_ms());
+            let now_unix_ms = environment.system.get_unix_time_ms();
+            state.erased_writes.remove_expired(now_unix_ms);
+            if state.erased_writes.is_full() && !keys.is_empty() {
+                sleep(FULL_CHECKPOINT_DELAY).await;
+                continue;
+            }
+            self.record_keys(subscription, &state.list_change_timestamps(&keys)).await?;
+            let compute_digest =
+                |key: &str| compute_key_digest(&self.client.index, self.bucket_id, key);
+            state.remove_keys(&keys, compute_digest, now_unix_ms);
             let SavedConsumer { position, checkpoint, .. } = saved;
             let action = Action::SaveCheckpoint {
                 cursor: Cursor { consumer_id: subscription.id, position },

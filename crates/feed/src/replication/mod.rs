@@ -8,11 +8,12 @@
 //! leaves the checkpoint only after the target has answered its write, or has fenced it. So a write
 //! of a former owner, or a delayed one, cannot follow a later write of its key. Where no fence is
 //! possible, the write itself is saved before it is sent, and its key is checked for its effect
-//! until it has expired. The exception is an erased key, which is left to a sweep of the target.
+//! until it has expired. An erasure keeps the ID of a task that it removes, for the key's next task.
 
 mod attempts;
 mod cause;
 mod deferred_rechecks;
+mod erased_writes;
 mod object;
 mod plan;
 mod recheck;
@@ -40,6 +41,7 @@ pub use self::state::State;
 use self::state::{Phase, Scan, Successor, Task};
 use self::sweep::Sweep;
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call, run_action};
+use crate::erasure::compute_key_digest;
 
 const MAX_TASK_COUNT: usize = 256;
 /// Leaves the other half of the window to new changes.
@@ -96,6 +98,7 @@ impl Replicator {
         }
         self.save_deferred_rechecks().await;
         self.start_deferred_rechecks().await?;
+        self.state.erased_writes.remove_expired(self.get_unix_time_ms());
         self.start_rechecks().await;
         self.read_changes().await?;
         self.scan_objects().await;
@@ -126,11 +129,17 @@ impl Replicator {
         pending_since_unix_ms: Option<u64>,
     ) -> &mut Task {
         let write_id = self.generate_write_id();
-        let task = self.state.tasks.entry(key).or_insert(Task::new(
-            write_id,
-            cause,
-            pending_since_unix_ms,
-        ));
+        let Consumer { objects, subscription, .. } = &self.consumer;
+        let State { tasks, erased_writes, .. } = &mut self.state;
+        let task = tasks.entry(key).or_insert_with_key(|key| {
+            let task = Task::new(write_id, cause, pending_since_unix_ms);
+            let compute_digest =
+                || compute_key_digest(objects.index(), subscription.bucket_id, key);
+            match erased_writes.take_write_id(compute_digest) {
+                Some(write_id) => Task { write_id, phase: Phase::Uncertain, ..task },
+                None => task,
+            }
+        });
         task.cause = task.cause.merge(cause);
         task.pending_since_unix_ms = task.pending_since_unix_ms.or(pending_since_unix_ms);
         if let Some(failure) = task.failure.as_mut().filter(|_| cause.has_change()) {

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use groupstore_index::feed::KeyDigest;
 use groupstore_types::codec;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cause::Cause;
 use super::deferred_rechecks::DeferredRechecks;
+use super::erased_writes::ErasedWrites;
 use super::recheck::{MAX_REQUEST_AGE_MS, Rechecks, SentWrite};
 use super::sweep::Sweep;
 
@@ -24,6 +26,7 @@ pub struct State {
     /// What each task has sent with its write ID to a site without fences.
     pub sent_writes: BTreeMap<String, SentWrite>,
     pub deferred: DeferredRechecks,
+    pub erased_writes: ErasedWrites,
 }
 
 /// A pass over the shard's existing objects.
@@ -123,6 +126,7 @@ impl State {
             rechecks: Rechecks::default(),
             sent_writes: BTreeMap::new(),
             deferred: DeferredRechecks::default(),
+            erased_writes: ErasedWrites::default(),
         })
     }
 
@@ -133,7 +137,7 @@ impl State {
     /// Every key whose name the state holds.
     pub fn list_keys(&self) -> BTreeSet<String> {
         // The pattern has no `..`, so a new field does not compile until it is used here.
-        let Self { tasks, scan, sweep, rechecks, sent_writes, deferred } = self;
+        let Self { tasks, scan, sweep, rechecks, sent_writes, deferred, erased_writes: _ } = self;
         let keys = tasks.keys().chain(sent_writes.keys()).chain(rechecks.list_keys());
         let keys = keys.chain(deferred.due_writes.keys()).cloned();
         let sweep_key = sweep.as_ref().map(|sweep| sweep.start_after.clone());
@@ -151,10 +155,17 @@ impl State {
     }
 
     /// Forgets `keys`. A scan or a sweep that has reached one of them starts again.
-    pub fn remove_keys(&mut self, keys: &BTreeSet<String>, now_unix_ms: u64) {
+    pub fn remove_keys(
+        &mut self,
+        keys: &BTreeSet<String>,
+        compute_digest: impl Fn(&str) -> KeyDigest,
+        now_unix_ms: u64,
+    ) {
         for key in keys {
             self.sent_writes.remove(key);
-            self.tasks.remove(key);
+            if let Some(task) = self.tasks.remove(key) {
+                self.erased_writes.add_write(compute_digest(key), task.write_id, now_unix_ms);
+            }
             self.rechecks.remove_key(key);
             self.deferred.due_writes.remove(key);
         }
@@ -193,6 +204,7 @@ impl Format4State {
             rechecks: rechecks.upgrade(),
             sent_writes: BTreeMap::new(),
             deferred: DeferredRechecks::default(),
+            erased_writes: ErasedWrites::default(),
         }
     }
 }
@@ -251,7 +263,8 @@ mod tests {
         Sweep::advance(&mut state.sweep, Some("erased".into()));
         assert_eq!(Vec::from_iter(state.list_keys()), ["erased", "kept"]);
 
-        state.remove_keys(&["erased".into()].into(), 0);
+        state.remove_keys(&["erased".into()].into(), |_| KeyDigest([7; 16]), 0);
+        assert_eq!(state.erased_writes.take_write_id(|| KeyDigest([7; 16])), Some(1));
         assert!(!String::from_utf8_lossy(&state.encode()).contains("erased"));
         assert!(state.tasks.contains_key("kept") && state.scan.is_some() && state.sweep.is_some());
         assert_eq!(state.deferred.sweep_due_unix_ms, Some(MAX_REQUEST_AGE_MS));
