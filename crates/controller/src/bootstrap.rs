@@ -78,11 +78,7 @@ pub async fn initialize_cluster(
         }
     }
     let initialize = Command::InitializeIndex { index_id, map, root_credential };
-    retry_until_available::<(), _>(|deadline| controller.run_command(&initialize, deadline))
-        .await?;
-    // The witnesses would send this later, and so make every gateway read its cached rows again.
-    let track_changes = Command::Catalog(crate::catalog::Command::TrackChanges);
-    Ok(retry_until_available(|deadline| controller.run_command(&track_changes, deadline)).await?)
+    Ok(retry_until_available(|deadline| controller.run_command(&initialize, deadline)).await?)
 }
 
 /// Fails if a node has a replica whose voters differ from those in `map`.

@@ -27,6 +27,8 @@ use crate::{ControllerClient, ControllerError, protocol};
 
 pub const CACHE_LEASE: Duration = Duration::from_secs(3);
 pub const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Short, so that a new cluster tracks its changes before its gateways cache any row.
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -61,16 +63,17 @@ pub fn start_witness(
     });
     async move {
         let mut known_version = None;
+        while controller.get_cached_map().is_none() {
+            sleep(MAP_POLL_INTERVAL).await;
+        }
         loop {
-            if controller.get_cached_map().is_some() {
-                match controller.fetch_new_changes(known_version).await {
-                    Ok(None) => {}
-                    Ok(Some(changes)) => {
-                        known_version = changes.base_version.map(|_| changes.version);
-                        *latest.lock() = Some(Arc::new(changes));
-                    }
-                    Err(error) => tracing::debug!(%error, "cannot read the catalog's changes"),
+            match controller.fetch_new_changes(known_version).await {
+                Ok(None) => {}
+                Ok(Some(changes)) => {
+                    known_version = changes.base_version.map(|_| changes.version);
+                    *latest.lock() = Some(Arc::new(changes));
                 }
+                Err(error) => tracing::debug!(%error, "cannot read the catalog's changes"),
             }
             sleep(WITNESS_POLL_INTERVAL).await;
         }
