@@ -258,6 +258,29 @@ def test_restore_refuses_a_mirror_without_which_the_cluster_has_run(tmp_path, di
         site.expect_refusal("the mirror is outdated")
 
 
+def test_reverted_mirror_is_restored_only_if_the_operator_accepts_it(tmp_path, directory_mirror):
+    with MirroredCluster(tmp_path, directory_mirror) as site:
+        bodies = site.create_populated_cluster()
+        site.kill_nodes(*site.INDEX_NAMES)
+        shutil.copytree(directory_mirror.root, tmp_path / "reverted")
+        site.start_nodes(*site.INDEX_NAMES)
+        deleted_keys = list(bodies)[::2]
+        for key in deleted_keys:
+            site.client.delete_object(Bucket=BUCKET, Key=key)
+        site.run_admin("reclaim")
+        site.destroy_index_and_archive()
+        shutil.rmtree(directory_mirror.root)
+        (tmp_path / "reverted").rename(directory_mirror.root)
+        site.expect_refusal("the mirror is outdated")
+
+        output = site.run_restore("--from-mirror", "--accept-outdated-mirror", "--accept-data-loss")
+        assert "can return unreadable" in output
+        wait_until(lambda: all(map(site.is_serving, site.storage_names)))
+        site.start_nodes("gateway-0")
+        site.run_admin("remove-unreadable", "--accept-data-loss")
+        assert read_bodies(site.client) == {key: bodies[key] for key in list(bodies)[1::2]}
+
+
 def test_lost_shard_is_restored_from_the_mirror(tmp_path, mirror):
     with MirroredCluster(tmp_path, mirror) as site:
         site.INIT_ARGUMENTS = ("--shards=4", "--index-replicas=1")
@@ -278,6 +301,32 @@ def test_lost_shard_is_restored_from_the_mirror(tmp_path, mirror):
         wait_until(lambda: all(group["leader"] for group in site.get_status()["groups"]))
         site.run_admin("fsck")
         assert read_bodies(site.client) == bodies
+
+
+def test_shard_whose_mirror_fails_holds_back_only_its_own_bytes(tmp_path, directory_mirror):
+    def count_group_bytes():
+        return sum(path.stat().st_blocks * 512 for path in tmp_path.glob("storage-*/*.group"))
+
+    with MirroredCluster(tmp_path, directory_mirror) as site:
+        site.create_populated_cluster()
+        bodies = {f"large/{index}": random.randbytes(200_000) for index in range(120)}
+        for key, body in bodies.items():
+            site.client.put_object(Bucket=BUCKET, Key=key, Body=body)
+        site.run_admin("reclaim")
+        shard_directory = directory_mirror.root / "0002"
+        shard_directory.rename(tmp_path / "shard")
+        shard_directory.symlink_to(tmp_path / "missing")
+        initial_bytes = count_group_bytes()
+        for key in bodies:
+            site.client.delete_object(Bucket=BUCKET, Key=key)
+        wait_until(lambda: count_group_bytes() < initial_bytes / 2, timeout_seconds=60)
+
+        site.destroy_index()
+        shard_directory.unlink()
+        (tmp_path / "shard").rename(shard_directory)
+        site.restore_index("--from-mirror")
+        restored = {key: body for key, body in read_bodies(site.client).items() if key in bodies}
+        assert restored and restored.items() <= bodies.items()
 
 
 def test_second_cluster_leaves_the_mirror_of_the_first_unchanged(tmp_path, directory_mirror):

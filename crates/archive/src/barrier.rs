@@ -1,52 +1,151 @@
 //! Shares one wait for the archive among all callers that arrived before it started.
+//!
+//! A group that misses a wait is *lagging* until a background task finds its archive current. No
+//! wait includes a lagging group, so it delays only the callers that depend on it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_consensus::RaftGroupClient;
-use groupstore_controller::ClusterMap;
+use futures::future::join_all;
+use groupstore_consensus::{RaftGroupClient, RaftGroupId};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, RwLock};
+use tokio::sync::{OnceCell, RwLock, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::floor::Confirmation;
+use crate::protocol::wait_for_group;
 use crate::writer::FLUSH_INTERVAL;
-use crate::{ArchiveGoal, Result, wait_for_archive};
+use crate::{ArchiveError, ArchiveGoal, Result};
 
 /// A wait sends requests to every group, so it gathers callers until the running waits have ended,
 /// or for this long. Under load each wait takes a second.
 const MAX_START_DELAY: Duration = Duration::from_millis(200);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+/// The reason for each group's lag, or `None` while its archive progresses.
+type LaggingGroups = BTreeMap<RaftGroupId, Option<String>>;
+
+struct WaitOutcome {
+    confirmations: BTreeMap<RaftGroupId, Confirmation>,
+    lagging_groups: LaggingGroups,
+}
+
 pub struct ArchiveBarrier {
-    /// The wait that has not started yet. It is set once that wait has succeeded.
-    next_wait: Mutex<Arc<OnceCell<()>>>,
+    groups: RaftGroupClient,
+    goal: ArchiveGoal,
+    /// The wait that has not started yet. It is set once that wait has ended.
+    next_wait: Mutex<Arc<OnceCell<WaitOutcome>>>,
     /// Each running wait holds a read guard.
     running_waits: RwLock<()>,
+    lagging_groups: watch::Sender<LaggingGroups>,
+}
+
+fn extract_reason(error: ArchiveError) -> Option<String> {
+    match error {
+        ArchiveError::Behind { reason, .. } => Some(reason),
+        _ => None,
+    }
+}
+
+fn check_groups(lagging_groups: &LaggingGroups, excluded_shards: &BTreeSet<RaftGroupId>) -> Result {
+    let required = lagging_groups.iter().filter(|(id, _)| !excluded_shards.contains(id));
+    match required.min_by_key(|(_, reason)| reason.is_none()) {
+        Some((&group_id, Some(reason))) => {
+            Err(ArchiveError::Behind { group_id, reason: reason.clone() })
+        }
+        Some((&group_id, None)) => Err(ArchiveError::InProgress(group_id)),
+        None => Ok(()),
+    }
 }
 
 impl ArchiveBarrier {
-    /// Meets [`ArchiveGoal::Durable`] for every change that was committed before the call.
-    pub async fn wait_until_durable(
+    pub fn new(groups: RaftGroupClient, goal: ArchiveGoal) -> Self {
+        Self {
+            groups,
+            goal,
+            next_wait: Mutex::default(),
+            running_waits: RwLock::default(),
+            lagging_groups: watch::Sender::default(),
+        }
+    }
+
+    pub fn list_lagging_shards(&self) -> BTreeSet<RaftGroupId> {
+        let lagging_groups = self.lagging_groups.borrow();
+        lagging_groups.keys().copied().filter(|id| *id != CONTROLLER_RAFT_GROUP_ID).collect()
+    }
+
+    /// Fails with the reason if a group is lagging.
+    pub fn check_lagging_groups(&self) -> Result {
+        check_groups(&self.lagging_groups.borrow(), &BTreeSet::new())
+    }
+
+    /// Counts the group as lagging until its archive meets the goal.
+    pub fn report_lagging_group(&self, group_id: RaftGroupId, reason: Option<String>) {
+        let mut is_new = false;
+        self.lagging_groups.send_modify(|map| is_new = map.insert(group_id, reason).is_none());
+        if !is_new {
+            return;
+        }
+        let (groups, goal) = (self.groups.clone(), self.goal);
+        let lagging_groups = self.lagging_groups.clone();
+        tokio::spawn(async move {
+            while let Err(error) =
+                wait_for_group(&groups, group_id, goal, None, 0, Instant::now() + WAIT_TIMEOUT)
+                    .await
+            {
+                lagging_groups.send_modify(|map| drop(map.insert(group_id, extract_reason(error))));
+            }
+            lagging_groups.send_modify(|map| drop(map.remove(&group_id)));
+        });
+    }
+
+    /// Meets the goal for every change that was committed before the call, in the controller and in
+    /// each shard outside `excluded_shards`.
+    pub async fn wait_for_groups(
         &self,
-        groups: &RaftGroupClient,
         map: &ClusterMap,
-        deadline: Instant,
-    ) -> Result {
+        excluded_shards: &BTreeSet<RaftGroupId>,
+    ) -> Result<BTreeMap<RaftGroupId, Confirmation>> {
+        let mut receiver = self.lagging_groups.subscribe();
+        let recovery = receiver.wait_for(|lagging| check_groups(lagging, excluded_shards).is_ok());
+        if timeout(WAIT_TIMEOUT, recovery).await.is_err() {
+            check_groups(&self.lagging_groups.borrow(), excluded_shards)?;
+        }
         let start = Instant::now();
         let wait = self.next_wait.lock().clone();
-        let run_wait = || async {
-            drop(timeout(MAX_START_DELAY, self.running_waits.write()).await);
-            let _guard = self.running_waits.read().await;
-            *self.next_wait.lock() = Arc::default();
-            wait_for_archive(groups, map, ArchiveGoal::Durable, deadline).await
-        };
-        wait.get_or_try_init(run_wait).await?;
+        let outcome = wait.get_or_init(|| self.run_wait(map)).await;
+        check_groups(&outcome.lagging_groups, excluded_shards)?;
         // Under load, one flush ends the waits of all nodes. If they then freed a second's bytes at
         // once, that would take the cores from the requests (`journal/index-archive.md`).
         let spread = FLUSH_INTERVAL.min(2 * start.elapsed());
-        let delay_us =
-            groups.rpc_client().environment().generate_in_range(0..spread.as_micros() as u64 + 1);
+        let environment = self.groups.rpc_client().environment();
+        let delay_us = environment.generate_in_range(0..spread.as_micros() as u64 + 1);
         sleep(Duration::from_micros(delay_us)).await;
-        Ok(())
+        Ok(outcome.confirmations.clone())
+    }
+
+    async fn run_wait(&self, map: &ClusterMap) -> WaitOutcome {
+        drop(timeout(MAX_START_DELAY, self.running_waits.write()).await);
+        let _guard = self.running_waits.read().await;
+        *self.next_wait.lock() = Arc::default();
+        let mut lagging_groups = self.lagging_groups.borrow().clone();
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        let group_ids = (0..=map.settings.shard_count).map(RaftGroupId);
+        let waits = group_ids.filter(|id| !lagging_groups.contains_key(id)).map(|id| async move {
+            (id, wait_for_group(&self.groups, id, self.goal, None, map.version, deadline).await)
+        });
+        let mut confirmations = BTreeMap::new();
+        for (group_id, result) in join_all(waits).await {
+            match result.map_err(extract_reason) {
+                Ok(confirmation) => confirmations.extend(Some(group_id).zip(confirmation)),
+                Err(reason) => {
+                    self.report_lagging_group(group_id, reason.clone());
+                    lagging_groups.insert(group_id, reason);
+                }
+            }
+        }
+        WaitOutcome { confirmations, lagging_groups }
     }
 }

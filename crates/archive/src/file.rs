@@ -34,6 +34,8 @@ pub enum FileKind {
     Changes {
         previous: Option<FileNumber>,
     },
+    /// Holds no rows. A leader has found the lineage's other files to be ahead of its log.
+    Rollback,
 }
 
 /// Ordered by group, and then by age.
@@ -48,7 +50,7 @@ pub struct ArchiveFile {
     pub key_id: [u8; 4],
     /// The disks to which the copies were written.
     pub disk_ids: Vec<DiskId>,
-    /// The mirror for which reclamation waited while the file was written.
+    /// The mirror of the leader that wrote the file.
     pub mirror_id: Option<u32>,
 }
 
@@ -88,7 +90,11 @@ impl FileName {
 
 impl std::fmt::Display for FileName {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let kind = if self.file.kind == FileKind::Snapshot { "snapshot" } else { "changes" };
+        let kind = match self.file.kind {
+            FileKind::Snapshot => "snapshot",
+            FileKind::Changes { .. } => "changes",
+            FileKind::Rollback => "rollback",
+        };
         let suffix = if self.is_partial { PARTIAL_SUFFIX } else { COMMITTED_SUFFIX };
         let encoded = hex::encode(codec::encode(&self.file));
         write!(formatter, "index-{:04}-{kind}-{encoded}{suffix}", self.file.group_id.0)

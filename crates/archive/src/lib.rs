@@ -11,13 +11,15 @@
 //!    so two leaders may write at once, and a snapshot need not be read at one instant.
 //! 2. A snapshot is committed only after the changes that were made while it was read are archived.
 //! 3. A file is removed only after a later snapshot is committed.
-//! 4. Storage nodes free bytes only after [`wait_for_archive`] has returned.
+//! 4. Storage nodes free a shard's bytes only after an [`ArchiveBarrier`] has confirmed that shard.
+//! 5. An archive that is ahead of its group's log is never replaced within its lineage.
 //!
 //! A new snapshot is the only maintenance: it bounds the change files, repairs, drains, erases and
 //! changes the key. `journal/index-archive.md` has the alternatives.
 
 mod barrier;
 mod file;
+mod floor;
 mod frame;
 mod journal;
 mod leader_changes;
@@ -31,6 +33,7 @@ mod store;
 mod writer;
 
 pub use barrier::ArchiveBarrier;
+pub use floor::{Confirmation, FloorRecorder};
 use groupstore_consensus::{ExecuteError, RaftGroupId};
 use groupstore_controller::ControllerError;
 use groupstore_rpc::RpcError;
@@ -84,10 +87,13 @@ pub enum ArchiveError {
     )]
     ForeignMirror,
     #[error(
-        "the mirror is outdated: {} has since run without it, so its entries can point at freed bytes",
-        .0.describe()
+        "the index was rolled back, and lacks changes that its archive has, so the archive and the \
+         object bytes are kept; stop the clients and run `groupstore admin restore`, from the \
+         archive or, to discard those changes, from a new backup"
     )]
-    OutdatedMirror(RaftGroupId),
+    RolledBack,
+    #[error("more than parity_count={0} failure domains do not list their archive files")]
+    IncompleteListing(u8),
     #[error(transparent)]
     Controller(#[from] ControllerError),
     #[error(transparent)]

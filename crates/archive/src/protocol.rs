@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use groupstore_consensus::{RaftGroupClient, RaftGroupId};
-use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient, DiskEntry};
 use groupstore_rpc::{Client, Lane, Method, Request, Responder, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::file::{ArchiveFile, FileKind, FileName};
+use crate::floor::{Confirmation, Floor};
 use crate::mirror::RecoveryPoint;
 use crate::{ArchiveError, Result};
 
@@ -29,6 +30,10 @@ pub struct FileError {
 }
 
 impl FileError {
+    pub fn is_lack_of_space(error: &io::Error) -> bool {
+        matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+    }
+
     pub fn add_address(self, address: &str) -> ArchiveError {
         ArchiveError::Storage { address: address.into(), reason: self.reason }
     }
@@ -45,6 +50,16 @@ impl Method for ListFiles {
     const LANE: Lane = Lane::Background;
     /// The length of each file, by directory ID. Omits the directories that cannot be read.
     type Response = BTreeMap<u64, BTreeMap<FileName, u64>>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListFloors;
+
+impl Method for ListFloors {
+    const ID: u16 = 0x0606;
+    const LANE: Lane = Lane::Background;
+    /// By directory ID. Omits the directories that cannot be read.
+    type Response = BTreeMap<u64, Floor>;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -132,6 +147,8 @@ pub enum ArchiveGoal {
     Stored,
     /// So would a restore from the mirror, if there is one.
     Durable,
+    /// Like `Durable`, but does not wait for a mirror that is far behind. For a nearly full disk.
+    DurableUnlessMirrorLags,
     /// The changes are stored, and the archive is on active disks only, with as many copies as the map allows.
     Redundant,
     /// Neither an available disk nor the mirror holds a row that was deleted or overwritten.
@@ -140,7 +157,8 @@ pub enum ArchiveGoal {
 
 #[derive(Serialize, Deserialize)]
 pub enum GoalStatus {
-    Met,
+    /// `None` while the cluster has no disk.
+    Met(Option<Confirmation>),
     /// Nothing has failed. The snapshots of a large index take hours.
     InProgress,
     Blocked {
@@ -196,7 +214,7 @@ pub async fn wait_for_group(
     mut min_index: Option<u64>,
     min_map_version: u64,
     deadline: Instant,
-) -> Result {
+) -> Result<Option<Confirmation>> {
     let mut has_progressed = false;
     loop {
         let attempt = async {
@@ -206,7 +224,7 @@ pub async fn wait_for_group(
             Result::Ok(groups.rpc_client().call(&leader.address, &request, deadline).await?)
         };
         let blocker = match attempt.await {
-            Ok(GoalStatus::Met) => return Ok(()),
+            Ok(GoalStatus::Met(confirmation)) => return Ok(confirmation),
             Ok(GoalStatus::InProgress) => None,
             Ok(GoalStatus::Blocked { reason }) => Some(reason),
             Err(error) => Some(error.to_string()),
@@ -259,6 +277,18 @@ impl Listing {
         listing
     }
 
+    pub fn list_missing_disks<'a>(&self, map: &'a ClusterMap) -> Vec<&'a DiskEntry> {
+        let disks = map.disks.values().filter(|disk| disk.provides_redundancy());
+        disks.filter(|disk| !self.directory_ids.contains(&disk.directory_id)).collect()
+    }
+
+    /// Whether the disks that did not answer could hold every copy of a file.
+    pub fn may_omit_files(&self, map: &ClusterMap) -> bool {
+        let disks = self.list_missing_disks(map).into_iter();
+        let domains = BTreeSet::from_iter(disks.map(|disk| map.get_failure_domain(disk)));
+        domains.len() > map.settings.parity_count.into()
+    }
+
     /// Omits partial snapshots. The oldest file is first.
     pub fn list_files(
         &self,
@@ -271,7 +301,7 @@ impl Listing {
     /// The change files that were created after `snapshot`, oldest first.
     pub fn list_changes(&self, snapshot: &ArchiveFile) -> Vec<&ArchiveFile> {
         let is_later = |file: &&ArchiveFile| {
-            file.kind != FileKind::Snapshot
+            matches!(file.kind, FileKind::Changes { .. })
                 && file.lineage == snapshot.lineage
                 && file.number > snapshot.number
         };

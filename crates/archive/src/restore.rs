@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{join, join_all};
 use groupstore_consensus::recovery::Rows;
 use groupstore_consensus::{RaftGroupId, RowChange};
 use groupstore_controller::ClusterMap;
@@ -14,8 +15,9 @@ use groupstore_types::codec;
 use tokio::time::Instant;
 
 use crate::file::{FileKind, FileName};
+use crate::floor::{Floor, LogPosition};
 use crate::frame::{Frame, Position};
-use crate::protocol::{FileCopy, ListMirror, Listing, MirrorListing};
+use crate::protocol::{FileCopy, ListFloors, ListMirror, Listing, MirrorListing};
 use crate::reader::FileReader;
 use crate::{ArchiveError, Result};
 
@@ -27,6 +29,7 @@ pub struct Archive {
     client: Client,
     /// The storage nodes' files.
     listing: Listing,
+    floors: Vec<Floor>,
     /// The index node through which the mirror is read instead of those files.
     mirror_address: Option<String>,
 }
@@ -39,43 +42,24 @@ impl Archive {
         storage_addresses: &[String],
         mirror_address: Option<&str>,
     ) -> Result<Self> {
-        let addresses = storage_addresses.iter().cloned().collect();
-        let listing =
-            Listing::fetch(client, &addresses, None, Instant::now() + REQUEST_TIMEOUT).await;
+        let addresses = BTreeSet::from_iter(storage_addresses.iter().cloned());
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let floor_calls =
+            addresses.iter().map(|address| client.call(address, &ListFloors, deadline));
+        let (mut listing, floors) =
+            join(Listing::fetch(client, &addresses, None, deadline), join_all(floor_calls)).await;
+        let floors = BTreeMap::from_iter(floors.into_iter().flatten().flatten());
+        listing.directory_ids.retain(|directory_id| floors.contains_key(directory_id));
         let index_ids = listing.files.keys().map(|name| name.file.lineage.index_id);
         if BTreeSet::from_iter(index_ids).len() > 1 {
             return Err(ArchiveError::SeveralIndexes);
         }
-        let archive = Self {
+        Ok(Self {
             client: client.clone(),
             listing,
+            floors: floors.into_values().collect(),
             mirror_address: mirror_address.map(String::from),
-        };
-        if let Some(address) = mirror_address {
-            archive.check_mirror(address).await?;
-        }
-        Ok(archive)
-    }
-
-    /// Fails if the storage nodes' files show that the mirror belongs to
-    /// another index, or that a group has freed bytes without waiting for it.
-    async fn check_mirror(&self, index_address: &str) -> Result {
-        let group_ids =
-            BTreeSet::from_iter(self.listing.files.keys().map(|name| name.file.group_id));
-        for group_id in group_ids {
-            let MirrorListing { point, lengths } =
-                self.list_mirror(index_address, group_id).await?;
-            let last_mirrored_file = lengths.keys().next_back();
-            for file in self.listing.list_files(group_id) {
-                if file.lineage.index_id != point.snapshot.lineage.index_id {
-                    return Err(ArchiveError::ForeignMirror);
-                }
-                if Some(file) > last_mirrored_file && file.mirror_id != Some(point.mirror_id) {
-                    return Err(ArchiveError::OutdatedMirror(group_id));
-                }
-            }
-        }
-        Ok(())
+        })
     }
 
     async fn list_mirror(&self, address: &str, group_id: RaftGroupId) -> Result<MirrorListing> {
@@ -89,16 +73,13 @@ impl Archive {
     /// Returns the names of the nodes in the archived `map` with a disk that did not answer. Fails
     /// if they could hold every copy of a file, or, with a mirror, every file that shows it as outdated.
     pub fn list_missing_nodes(&self, map: &ClusterMap) -> Result<Vec<String>> {
-        let disks = Vec::from_iter(map.disks.values().filter(|disk| {
-            disk.provides_redundancy() && !self.listing.directory_ids.contains(&disk.directory_id)
-        }));
-        let domains = BTreeSet::from_iter(disks.iter().map(|disk| map.get_failure_domain(disk)));
+        let disks = self.listing.list_missing_disks(map);
         let names = BTreeSet::from_iter(disks.iter().map(|disk| &map.nodes[&disk.node_id].name));
         let node_names = names.into_iter().cloned().collect();
         let parity_count = map.settings.parity_count;
         let has_other_copy =
             self.mirror_address.is_some() && !self.listing.directory_ids.is_empty();
-        if domains.len() > parity_count.into() && !has_other_copy {
+        if self.listing.may_omit_files(map) && !has_other_copy {
             return Err(ArchiveError::TooManyMissingNodes { parity_count, node_names });
         }
         Ok(node_names)
@@ -110,12 +91,21 @@ impl Archive {
             return self.read_changes(&self.listing, group_id).await;
         };
         let MirrorListing { point, lengths } = self.list_mirror(address, group_id).await?;
+        let mut has_run_without_mirror = false;
+        for file in self.listing.list_files(group_id) {
+            if file.lineage.index_id != point.snapshot.lineage.index_id {
+                return Err(ArchiveError::ForeignMirror);
+            }
+            has_run_without_mirror |=
+                Some(file) > lengths.keys().next_back() && file.mirror_id != Some(point.mirror_id);
+        }
         let mut listing = Listing::default();
         for (file, length) in lengths {
             let copy = FileCopy { address: address.clone(), directory_id: 0, length };
             listing.files.insert(FileName { file, is_partial: false }, vec![copy]);
         }
-        let group = self.read_changes(&listing, group_id).await?;
+        let mut group = self.read_changes(&listing, group_id).await?;
+        group.is_outdated |= has_run_without_mirror;
         if group.position.index < point.last_index { Err(group.describe_gap()) } else { Ok(group) }
     }
 
@@ -131,6 +121,7 @@ impl Archive {
         let mut group = ArchivedGroup {
             group_id,
             term: snapshot.number.term,
+            is_outdated: false,
             position: Position { index: snapshot.start_index, ..Position::default() },
             changes: Changes::default(),
             snapshot: Some(open_file(snapshot)?),
@@ -163,6 +154,8 @@ impl Archive {
                 }
             }
         }
+        let end = LogPosition { lineage: snapshot.lineage, index: group.position.index };
+        group.is_outdated = self.floors.iter().any(|floor| floor.get(&group_id) > Some(&end));
         Ok(group)
     }
 }
@@ -199,6 +192,7 @@ impl Changes {
 pub struct ArchivedGroup {
     group_id: RaftGroupId,
     term: u64,
+    is_outdated: bool,
     position: Position,
     /// Those that were not returned yet.
     changes: Changes,
@@ -208,6 +202,11 @@ pub struct ArchivedGroup {
 }
 
 impl ArchivedGroup {
+    /// Whether disks may have freed bytes whose deletion this copy lacks.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated
+    }
+
     /// The term of the last leader that archived a change.
     pub fn get_term(&self) -> u64 {
         self.term

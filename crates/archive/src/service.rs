@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ArchiveError;
+use crate::floor::{Confirmation, LogPosition};
 use crate::leader_changes::LeaderChanges;
 use crate::mirror::{Copier, CopierHandle, Mirror, add_mirror_handlers, compare_mirrors};
 use crate::protocol::{ArchiveGoal, GoalStatus, WaitForGoal, wait_for_group};
@@ -79,11 +80,15 @@ impl Leadership {
         })
     }
 
-    async fn wait_for_goal(&self, request: WaitForGoal) {
-        let archived_index = self.writer.wait_for_goal(request).await;
+    async fn wait_for_goal(&self, request: WaitForGoal) -> Option<Confirmation> {
+        let progress = self.writer.wait_for_goal(request).await;
         if let Some(copier) = &self.copier {
-            copier.wait_for_goal(request, archived_index).await;
+            copier.wait_for_goal(request, progress.archived_index).await;
         }
+        Some(Confirmation {
+            position: LogPosition { lineage: progress.lineage?, index: request.min_index },
+            is_urgent: self.copier.is_some() || progress.archived_index < Some(request.min_index),
+        })
     }
 }
 
@@ -130,8 +135,10 @@ impl Archiver {
             let Some(leadership) = archiver.find_leadership(request.message.group_id) else {
                 return GoalStatus::Blocked { reason: "its leader is changing".into() };
             };
-            if timeout(MAX_WAIT, leadership.wait_for_goal(request.message)).await.is_ok() {
-                return GoalStatus::Met;
+            if let Ok(confirmation) =
+                timeout(MAX_WAIT, leadership.wait_for_goal(request.message)).await
+            {
+                return GoalStatus::Met(confirmation);
             }
             leadership
                 .find_blocker()
@@ -254,7 +261,7 @@ impl Archiver {
                     return Err(io::Error::other(ArchiveError::Behind { group_id, reason }));
                 }
                 Err(ArchiveError::InProgress(_)) => status = HookStatus::InProgress,
-                result => result.map_err(io::Error::other)?,
+                result => drop(result.map_err(io::Error::other)?),
             }
         }
         changes.take_if(|_| matches!(status, HookStatus::Finished));

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::protocol::Operation;
+use crate::wire::EntryId;
 use crate::write_set::WriteSet;
 use crate::{ExecuteError, RaftGroupClient, RaftGroupId};
 
@@ -33,6 +34,8 @@ struct GroupChanges {
     queue: VecDeque<RecordedChanges>,
     byte_count: usize,
     last_index: u64,
+    /// The end of the first write set that has ended in the latest term.
+    term_entry: EntryId,
 }
 
 impl GroupChanges {
@@ -75,6 +78,9 @@ impl ChangeLog {
         group.byte_count += added_bytes;
         *byte_count += added_bytes;
         group.last_index = write_set.last_entry.index;
+        if group.term_entry.term != write_set.last_entry.term {
+            group.term_entry = write_set.last_entry;
+        }
         group.queue.push_back(RecordedChanges { write_set, recorded_at: Instant::now() });
         // A leader discards what it has archived, so the largest group is normally a follower.
         while *byte_count > self.max_bytes
@@ -88,6 +94,12 @@ impl ChangeLog {
     /// The last entry that the replica has applied, or 0 if it has applied none since the node started.
     pub fn get_last_index(&self, group_id: RaftGroupId) -> u64 {
         self.state.lock().groups.get(&group_id).map_or(0, |group| group.last_index)
+    }
+
+    /// The term of the entry at [`Self::get_last_index`], and the index of an early entry of that term.
+    pub fn get_latest_term(&self, group_id: RaftGroupId) -> (u64, u64) {
+        let entry = self.state.lock().groups.get(&group_id).map(|group| group.term_entry);
+        entry.map_or((0, 0), |entry| (entry.term, entry.index))
     }
 
     /// When the replica applied the first retained entry from `min_index` on.

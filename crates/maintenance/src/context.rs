@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_archive::ArchiveBarrier;
+use groupstore_archive::{ArchiveBarrier, ArchiveGoal};
 use groupstore_blob::BlobClient;
 use groupstore_controller::{ClusterMap, ControllerClient, DiskEntry, MapWatch, Role};
 use groupstore_index::maintenance::{GroupRanges, IndexId};
@@ -33,6 +33,8 @@ pub struct Context {
     pub blobs: BlobClient,
     pub options: MaintenanceOptions,
     pub archive_barrier: ArchiveBarrier,
+    /// Replaces `archive_barrier` for a disk that lacks space, so that a failing mirror blocks no upload.
+    pub full_disk_barrier: ArchiveBarrier,
     pub repair_pacer: Pacer,
     pub verify_pacer: Pacer,
     /// For the whole chunks that the scrubs of this node's shards read.
@@ -58,6 +60,8 @@ impl Context {
         let map = maps.borrow().clone();
         let disks_per_node =
             (map.disks.len() / map.list_nodes(Role::Storage).count().max(1)).max(1);
+        let create_barrier =
+            |goal| ArchiveBarrier::new(controller.raft_group_client().clone(), goal);
         Self {
             scrub_pacer: Pacer::new(options.scrub_bytes_per_second * disks_per_node as u64),
             index: MaintenanceIndex { client, expected_id: Some(index_id) },
@@ -65,7 +69,8 @@ impl Context {
             controller: controller.clone(),
             maps,
             options,
-            archive_barrier: ArchiveBarrier::default(),
+            archive_barrier: create_barrier(ArchiveGoal::Durable),
+            full_disk_barrier: create_barrier(ArchiveGoal::DurableUnlessMirrorLags),
             repair_pacer: Pacer::new(options.repair_bytes_per_second),
             verify_pacer: Pacer::new(options.repair_bytes_per_second),
             rebuild_memory: Semaphore::new(MAX_REBUILD_BYTES_IN_PROGRESS as usize),

@@ -12,6 +12,8 @@ use groupstore_rpc::RpcError;
 use groupstore_storage::protocol::StorageError;
 use groupstore_types::{DiskId, Location, ShardId};
 
+use crate::disk::DeferredRecords;
+
 /// After any of these the work is incomplete, nothing referenced was freed, and a retry is safe.
 #[derive(Debug, thiserror::Error)]
 pub enum MaintenanceError {
@@ -41,6 +43,8 @@ pub enum MaintenanceError {
     DamageNotRepaired,
     #[error("the corrupt record at {0:?} cannot be rebuilt: {1}")]
     CorruptRecord(Location, Box<MaintenanceError>),
+    #[error("some of its records cannot be freed yet: {reason}")]
+    Deferred { records: DeferredRecords, reason: String },
     #[error("a record is still referenced after its relocation")]
     StillReferenced,
     #[error(

@@ -79,16 +79,13 @@ pub struct DiskRegistration {
 }
 
 impl DiskRegistration {
-    /// Succeeds if the answers that shards gave before this call may be used to free bytes.
+    /// Succeeds if the archived answers that shards gave before this call may be used to free bytes.
     ///
     /// A recovery sets the hold and raises every incarnation before its older index answers, so
     /// this linearizable read sees both. The cached map does not: it may have a higher version.
     pub async fn confirm(&self, context: &Context) -> Result {
         let Self { index_id, directory_id, disk_id, incarnation } = *self;
-        let map = context.get_map();
-        let groups = context.controller.raft_group_client();
-        context.archive_barrier.wait_until_durable(groups, &map, start_deadline()).await?;
-        let known_version = map.version;
+        let known_version = context.get_map().version;
         let current: DirectoryRegistration = (context.controller)
             .run_query(&Query::FindDirectory { directory_id }, start_deadline())
             .await?;

@@ -18,6 +18,8 @@ use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Manifest};
 pub struct GroupCopy {
     pub group_id: RaftGroupId,
     pub archived_unix_ms: u64,
+    /// Whether disks may have freed bytes whose deletion the copy lacks.
+    pub is_outdated: bool,
     pub(crate) term: u64,
     pub(crate) last_index: u64,
     pub(crate) manifest: GroupManifest,
@@ -35,6 +37,7 @@ pub(crate) async fn copy_group(
     Ok(GroupCopy {
         group_id,
         archived_unix_ms: group.get_unix_time_ms(),
+        is_outdated: group.is_outdated(),
         term: group.get_term(),
         last_index: group.get_last_index(),
         manifest: GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages },
@@ -48,6 +51,8 @@ pub struct ArchiveCopy {
     pub min_archived_unix_ms: u64,
     /// The storage nodes of the archived map that did not answer.
     pub missing_node_names: Vec<String>,
+    /// See [`GroupCopy::is_outdated`].
+    pub outdated_group_ids: Vec<RaftGroupId>,
 }
 
 impl ArchiveCopy {
@@ -82,11 +87,14 @@ impl ArchiveCopy {
         let shards: Vec<_> = copies.buffered(MAX_CONCURRENT_GROUPS).try_collect().await?;
         let min_archived_unix_ms =
             shards.iter().map(|shard| shard.archived_unix_ms).min().unwrap_or(0);
+        let mut outdated_group_ids =
+            Vec::from_iter(controller.is_outdated.then_some(CONTROLLER_RAFT_GROUP_ID));
         for shard in shards {
+            outdated_group_ids.extend(shard.is_outdated.then_some(shard.group_id));
             backup.manifest.started_unix_ms =
                 backup.manifest.started_unix_ms.max(shard.archived_unix_ms);
             backup.manifest.groups.push(shard.manifest);
         }
-        Ok(Self { backup, min_archived_unix_ms, missing_node_names })
+        Ok(Self { backup, min_archived_unix_ms, missing_node_names, outdated_group_ids })
     }
 }

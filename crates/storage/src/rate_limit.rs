@@ -13,6 +13,7 @@ struct Bucket {
     /// Negative after an admission that exceeded it, so that any length is eventually admitted.
     available_bytes: f64,
     updated_at: Instant,
+    has_refused: bool,
 }
 
 #[derive(Default)]
@@ -21,8 +22,12 @@ pub struct RateLimit(Mutex<Option<Bucket>>);
 impl RateLimit {
     pub fn set_rate(&self, bytes_per_second: Option<u64>) {
         let mut bucket = self.0.lock();
-        let unused =
-            Bucket { bytes_per_second: 0, available_bytes: 0.0, updated_at: Instant::now() };
+        let unused = Bucket {
+            bytes_per_second: 0,
+            available_bytes: 0.0,
+            updated_at: Instant::now(),
+            has_refused: false,
+        };
         let previous = bucket.take().unwrap_or(unused);
         *bucket = bytes_per_second.map(|bytes_per_second| Bucket { bytes_per_second, ..previous });
     }
@@ -39,7 +44,13 @@ impl RateLimit {
         if is_admitted {
             bucket.available_bytes -= byte_count as f64;
         }
+        bucket.has_refused |= !is_admitted;
         is_admitted
+    }
+
+    /// Whether anything was refused since the limit was last absent.
+    pub fn has_refused(&self) -> bool {
+        self.0.lock().as_ref().is_some_and(|bucket| bucket.has_refused)
     }
 }
 

@@ -147,6 +147,11 @@ impl Volume {
         self.upload_rate.set_rate(bytes_per_second);
     }
 
+    /// Whether [`Self::limit_append_rate`] is in effect, and has refused an upload.
+    pub fn is_refusing_uploads(&self) -> bool {
+        self.upload_rate.has_refused()
+    }
+
     pub async fn get_space(&self) -> io::Result<DiskSpace> {
         self.disk.get_space().await
     }

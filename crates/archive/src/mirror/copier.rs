@@ -35,6 +35,8 @@ const MAX_CONCURRENT_REMOVALS: usize = 16;
 /// A listing finds lost objects, and those that an abandoned request has written late.
 const LISTING_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A nearly full disk does not wait for a mirror with a longer lag.
+const MAX_AWAITED_LAG: Duration = Duration::from_secs(10);
 
 pub struct MirrorProgress {
     /// The index that a restore from the mirror would reach.
@@ -70,6 +72,10 @@ impl CopierHandle {
         let min_index = archived_index.min(Some(request.min_index));
         let meets_goal = |progress: &MirrorProgress| match request.goal {
             ArchiveGoal::Durable => progress.mirrored_index >= min_index,
+            ArchiveGoal::DurableUnlessMirrorLags => {
+                progress.mirrored_index >= min_index
+                    || progress.current_at.elapsed() > MAX_AWAITED_LAG
+            }
             ArchiveGoal::Erased => progress.erased_index >= min_index,
             ArchiveGoal::Redundant | ArchiveGoal::Stored => true,
         };
@@ -258,7 +264,6 @@ impl Copier {
         }
         // An erasure must also remove what an earlier leader has written since the last listing.
         self.handle.needs_listing.fetch_or(old_index.is_none(), Relaxed);
-        self.handle.writer.record_mirrored();
         self.handle.progress.send_modify(|progress| {
             progress.mirrored_index = Some(last_index);
             progress.current_at = source.current_at;

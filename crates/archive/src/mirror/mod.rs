@@ -8,9 +8,8 @@
 //!
 //! 1. An object's name determines its bytes, so a late or repeated write changes no other write's result.
 //! 2. A marker is written after its parts, and an object is removed only after its replacement is written.
-//! 3. A leader with a mirror lets no bytes be freed beyond the marker's index.
-//! 4. An archive file has the mirror's ID only if invariant 3 has held since the mirror's last marker.
-//!    Any other file that the mirror lacks shows a restore that the mirror is outdated.
+//! 3. A disk frees bytes beyond the marker's index only if it is nearly full. Its reclamation floor
+//!    then shows a restore that the mirror is outdated, as it does for a replaced or abandoned mirror.
 
 mod contents;
 mod copier;

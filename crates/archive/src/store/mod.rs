@@ -9,16 +9,17 @@ use futures::future::{join_all, try_join_all};
 use groupstore_commit_log::{Disk, DiskFile};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{ControllerClient, retry_until_available};
-use groupstore_rpc::{Method, Request, Router};
+use groupstore_rpc::{Request, Router};
 use groupstore_runtime::Listener;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::file::{ArchiveFile, FileName, read_file_lengths};
+use crate::floor::read_floor;
 use crate::journal::{Change, Entry, Journal, JournalOverlay, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
 use crate::protocol::{
-    ChangeFile, FileError, FileOperation, ListFiles, ReadFile, add_read_handler,
+    ChangeFile, FileError, FileOperation, ListFiles, ListFloors, ReadFile, add_read_handler,
 };
 
 /// A partial snapshot is synced only this often, which bounds the duration of each sync.
@@ -59,9 +60,7 @@ struct Contents {
 
 impl From<io::Error> for FileError {
     fn from(error: io::Error) -> Self {
-        let is_out_of_space =
-            matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-        Self { reason: error.to_string(), is_out_of_space }
+        Self { reason: error.to_string(), is_out_of_space: Self::is_lack_of_space(&error) }
     }
 }
 
@@ -300,8 +299,14 @@ impl ArchiveStore {
         router.add_async_handler(self, move |store, request: Request<ListFiles>| async move {
             match request.message.group_id {
                 Some(_) if !is_registered => BTreeMap::new(),
-                group_id => store.list_files(group_id, request.deadline).await,
+                group_id => {
+                    let list = |directory| Directory::list_files(directory, group_id);
+                    store.read_directories(request.deadline, list).await
+                }
             }
+        });
+        router.add_async_handler(self, |store, request: Request<ListFloors>| async move {
+            store.read_directories(request.deadline, |directory| read_floor(&*directory.disk)).await
         });
         add_read_handler(router, self.clone(), |store, request| async move {
             store.read_file(request).await
@@ -313,18 +318,22 @@ impl ArchiveStore {
         self.directories.get(&directory_id).ok_or_else(describe)
     }
 
-    async fn list_files(
-        &self,
-        group_id: Option<RaftGroupId>,
+    /// Returns the successful results by directory ID.
+    async fn read_directories<'a, T, F: Future<Output = io::Result<T>>>(
+        &'a self,
         deadline: Instant,
-    ) -> <ListFiles as Method>::Response {
+        read: impl Fn(&'a Directory) -> F,
+    ) -> BTreeMap<u64, T> {
         // A hung disk must leave the time to answer for the others.
         let disk_timeout = deadline.saturating_duration_since(Instant::now()) / 2;
-        let listings = self.directories.iter().map(|(&directory_id, directory)| async move {
-            let files = timeout(disk_timeout, directory.list_files(group_id)).await.ok()?.ok()?;
-            Some((directory_id, files))
-        });
-        join_all(listings).await.into_iter().flatten().collect()
+        let reads =
+            self.directories.values().map(|directory| timeout(disk_timeout, read(directory)));
+        let reads = Vec::from_iter(reads);
+        let results = join_all(reads).await;
+        let results = self.directories.keys().zip(results);
+        results
+            .filter_map(|(directory_id, result)| Some((*directory_id, result.ok()?.ok()?)))
+            .collect()
     }
 
     async fn read_file(&self, request: ReadFile) -> io::Result<Bytes> {

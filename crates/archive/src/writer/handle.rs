@@ -1,8 +1,6 @@
 //! What other tasks ask of a group's writer, and what they learn from it.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_controller::ControllerClient;
@@ -12,7 +10,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::ArchiveError;
-use crate::file::{ArchiveFile, FileKind, FileNumber};
+use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
 use crate::placement::WRITE_TIMEOUT;
 use crate::protocol::{ArchiveGoal, FileCopy, Listing, WaitForGoal};
 use crate::reader::FileReader;
@@ -28,8 +26,10 @@ pub struct Demands {
     pub unusable_snapshot: Option<FileNumber>,
 }
 
-#[derive(Default)]
+#[derive(Default, Clone, Copy)]
 pub struct Progress {
+    /// `None` until the writer has listed the archive.
+    pub lineage: Option<Lineage>,
     /// The index that a restore would reach. `None` without a usable snapshot.
     pub archived_index: Option<u64>,
     /// The start of the snapshot, once the available disks hold no older file.
@@ -58,7 +58,9 @@ impl Progress {
         let is_map_current = self.map_version >= request.min_map_version;
         match request.goal {
             _ if self.has_no_disks => is_map_current,
-            ArchiveGoal::Stored | ArchiveGoal::Durable => is_archived || self.is_out_of_space,
+            ArchiveGoal::Stored | ArchiveGoal::Durable | ArchiveGoal::DurableUnlessMirrorLags => {
+                is_archived || self.is_out_of_space
+            }
             ArchiveGoal::Redundant => is_archived && is_map_current && self.is_redundant,
             ArchiveGoal::Erased => is_map_current && self.erased_index >= Some(request.min_index),
         }
@@ -75,8 +77,6 @@ pub struct WriterHandle {
     pub(super) last_error: Mutex<Option<String>>,
     /// The snapshot and then the change files that a restore would read.
     pub(super) files: Mutex<Vec<ArchiveFile>>,
-    /// Whether the mirror is known to have the release of every byte that was freed.
-    pub(super) is_mirrored: AtomicBool,
 }
 
 impl WriterHandle {
@@ -89,7 +89,6 @@ impl WriterHandle {
             step_finished_at: Mutex::new(Instant::now()),
             last_error: Mutex::default(),
             files: Mutex::default(),
-            is_mirrored: false.into(),
         }
     }
 
@@ -123,22 +122,18 @@ impl WriterHandle {
         })
     }
 
-    pub fn record_mirrored(&self) {
-        self.is_mirrored.store(true, Relaxed);
-    }
-
     /// Makes the writer write a new snapshot, unless it has already replaced `snapshot`.
     pub fn replace_snapshot(&self, snapshot: &ArchiveFile) {
         self.demands.lock().unusable_snapshot = Some(snapshot.number);
         self.wakeup.notify_one();
     }
 
-    /// Returns the archived index. Without disks or without space, it can be below `request.min_index`.
-    pub async fn wait_for_goal(&self, request: WaitForGoal) -> Option<u64> {
+    /// Without disks or without space, the archived index can be below `request.min_index`.
+    pub async fn wait_for_goal(&self, request: WaitForGoal) -> Progress {
         let mut progress = self.progress.subscribe();
         if let Some(current) = Some(progress.borrow()).filter(|current| current.meets_goal(request))
         {
-            return current.archived_index;
+            return *current;
         }
         {
             let mut demands = self.demands.lock();
@@ -149,7 +144,7 @@ impl WriterHandle {
         }
         self.wakeup.notify_one();
         let result = progress.wait_for(|progress| progress.meets_goal(request)).await;
-        result.expect("the handle holds the sender").archived_index
+        *result.expect("the handle holds the sender")
     }
 
     /// Reads every copy on the nodes that are up. Damage makes the writer replace all the files.

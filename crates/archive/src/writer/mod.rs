@@ -5,9 +5,9 @@
 
 mod audit;
 mod handle;
+mod rollback;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use groupstore_consensus::{RaftGroupId, compute_next_key, read_page};
@@ -152,7 +152,8 @@ impl Writer {
                 }
                 Err(error) => {
                     writer.record_error(&error);
-                    sleep(RETRY_DELAY).await;
+                    let is_rolled_back = matches!(error, ArchiveError::RolledBack);
+                    sleep(if is_rolled_back { FLUSH_INTERVAL } else { RETRY_DELAY }).await;
                 }
             }
         }
@@ -171,11 +172,12 @@ impl Writer {
             *files = snapshot.iter().flat_map(|_| self.chain.list_files()).cloned().collect();
         }
         self.handle.progress.send_replace(Progress {
+            lineage: has_resumed.then_some(self.lineage),
             archived_index: snapshot.map(|_| self.chain.last_index),
             erased_index: snapshot.filter(|_| is_audited).map(|file| file.start_index),
             is_redundant: !self.needs_repair(map),
             map_version: map.version,
-            is_out_of_space: self.placement.is_out_of_space(map),
+            is_out_of_space: has_resumed && self.placement.is_out_of_space(map),
             has_no_disks: false,
             current_at: Some(*self.handle.current_at.lock()),
         });
@@ -183,19 +185,27 @@ impl Writer {
 
     /// Continues the archive that the storage nodes hold, or else starts a new one.
     async fn resume_archive(&mut self, map: &ClusterMap) -> Result {
-        let groups = self.resources.controller.raft_group_client();
-        let leader = groups.confirm_leader(self.group_id, Instant::now() + WRITE_TIMEOUT).await?;
         let Inventory { listing, lineage } =
             Inventory::fetch(&self.resources, map, self.group_id).await?;
+        // After the listing, so that `read_index` covers every listed change.
+        let groups = self.resources.controller.raft_group_client();
+        let leader = groups.confirm_leader(self.group_id, Instant::now() + WRITE_TIMEOUT).await?;
         let applied_index = self.resources.consensus.change_log().get_last_index(self.group_id);
-        let has_successor = (listing.files.keys())
-            .any(|name| name.file.lineage == lineage && name.file.number.term > self.term);
-        if has_successor || applied_index < leader.read_index {
+        if applied_index < leader.read_index {
             return Err(ArchiveError::Superseded);
         }
         self.lineage = lineage;
-        let chain =
-            self.find_chain(&listing).await.filter(|chain| chain.last_index <= applied_index);
+        let chain = self.find_chain(&listing).await;
+        self.check_rollback(map, &listing, chain.as_ref()).await?;
+        if (listing.files.keys())
+            .any(|name| name.file.lineage == lineage && name.file.number.term > self.term)
+        {
+            return Err(ArchiveError::Superseded);
+        }
+        // A new snapshot would replace the unlisted files, which could show a rollback.
+        if chain.is_none() && listing.may_omit_files(map) {
+            return Err(ArchiveError::IncompleteListing(map.settings.parity_count));
+        }
         self.start_chain(chain.unwrap_or(Chain::new(applied_index)));
         // The lag of earlier leaders continues.
         let change_log = self.resources.consensus.change_log();
@@ -205,16 +215,6 @@ impl Writer {
             let mut current_at = self.handle.current_at.lock();
             *current_at = applied_at.min(*current_at);
         }
-        let mirror_id = self.resources.mirror.as_ref().map(|mirror| mirror.id);
-        let is_mirrored = match self.chain.list_files().last() {
-            Some(file) => file.mirror_id == mirror_id,
-            // A new index has freed nothing yet.
-            None => {
-                self.lineage.recovery_id.is_none()
-                    && listing.list_files(self.group_id).next().is_none()
-            }
-        };
-        self.handle.is_mirrored.store(is_mirrored, Relaxed);
         self.audit_at = Instant::now() + FLUSH_INTERVAL;
         let is_complete = self.audit_files(map, &listing).await;
         self.audited_disks = is_complete.then(|| list_available_disks(map));
@@ -318,14 +318,9 @@ impl Writer {
             start_index: self.chain.last_index,
             key_id: compute_current_key_id(client.secret()),
             disk_ids,
-            mirror_id: self.get_mirror_id(),
+            mirror_id: self.resources.mirror.as_ref().map(|mirror| mirror.id),
         };
         OpenFile::new(client, file)
-    }
-
-    fn get_mirror_id(&self) -> Option<u32> {
-        let mirror = self.resources.mirror.as_ref()?;
-        self.handle.is_mirrored.load(Relaxed).then_some(mirror.id)
     }
 
     fn get_unix_time_ms(&self) -> u64 {
@@ -379,12 +374,7 @@ impl Writer {
 
     async fn append_changes(&mut self, map: &ClusterMap, frame: &Frame) -> Result {
         let mut output = match self.output.take() {
-            Some(output)
-                if output.length < MAX_CHANGE_FILE_BYTES
-                    && output.file.mirror_id == self.get_mirror_id() =>
-            {
-                output
-            }
+            Some(output) if output.length < MAX_CHANGE_FILE_BYTES => output,
             _ => {
                 let previous = self.chain.list_files().last().map(|file| file.number);
                 self.create_file(map, FileKind::Changes { previous })?

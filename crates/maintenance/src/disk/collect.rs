@@ -4,10 +4,12 @@
 //! a lookup, and the controller has confirmed the disk's registration afterward. After an error or
 //! a crash the collection simply starts again.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
 use futures::future::join_all;
 use groupstore_commit_log::run_on_own_thread;
+use groupstore_consensus::RaftGroupId;
 use groupstore_controller::DiskState;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_runtime::warn_rate_limited;
@@ -70,6 +72,10 @@ pub async fn collect_group(
         group_id,
         purpose,
         dead_offsets: job.list_dead_offsets(),
+        excluded_shards: match purpose.is_reclamation() {
+            true => worker.select_barrier(context).list_lagging_shards(),
+            false => BTreeSet::new(),
+        },
         is_retry: job.is_retry,
         scan_cause: match purpose {
             Purpose::Audit(_) | Purpose::Erase => LookupCause::Audit,
@@ -80,6 +86,7 @@ pub async fn collect_group(
         pacer: matches!(purpose, Purpose::Audit(_))
             .then(|| Pacer::new(context.options.scrub_bytes_per_second)),
     };
+    collection.defer_excluded_shards(status).await?;
     match purpose.has_lookups() {
         true => collection.collect_all_records(status).await?,
         false => collection.free_listed_records(job, status).await?,
@@ -106,9 +113,11 @@ pub struct Collection<'a> {
     pub purpose: Purpose,
     /// Ascending. Releases have proven these records dead.
     pub dead_offsets: Vec<u64>,
+    /// The shards that lack a leader or a current archive. None of their records is freed.
+    pub excluded_shards: BTreeSet<RaftGroupId>,
     slot: &'a JobSlot,
     is_retry: bool,
-    scan_cause: LookupCause,
+    pub scan_cause: LookupCause,
     pacer: Option<Pacer>,
 }
 
@@ -126,7 +135,7 @@ impl Collection<'_> {
         }
         let dead_bytes = extents.iter().map(|extent| extent.end - extent.start).sum();
         let live_bytes = status.allocated_bytes.saturating_sub(dead_bytes);
-        let can_copy = self.is_disk_active() && self.measure_usable_bytes().await? >= live_bytes;
+        let can_copy = self.can_copy(live_bytes).await?;
         // Punching small records frees no space, so many of them are packed instead.
         let should_punch = self.purpose == Purpose::Erase
             && job.small_records.byte_count <= live_bytes / 8
@@ -176,6 +185,10 @@ impl Collection<'_> {
         map.disks.get(&self.disk_id).is_some_and(|disk| disk.state == DiskState::Active)
     }
 
+    pub async fn can_copy(&self, live_bytes: u64) -> Result<bool> {
+        Ok(self.is_disk_active() && self.measure_usable_bytes().await? >= live_bytes)
+    }
+
     /// Returns the free space that one job may use. Other jobs and the writer need the rest.
     async fn measure_usable_bytes(&self) -> Result<u64> {
         Ok(self.worker.volume.get_space().await?.available_bytes / 8)
@@ -187,10 +200,12 @@ impl Collection<'_> {
 
     /// Under load this waits a second or two for the index archive, so other jobs run meanwhile.
     async fn confirm_evidence(&self, evidence_at: Instant) -> Result {
-        self.slot.release_during(self.worker.confirm_registration(self.context, evidence_at)).await
+        let confirmation =
+            self.worker.confirm_registration(self.context, evidence_at, &self.excluded_shards);
+        self.slot.release_during(confirmation).await
     }
 
-    async fn pack_group(&self, dead_extents: &[Extent], live_bytes: u64) -> Result {
+    pub async fn pack_group(&self, dead_extents: &[Extent], live_bytes: u64) -> Result {
         self.confirm_registration().await?;
         let volume = self.worker.volume.clone();
         let group_id = self.group_id;

@@ -4,6 +4,7 @@
 //! is fenced and that nothing references the record.
 
 use futures::future::try_join_all;
+use groupstore_index::get_raft_group_id;
 use groupstore_index::maintenance::{Command, Query, References};
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_storage::ScannedFragment;
@@ -45,15 +46,18 @@ impl LookupCause {
 }
 
 impl Collection<'_> {
+    /// Whether a release has proven `record` dead.
+    pub fn is_listed(&self, record: &ScannedFragment) -> bool {
+        self.dead_offsets.binary_search(&record.location.offset).is_ok()
+    }
+
     /// Returns the records in file order.
     pub async fn classify_records(
         &self,
         mut records: Vec<ScannedFragment>,
         cause: LookupCause,
     ) -> Result<Vec<RecordLiveness>> {
-        let is_listed = |record: &mut ScannedFragment| {
-            self.dead_offsets.binary_search(&record.location.offset).is_ok()
-        };
+        let is_listed = |record: &mut ScannedFragment| self.is_listed(record);
         let listed =
             records.extract_if(.., is_listed).map(|record| RecordLiveness { record, chunk: None });
         let mut classified = Vec::from_iter(listed);
@@ -76,8 +80,12 @@ impl Collection<'_> {
         let required_fence = compute_fence(self.group_id);
         loop {
             let owners = records.iter().map(|record| record.header.owner.clone()).collect();
-            let References { fence, chunks } =
-                index.run_query(shard_id, Query::FindReferences { disk_id, owners }).await?;
+            let result = index.run_query(shard_id, Query::FindReferences { disk_id, owners }).await;
+            if let Err(MaintenanceError::Index(error)) = &result {
+                let barrier = self.worker.select_barrier(self.context);
+                barrier.report_lagging_group(get_raft_group_id(shard_id), Some(error.to_string()));
+            }
+            let References { fence, chunks } = result?;
             if fence >= required_fence {
                 assert_eq!(chunks.len(), records.len(), "one chunk per owner");
                 let classified = records.into_iter().zip(chunks).map(|(record, chunk)| {

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod collect;
+mod deferral;
 mod group;
 mod job;
 mod liveness;
@@ -16,13 +17,16 @@ mod scan_result;
 mod scheduler;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use deferral::DeferredRecords;
+use groupstore_archive::{ArchiveBarrier, FloorRecorder};
 use groupstore_commit_log::{read_state_file, write_state_file};
+use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
@@ -57,8 +61,9 @@ const MIN_SECONDS_TO_FILL: u64 = 60;
 pub struct DiskWorker {
     pub volume: Arc<Volume>,
     registration: DiskRegistration,
-    /// When the last successful confirmation of `registration` began.
-    confirmed_at: Mutex<Option<Instant>>,
+    /// When the last successful confirmation of `registration` began, and the shards that it excluded.
+    confirmed_at: Mutex<Option<(Instant, BTreeSet<RaftGroupId>)>>,
+    floor_recorder: tokio::sync::Mutex<FloorRecorder>,
     confirmation_ended_at: Mutex<Instant>,
     max_group_bytes: u64,
     table: Mutex<GroupTable>,
@@ -126,6 +131,7 @@ impl DiskWorker {
             new_domain,
             volume,
             confirmed_at: Mutex::default(),
+            floor_recorder: Default::default(),
             confirmation_ended_at: Mutex::new(Instant::now()),
             registration,
             max_group_bytes: options.max_group_bytes,
@@ -180,14 +186,40 @@ impl DiskWorker {
         GroupId { incarnation: self.registration.incarnation, sequence: 0 }
     }
 
-    /// Must succeed before bytes are freed on the evidence that shards gave until `evidence_at`.
-    async fn confirm_registration(&self, context: &Context, evidence_at: Instant) -> Result {
+    fn is_nearly_full(&self) -> bool {
+        let space = *self.space.lock();
+        self.table.lock().is_nearly_full(space, self.max_group_bytes)
+    }
+
+    fn select_barrier<'a>(&self, context: &'a Context) -> &'a ArchiveBarrier {
+        match self.is_nearly_full() || self.volume.is_refusing_uploads() {
+            true => &context.full_disk_barrier,
+            false => &context.archive_barrier,
+        }
+    }
+
+    /// Must succeed before bytes are freed on the evidence that the shards outside `excluded_shards`
+    /// gave until `evidence_at`.
+    async fn confirm_registration(
+        &self,
+        context: &Context,
+        evidence_at: Instant,
+        excluded_shards: &BTreeSet<RaftGroupId>,
+    ) -> Result {
         let now = Instant::now();
-        let confirmed_at = *self.confirmed_at.lock();
-        if confirmed_at.is_none_or(|time| time <= evidence_at || now - time > MAX_CONFIRMATION_AGE)
-        {
+        let is_confirmed = self.confirmed_at.lock().as_ref().is_some_and(|(time, shards)| {
+            *time > evidence_at
+                && now - *time <= MAX_CONFIRMATION_AGE
+                && shards.is_subset(excluded_shards)
+        });
+        if !is_confirmed {
+            let map = context.get_map();
+            let confirmations =
+                self.select_barrier(context).wait_for_groups(&map, excluded_shards).await?;
+            let disk = self.volume.disk();
+            self.floor_recorder.lock().await.raise_floor(&*disk, &confirmations).await?;
             self.registration.confirm(context).await?;
-            *self.confirmed_at.lock() = Some(now);
+            *self.confirmed_at.lock() = Some((now, excluded_shards.clone()));
             *self.confirmation_ended_at.lock() = Instant::now();
         }
         Ok(())

@@ -149,7 +149,7 @@ impl Scheduler {
             options: &context.options,
             max_group_bytes: worker.max_group_bytes,
             proof_delay: compute_proof_delay(&context.get_map(), &context.options),
-            is_nearly_full: worker.table.lock().is_nearly_full(space, worker.max_group_bytes),
+            is_nearly_full: worker.is_nearly_full(),
             can_start_copy: slots.copy_permits.available_permits() > 0,
             unix_time_ms: context.get_unix_time_ms(),
         };
@@ -191,7 +191,10 @@ impl Scheduler {
                 }
                 self.worker.table.lock().fail_job(job, &error, options);
                 // Any other error would probably fail the next group too, so the worker pauses.
-                matches!(error, MaintenanceError::DamageNotVerified)
+                matches!(
+                    error,
+                    MaintenanceError::DamageNotVerified | MaintenanceError::Deferred { .. }
+                )
             }
         }
     }

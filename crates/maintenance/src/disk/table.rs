@@ -18,6 +18,8 @@ use crate::protocol::{DeadRecord, DiskProgress, GroupReleases};
 use crate::{MaintenanceError, MaintenanceOptions};
 
 const MIN_REPORTED_FAILURE_COUNT: u32 = 4;
+/// Limits the retry delay of a group that waits for a shard, since it may hold other dead records.
+const MAX_LAG_RETRY_EXPONENT: u32 = 6;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct SavedTable {
@@ -306,15 +308,39 @@ impl GroupTable {
         });
     }
 
-    pub fn fail_job(&mut self, job: Job, error: &MaintenanceError, options: &MaintenanceOptions) {
+    pub fn fail_job(
+        &mut self,
+        mut job: Job,
+        error: &MaintenanceError,
+        options: &MaintenanceOptions,
+    ) {
+        let max_exponent = match error {
+            MaintenanceError::Deferred { .. } | MaintenanceError::Archive(_) => {
+                MAX_LAG_RETRY_EXPONENT
+            }
+            _ => u32::MAX,
+        };
         self.groups.update_group(job.group_id, |group| {
+            if let MaintenanceError::Deferred { records, .. } = error {
+                job.large_records = DeadList::default();
+                job.small_records = DeadList::default();
+                for &DeadRecord { offset, length } in &records.dead_records {
+                    let list = match length as usize >= MIN_ALIGNED_LENGTH {
+                        true => &mut job.large_records,
+                        false => &mut job.small_records,
+                    };
+                    list.append(DeadList { offsets: vec![offset], byte_count: length.into() });
+                }
+                job.unlisted_bytes = job.unlisted_bytes.min(records.unknown_bytes);
+                group.allocated_bytes = records.allocated_bytes;
+            }
             group.large_records.append(job.large_records);
             group.small_records.append(job.small_records);
             group.saved.unlisted_bytes += job.unlisted_bytes;
             group.running_bytes = None;
             group.looked_up_gap_count = None;
-            group.retry_at =
-                Some(Instant::now() + options.compute_retry_delay(group.failure_count));
+            let delay = options.compute_retry_delay(group.failure_count.min(max_exponent));
+            group.retry_at = Some(Instant::now() + delay);
             group.failure_count += 1;
             group.awaits_verification = matches!(error, MaintenanceError::DamageNotVerified);
             group.error = (group.failure_count >= MIN_REPORTED_FAILURE_COUNT

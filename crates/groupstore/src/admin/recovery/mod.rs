@@ -12,6 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use groupstore_commit_log::LocalDisk;
+use groupstore_consensus::RaftGroupId;
 use groupstore_recovery::{ArchiveCopy, Backup, LostShards, Survivors};
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
@@ -71,14 +72,13 @@ pub enum Command {
     /// Rebuild the index on empty index nodes, from the storage nodes' archive or from a backup
     Restore {
         /// A backup to restore instead of the archive
-        #[arg(required_unless_present = "storage_nodes")]
+        #[arg(required_unless_present = "storage_nodes", conflicts_with = "from_mirror")]
         directory: Option<PathBuf>,
         /// The RPC addresses of all running storage nodes
         #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "directory")]
         storage_nodes: Vec<String>,
-        /// Read the archive_mirror of the first of --index-nodes, instead of the storage nodes' copies
-        #[arg(long, conflicts_with = "directory")]
-        from_mirror: bool,
+        #[command(flatten)]
+        source: SourceOptions,
         /// Where to keep an unencrypted copy of the archive meanwhile [default: $TMPDIR or /tmp]
         #[arg(long = "temporary-dir", value_name = "DIR", conflicts_with = "directory")]
         temporary_directory: Option<PathBuf>,
@@ -87,9 +87,8 @@ pub enum Command {
     },
     /// Rebuild the shards that lost every replica from the archive, while the others serve
     RestoreShards {
-        /// Read the archive_mirror of the first of --index-nodes, instead of the storage nodes' copies
-        #[arg(long)]
-        from_mirror: bool,
+        #[command(flatten)]
+        source: SourceOptions,
         /// Where to keep an unencrypted copy of those shards meanwhile [default: $TMPDIR or /tmp]
         #[arg(long = "temporary-dir", value_name = "DIR")]
         temporary_directory: Option<PathBuf>,
@@ -102,6 +101,39 @@ pub enum Command {
     RecoverQuorum(RecoveryOptions),
     /// Let restarted index nodes vote although a peer is unreachable
     DeclareIntact(RecoveryOptions),
+}
+
+#[derive(clap::Args)]
+pub struct SourceOptions {
+    /// Read the archive_mirror of the first of --index-nodes, instead of the storage nodes' copies
+    #[arg(long)]
+    from_mirror: bool,
+    /// Restore a mirror although bytes that it references may have been freed
+    #[arg(long, requires = "from_mirror")]
+    accept_outdated_mirror: bool,
+}
+
+impl SourceOptions {
+    /// Refuses only an outdated mirror, because no copy is newer than the storage nodes'.
+    fn check_outdated_groups(&self, group_ids: Vec<RaftGroupId>) -> anyhow::Result<()> {
+        if !group_ids.is_empty() {
+            let names = Vec::from_iter(group_ids.into_iter().map(RaftGroupId::describe)).join(", ");
+            let description = format!(
+                "disks may have freed bytes after its last change of {names}, so objects that were \
+                 deleted or overwritten since then can return unreadable"
+            );
+            ensure!(
+                !self.from_mirror || self.accept_outdated_mirror,
+                "nothing was changed: the mirror is outdated: {description}; omit --from-mirror, or \
+                 add --accept-outdated-mirror if no other copy remains"
+            );
+            println!("The archive is outdated: {description}. `groupstore admin fsck` lists them.");
+        }
+        if self.from_mirror {
+            println!("{MIRROR_WARNING}");
+        }
+        Ok(())
+    }
 }
 
 #[derive(clap::Args)]
@@ -128,16 +160,16 @@ impl Command {
             Self::Restore {
                 directory: None,
                 storage_nodes,
-                from_mirror,
+                source,
                 temporary_directory,
                 options,
             } => {
                 let directory = create_private_directory(temporary_directory)?;
-                options.restore_archive(&storage_nodes, from_mirror, directory.path()).await
+                options.restore_archive(&storage_nodes, source, directory.path()).await
             }
-            Self::RestoreShards { from_mirror, temporary_directory, options } => {
+            Self::RestoreShards { source, temporary_directory, options } => {
                 let directory = create_private_directory(temporary_directory)?;
-                options.restore_shards(from_mirror, directory.path()).await
+                options.restore_shards(source, directory.path()).await
             }
             Self::ListLostWrites(options) => options.run().await,
             Self::RecoverQuorum(options) => options.recover_quorums().await,
@@ -256,38 +288,37 @@ impl RecoveryOptions {
     async fn restore_archive(
         self,
         storage_nodes: &[String],
-        from_mirror: bool,
+        source: SourceOptions,
         directory: &Path,
     ) -> anyhow::Result<()> {
         let client = self.secret.create_client()?;
         let disk = Arc::new(LocalDisk::open(directory)?);
-        let mirror_address = self.select_mirror_address(from_mirror);
-        let ArchiveCopy { backup, min_archived_unix_ms, missing_node_names } = ArchiveCopy::create(
-            &client,
-            storage_nodes,
-            mirror_address,
-            disk,
-            &create_row_counter("verified"),
-        )
-        .await
-        .context("nothing was changed: cannot read the index archive")?;
+        let mirror_address = self.select_mirror_address(source.from_mirror);
+        let ArchiveCopy { backup, min_archived_unix_ms, missing_node_names, outdated_group_ids } =
+            ArchiveCopy::create(
+                &client,
+                storage_nodes,
+                mirror_address,
+                disk,
+                &create_row_counter("verified"),
+            )
+            .await
+            .context("nothing was changed: cannot read the index archive")?;
         println!(
             "The archive is complete: {} rows. Its shards last changed between {} and {}.",
             backup.manifest.count_rows(),
             format_unix_time(min_archived_unix_ms),
             format_unix_time(backup.manifest.started_unix_ms)
         );
-        if from_mirror {
-            println!("{MIRROR_WARNING}");
-        }
+        source.check_outdated_groups(outdated_group_ids)?;
         print_missing_nodes(&missing_node_names);
         self.import_backup(&client, &backup, ARCHIVE_WARNING).await?;
         print_listing_hint(min_archived_unix_ms, "");
         Ok(())
     }
 
-    async fn restore_shards(self, from_mirror: bool, directory: &Path) -> anyhow::Result<()> {
-        let mirror_address = self.select_mirror_address(from_mirror);
+    async fn restore_shards(self, source: SourceOptions, directory: &Path) -> anyhow::Result<()> {
+        let mirror_address = self.select_mirror_address(source.from_mirror);
         let mut survivors = self.fetch_survivors().await?;
         survivors.exclude_former_replicas(mirror_address).await.context("nothing was changed")?;
         ensure!(
@@ -311,9 +342,8 @@ impl RecoveryOptions {
                 copy.group_id.describe()
             );
         }
-        if from_mirror {
-            println!("{MIRROR_WARNING}");
-        }
+        let outdated_copies = shards.copies.iter().filter(|copy| copy.is_outdated);
+        source.check_outdated_groups(outdated_copies.map(|copy| copy.group_id).collect())?;
         print_missing_nodes(&shards.missing_node_names);
         self.require_confirmation(&format!("{ARCHIVE_WARNING}\n{SHARDS_WARNING}"))?;
         shards.restore_shards(&create_row_counter("imported")).await?;
