@@ -1,6 +1,6 @@
 """Runs the cases of a node's host: its log, name resolution, mounts and other files."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -13,8 +13,8 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/index_rebuild_deletes_other_files", 30),
     Case("known/late_mounted_disk_is_not_used", 60),
     Case("known/self_restart_runs_installed_release", 20),
-    Case("known/write_protected_backup", 10, TIMING_BUG),
-    Case("known/restore_omits_returning_access", 20, TIMING_BUG),
+    Case("known/write_protected_backup", 10),
+    Case("known/restore_omits_returning_access", 20),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -94,6 +94,8 @@ pub struct ReadFile {
     pub name: FileName,
     pub offset: u64,
     pub length: u32,
+    /// Whether to read the device instead of the page cache.
+    pub is_direct: bool,
 }
 
 impl Method for ReadFile {
@@ -137,6 +139,16 @@ impl Method for ListMirror {
     const LANE: Lane = Lane::Background;
     /// `None` if the mirror has no marker of the group.
     type Response = std::result::Result<Option<MirrorListing>, FileError>;
+}
+
+/// To an index node. Returns a random ID of its process, whose start may have changed its mirror.
+#[derive(Serialize, Deserialize)]
+pub struct GetStartId;
+
+impl Method for GetStartId {
+    const ID: u16 = 0x0607;
+    const LANE: Lane = Lane::Background;
+    type Response = [u8; 8];
 }
 
 /// What a caller needs of the archive. Each includes every change before the call.

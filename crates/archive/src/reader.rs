@@ -28,6 +28,7 @@ pub struct FileReader {
     /// The one that `buffer` comes from is first.
     copies: Vec<FileCopy>,
     read_timeout: Duration,
+    is_direct: bool,
     offset: u64,
     /// The bytes from `offset` on that were already read.
     buffer: Bytes,
@@ -46,6 +47,7 @@ impl FileReader {
             cipher: FileCipher::new(client.secret(), file)?,
             copies,
             read_timeout,
+            is_direct: false,
             offset: 0,
             buffer: Bytes::new(),
         })
@@ -54,6 +56,10 @@ impl FileReader {
     /// `offset` must be the start of a frame.
     pub fn start_at(self, offset: u64) -> Self {
         Self { offset, buffer: Bytes::new(), ..self }
+    }
+
+    pub fn bypass_page_cache(self) -> Self {
+        Self { is_direct: true, ..self }
     }
 
     pub fn describe_damage(&self) -> ArchiveError {
@@ -117,6 +123,7 @@ impl FileReader {
             name: self.name.clone(),
             offset: self.offset,
             length: copy.length.saturating_sub(self.offset).min(max_length as u64) as u32,
+            is_direct: self.is_direct,
         };
         let deadline = Instant::now() + self.read_timeout;
         let call =

@@ -116,7 +116,7 @@ impl Archiver {
     ) -> Arc<Self> {
         let snapshot_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS));
         let mirror = mirror.map(Arc::new);
-        add_mirror_handlers(router, mirror.clone());
+        add_mirror_handlers(router, mirror.clone(), controller.rpc_client().environment());
         let resources =
             Arc::new(Resources { controller, consensus, store, snapshot_permits, mirror });
         let archiver = Arc::new(Self {
@@ -228,8 +228,9 @@ impl Archiver {
             let mut result = Ok(());
             for leadership in group_ids.into_iter().filter_map(|id| self.find_leadership(id)) {
                 leadership.writer.verify_files(controller).await;
-                if let Some(copier) = leadership.copier.filter(|_| result.is_ok()) {
-                    result = copier.verify_parts(controller.rpc_client().secret()).await;
+                if let Some(copier) = leadership.copier {
+                    result =
+                        result.and(copier.verify_parts(controller.rpc_client().secret()).await);
                 }
             }
             result.map_err(io::Error::other)?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use groupstore_commit_log::ThreadLimit;
+use rustix::fs::{Advice, fadvise};
 use tokio::time::timeout;
 
 use super::MirrorTarget;
@@ -75,6 +76,8 @@ impl MirrorTarget for DirectoryTarget {
     async fn read_object(&self, key: &str, range: Range<u64>) -> io::Result<Bytes> {
         let read = move |path: &Path| {
             let mut file = File::open(path)?;
+            // A scrub must read the device. The file is synced, so every page can be dropped.
+            fadvise(&file, 0, None, Advice::DontNeed)?;
             file.seek(SeekFrom::Start(range.start))?;
             let mut buffer = Vec::new();
             file.take(range.end - range.start).read_to_end(&mut buffer)?;

@@ -12,16 +12,19 @@ use futures::{StreamExt, TryStreamExt, stream};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{ControllerClient, Role};
 use groupstore_rpc::{Request, Router};
+use groupstore_runtime::Environment;
 use groupstore_runtime::problems::{clear_problem, raise_problem};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Mirror;
 use super::contents::{GroupContents, RecoveryPoint};
-use crate::protocol::{FileError, ListMirror, MirrorListing, ReadFile, add_read_handler};
+use crate::protocol::{
+    FileError, GetStartId, ListMirror, MirrorListing, ReadFile, add_read_handler,
+};
 
 const MAX_CONCURRENT_READS: usize = 16;
-/// The interval doubles from the minimum while the nodes agree.
+/// The interval doubles from the minimum while the nodes agree and none restarts.
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(300);
 const PROBLEM_NAME: &str = "index_archive_mirror_differs";
@@ -75,8 +78,14 @@ impl MirrorServer {
     }
 }
 
-pub fn add_mirror_handlers(router: &mut Router, mirror: Option<Arc<Mirror>>) {
+pub fn add_mirror_handlers(
+    router: &mut Router,
+    mirror: Option<Arc<Mirror>>,
+    environment: &Environment,
+) {
     let server = Arc::new(MirrorServer { mirror, listings: Mutex::default() });
+    let start_id = environment.generate_bytes();
+    router.add_async_handler(&server, move |_, _: Request<GetStartId>| async move { start_id });
     router.add_async_handler(&server, |server, request: Request<ListMirror>| async move {
         server.list_group(request.message.group_id).await.map_err(FileError::from)
     });
@@ -95,20 +104,30 @@ pub async fn compare_mirrors(
     find_led_group: impl Fn() -> Option<RaftGroupId>,
 ) {
     let mut interval = MIN_COMPARISON_INTERVAL;
+    let mut compare_at = Instant::now();
+    let mut compared_start_ids = Vec::new();
     loop {
-        sleep(interval).await;
+        sleep(MIN_COMPARISON_INTERVAL).await;
+        let start_ids = fetch_start_ids(&controller).await;
+        if start_ids != compared_start_ids {
+            interval = MIN_COMPARISON_INTERVAL;
+        } else if Instant::now() < compare_at {
+            continue;
+        }
         let mut node_names = Vec::new();
         if let Some(group_id) = find_led_group()
             && let Ok(contents) = mirror.list_group(group_id).await
             && let Some(point) = contents.find_recovery_point()
         {
             node_names = list_differing_nodes(&controller, &point).await;
+            compared_start_ids = start_ids;
         }
         if node_names.is_empty() {
+            compare_at = Instant::now() + interval;
             interval = MAX_COMPARISON_INTERVAL.min(2 * interval);
             clear_problem(PROBLEM_NAME, "");
         } else {
-            interval = MIN_COMPARISON_INTERVAL;
+            compared_start_ids.clear();
             let description = format!(
                 "{} cannot read its archive_mirror={}; all index nodes must share it",
                 node_names.join(", "),
@@ -117,6 +136,17 @@ pub async fn compare_mirrors(
             raise_problem(PROBLEM_NAME, "", description);
         }
     }
+}
+
+/// Has `None` for an index node that does not answer.
+async fn fetch_start_ids(controller: &ControllerClient) -> Vec<Option<[u8; 8]>> {
+    let Some(map) = controller.get_cached_map() else { return Vec::new() };
+    let deadline = Instant::now() + MIN_COMPARISON_INTERVAL;
+    let nodes = Vec::from_iter(map.list_nodes(Role::Index).filter(|(_, node)| node.is_up));
+    let calls = nodes.into_iter().map(|(_, node)| async move {
+        controller.rpc_client().call(&node.address, &GetStartId, deadline).await.ok()
+    });
+    join_all(Vec::from_iter(calls)).await
 }
 
 /// Omits the nodes that do not answer.

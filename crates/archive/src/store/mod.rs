@@ -24,17 +24,21 @@ use crate::protocol::{
 
 /// A partial snapshot is synced only this often, which bounds the duration of each sync.
 const SNAPSHOT_SYNC_BYTES: u64 = 4 << 20;
+/// The share of the reserve for changes. With their journal entries, they take up to twice that.
+const RESERVE_DIVISOR: u64 = 4;
 
 pub struct ArchiveDisk {
     pub directory_id: u64,
     pub disk: Arc<dyn Disk>,
-    /// The free space that the archive must leave, so that reclamation can always copy records.
+    /// The free space that snapshots must leave, so that reclamation can always copy records.
     pub reserve_bytes: u64,
 }
 
 struct Directory {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
+    /// The bytes that were appended since the free space fell below `reserve_bytes`.
+    used_reserve_bytes: Mutex<u64>,
     contents: OnceCell<Contents>,
     /// Serves a restore while `contents` cannot be loaded, which needs a writable disk.
     overlay: Mutex<Option<Arc<JournalOverlay>>>,
@@ -69,6 +73,7 @@ impl Directory {
         Self {
             disk,
             reserve_bytes,
+            used_reserve_bytes: Mutex::default(),
             contents: OnceCell::new(),
             overlay: Mutex::default(),
             failed_files: Mutex::default(),
@@ -156,6 +161,23 @@ impl Directory {
         self.load_contents().await?.journal.sync_file(file).await
     }
 
+    /// Changes may use a part of the reserve, so that the deletions that free a full disk are archived.
+    async fn check_space(&self, name: &FileName, byte_count: u64) -> io::Result<()> {
+        let available_bytes = self.disk.get_space().await?.available_bytes;
+        let mut used_bytes = self.used_reserve_bytes.lock();
+        if available_bytes >= self.reserve_bytes + byte_count {
+            *used_bytes = 0;
+        } else if !name.is_partial
+            && available_bytes >= byte_count
+            && *used_bytes + byte_count <= self.reserve_bytes / RESERVE_DIVISOR
+        {
+            *used_bytes += byte_count;
+        } else {
+            return Err(io::Error::new(ErrorKind::StorageFull, "its disk is full"));
+        }
+        Ok(())
+    }
+
     async fn append_bytes(
         &self,
         name: FileName,
@@ -168,9 +190,7 @@ impl Directory {
         if offset != length {
             return Err(io::Error::other(format!("offset={offset} differs from length={length}")));
         }
-        if self.disk.get_space().await?.available_bytes < self.reserve_bytes + bytes.len() as u64 {
-            return Err(io::Error::new(ErrorKind::StorageFull, "its disk is full"));
-        }
+        self.check_space(&name, bytes.len() as u64).await?;
         let file = if offset == 0 {
             self.remove_failed_files().await?;
             // An audit that follows the writer's timeout must list every file that can still appear.
@@ -253,9 +273,18 @@ impl Directory {
         Ok(())
     }
 
-    async fn read_file(&self, name: &FileName, offset: u64, length: u32) -> io::Result<Bytes> {
+    async fn read_file(
+        &self,
+        name: &FileName,
+        offset: u64,
+        length: u32,
+        is_direct: bool,
+    ) -> io::Result<Bytes> {
         let overlay = self.load_overlay().await?;
-        let file = self.disk.open_file(&name.to_string()).await?;
+        let file = match is_direct {
+            true => self.disk.open_direct_file(&name.to_string()).await?,
+            false => self.disk.open_file(&name.to_string()).await?,
+        };
         let available_length = file.get_length().await?.saturating_sub(offset);
         let bytes = file.read_at(offset, available_length.min(length.into()) as usize).await?;
         Ok(match overlay {
@@ -337,8 +366,8 @@ impl ArchiveStore {
     }
 
     async fn read_file(&self, request: ReadFile) -> io::Result<Bytes> {
-        let ReadFile { directory_id, name, offset, length } = request;
-        self.find_directory(directory_id)?.read_file(&name, offset, length).await
+        let ReadFile { directory_id, name, offset, length, is_direct } = request;
+        self.find_directory(directory_id)?.read_file(&name, offset, length, is_direct).await
     }
 }
 

@@ -61,7 +61,7 @@ async fn committed_snapshot_survives_a_power_loss_after_the_removal_of_its_parti
     run_change(&directory, &name, FileOperation::Remove).await.unwrap_err();
     let committed = FileName { is_partial: false, ..name };
     std::fs::write(path.path().join(committed.to_string()), b"").unwrap();
-    assert_eq!(Directory::new(disk, 0).read_file(&committed, 0, 100).await.unwrap(), BYTES);
+    assert_eq!(Directory::new(disk, 0).read_file(&committed, 0, 100, false).await.unwrap(), BYTES);
 }
 
 #[tokio::test]

@@ -168,7 +168,10 @@ impl WriterHandle {
             for copy in listing.list_copies(file) {
                 let FileCopy { address, directory_id, .. } = copy.clone();
                 let read = async {
-                    FileReader::new(client, file, vec![copy], WRITE_TIMEOUT)?.find_end().await
+                    FileReader::new(client, file, vec![copy], WRITE_TIMEOUT)?
+                        .bypass_page_cache()
+                        .find_end()
+                        .await
                 };
                 let reason = match read.await {
                     Ok(end) if file.kind == FileKind::Snapshot || end.last_index >= min_index => {

@@ -7,6 +7,7 @@ mod audit;
 mod handle;
 mod rollback;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -402,7 +403,9 @@ impl Writer {
                 .as_ref()
                 .is_none_or(|file| Some(file.number) == unusable_snapshot)
             || (self.chain.list_files()).any(|file| {
-                file.disk_ids.len() < copy_count || !file.disk_ids.iter().all(is_active)
+                let disks = file.disk_ids.iter().filter_map(|id| map.disks.get(id));
+                let domains = BTreeSet::from_iter(disks.map(|disk| map.get_failure_domain(disk)));
+                domains.len() < copy_count || !file.disk_ids.iter().all(is_active)
             })
     }
 

@@ -53,7 +53,7 @@ pub struct FsckOptions {
     cluster: ClusterOptions,
 }
 
-pub(super) struct BucketNames(BTreeMap<BucketId, String>);
+pub(super) struct BucketNames(pub(super) BTreeMap<BucketId, String>);
 
 impl BucketNames {
     pub(super) async fn fetch(controller: &ControllerClient) -> anyhow::Result<Self> {

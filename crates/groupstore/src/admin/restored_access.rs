@@ -42,4 +42,14 @@ pub fn print_restored_access(catalog: &BackupCatalog, environment: &Environment)
         true => println!("No bucket will be public."),
         false => println!("These buckets will be public:\n{}", lines.join("\n")),
     }
+    // A policy that is not public can still admit other keys, or anonymous clients of some networks.
+    let mut policies = (catalog.buckets.iter())
+        .filter_map(|bucket| Some((&bucket.name, bucket.settings.policy.as_ref()?)))
+        .peekable();
+    if policies.peek().is_some() {
+        println!("These policies will grant access, even if they were changed since the backup:");
+    }
+    for (name, policy) in policies {
+        println!("  bucket={name} policy={}", policy.replace(char::is_control, " "));
+    }
 }

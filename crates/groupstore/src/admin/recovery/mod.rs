@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use groupstore_commit_log::LocalDisk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_recovery::{ArchiveCopy, Backup, LostShards, Survivors};
@@ -20,6 +20,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use super::ClusterOptions;
 use super::restored_access::print_restored_access;
+use crate::node::lifecycle::listen_for_shutdown;
 use crate::secret_file::{read_secret_file, write_secret_file};
 use crate::security::SecretOptions;
 
@@ -164,12 +165,13 @@ impl Command {
                 temporary_directory,
                 options,
             } => {
-                let directory = create_private_directory(temporary_directory)?;
-                options.restore_archive(&storage_nodes, source, directory.path()).await
+                let restore =
+                    async |path: &Path| options.restore_archive(&storage_nodes, source, path).await;
+                run_in_private_directory(temporary_directory, restore).await
             }
             Self::RestoreShards { source, temporary_directory, options } => {
-                let directory = create_private_directory(temporary_directory)?;
-                options.restore_shards(source, directory.path()).await
+                let restore = async |path: &Path| options.restore_shards(source, path).await;
+                run_in_private_directory(temporary_directory, restore).await
             }
             Self::ListLostWrites(options) => options.run().await,
             Self::RecoverQuorum(options) => options.recover_quorums().await,
@@ -189,12 +191,28 @@ fn format_unix_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
 }
 
-fn create_private_directory(parent: Option<PathBuf>) -> anyhow::Result<tempfile::TempDir> {
+/// Removes the directory afterward, also after SIGINT or SIGTERM.
+async fn run_in_private_directory(
+    parent: Option<PathBuf>,
+    operation: impl AsyncFnOnce(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let signal = listen_for_shutdown();
     let parent = parent.unwrap_or_else(std::env::temp_dir);
-    (tempfile::Builder::new().prefix("groupstore-restore-"))
+    let directory = (tempfile::Builder::new().prefix("groupstore-restore-"))
         .permissions(Permissions::from_mode(0o700))
         .tempdir_in(&parent)
-        .with_context(|| format!("cannot create a directory in {}", parent.display()))
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+    let result = tokio::select! {
+        result = operation(directory.path()) => result,
+        () = signal => Err(anyhow!("a signal has interrupted the restore, so it may be incomplete")),
+    };
+    let path = directory.path().to_owned();
+    // A blocking task of the interrupted operation may still create an empty file.
+    let removal = directory.close().or_else(|_| std::fs::remove_dir_all(&path));
+    if let Err(error) = removal {
+        eprintln!("cannot remove {}, which holds secret keys: {error}", path.display());
+    }
+    result
 }
 
 fn print_listing_hint(archived_unix_ms: u64, flags: &str) {
@@ -242,7 +260,7 @@ async fn create_backup(cluster: &ClusterOptions, directory: &Path) -> anyhow::Re
 async fn open_verified_backup(directory: &Path) -> anyhow::Result<Backup> {
     let open = async {
         ensure!(directory.is_dir(), "it is not a directory");
-        let backup = Backup::open(Arc::new(LocalDisk::open(directory)?)).await?;
+        let backup = Backup::open(Arc::new(LocalDisk::open(directory)?.into_read_only())).await?;
         backup.verify_pages(&create_row_counter("verified")).await?;
         Ok(backup)
     };
