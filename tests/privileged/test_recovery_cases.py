@@ -29,6 +29,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("recovery/interrupted_restore_leaves_keys", 15),
     Case("storage/scrub_reads_cached_archive", 30),
     Case("recovery/rack_labels_leave_archive", 45),
+    Case("storage/dead_disk_blocks_erasure", 50),
     Case("known/disk_id_issued_twice", 60, TIMING_BUG),
 )
 def test_case(case, tmp_path):

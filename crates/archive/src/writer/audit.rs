@@ -113,7 +113,10 @@ impl Writer {
         let deadline = Instant::now() + WRITE_TIMEOUT;
         let mut removals = Vec::new();
         for (name, copies) in listing.files.iter().filter(|(name, _)| self.is_obsolete(name)) {
-            removals.extend(copies.iter().map(|copy| async move {
+            // A failed disk may still list its files. If it returns, that starts another audit.
+            let has_failed = |id| map.find_disk(id).is_some_and(|(_, disk)| disk.has_failed);
+            let copies = copies.iter().filter(|copy| !has_failed(copy.directory_id));
+            removals.extend(copies.map(|copy| async move {
                 let operation = FileOperation::Remove;
                 let request =
                     ChangeFile { directory_id: copy.directory_id, name: name.clone(), operation };
