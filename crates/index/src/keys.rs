@@ -21,6 +21,7 @@
 //! | `t`, 2, upload ID | the `Condition`s of the upload's creation, if it had any |
 //! | `t`, 3 | the buckets that are fenced, see [`crate::bucket_fences`] |
 //! | `t`, 9 | where the newest delete markers of a few keys are |
+//! | `t`, 4 | how often buckets were revived, see [`crate::reconciliation`] |
 //! | `u`, bucket ID, key, NUL, upload ID in hexadecimal | `UploadRow` |
 //! | `v`, bucket ID, escaped key, two NULs, inverted sequence | `VersionRow` |
 //! | `w`, bucket ID, key | the sequence of the null version's `VersionRow`, unless it is 0 |
@@ -82,6 +83,7 @@ pub const VERSION_TAG: u8 = RowTag::Version as u8;
 pub const BUCKET_PART_BYTES_PREFIX: &[u8] = &[RowTag::Supplement as u8, 0];
 pub const BUCKET_FENCES_KEY: &[u8] = &[RowTag::Supplement as u8, 3];
 pub const MARKER_HINTS_KEY: &[u8] = &[RowTag::Supplement as u8, 9];
+pub const REVIVAL_COUNT_KEY: &[u8] = &[RowTag::Supplement as u8, 4];
 const UPLOAD_TAG: u8 = RowTag::Upload as u8;
 /// The length of a tag and a bucket ID.
 const BUCKET_PREFIX_LENGTH: usize = 5;

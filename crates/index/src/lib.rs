@@ -24,6 +24,7 @@ mod preflight;
 pub mod protocol;
 pub mod queries;
 mod query;
+pub mod reconciliation;
 mod request_row;
 mod requests;
 pub mod rows;

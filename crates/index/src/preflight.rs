@@ -35,6 +35,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::ExpireErasures { .. }
         | Command::ConfigureBucket { .. }
         | Command::CountObjects
+        | Command::Reconciliation(_)
         | Command::FinishTasks(_)
         | Command::Clean { .. } => SpaceLevel::Critical,
         Command::Configure(_)

@@ -84,6 +84,8 @@ pub enum Command {
     /// Gives the current version's inline chunk rows of its own, and so the download grace, if its
     /// blob is `blob_id` and it is movable.
     MoveInlineChunk { object: ObjectKey, blob_id: BlobId },
+    /// Makes the shard agree with the catalog after a recovery.
+    Reconciliation(crate::reconciliation::Command),
 }
 
 /// A change that is applied at most once per request ID.
@@ -208,6 +210,8 @@ pub enum Query {
     Feed(crate::feed::Query),
     /// Returns what the inner query documents.
     Erasure(crate::erasure::Query),
+    /// Returns what the inner query documents.
+    Reconciliation(crate::reconciliation::Query),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,6 +35,7 @@ const MAX_CLEANUP_KEYS: usize = 256;
 pub fn run_query(reader: &Reader, query: Query) -> io::Result<Vec<u8>> {
     Ok(match query {
         Query::Maintenance(query) => crate::maintenance::run_query(reader, query)?,
+        Query::Reconciliation(query) => crate::reconciliation::run_query(reader, query)?,
         Query::Feed(query) => crate::feed::run_query(reader, query)?,
         Query::Erasure(query) => crate::erasure::run_query(reader, query)?,
         Query::GetObject(object) => match reader.get_bytes(&encode_object_key(&object))? {

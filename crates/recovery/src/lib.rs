@@ -8,6 +8,7 @@ mod archive;
 mod backup;
 mod id_ranges;
 mod lost_shards;
+mod orphans;
 mod quorum;
 mod restore;
 
@@ -20,6 +21,7 @@ use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
 pub use id_ranges::skip_used_ids;
 pub use lost_shards::LostShards;
+pub use orphans::remove_orphans;
 pub use quorum::{LostQuorum, Survivors};
 pub use restore::BackupCatalog;
 use tokio::time::Instant;
@@ -56,6 +58,10 @@ pub enum Error {
          data key; run `groupstore admin backup` first, or add --no-backup if you keep none"
     )]
     BackupNotRecorded,
+    #[error(transparent)]
+    Shard(#[from] groupstore_index::protocol::Rejection),
+    #[error(transparent)]
+    Execute(#[from] groupstore_consensus::ExecuteError),
     #[error("every shard has a voter on --index-nodes")]
     NoLostShard,
     #[error(

@@ -198,6 +198,9 @@ pub enum BucketChange {
     MarkInstalled {
         revision: u64,
     },
+    /// Takes the state that shards have kept if the bucket is unversioned, and has the bucket's
+    /// state installed again.
+    AdoptVersioning(Versioning),
 }
 
 /// An origin or a header may contain one `*`.
@@ -268,6 +271,13 @@ pub(super) fn change_bucket(
         BucketChange::SetVersioning(versioning) if versioning != Versioning::Unversioned => {
             bucket.settings.versioning = versioning;
             bucket.settings.revision += 1;
+        }
+        BucketChange::AdoptVersioning(versioning) => {
+            let settings = &mut bucket.settings;
+            if settings.versioning == Versioning::Unversioned {
+                settings.versioning = versioning;
+            }
+            settings.revision += u64::from(settings.versioning != Versioning::Unversioned);
         }
         BucketChange::MarkInstalled { revision } => {
             bucket.settings.installed_revision = revision.max(bucket.settings.installed_revision);

@@ -130,6 +130,13 @@ impl ReleaseOptions {
         if map.reclamation_hold.is_some() && !self.accept_data_loss {
             check_all_chunks_readable(&controller).await.context("reclamation stays on hold")?;
         }
+        if map.reclamation_hold.is_some() || self.accept_data_loss {
+            let index = controller.create_index_client(&map);
+            let removal = groupstore_recovery::remove_orphans(&controller, &index).await;
+            if let count @ 1.. = removal.context("cannot remove the objects of missing buckets")? {
+                println!("Removed {count} versions and uploads of buckets that do not exist.");
+            }
+        }
         change_map(&controller, |current| {
             ensure!(
                 !current.is_recovered_since(&map),

@@ -8,6 +8,7 @@ mod erasure;
 mod marker_hints;
 mod mutations;
 mod part_usage;
+mod reconciliation;
 mod timestamps;
 mod unreadable;
 mod uploads;
@@ -104,6 +105,7 @@ impl<'a, 'store> Applier<'a, 'store> {
             Command::AppendUnits { owner, chunk, unit_count } => {
                 self.append_chunk(owner, &chunk, unit_count)?
             }
+            Command::Reconciliation(command) => self.apply_reconciliation(command)?,
             Command::RemoveUnreadable(removal) => self.remove_unreadable(removal)?,
             Command::Maintenance(command) => {
                 self.locations.apply_command(self.transaction, command)?;

@@ -9,6 +9,7 @@ mod malformed_commands;
 mod merged_listing;
 mod null_versions;
 mod periods;
+mod reconciliation;
 mod repeated_ids;
 mod scan_cursors;
 mod undelete;

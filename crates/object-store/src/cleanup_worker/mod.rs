@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use groupstore_consensus::store::SpaceLevel;
 use groupstore_controller::{ClusterMap, MapWatch, Role};
 use groupstore_index::get_raft_group_id;
@@ -141,7 +141,21 @@ impl CleanupWorker {
                 sleep(self.interval).await;
             }
         };
-        join4(resume_deletions, clean_shards, apply_lifecycle, count_objects).await.0
+        let reconcile_buckets = async {
+            let mut reconciled_map: Option<Arc<ClusterMap>> = None;
+            let mut monitor = TaskMonitor::new("the comparison of buckets with the shards");
+            loop {
+                let map = maps.borrow().clone();
+                if reconciled_map.as_ref().is_none_or(|earlier| map.is_recovered_since(earlier)) {
+                    let result = self.objects.reconcile_buckets(&self.catalog).await;
+                    monitor.record_result(result.map(|()| reconciled_map = Some(map)));
+                }
+                sleep(self.interval).await;
+            }
+        };
+        join5(resume_deletions, clean_shards, apply_lifecycle, count_objects, reconcile_buckets)
+            .await
+            .0
     }
 
     /// Adds the object rows of formats 1 and 2 to their buckets' counts.

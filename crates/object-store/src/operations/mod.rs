@@ -9,6 +9,7 @@ mod copy;
 mod encryption;
 mod multipart;
 mod read;
+mod reconciliation;
 mod request;
 mod versions;
 mod write;
