@@ -365,10 +365,10 @@ impl Writer {
         self.flush_at = start + FLUSH_INTERVAL - Duration::from_millis(phase_ms);
         if self.chain.snapshot.is_some() {
             *self.handle.current_at.lock() = start;
-            // One failed snapshot is retried on other disks. Repeated failures block erasures.
-            if self.audited_disks.is_some() && self.abandoned_snapshot_count <= 1 {
-                *self.handle.last_error.lock() = None;
-            }
+        }
+        // One failed snapshot is retried on other disks. Repeated failures block erasures.
+        if self.audited_disks.is_some() && self.abandoned_snapshot_count <= 1 {
+            *self.handle.last_error.lock() = None;
         }
         Ok(())
     }
