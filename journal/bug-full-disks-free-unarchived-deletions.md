@@ -8,7 +8,7 @@ returned and got 500. The restore did not mention that.
 **Cause.** The archive had to leave each disk's whole reserve. So it stopped while there was room for the deletions, and
 reclamation then proceeded without it.
 
-**Fix.** Change files may append a quarter of the reserve's size after the free space has fallen below it. The count is of
+**Fix.** Change files may append an eighth of the reserve's size after the free space has fallen below it. The count is of
 the archive's own bytes, so a foreign file does not use it up. If bytes are still freed without the archive, the disk's
 reclamation floor makes a restore say so.
 
@@ -17,6 +17,6 @@ needs a new snapshot that fits nowhere. Waiting would then never end. The same c
 storage nodes are down are lost if all the others are then destroyed (`known/archive_with_fewer_copies`). No surviving disk
 could have received them, so only refusing those requests would prevent that.
 
-**Cost.** With their journal entries, changes can take up to half of the reserve from compaction.
+**Cost.** With their journal entries, changes can take up to a quarter of the reserve from compaction.
 
 **Test.** The case `known/full_disks_free_unarchived_deletions`.

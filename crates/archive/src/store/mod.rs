@@ -25,7 +25,7 @@ use crate::protocol::{
 /// A partial snapshot is synced only this often, which bounds the duration of each sync.
 const SNAPSHOT_SYNC_BYTES: u64 = 4 << 20;
 /// The share of the reserve for changes. With their journal entries, they take up to twice that.
-const RESERVE_DIVISOR: u64 = 4;
+const RESERVE_DIVISOR: u64 = 8;
 
 pub struct ArchiveDisk {
     pub directory_id: u64,

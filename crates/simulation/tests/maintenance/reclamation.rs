@@ -74,9 +74,15 @@ fn slow_upload_commits_after_its_first_chunk_was_fenced_and_moved() {
 
 #[test]
 fn multipart_upload_that_completes_at_any_moment_of_a_collection_is_intact() {
-    // An overlap lasts about a millisecond, so few seeds have one.
+    // An overlap lasts about a millisecond, so few seeds have one, and the first 100 may have none.
+    let mut outcomes = BTreeSet::from_iter((4..104).flat_map(complete_uploads_during_collection));
+    for seed in 104..1000 {
+        if !outcomes.contains(&(false, true)) {
+            outcomes.extend(complete_uploads_during_collection(seed));
+        }
+    }
     assert_eq!(
-        BTreeSet::from_iter((4..104).flat_map(complete_uploads_during_collection)),
+        outcomes,
         [(false, false), (false, true), (true, true)].into(),
         "completions must precede, overlap and follow the relocations of their parts"
     );
