@@ -178,6 +178,7 @@ mod tests {
         let changes = RecentChanges { version: 2, base_version: Some(0), row_versions };
         cache.apply_changes(&changes, None);
         assert_eq!(list_usable(), [false, true]);
+        assert_eq!(cache.list_stale_names(2), ["revoked"]);
         advance(CACHE_LEASE).await;
         assert_eq!(list_usable(), [false, false]);
         // A witness that has not heard of the revocation does not undo it.

@@ -11,7 +11,7 @@ use groupstore_consensus::{Reader, Transaction};
 use groupstore_types::codec;
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Counters};
+use super::{AccessKey, Bucket, Command, Counters, buckets, keys};
 
 const CHANGE_TAG: u8 = b'g';
 const TRACKING_START_KEY: &[u8] = b"h";
@@ -23,6 +23,20 @@ const SLOT_COUNT: u64 = 1024;
 pub enum RowName {
     Bucket(String),
     AccessKey(String),
+}
+
+impl RowName {
+    /// Returns the row in its current encoding.
+    pub(super) fn read_value(&self, transaction: &Transaction) -> io::Result<Vec<u8>> {
+        Ok(match self {
+            Self::Bucket(name) => {
+                codec::encode(&transaction.get::<Bucket>(&buckets::encode_row_key(name))?)
+            }
+            Self::AccessKey(name) => {
+                codec::encode(&transaction.get::<AccessKey>(&keys::encode_row_key(name))?)
+            }
+        })
+    }
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -44,6 +58,7 @@ impl RecentChanges {
     }
 }
 
+/// The row that `command` may change.
 pub(super) fn find_changed_row(command: &Command) -> Option<RowName> {
     match command {
         Command::CreateBucket { name }
@@ -133,6 +148,19 @@ mod tests {
                 false => assert_eq!(get_version(transaction), 1),
             }
             assert!(run_command(transaction, Command::TrackChanges) > 7 << 32);
+        }
+    }
+
+    #[test]
+    fn command_that_leaves_its_row_unchanged_records_nothing() {
+        let store = MemoryStore::default();
+        let reader = Reader::new(&store, crate::CONTROLLER_RAFT_GROUP_ID, 0);
+        let transaction = &mut Transaction::new(reader);
+        run_command(transaction, Command::TrackChanges);
+        for expected in [Some(RowName::Bucket("a".into())), None] {
+            let version = run_command(transaction, Command::CreateBucket { name: "a".into() });
+            let key = codec::encode_after(vec![CHANGE_TAG], &version);
+            assert_eq!(transaction.get(&key).unwrap(), expected.map(|row| (version, row)));
         }
     }
 

@@ -193,6 +193,7 @@ pub(crate) fn apply_command(
     let mut counters: Counters = transaction.get(COUNTERS_KEY)?.unwrap_or_default();
     let is_tracking = changes::is_tracking(transaction)?;
     let changed_row = changes::find_changed_row(&command).filter(|_| is_tracking);
+    let old_value = changed_row.as_ref().map(|row| row.read_value(transaction)).transpose()?;
     let response = match command {
         Command::TrackChanges => {
             if !is_tracking {
@@ -242,7 +243,10 @@ pub(crate) fn apply_command(
         }
     };
     counters.version += 1;
-    if let Some(row) = changed_row {
+    // A gateway cannot use a row that is recorded as changed until it reaches the leader again.
+    if let Some(row) = changed_row
+        && old_value != Some(row.read_value(transaction)?)
+    {
         changes::record_change(transaction, counters.version, row);
     }
     transaction.put(COUNTERS_KEY.to_vec(), &counters);
