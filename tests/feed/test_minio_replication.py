@@ -6,7 +6,7 @@ import pytest
 from minio_server import KMS_KEY_ID, MinioServer
 from replicated_bucket import Replication, check_stable_replicas, post_fields, put_raw_headers
 
-from s3_clients import read_object, set_versioning
+from s3_clients import list_keys, read_object, set_versioning
 
 SCREENSHOT_NAME = "Screenshot 2027-01-08 at 9.41.00\u202fAM.png"
 
@@ -80,6 +80,8 @@ def test_objects_that_kms_encrypts_are_copied_once_and_compared(replication):
 def test_an_object_with_many_metadata_entries_is_compared_and_deleted(replication):
     replication.put_object("photo", Metadata={f"{number:x}": "x" for number in range(85)})
     replication.wait_until_caught_up()
-    assert replication.list_differences("--metadata") == {}
+    replication.destination_client.put_object(Bucket=replication.bucket, Key="other")
+    assert replication.list_differences("--metadata") == {"other": "only_at_target"}
     replication.delete_object("photo")
-    assert replication.check_convergence() == {}
+    replication.wait_until_caught_up()
+    assert list_keys(replication.destination_client, replication.bucket) == ["other"]

@@ -190,3 +190,22 @@ def test_a_rewrite_of_the_same_bytes_renews_the_copy_at_another_store(primary, s
         replication.put_object("photo")
         replication.wait_until_caught_up()
         assert len(list_versions(client, bucket)) > 1
+
+
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_the_deletion_of_an_unreadable_key_reaches_the_target(tmp_path, secondary, is_versioned):
+    with FeedCluster(tmp_path) as source:
+        replication, generator = Replication(source, secondary).start(), random.Random(1)
+        if is_versioned:
+            set_versioning(replication.source_client, replication.bucket, "Enabled")
+        keys = [f"photo-{number}" for number in range(20)]
+        for key in keys:
+            replication.put_object(key, generator.randbytes(60_000))
+        replication.wait_until_caught_up()
+        corrupt_storage_files(source)
+        result = source.run("admin", "remove-unreadable", "--read-data", "--accept-data-loss")
+        assert result.returncode == 0, result.stderr
+        assert "only_at_target" in replication.list_differences().values()
+        for key in keys:
+            replication.delete_object(key)
+        assert replication.check_convergence() == {}

@@ -200,3 +200,76 @@ def test_the_first_copy_gives_seeded_objects_their_tags_and_metadata(primary, se
         replication.destination_client.put_object(Bucket=replication.bucket, Key=key, Body=b"photo")
     replication.start().wait_until_caught_up()
     assert replication.list_differences("--metadata") == {}
+
+
+def test_replicating_back_during_the_first_copy_keeps_the_originals(primary, secondary):
+    with SiteProxy(secondary.manifest["endpoints"][0]) as proxy:
+        forward = Replication(primary, secondary, proxy.url)
+        options = {"photo-1": {"Tagging": "album=a"}, "photo-2": {"Metadata": {"camera": "x"}}}
+        for key, attributes in options.items():
+            forward.put_object(key, b"photo", **attributes)
+            forward.destination_client.put_object(Bucket=forward.bucket, Key=key, Body=b"photo")
+        expected_objects = forward.read_objects(forward.source_client)
+        proxy.refuse_requests(["HEAD"], "/photo-", Refusal(503, "SlowDown"))
+        forward.start()
+        backward = Replication(secondary, primary, bucket=forward.bucket).start()
+        backward.wait_until_caught_up()
+        proxy.inspect_request = lambda request: None
+        forward.check_convergence()
+        backward.check_convergence()
+        assert forward.read_objects(forward.source_client) == expected_objects
+
+
+def test_an_expiry_deletes_a_seeded_object_whose_tags_were_replicated(primary, secondary):
+    replication = Replication(primary, secondary)
+    client, bucket = replication.source_client, replication.bucket
+    replication.put_object("photo")
+    replication.destination_client.put_object(Bucket=bucket, Key="photo")
+    replication.start().wait_until_caught_up()
+    replication.set_tag("photo", "trash")
+    replication.wait_until_caught_up()
+    rule = {"Status": "Enabled", "Filter": {}, "Expiration": {"Date": "2020-01-01T00:00:00Z"}}
+    client.put_bucket_lifecycle_configuration(
+        Bucket=bucket, LifecycleConfiguration={"Rules": [rule]}
+    )
+    wait_until(lambda: not list_keys(client, bucket))
+    assert replication.check_convergence() == {}
+
+
+def test_new_tags_of_a_copy_from_format_4_are_replicated_back(primary, secondary):
+    """A site of format 4 sends the origin of a write, and no timestamps."""
+    backward = Replication(secondary, primary)
+    target, first_client = {"Bucket": backward.bucket, "Key": "photo"}, primary.create_client()
+    first_client.put_object(**target, Tagging="album=old")
+
+    def send_with_origin(client, method_name, origin, **arguments):
+        def add_origin(request, **_):
+            request.headers["x-groupstore-origin"] = origin
+
+        client.meta.events.register("before-sign.s3", add_origin)
+        return getattr(client, method_name)(**target, **arguments)["ResponseMetadata"]
+
+    headers = send_with_origin(primary.create_client(), "head_object", "0:0")["HTTPHeaders"]
+    origin = headers["x-groupstore-origin"]
+    send_with_origin(secondary.create_client(), "put_object", origin, Tagging="album=old")
+    backward.set_tag("photo", "new")
+    backward.start().check_convergence()
+    assert read_tag(backward, "photo") == "new"
+
+
+def test_a_restarted_replication_keeps_the_pending_metadata_of_the_other_site(sites):
+    forward = sites.forward
+    forward.put_object("photo")
+    sites.check_convergence()
+    target = {"Bucket": forward.bucket, "Key": "photo"}
+    forward.source.read_json(
+        "admin", "stop-replication", forward.bucket, "--target", forward.target
+    )
+    sites.backward_proxy.is_partitioned = True
+    sites.backward.source_client.copy_object(
+        **target, CopySource=target, MetadataDirective="REPLACE", Metadata={"state": "new"}
+    )
+    forward.start().wait_until_caught_up()
+    sites.backward_proxy.is_partitioned = False
+    sites.check_convergence()
+    assert forward.source_client.head_object(**target)["Metadata"] == {"state": "new"}

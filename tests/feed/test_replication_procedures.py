@@ -181,7 +181,8 @@ def test_the_way_back_after_a_restore_makes_both_sites_equal_to_the_second(tmp_p
         check_sites(forward, backward, {key: x["Body"] for key, x in expected_objects.items()})
 
 
-def test_a_quorum_recovery_keeps_the_changes_that_only_one_site_has(tmp_path, second):
+@pytest.mark.parametrize("adds_hold", [False, True])
+def test_a_quorum_recovery_keeps_the_changes_that_only_one_site_has(tmp_path, second, adds_hold):
     with (
         FeedCluster(tmp_path / "first") as first,
         SiteProxy(second.manifest["endpoints"][0]) as proxy,
@@ -207,6 +208,8 @@ def test_a_quorum_recovery_keeps_the_changes_that_only_one_site_has(tmp_path, se
         arguments = [f"--index-nodes={survivor['rpc_address']}", "--accept-data-loss"]
         result = first.run_admin("recover-quorum", *arguments)
         assert result.returncode == 0, result.stderr
+        if adds_hold:
+            run_admin(first, "hold-reclamation", "incident")
         run_admin(first, "remove-unreadable", "--accept-data-loss")
         assert "added" not in list_keys(forward.source_client, forward.bucket)
         proxy.inspect_request = lambda request: None

@@ -65,6 +65,11 @@ fn issue_identifier(last_id: &mut u32) -> Result<u32, Rejection> {
 }
 
 impl ClusterMap {
+    /// Whether the hold of a recovery is in effect. An operator's hold appends its reason to it.
+    pub fn has_recovery_hold(&self) -> bool {
+        self.reclamation_hold.as_ref().is_some_and(|x| x.starts_with(crate::RECOVERY_HOLD_REASON))
+    }
+
     /// Whether a restore or a quorum recovery has happened since the recent map `earlier`.
     pub fn is_recovered_since(&self, earlier: &Self) -> bool {
         !(earlier.version..earlier.version + RECOVERY_VERSION_MARGIN).contains(&self.version)

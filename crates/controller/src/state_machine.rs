@@ -76,7 +76,7 @@ impl StateMachine for ControllerStateMachine {
             Query::FindDirectory { directory_id } => {
                 let map = require_map(reader.get(MAP_KEY)?)?;
                 // A recovery by an earlier release stored no ID, and only its hold shows it.
-                let is_held = map.reclamation_hold.as_deref() == Some(RECOVERY_HOLD_REASON);
+                let is_held = map.has_recovery_hold();
                 encode_success(DirectoryRegistration {
                     recovery_id: reader.get(RECOVERY_ID_KEY)?.or(is_held.then_some(0)),
                     index_id: reader.get(INDEX_ID_KEY)?.unwrap_or(IndexId::LEGACY),

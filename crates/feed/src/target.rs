@@ -69,6 +69,9 @@ pub trait Site: Send + Sync {
     /// applies at most one write with each [`RemoteWrite::write_id`], and stores each origin.
     async fn fetch_site_id(&self) -> TargetResult<Option<u64>>;
 
+    /// Returns when a groupstore's bucket got the oldest of its own replications, if it has any.
+    async fn fetch_replication_start(&self) -> TargetResult<Option<u64>>;
+
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey>;
 
     /// Reads all bytes of an object that has no [`RemoteObject::plain_etag`].
@@ -273,6 +276,8 @@ pub const TIMESTAMPS_HEADER: &str = "x-groupstore-timestamps";
 pub const TAGS_ORIGIN_HEADER: &str = "x-groupstore-tags-origin";
 /// In the response to a HEAD, has [`LOST_STATE`] or [`CUSTOMER_KEY_STATE`].
 pub const STATE_HEADER: &str = "x-groupstore-state";
+/// On a HEAD of a bucket, asks for [`Site::fetch_replication_start`], which the response has in it.
+pub const REPLICATION_START_HEADER: &str = "x-groupstore-replication-start";
 /// See [`RemoteKey::may_be_lost`].
 pub const LOST_STATE: &str = "lost";
 /// See [`RemoteObject::has_customer_key`].

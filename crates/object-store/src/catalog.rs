@@ -12,7 +12,7 @@ use groupstore_controller::catalog::{
     AccessKey, Bucket, BucketChange, BucketSummary, CACHE_LEASE, Command, Deletion, Query, Quota,
     RecentChanges, RowName, WITNESS_POLL_INTERVAL,
 };
-use groupstore_controller::{ControllerClient, RECOVERY_HOLD_REASON, protocol};
+use groupstore_controller::{ControllerClient, protocol};
 use groupstore_types::{BucketId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,7 +60,7 @@ impl Catalog {
     /// Whether the index was recovered, and its operator has not released the reclamation since.
     pub fn is_index_recovered(&self) -> bool {
         let map = self.controller.get_cached_map();
-        map.is_some_and(|map| map.reclamation_hold.as_deref() == Some(RECOVERY_HOLD_REASON))
+        map.is_some_and(|map| map.has_recovery_hold())
     }
 
     pub fn new(controller: ControllerClient) -> Self {

@@ -5,6 +5,7 @@
 //! the ETag, so it refuses a late write unless that is the same again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
@@ -17,6 +18,7 @@ use groupstore_types::ObjectKey;
 use groupstore_types::object::{ReplicaOrigin, Timestamps};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
 
 use super::cause::{Cause, Trigger};
 use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, is_echo};
@@ -30,6 +32,9 @@ use crate::{
 };
 
 const MAX_SEARCHED_VERSION_COUNT: usize = 1000;
+const START_CACHE_DURATION: Duration = Duration::from_secs(5);
+const SEEDED_COPY_REASON: &str = "the target had the same bytes, and began to replicate first, so \
+    it keeps its metadata and tags; `replicate --resync --prune` replaces them";
 const KEPT_VERSION_REASON: &str = "`--keep-deleted` leaves its deleted version at the target";
 
 pub enum AttemptResult {
@@ -75,6 +80,8 @@ pub struct Replication {
     maps: MapWatch,
     /// The latest answer of [`Site::fetch_site_id`], unless the latest such request failed.
     target_site_id: Mutex<Option<Option<u64>>>,
+    /// The latest answer of [`Site::fetch_replication_start`], and its time.
+    target_start: Mutex<Option<(Instant, Option<u64>)>>,
     pub(super) limiter: Arc<TargetLimiter>,
 }
 
@@ -132,8 +139,8 @@ impl Replication {
         site: Arc<dyn Site>,
         limiter: Arc<TargetLimiter>,
     ) -> Self {
-        let target_site_id = Mutex::default();
-        Self { objects, subscription, rule, site, maps, target_site_id, limiter }
+        let (target_site_id, target_start) = Default::default();
+        Self { objects, subscription, rule, site, maps, target_site_id, target_start, limiter }
     }
 
     async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
@@ -242,6 +249,24 @@ impl Replication {
         let unix_ms = result.map_err(convert_index_error)?.filter(|&x| written_unix_ms <= x);
         Ok(unix_ms
             .map(|unix_ms| Cause { deleted_unix_ms: unix_ms, ..Cause::from_request(unix_ms) }))
+    }
+
+    /// Of two sites that had the same bytes, the one that began to replicate first has the original.
+    async fn is_seeded_copy(&self, state: &KeyState<'_>) -> TargetResult<bool> {
+        if !state.compares_seeded_object() {
+            return Ok(false);
+        }
+        let cached =
+            (*self.target_start.lock()).filter(|(at, _)| at.elapsed() < START_CACHE_DURATION);
+        let start_unix_ms = match cached {
+            Some((_, start_unix_ms)) => start_unix_ms,
+            None => {
+                let start_unix_ms = self.site.fetch_replication_start().await?;
+                *self.target_start.lock() = Some((Instant::now(), start_unix_ms));
+                start_unix_ms
+            }
+        };
+        Ok(start_unix_ms.is_some_and(|unix_ms| state.yields_to_target(unix_ms)))
     }
 
     /// Whether a version of `object` has the bytes of `remote`.
@@ -383,6 +408,9 @@ impl Replication {
             return Ok(AttemptResult::Skipped(KEPT_VERSION_REASON.into()));
         }
         match plan {
+            Plan::PutObject(_) if self.is_seeded_copy(state).await? => {
+                return Ok(AttemptResult::Skipped(SEEDED_COPY_REASON.into()));
+            }
             Plan::Nothing => {}
             Plan::Ignore => return Ok(AttemptResult::Ignored),
             Plan::Superseded => get_event_counter("replication_superseded").inc(),
@@ -405,6 +433,9 @@ impl Replication {
                     && (remote.and_then(|remote| remote.tags_origin))
                         .is_some_and(|origin| origin.modified_unix_ms < unix_ms);
                 if is_renewed || self.site.get_tags(&attempt.key).await? != *tags {
+                    if self.is_seeded_copy(state).await? {
+                        return Ok(AttemptResult::Skipped(SEEDED_COPY_REASON.into()));
+                    }
                     begin_write(SentWrite::from_tags(tags)).await?;
                     self.site
                         .put_tags(&create_write(Timestamps::from_write(unix_ms)), tags)

@@ -219,9 +219,8 @@ impl KeyState<'_> {
         }
         if expired_etag.is_some_and(|etag| etag.to_string() == remote.etag) {
             // A rule judged the object and its tags here, and not what the target has changed since.
-            return if self.predates_replication(remote) {
-                deletion
-            } else if !self.is_own_copy(remote) && remote_timestamps.content_unix_ms > unix_ms {
+            let unix_ms = unix_ms.max(self.subscription.created_unix_ms);
+            return if !self.is_own_copy(remote) && remote_timestamps.content_unix_ms > unix_ms {
                 Plan::Skip("it expired here, but was written again at the target")
             } else if !has_own_tags
                 && remote_timestamps.tags_unix_ms > unix_ms.max(self.cause.tags_unix_ms)
@@ -235,6 +234,27 @@ impl KeyState<'_> {
             true => deletion,
             false => Plan::Superseded,
         }
+    }
+
+    /// Whether a scan compares equal bytes that the target had before this replication started.
+    pub fn compares_seeded_object(&self) -> bool {
+        let (Some(row), Some(remote)) = (&self.local.row, &self.remote.object) else {
+            return false;
+        };
+        !self.cause.has_change()
+            && remote.matches_body(&row.value)
+            && self.predates_replication(remote)
+    }
+
+    /// Whether such an object keeps its attributes, because the target began to replicate earlier, at
+    /// `start_unix_ms`. The row is then its seeded copy, or has not received its latest change yet.
+    pub fn yields_to_target(&self, start_unix_ms: u64) -> bool {
+        let (Some(row), Some(remote)) = (&self.local.row, &self.remote.object) else {
+            return false;
+        };
+        let local_unix_ms = row.get_origins().get_timestamps().get_max();
+        start_unix_ms < self.subscription.created_unix_ms
+            && local_unix_ms <= start_unix_ms.max(remote.get_timestamps().get_max())
     }
 
     fn is_own(&self, origin: ReplicaOrigin) -> bool {

@@ -2,8 +2,9 @@
 
 use groupstore_controller::catalog::Permission;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, STATE_HEADER, TAGS_ORIGIN_HEADER,
-    TIMESTAMPS_HEADER, compute_site_id, format_origin, parse_origin, parse_timestamps,
+    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, STATE_HEADER,
+    SubscriptionKind, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, compute_site_id, format_origin,
+    parse_origin, parse_timestamps,
 };
 use groupstore_http1::Response;
 use groupstore_index::feed::{GetKeyRecord, RowOrigins};
@@ -15,6 +16,7 @@ use groupstore_s3_protocol::{Operation, S3Result, s3_error};
 use groupstore_types::object::{ReplicaOrigin, RequestSource};
 use http::{HeaderMap, HeaderValue, StatusCode};
 
+use super::buckets::notification::create_subscriptions;
 use super::objects::read::insert_last_modified;
 use crate::pipeline::response::insert_etag;
 use crate::pipeline::{Request, RequestResult, Service};
@@ -83,6 +85,23 @@ impl Request<'_> {
             headers.insert(name, format_header_value(format_origin(origin)));
         }
     }
+}
+
+/// Tells another site that asks since when this one replicates the bucket.
+pub async fn insert_replication_start(
+    service: &Service,
+    request: &Request<'_>,
+    headers: &mut HeaderMap,
+) -> RequestResult<()> {
+    if request.head.headers.contains_key(REPLICATION_START_HEADER) && request.may_replicate() {
+        let settings = create_subscriptions(service, request).fetch_settings().await?;
+        let replications = (settings.list_subscriptions(request.get_bucket().id))
+            .filter(|subscription| matches!(subscription.kind, SubscriptionKind::Replication(_)));
+        if let Some(unix_ms) = replications.map(|replication| replication.created_unix_ms).min() {
+            headers.insert(REPLICATION_START_HEADER, unix_ms.into());
+        }
+    }
+    Ok(())
 }
 
 /// Answers another site's HEAD of a key that is absent, or whose object is encrypted with SSE-C.

@@ -9,7 +9,8 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use groupstore_controller::protocol::Rejection;
 use groupstore_controller::{
-    ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskState, MapChange, Role,
+    ClusterMap, ControllerClient, ControllerError, DiskEntry, DiskState, MapChange,
+    RECOVERY_HOLD_REASON, Role,
 };
 use groupstore_maintenance::{DrainSpace, fetch_status};
 use groupstore_types::{DiskId, NodeId};
@@ -103,7 +104,14 @@ impl Command {
             }
             Self::HoldReclamation { reason, cluster } => {
                 let (controller, _) = cluster.connect().await?;
-                apply_change(&controller, MapChange::SetReclamationHold(Some(reason))).await?;
+                change_map(&controller, |map| {
+                    let reason = match map.has_recovery_hold() {
+                        true => format!("{RECOVERY_HOLD_REASON}; {reason}"),
+                        false => reason.clone(),
+                    };
+                    Ok(vec![MapChange::SetReclamationHold(Some(reason))])
+                })
+                .await?;
                 wait_until_held(&controller).await?;
                 println!("Reclamation is on hold.");
             }

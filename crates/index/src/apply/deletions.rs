@@ -74,16 +74,21 @@ impl Applier<'_, '_> {
             Deleter::Client(request) => request.get_version_nonce(),
             _ => self.time.unix_time_ms,
         };
+        // Another site still has the object that was removed here as unreadable.
+        let is_lost = self.take_loss(key)?;
         let versioning = self.get_versioning(key.object)?;
         let Some(version) = self.issue_version(key.object, versioning, nonce)? else {
             if key.current.is_some() {
                 self.delete_version(key, VersionId::Null, deleter)?;
+            } else if is_lost {
+                let origin = self.issue_origin(key, deleter.get_source())?;
+                self.record_deletion(deleter.create_change(key.object, false, origin))?;
             }
             return Ok(Receipt::Done);
         };
         let origin = self.issue_origin(key, deleter.get_source())?;
         // Only replication reads it, and the logs of format 4 replay with `true`.
-        let affects_current = key.current.is_some() || origin.is_none();
+        let affects_current = key.current.is_some() || is_lost || origin.is_none();
         self.push_marker(key, version)?;
         let version_id = version.id;
         let change = deleter.create_change(key.object, true, origin);

@@ -50,17 +50,35 @@ impl Applier<'_, '_> {
         source: RequestSource,
     ) -> io::Result<Option<ReplicaOrigin>> {
         let bucket_id = key.object.bucket_id;
-        let floor_unix_ms = match (self.find_timestamp_floor(bucket_id)?, source) {
-            (Some(floor_unix_ms), _) => floor_unix_ms,
-            (None, RequestSource::ConditionalReplica(_)) => {
+        let floor_unix_ms = match self.find_timestamp_floor(bucket_id)? {
+            Some(floor_unix_ms) => floor_unix_ms,
+            None if self.is_replica_change(key, source)? => {
                 self.transaction.put(encode_floor_key(bucket_id), &0_u64);
                 0
             }
-            (None, _) => return Ok(None),
+            None => return Ok(None),
         };
         let replaced_unix_ms = floor_unix_ms.max(get_timestamps(key.current.as_ref()).get_max());
         let unix_ms = self.time.unix_time_ms.max(replaced_unix_ms.saturating_add(1));
         Ok(Some(source.get_origin().unwrap_or(ReplicaOrigin::create_local(unix_ms))))
+    }
+
+    /// Whether a change shows that another site replicates to the bucket, or did so in format 4.
+    fn is_replica_change(&self, key: &OpenKey, source: RequestSource) -> io::Result<bool> {
+        let has_copy =
+            key.current.as_ref().is_some_and(|x| x.request.source.get_origin().is_some());
+        Ok(matches!(source, RequestSource::ConditionalReplica(_))
+            || has_copy && self.is_format_5()?)
+    }
+
+    /// Removes the record of [`Self::record_loss`] of an absent key, and returns whether it had one.
+    pub(super) fn take_loss(&mut self, key: &OpenKey) -> io::Result<bool> {
+        if key.current.is_some() || self.find_timestamp_floor(key.object.bucket_id)?.is_none() {
+            return Ok(false);
+        }
+        let row_key = encode_loss_key(key.object);
+        let lost_unix_ms = self.transaction.get::<u64>(&row_key)?;
+        Ok(lost_unix_ms.inspect(|_| self.transaction.delete(row_key)).is_some())
     }
 
     /// A deleted key has no row, so the floor keeps its next write above the deletion's timestamp.

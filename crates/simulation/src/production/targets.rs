@@ -203,6 +203,10 @@ impl Site for Targets {
         self.send_request(|state| Ok((!state.is_other_store).then_some(SITE_ID))).await
     }
 
+    async fn fetch_replication_start(&self) -> TargetResult<Option<u64>> {
+        self.send_request(|_| Ok(None)).await
+    }
+
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
         let key = key.to_owned();
         let object = self.send_request(move |state| Ok(state.objects.get(&key).cloned())).await?;

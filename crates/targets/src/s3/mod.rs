@@ -21,9 +21,10 @@ use aws_sdk_s3::primitives::DateTime;
 use aws_sdk_s3::types::{EncodingType, ServerSideEncryption, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, RemoteItem, RemoteKey, RemoteObject, RemotePage,
-    RemoteWrite, STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target,
-    TargetError, TargetResult, format_origin, format_timestamps, normalize_headers, parse_origin,
+    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, RemoteItem, RemoteKey,
+    RemoteObject, RemotePage, RemoteWrite, STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER,
+    TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin, format_timestamps,
+    normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ETag, ReplicaOrigin, Tags, Timestamps};
@@ -160,6 +161,17 @@ impl Site for S3Site {
         self.head_bucket().await.map_err(|error| {
             TargetError::Unavailable(format!("cannot use bucket={:?}: {error}", self.bucket_name))
         })
+    }
+
+    async fn fetch_replication_start(&self) -> TargetResult<Option<u64>> {
+        let capture = HeaderCapture::default();
+        let request = self.client.head_bucket().bucket(&self.bucket_name).customize();
+        let request = request.mutate_request(|request| {
+            request.headers_mut().insert(REPLICATION_START_HEADER, "0");
+        });
+        let output = run_request(0, request.interceptor(capture.clone()).send()).await?;
+        self.check_request_id(&output)?;
+        Ok(capture.take_headers().get(REPLICATION_START_HEADER).and_then(|x| x.parse().ok()))
     }
 
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {

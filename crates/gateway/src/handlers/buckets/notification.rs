@@ -27,7 +27,7 @@ const MAX_TEXT_LENGTH: usize = 1024;
 const LISTENER_RETENTION: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 
-fn create_subscriptions(service: &Service, request: &Request) -> Subscriptions {
+pub fn create_subscriptions(service: &Service, request: &Request) -> Subscriptions {
     Subscriptions {
         controller: service.catalog.controller().clone(),
         index: service.objects.index().clone(),
