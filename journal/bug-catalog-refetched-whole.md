@@ -14,4 +14,4 @@ Its own cache now has 1 MiB, and it remembers a digest of the rules.
 
 **Cost.** A request for an evicted bucket waits for the controller, and gets `SlowDown` while that is unavailable.
 
-**Tests.** `tests/gateway/test_catalog_memory.py`, and the unit tests of `object-store/src/catalog_cache.rs`.
+**Tests.** The case `access/policy_delay_many_buckets`, `tests/gateway/test_catalog_memory.py`, and the unit tests of `object-store/src/catalog_cache.rs`.

@@ -13,12 +13,13 @@ GATEWAY_GROUP_ID = 54321
 OBJECT_KEYS = [f"photo-{index}" for index in range(24)]
 
 
-def collect_statuses(client):
+def collect_statuses(client, method="GET"):
     """The keys are in shards with different leaders."""
 
     def get_status(key):
-        url = client.generate_presigned_url("get_object", {"Bucket": "photos", "Key": key})
-        return send_unsigned_request("GET", url).status
+        parameters = {"Bucket": "photos", "Key": key}
+        url = client.generate_presigned_url(f"{method.lower()}_object", parameters)
+        return send_unsigned_request(method, url).status
 
     with ThreadPoolExecutor(len(OBJECT_KEYS)) as pool:
         return set(pool.map(get_status, OBJECT_KEYS))
@@ -53,7 +54,7 @@ def test_revoked_key_is_refused(private_namespaces, tmp_path, cut_node_count):
         owner.create_bucket(Bucket="photos")
         for object_key in OBJECT_KEYS:
             owner.put_object(Bucket="photos", Key=object_key)
-        key = run_key_command(cluster, "create-key", "leaked", "--read=photos")
+        key = run_key_command(cluster, "create-key", "leaked", "--read=photos", "--write=photos")
         leaked = create_client(cluster, key=key)
         wait_until(lambda: collect_statuses(leaked) == {200})
         wait_until(lambda: len({group["leader"] for group in cluster.get_status()["groups"]}) > 2)
@@ -61,7 +62,8 @@ def test_revoked_key_is_refused(private_namespaces, tmp_path, cut_node_count):
         nodes = sorted(cluster.list_nodes("index"), key=lambda node: node["name"] != leader)
         drop_gateway_packets(nodes[:cut_node_count])
         run_key_command(cluster, "revoke-key", key["access_key"])
-        assert collect_statuses(leaked) <= {403, 503}
+        for method in "GET", "PUT", "DELETE":
+            assert collect_statuses(leaked, method) <= {403, 503}
         if cut_node_count == 1:
             wait_until(lambda: 200 in collect_statuses(owner) and is_ready(gateway))
         else:

@@ -112,15 +112,15 @@ impl ControllerClient {
     /// Asks each index node that holds a replica. Returns their count, and their answers.
     pub fn poll_witnesses(&self) -> (usize, impl Stream<Item = Arc<RecentChanges>> + Unpin) {
         let map = self.get_cached_map();
-        let peers = map.iter().flat_map(|map| {
-            let node_ids: BTreeSet<_> = map.groups.iter().flatten().collect();
-            node_ids.into_iter().filter_map(|node_id| map.find_peer(*node_id))
-        });
+        // A replaced node and its successor may have one address, and are then one witness.
+        let peers =
+            map.iter().flat_map(|map| map.groups.iter().flatten().map(|id| map.find_peer(*id)));
+        let addresses: BTreeSet<_> = peers.flatten().map(|peer| peer.address).collect();
         let deadline = Instant::now() + CALL_TIMEOUT;
         let mut calls = FuturesUnordered::new();
-        for peer in peers {
+        for address in addresses {
             calls.extend([async move {
-                self.rpc_client().call(&peer.address, &GetWitnessedChanges, deadline).await.ok()?
+                self.rpc_client().call(&address, &GetWitnessedChanges, deadline).await.ok()?
             }]);
         }
         (calls.len(), calls.filter_map(std::future::ready))
