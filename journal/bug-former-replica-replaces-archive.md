@@ -10,10 +10,12 @@ the operator started the old node. `restore-shards` demanded `recover-quorum`, w
 
 **Fix.** If the controller's map lists none of a shard's surviving voters, both commands compare them with the archive.
 If it is ahead, or its end cannot be read, the shard counts as lost, and `restore-shards` restores it.
+The controller's survivors are compared with the voters of the archived map. Only the controller knows the storage nodes, so
+that follows its reconfiguration. The command then stops before it changes a shard or the archive, and names `restore`.
 
-**Not covered.** A replaced replica of the controller itself: no map can be read without the controller. A replica is
-also still used if the storage nodes have no archive of its shard, even if a mirror has one.
+**Not covered.** A replaced replica is still used if the storage nodes that answer have no archive of its group, even if a
+mirror has one.
 
 **Cost.** In that situation, `recover-quorum` needs as many storage nodes as a restore does.
 
-**Test.** The case `recovery/former_replica_replaces_archive`.
+**Tests.** The cases `recovery/former_replica_replaces_archive` and `recovery/former_controller_replaces_archive`.

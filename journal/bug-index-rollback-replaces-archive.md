@@ -13,7 +13,8 @@ archive, because its log soon grows past the evidence. Until a recovery, no lead
 shard's bytes, and `status` names the cause and the remedy.
 
 **Not covered.** The rolled-back shard still answers from its old state, and a restore loses what it accepts meanwhile. A rollback
-of the controller to before an earlier recovery is not detected.
+of the controller is not detected if it goes back past a recovery, or past the start of a storage node that then starts again. That
+node puts reclamation on hold, but as a recovery does, so the archive is replaced.
 
 **Cost.** A new kind of archive file. A new leader that finds no archive starts none while more than `parity` failure domains
 neither answer nor are marked as lost.

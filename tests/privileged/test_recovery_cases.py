@@ -6,6 +6,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 @parametrize_cases(
     Case("recovery/full_cluster_never_reclaims", 100),
     Case("recovery/former_replica_replaces_archive", 100),
+    Case("recovery/former_controller_replaces_archive", 45),
     Case("operations/rekey_ignores_old_release_backup", 40),
     Case("recovery/restore_forgets_the_backup", 40),
     Case("recovery/rotation_during_rekey", 40),

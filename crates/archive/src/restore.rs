@@ -122,6 +122,7 @@ impl Archive {
             group_id,
             term: snapshot.number.term,
             is_outdated: false,
+            omits_changes: false,
             position: Position { index: snapshot.start_index, ..Position::default() },
             changes: Changes::default(),
             snapshot: Some(open_file(snapshot)?),
@@ -154,6 +155,10 @@ impl Archive {
                 }
             }
         }
+        group.omits_changes = listing.list_files(group_id).any(|file| {
+            matches!(file.kind, FileKind::Changes { .. })
+                && (file.lineage, file.start_index) > (snapshot.lineage, group.position.index)
+        });
         let end = LogPosition { lineage: snapshot.lineage, index: group.position.index };
         group.is_outdated = self.floors.iter().any(|floor| floor.get(&group_id) > Some(&end));
         Ok(group)
@@ -193,6 +198,7 @@ pub struct ArchivedGroup {
     group_id: RaftGroupId,
     term: u64,
     is_outdated: bool,
+    omits_changes: bool,
     position: Position,
     /// Those that were not returned yet.
     changes: Changes,
@@ -202,6 +208,11 @@ pub struct ArchivedGroup {
 }
 
 impl ArchivedGroup {
+    /// Whether later changes are archived, but the snapshot that they continue was never committed.
+    pub fn omits_changes(&self) -> bool {
+        self.omits_changes
+    }
+
     /// Whether disks may have freed bytes whose deletion this copy lacks.
     pub fn is_outdated(&self) -> bool {
         self.is_outdated

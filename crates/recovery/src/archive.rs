@@ -20,6 +20,8 @@ pub struct GroupCopy {
     pub archived_unix_ms: u64,
     /// Whether disks may have freed bytes whose deletion the copy lacks.
     pub is_outdated: bool,
+    /// Whether the archive has later changes that cannot be restored.
+    pub omits_changes: bool,
     pub(crate) term: u64,
     pub(crate) last_index: u64,
     pub(crate) manifest: GroupManifest,
@@ -38,6 +40,7 @@ pub(crate) async fn copy_group(
         group_id,
         archived_unix_ms: group.get_unix_time_ms(),
         is_outdated: group.is_outdated(),
+        omits_changes: group.omits_changes(),
         term: group.get_term(),
         last_index: group.get_last_index(),
         manifest: GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages },
@@ -53,6 +56,8 @@ pub struct ArchiveCopy {
     pub missing_node_names: Vec<String>,
     /// See [`GroupCopy::is_outdated`].
     pub outdated_group_ids: Vec<RaftGroupId>,
+    /// See [`GroupCopy::omits_changes`].
+    pub incomplete_group_ids: Vec<RaftGroupId>,
 }
 
 impl ArchiveCopy {
@@ -89,12 +94,21 @@ impl ArchiveCopy {
             shards.iter().map(|shard| shard.archived_unix_ms).min().unwrap_or(0);
         let mut outdated_group_ids =
             Vec::from_iter(controller.is_outdated.then_some(CONTROLLER_RAFT_GROUP_ID));
+        let mut incomplete_group_ids =
+            Vec::from_iter(controller.omits_changes.then_some(CONTROLLER_RAFT_GROUP_ID));
         for shard in shards {
+            incomplete_group_ids.extend(shard.omits_changes.then_some(shard.group_id));
             outdated_group_ids.extend(shard.is_outdated.then_some(shard.group_id));
             backup.manifest.started_unix_ms =
                 backup.manifest.started_unix_ms.max(shard.archived_unix_ms);
             backup.manifest.groups.push(shard.manifest);
         }
-        Ok(Self { backup, min_archived_unix_ms, missing_node_names, outdated_group_ids })
+        Ok(Self {
+            backup,
+            min_archived_unix_ms,
+            missing_node_names,
+            outdated_group_ids,
+            incomplete_group_ids,
+        })
     }
 }

@@ -62,6 +62,11 @@ pub enum Error {
     Shard(#[from] groupstore_index::protocol::Rejection),
     #[error(transparent)]
     Execute(#[from] groupstore_consensus::ExecuteError),
+    #[error(
+        "the controller's surviving replicas were replaced while they were down, and its archive is \
+         newer; no shard was changed. Stop every node, and run `groupstore admin restore`"
+    )]
+    FormerController,
     #[error("every shard has a voter on --index-nodes")]
     NoLostShard,
     #[error(

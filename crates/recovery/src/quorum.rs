@@ -18,10 +18,15 @@ use groupstore_controller::{
 use groupstore_rpc::Client;
 use tokio::time::Instant;
 
+use crate::restore::read_archived_map;
 use crate::{Error, compute_deadline};
 
 /// Short, because the controller may have lost its quorum too.
 const MAP_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn list_storage_addresses(map: &ClusterMap) -> Vec<String> {
+    map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()).collect()
+}
 
 /// Also returns the names of the storage nodes that did not answer.
 pub(crate) async fn discover_archive(
@@ -29,9 +34,7 @@ pub(crate) async fn discover_archive(
     map: &ClusterMap,
     mirror_address: Option<&str>,
 ) -> Result<(Archive, Vec<String>), Error> {
-    let addresses =
-        Vec::from_iter(map.list_nodes(Role::Storage).map(|(_, node)| node.address.clone()));
-    let archive = Archive::discover(client, &addresses, mirror_address).await?;
+    let archive = Archive::discover(client, &list_storage_addresses(map), mirror_address).await?;
     let missing_node_names = archive.list_missing_nodes(map)?;
     Ok((archive, missing_node_names))
 }
@@ -162,6 +165,32 @@ impl Survivors {
         Ok(())
     }
 
+    /// Fails if the controller continues from replicas that were replaced while they were down. Only
+    /// its own `map` names the storage nodes, so this follows its reconfiguration. The archive is then
+    /// ahead of the controller's log, which keeps it unchanged until a recovery.
+    async fn check_controller_voters(&self, map: &ClusterMap) -> Result<(), Error> {
+        let addresses = list_storage_addresses(map);
+        let archive = Archive::discover(self.controller.rpc_client(), &addresses, None).await?;
+        // A quorum can be recovered without the storage nodes.
+        let Ok((archived_map, archived_index)) = read_archived_map(&archive).await else {
+            return Ok(());
+        };
+        let is_archive_obsolete =
+            map.version > archived_map.version && map.is_recovered_since(&archived_map);
+        let replicas = self.list_replicas();
+        let replicas = replicas.filter(|(_, replica)| replica.group_id == CONTROLLER_RAFT_GROUP_ID);
+        let mut replicas = replicas.peekable();
+        let has_only_former_replicas = replicas.peek().is_some()
+            && replicas.all(|(peer, replica)| {
+                !archived_map.groups[0].contains(&peer.node_id)
+                    && replica.last_index < archived_index
+            });
+        if has_only_former_replicas && !is_archive_obsolete {
+            return Err(Error::FormerController);
+        }
+        Ok(())
+    }
+
     pub(crate) fn list_groups_without_voter(&self, map: &ClusterMap) -> BTreeSet<RaftGroupId> {
         let mut missing = BTreeSet::from_iter((0..).map(RaftGroupId).take(map.groups.len()));
         for (peer, replica) in self.list_replicas() {
@@ -185,6 +214,7 @@ impl Survivors {
         }
         // Reads the archive before the next command restarts the storage nodes.
         let map = self.controller.fetch_map(compute_deadline()).await?;
+        self.check_controller_voters(&map).await?;
         self.exclude_unmapped_replicas(&map, None).await?;
         // Unconditional, because an interrupted run may have forced the controller already.
         let recover = Command::Recover { id_floor: 0, index_nodes: None };

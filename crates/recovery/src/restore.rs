@@ -5,6 +5,7 @@
 //! before their import, so no node ever sees them without the reclamation hold.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use groupstore_archive::Archive;
 use groupstore_commit_log::Disk;
 use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::{RaftGroupImport, Rows};
@@ -34,6 +35,28 @@ fn run_query<T: DeserializeOwned>(store: &MemoryStore, query: Query) -> Result<T
     let reader = Reader::new(store, CONTROLLER_RAFT_GROUP_ID, 0);
     let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
     decode_response(&state_machine.query(&reader, &codec::encode(&query))?)
+}
+
+fn store_rows(store: &MemoryStore, rows: Rows) -> Result<(), Error> {
+    let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
+    let puts =
+        rows.into_iter().map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
+    Ok(store.write(puts.collect())?)
+}
+
+fn query_map(store: &MemoryStore) -> Result<ClusterMap, Error> {
+    let map: Option<ClusterMap> = run_query(store, Query::GetMap { known_version: 0 })?;
+    Ok(map.ok_or(Rejection::NotInitialized)?)
+}
+
+/// Also returns the log index of the controller's last archived change.
+pub(crate) async fn read_archived_map(archive: &Archive) -> Result<(ClusterMap, u64), Error> {
+    let store = MemoryStore::default();
+    let mut group = archive.open_group(CONTROLLER_RAFT_GROUP_ID).await?;
+    while let Some(rows) = group.read_rows().await? {
+        store_rows(&store, rows)?;
+    }
+    Ok((query_map(&store)?, group.get_last_index()))
 }
 
 pub(crate) async fn import_pages(
@@ -108,9 +131,7 @@ impl Backup {
     }
 
     pub(crate) async fn read_map(&self) -> Result<ClusterMap, Error> {
-        let store = self.load_controller_rows().await?;
-        let map: Option<ClusterMap> = run_query(&store, Query::GetMap { known_version: 0 })?;
-        Ok(map.ok_or(Rejection::NotInitialized)?)
+        query_map(&self.load_controller_rows().await?)
     }
 
     pub async fn read_catalog(&self) -> Result<BackupCatalog, Error> {
@@ -131,12 +152,8 @@ impl Backup {
     async fn load_controller_rows(&self) -> Result<MemoryStore, Error> {
         let store = MemoryStore::default();
         let group = &self.manifest.groups[0];
-        let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
         for page in &group.pages {
-            let rows = read_page(&*self.disk, CONTROLLER_RAFT_GROUP_ID, page).await?.into_iter();
-            let puts =
-                rows.map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
-            store.write(puts.collect())?;
+            store_rows(&store, read_page(&*self.disk, CONTROLLER_RAFT_GROUP_ID, page).await?)?;
         }
 
         Ok(store)

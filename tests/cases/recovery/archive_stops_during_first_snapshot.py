@@ -64,10 +64,11 @@ def find_violation():
         thread.join()
         failed_at = time.monotonic()
         cluster.role_keys["storage"] = {}
-        print_progress(cluster.restore_index().splitlines()[0])
+        print_progress(summary := cluster.restore_index().splitlines()[0])
         results = read_objects(client, "photos", acknowledged_at)
         lost_times = [acknowledged_at[key] for key, body in results.items() if body == "NoSuchKey"]
         loss_seconds = failed_at - min(lost_times, default=failed_at)
+        assert loss_seconds <= MAX_LOSS_SECONDS or "is incomplete" in summary, summary
         return loss_seconds > MAX_LOSS_SECONDS, (
             f"{len(lost_times)} of {len(results)} acknowledged PUTs are lost; "
             f"the oldest was acknowledged {loss_seconds:.1f} s before the failure"

@@ -223,6 +223,14 @@ fn print_listing_hint(archived_unix_ms: u64, flags: &str) {
     );
 }
 
+fn print_omitted_changes(group_id: RaftGroupId) {
+    println!(
+        "The later changes of {} cannot be restored, because its new snapshot was unfinished. They \
+         can span far more than seconds.",
+        group_id.describe()
+    );
+}
+
 fn print_missing_nodes(node_names: &[String]) {
     if !node_names.is_empty() {
         println!(
@@ -312,22 +320,29 @@ impl RecoveryOptions {
         let client = self.secret.create_client()?;
         let disk = Arc::new(LocalDisk::open(directory)?);
         let mirror_address = self.select_mirror_address(source.from_mirror);
-        let ArchiveCopy { backup, min_archived_unix_ms, missing_node_names, outdated_group_ids } =
-            ArchiveCopy::create(
-                &client,
-                storage_nodes,
-                mirror_address,
-                disk,
-                &create_row_counter("verified"),
-            )
-            .await
-            .context("nothing was changed: cannot read the index archive")?;
+        let ArchiveCopy {
+            backup,
+            min_archived_unix_ms,
+            missing_node_names,
+            outdated_group_ids,
+            incomplete_group_ids,
+        } = ArchiveCopy::create(
+            &client,
+            storage_nodes,
+            mirror_address,
+            disk,
+            &create_row_counter("verified"),
+        )
+        .await
+        .context("nothing was changed: cannot read the index archive")?;
         println!(
-            "The archive is complete: {} rows. Its shards last changed between {} and {}.",
+            "The archive is {}: {} rows. Its shards last changed between {} and {}.",
+            if incomplete_group_ids.is_empty() { "complete" } else { "incomplete" },
             backup.manifest.count_rows(),
             format_unix_time(min_archived_unix_ms),
             format_unix_time(backup.manifest.started_unix_ms)
         );
+        incomplete_group_ids.into_iter().for_each(print_omitted_changes);
         source.check_outdated_groups(outdated_group_ids)?;
         print_missing_nodes(&missing_node_names);
         self.import_backup(&client, &backup, ARCHIVE_WARNING).await?;
@@ -359,6 +374,9 @@ impl RecoveryOptions {
                 "{}: no voter survives; last archived at {archived_at}",
                 copy.group_id.describe()
             );
+            if copy.omits_changes {
+                print_omitted_changes(copy.group_id);
+            }
         }
         let outdated_copies = shards.copies.iter().filter(|copy| copy.is_outdated);
         source.check_outdated_groups(outdated_copies.map(|copy| copy.group_id).collect())?;
