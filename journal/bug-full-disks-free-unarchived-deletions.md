@@ -17,6 +17,9 @@ needs a new snapshot that fits nowhere. Waiting would then never end. The same c
 storage nodes are down are lost if all the others are then destroyed (`known/archive_with_fewer_copies`). No surviving disk
 could have received them, so only refusing those requests would prevent that.
 
+With `--uploads`, the case spends the allowance on tags first, and still fails: 13 of 200 objects returned unreadable. Preventing
+that takes refusing such changes while the archive lacks space, which was not built.
+
 **Cost.** With their journal entries, changes can take up to a quarter of the reserve from compaction.
 
 **Test.** The case `known/full_disks_free_unarchived_deletions`.

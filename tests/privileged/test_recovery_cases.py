@@ -19,6 +19,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/good_mirror_refused", 40),
     Case("recovery/archive_stops_during_first_snapshot", 60, TIMING_BUG),
     Case("known/full_disks_free_unarchived_deletions", 40),
+    Case("known/full_disks_free_unarchived_deletions", 40, TIMING_BUG, "--uploads"),
     Case("known/archive_with_fewer_copies", 60, TIMING_BUG),
     Case("recovery/deleted_bucket_returns_unusable", 60),
     Case("recovery/deleted_bucket_keeps_objects", 50),
