@@ -6,8 +6,9 @@
 
 **Cause.** The chunks of the replaced blob stay in the index for the download grace.
 
-**Fix.** A chunk counts as unreadable only if a version, a part or a running upload contains it. While more disks than
-the parity are lost, `status` stays unavailable until the grace ends and they are evacuated.
+**Fix.** A chunk counts as unreadable only if a version, a part or a running upload contains it. `status` at first stayed
+unavailable until the grace ended, because more failure domains than the parity had lost disks. It now draws that conclusion
+only until every shard has counted the chunks of those disks, and then reports what they found.
 
 **Cost.** One more query for each unreadable chunk.
 

@@ -45,7 +45,8 @@ pub struct OperationTimer(Mutex<TimerState>);
 struct TimerState {
     completed_count: u32,
     total_duration: Duration,
-    running_count: usize,
+    min_overlapped_duration: Option<Duration>,
+    running_count: u32,
     /// When the disk became busy, or last completed an operation. `None` while it is idle.
     progress_time: Option<Instant>,
 }
@@ -56,6 +57,9 @@ pub struct TimerReading {
     pub completed_count: u32,
     /// `None` if `completed_count` is 0.
     pub mean_duration: Option<Duration>,
+    /// The shortest of the timed operations that started while others ran, each divided by the number
+    /// of operations that it may include. These are not in `completed_count`.
+    pub min_overlapped_duration: Option<Duration>,
     /// How long the running operations have made no progress. `None` if there is none.
     pub running_duration: Option<Duration>,
 }
@@ -63,18 +67,19 @@ pub struct TimerReading {
 /// The operation ends when this is dropped.
 struct RunningOperation<'a> {
     timer: &'a OperationTimer,
-    /// `None` if another operation was running. The duration may then include that one's, so it is
-    /// not recorded.
+    /// `None` if the duration is not recorded.
     start: Option<Instant>,
+    /// The operations that were running at `start`. The duration may include theirs.
+    earlier_count: u32,
 }
 
 impl OperationTimer {
     fn start_operation(&self) -> RunningOperation<'_> {
         let mut state = lock_state(&self.0);
-        let start = (state.running_count == 0).then(Instant::now);
-        state.progress_time = start.or(state.progress_time);
+        let (start, earlier_count) = (Some(Instant::now()), state.running_count);
+        state.progress_time = state.progress_time.or(start);
         state.running_count += 1;
-        RunningOperation { timer: self, start }
+        RunningOperation { timer: self, start, earlier_count }
     }
 
     pub async fn time_operation<F: Future>(&self, operation: F) -> F::Output {
@@ -82,7 +87,7 @@ impl OperationTimer {
         operation.await
     }
 
-    /// Runs an operation whose own duration is not recorded. One that waits behind it is then not timed.
+    /// Runs an operation whose own duration is not recorded. One that waits behind it counts as overlapped.
     pub async fn track_operation<F: Future>(&self, operation: F) -> F::Output {
         let mut running = self.start_operation();
         running.start = None;
@@ -95,6 +100,7 @@ impl OperationTimer {
         TimerReading {
             completed_count,
             mean_duration: std::mem::take(&mut state.total_duration).checked_div(completed_count),
+            min_overlapped_duration: state.min_overlapped_duration.take(),
             running_duration: state.progress_time.map(|time| time.elapsed()),
         }
     }
@@ -106,9 +112,14 @@ impl Drop for RunningOperation<'_> {
         let mut state = lock_state(&self.timer.0);
         state.running_count -= 1;
         state.progress_time = (state.running_count > 0).then_some(now);
-        if let Some(start) = self.start {
+        let Some(start) = self.start else { return };
+        let duration = (now - start) / (self.earlier_count + 1);
+        if self.earlier_count == 0 {
             state.completed_count = state.completed_count.saturating_add(1);
-            state.total_duration += now - start;
+            state.total_duration += duration;
+        } else {
+            let shortest = state.min_overlapped_duration.get_or_insert(duration);
+            *shortest = duration.min(*shortest);
         }
     }
 }

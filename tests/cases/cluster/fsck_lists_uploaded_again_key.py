@@ -31,6 +31,7 @@ def find_violation():
         cluster.start_nodes(*cluster.storage_names[:3])
         time.sleep(12)
         assert cluster.run_admin("fsck", check=False).returncode == 1
+        assert cluster.get_status()["health"] == "unavailable"
         put_objects(client, "photos", bodies)
         time.sleep(40)
         assert read_objects(client, "photos", bodies) == bodies
@@ -43,7 +44,7 @@ def find_violation():
         )
         print(cluster.run_admin("remove-unreadable", "--accept-data-loss", check=False).output)
         is_intact = read_objects(client, "photos", bodies) == bodies
-        return result.returncode != 0 or not is_intact, (
+        return result.returncode != 0 or not is_intact or status["health"] == "unavailable", (
             f"40 s after the second upload all {len(bodies)} keys read back; fsck "
             f"exit_code={result.returncode}, "
             f"listed_key_count={result.output.count('key-')}, health={status['health']}; "

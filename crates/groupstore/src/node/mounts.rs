@@ -8,20 +8,37 @@ use std::{fs, io};
 const STATE_DIRECTORY: &str = "/var/lib/groupstore";
 
 #[derive(Debug, thiserror::Error)]
-#[error("it is empty and on the root file system; mount its disk, or set --allow-root-filesystem")]
+#[error(
+    "it is empty, and on the root file system or below an absent mount of /etc/fstab; mount its disk, \
+     or set --allow-root-filesystem"
+)]
 pub struct NotMounted;
 
 pub fn is_unmounted(directory: &Path) -> io::Result<bool> {
     let fstab = fs::read_to_string("/etc/fstab").unwrap_or_default();
-    Ok(directory.metadata()?.dev() == Path::new("/").metadata()?.dev()
-        && needs_mount(&directory.canonicalize()?, &fstab))
+    let directory = directory.canonicalize()?;
+    let is_on_root = directory.metadata()?.dev() == Path::new("/").metadata()?.dev();
+    Ok((is_on_root && needs_mount(&directory, &fstab))
+        || fs::read_to_string("/proc/self/mounts")
+            .is_ok_and(|mounts| lacks_listed_mount(&directory, &fstab, &mounts)))
+}
+
+/// Returns the deepest mount point above `directory`, or itself. `table` has the syntax of fstab.
+fn find_mount_point<'a>(directory: &Path, table: &'a str) -> Option<&'a Path> {
+    let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let mount_points = entries.filter_map(|line| line.split_whitespace().nth(1)).map(Path::new);
+    mount_points.filter(|mount_point| directory.starts_with(mount_point)).max()
+}
+
+/// Whether `directory` is on an outer file system, such as `/srv`, although `fstab` lists an inner one.
+fn lacks_listed_mount(directory: &Path, fstab: &str, mounts: &str) -> bool {
+    (find_mount_point(directory, fstab).zip(find_mount_point(directory, mounts)))
+        .is_some_and(|(listed, mounted)| listed > mounted)
 }
 
 fn needs_mount(directory: &Path, fstab: &str) -> bool {
-    let entries = fstab.lines().filter(|line| !line.trim_start().starts_with('#'));
-    let mut mount_points = entries.filter_map(|line| line.split_whitespace().nth(1));
     !directory.starts_with(STATE_DIRECTORY)
-        || mount_points.any(|mount_point| mount_point != "/" && directory.starts_with(mount_point))
+        || find_mount_point(directory, fstab).is_some_and(|path| path != Path::new("/"))
 }
 
 #[cfg(test)]
@@ -41,6 +58,22 @@ mod tests {
             ("/var/lib/groupstore/index", false),
         ] {
             assert_eq!(needs_mount(Path::new(directory), fstab), expected, "{directory}");
+        }
+    }
+
+    #[test]
+    fn absent_mount_is_detected_below_another_file_system() {
+        let fstab = "/dev/vda / ext4\n/dev/vdb /srv xfs\n/dev/vdc /srv/disk-1/ xfs\n/dev/vdd /srv/disk-2 xfs";
+        let mounts = "/dev/vda / ext4\n/dev/vdb /srv xfs\n/dev/vdc /srv/disk-1 xfs\n/dev/vde /srv/disk-3 xfs";
+        for (directory, expected) in [
+            ("/srv/disk-1/data", false),
+            ("/srv/disk-2", true),
+            ("/srv/disk-2/data", true),
+            ("/srv/disk-3", false),
+            ("/srv/other", false),
+        ] {
+            let is_absent = lacks_listed_mount(Path::new(directory), fstab, mounts);
+            assert_eq!(is_absent, expected, "{directory}");
         }
     }
 }

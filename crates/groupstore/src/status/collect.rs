@@ -64,8 +64,12 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     report.activity = activity;
     report.add_groups(groups);
     report.add_nodes(map, &statuses, &nodes);
-    let disk_answers =
-        DiskAnswers { nodes: &nodes, recorded_locations: &locations, index_spaces: &index_spaces };
+    let disk_answers = DiskAnswers {
+        nodes: &nodes,
+        recorded_locations: &locations,
+        index_spaces: &index_spaces,
+        are_degraded_chunks_counted: maintenance.is_count_complete,
+    };
     report.add_disks(map, &disk_answers);
     report.add_maintenance(map, maintenance);
     report.add_node_health(map, &nodes);

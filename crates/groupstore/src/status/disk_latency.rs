@@ -19,7 +19,8 @@ const OVERDUE_FACTOR: f64 = 2.5;
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Latency {
     pub seconds: f64,
-    /// Whether `seconds` is the age of an operation that has not returned.
+    /// Whether `seconds` is the age of an operation that has not returned, or its share of several
+    /// that overlapped.
     pub is_lower_bound: bool,
 }
 
@@ -42,6 +43,7 @@ impl LatencyWindow {
         let known_seconds = mean_seconds.or(last_exact.map(|latency| latency.seconds));
         let running_seconds = (reading.running_duration)
             .filter(|duration| *duration >= MEASUREMENT_INTERVAL)
+            .or(reading.min_overlapped_duration.filter(|_| mean_seconds.is_none()))
             .map(|duration| duration.as_secs_f64());
         let latency = match (running_seconds, mean_seconds) {
             (Some(seconds), _) if seconds > OVERDUE_FACTOR * known_seconds.unwrap_or(0.0) => {
@@ -74,6 +76,10 @@ impl LatencyWindow {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::{OptionFuture, join};
+    use groupstore_runtime::disk_meter::OperationTimer;
+    use tokio::time::sleep;
+
     use super::*;
 
     /// Returns the distinct reports while operations with `durations_ms` run one after another.
@@ -86,7 +92,7 @@ mod tests {
                 ..TimerReading::default()
             });
             let mean_duration = Some(Duration::from_millis(duration_ms));
-            let end = TimerReading { completed_count: 1, mean_duration, running_duration: None };
+            let end = TimerReading { completed_count: 1, mean_duration, ..TimerReading::default() };
             for reading in running.chain([end]) {
                 window.add_reading(reading);
                 reports.extend(window.get_latency().map(|latency| latency.to_string()));
@@ -106,6 +112,22 @@ mod tests {
     fn slow_disk_that_hangs_is_a_lower_bound_again() {
         let expected = ["2.0 s", "at least 8.0 s", "9.0 s"];
         assert_eq!(list_reports(&[2000, 2000, 9000]), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn disk_that_slows_down_during_background_syncs_is_reported() {
+        let (timer, mut window) = (OperationTimer::default(), LatencyWindow::default());
+        for (duration_ms, has_background_sync, expected) in
+            [(10, false, "10 ms"), (20, true, "10 ms"), (900, true, "at least 450 ms")]
+        {
+            for _ in 0..MEASUREMENT_COUNT {
+                let run_sync = || sleep(Duration::from_millis(duration_ms));
+                let background = has_background_sync.then(|| timer.track_operation(run_sync()));
+                join(OptionFuture::from(background), timer.time_operation(run_sync())).await;
+                window.add_reading(timer.take_reading());
+            }
+            assert_eq!(window.get_latency().unwrap().to_string(), expected);
+        }
     }
 
     #[test]

@@ -61,6 +61,8 @@ pub struct DiskAnswers<'a> {
     pub nodes: &'a BTreeMap<NodeId, NodeHealth>,
     pub recorded_locations: &'a BTreeMap<NodeId, DiskLocations>,
     pub index_spaces: &'a IndexSpaces,
+    /// Whether every failed disk is lost, and each shard has counted the chunks that this affects.
+    pub are_degraded_chunks_counted: bool,
 }
 
 fn is_space_low(space: DiskSpace) -> bool {
@@ -191,7 +193,7 @@ impl ClusterReport {
                 node.index_space = answers.index_spaces.0.get(&node.node_id).copied();
             }
         }
-        self.add_redundancy(map);
+        self.add_redundancy(map, answers.are_degraded_chunks_counted);
         for (condition, title) in [
             (DiskCondition::Failed, "failed disks"),
             (DiskCondition::Lost, "lost disks under repair"),
@@ -205,7 +207,7 @@ impl ClusterReport {
         self.add_index_space(map, answers.index_spaces);
     }
 
-    fn add_redundancy(&mut self, map: &ClusterMap) {
+    fn add_redundancy(&mut self, map: &ClusterMap, are_degraded_chunks_counted: bool) {
         use DiskCondition::{Failed, Lost, Unreachable};
         let parity_count = usize::from(map.settings.parity_count);
         let failed_disks = self.list_disks().filter(|(_, disk)| {
@@ -214,7 +216,8 @@ impl ClusterReport {
         let failed_domains = failed_disks.map(|(node, _)| node.descriptor.get_failure_domain());
         let failed_count = BTreeSet::from_iter(failed_domains).len();
         self.tolerated_storage_failures = parity_count.saturating_sub(failed_count);
-        if failed_count > parity_count {
+        // A complete count reports the unreadable chunks itself.
+        if failed_count > parity_count && !are_degraded_chunks_counted {
             let consequence = "so some objects may be unreadable";
             self.add_problem(
                 Health::Unavailable,
