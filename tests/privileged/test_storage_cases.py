@@ -1,6 +1,6 @@
 """Runs the cases of storage disks and maintenance."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -20,7 +20,10 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("storage/hung_disk_blocks_passes", 60),
     Case("operations/scrub_succeeds_with_lost_disk", 60),
     Case("storage/remove_unreadable_says_readable", 8),
-    Case("storage/dead_data_not_counted", 60, TIMING_BUG),
+    Case("storage/dead_data_not_counted", 40),
+    Case("storage/dead_data_not_counted", 40, flags="--long-keys"),
+    Case("storage/dead_data_not_counted", 20, flags="--restart"),
+    Case("storage/dead_data_not_counted", 20, flags="--kill"),
     Case("cluster/fsck_on_slow_disks", 60),
     Case("cluster/fsck_lists_uploaded_again_key", 60),
     Case("storage/rack_labels_added_together", 45),

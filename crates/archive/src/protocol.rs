@@ -111,14 +111,14 @@ pub fn add_read_handler<S: Send + Sync + 'static, F>(
 ) where
     F: Future<Output = io::Result<Bytes>> + Send + 'static,
 {
-    router.add_handler(move |request: Request<ReadFile>, responder: Responder<ReadFile>| {
+    router.add_task_handler(move |request: Request<ReadFile>, responder: Responder<ReadFile>| {
         let read = read_file(server.clone(), request.message);
-        tokio::spawn(async move {
+        async move {
             match read.await {
                 Ok(bytes) => responder.respond_with_payload(&Ok(()), bytes.into()),
                 Err(error) => responder.respond(&Err(error.into())),
             }
-        });
+        }
     });
 }
 

@@ -54,6 +54,9 @@ impl GroupReleases {
     }
 }
 
+/// The record prefix and a header with a short key. A release states this plus the payload's length.
+pub const TYPICAL_HEAD_LENGTH: u32 = 96;
+
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct DeadRecord {
     pub offset: u64,

@@ -105,12 +105,14 @@ fn add_handlers(router: &mut Router, state: &(Arc<Context>, DiskWorkers)) {
     router.add_async_handler(
         state,
         |(context, workers), request: Request<ReportReleases>| async move {
-            let mut fences = BTreeMap::new();
+            let (mut fences, mut saves) = (BTreeMap::new(), Vec::new());
             for (disk_id, releases) in request.message.0 {
                 if let Some(worker) = workers.get(&disk_id) {
                     fences.insert(disk_id, worker.add_releases(&context, releases));
+                    saves.push(worker.clone().save_releases(context.clone()));
                 }
             }
+            join_all(saves).await;
             fences
         },
     );

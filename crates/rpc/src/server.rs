@@ -181,15 +181,26 @@ impl Router {
         F: Future<Output = M::Response> + Send + 'static,
     {
         let state = state.clone();
+        self.add_task_handler(move |request, responder: Responder<M>| {
+            let response = handler(state.clone(), request);
+            let response = TraceId::enter_scope(responder.0.trace_id, response);
+            async move { responder.respond(&response.await) }
+        });
+    }
+
+    /// Like [`Self::add_async_handler`], but the task responds itself, so it can send a payload.
+    pub fn add_task_handler<M: Method, F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        handler: impl Fn(Request<M>, Responder<M>) -> F + Send + Sync + 'static,
+    ) {
         let permits = Arc::new(Semaphore::new(MAX_TASKS_PER_METHOD));
         self.add_handler(move |request, mut responder: Responder<M>| {
             let Ok(permit) = permits.clone().try_acquire_owned() else {
                 return responder.0.send_failure("too many concurrent requests");
             };
-            let response =
-                TraceId::enter_scope(responder.0.trace_id, handler(state.clone(), request));
+            let task = handler(request, responder);
             tokio::spawn(async move {
-                responder.respond(&response.await);
+                task.await;
                 drop(permit);
             });
         });

@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use groupstore_rpc::{Client, ClusterSecret, Lane, Method, Request, Router, RpcError};
 use groupstore_runtime::Environment;
 use groupstore_types::Payload;
@@ -112,4 +114,36 @@ async fn calls_beyond_the_limit_of_a_connection_are_refused() {
     }
     let result = client.call(&address, &Probe::Echo(0), get_deadline()).await;
     assert!(matches!(result, Err(RpcError::QueueFull { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn task_handler_refuses_the_requests_beyond_its_task_limit() {
+    const MAX_TASK_COUNT: usize = 4096;
+    let environment = Environment::new_production();
+    let secret = ClusterSecret::generate(&environment);
+    let listener = environment.network.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.get_local_address().unwrap();
+    let (unblock_sender, unblock_receiver) = tokio::sync::watch::channel(false);
+    let mut router = Router::default();
+    router.add_task_handler(move |_: Request<Probe>, responder| {
+        let mut receiver = unblock_receiver.clone();
+        async move {
+            receiver.wait_for(|is_unblocked| *is_unblocked).await.unwrap();
+            responder.respond(&0)
+        }
+    });
+    tokio::spawn(router.serve(listener, environment.clone(), secret.clone()));
+    let client = Client::new(environment, secret);
+    let call = || client.call(&address, &Probe::Ignore, get_deadline());
+    // Few calls may wait for a handshake.
+    unblock_sender.send_replace(true);
+    call().await.unwrap();
+    unblock_sender.send_replace(false);
+
+    let mut calls = FuturesUnordered::from_iter((0..=MAX_TASK_COUNT).map(|_| call()));
+    let result = calls.next().await.unwrap();
+    assert!(matches!(result, Err(RpcError::Failed { .. })), "{result:?}");
+    unblock_sender.send_replace(true);
+    assert!(calls.all(async |result| result.is_ok()).await);
+    call().await.unwrap();
 }

@@ -21,6 +21,7 @@ use groupstore_maintenance::{
     bind_directory, detect_domain_change, fetch_recovery_id, start_maintenance,
 };
 use groupstore_rpc::Router;
+use groupstore_runtime::Environment;
 use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers, probe_disk};
 use groupstore_types::NodeId;
 use tokio::time::timeout;
@@ -30,6 +31,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct StorageNode {
     workers: DiskWorkers,
+    environment: Environment,
 }
 
 impl StorageNode {
@@ -40,8 +42,9 @@ impl StorageNode {
 
     /// Stops acknowledging appends and records that on each disk. The caller then exits.
     pub async fn shut_down(self) {
+        let now_ms = self.environment.system.get_unix_time_ms();
         let shutdowns = self.workers.iter().map(async |(disk_id, worker)| {
-            let result = timeout(SHUTDOWN_TIMEOUT, worker.record_shutdown()).await;
+            let result = timeout(SHUTDOWN_TIMEOUT, worker.record_shutdown(now_ms)).await;
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 tracing::warn!(%disk_id, %error, "cannot record the shutdown; the next start scans the index");
             }
@@ -203,5 +206,5 @@ pub async fn start_storage_node(
     tokio::spawn(run_erasure_worker(controller.clone(), maps.clone(), node_id));
     start_maintenance(controller, maps, node_id, index_id, workers.clone(), options, router);
     add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
-    Ok(StorageNode { workers })
+    Ok(StorageNode { workers, environment: controller.rpc_client().environment().clone() })
 }

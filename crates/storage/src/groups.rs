@@ -16,7 +16,7 @@ use groupstore_types::GroupId;
 use crate::list_store::remove_if_present;
 use crate::packed::{is_packed, open_any_format};
 use crate::packing::write_packed_file;
-use crate::record_list::RecordList;
+use crate::record_list::{RecordList, SmallRecordSizes};
 use crate::scanner::is_covered;
 use crate::unreadable::{FileUse, MaskedFile};
 use crate::volume::format_group_name;
@@ -76,6 +76,17 @@ impl Volume {
         let length = file.get_length().await?;
         let allocated_bytes = file.get_allocated_bytes().await?;
         Ok(GroupStatus { group_id, length, allocated_bytes })
+    }
+
+    /// Reads no record.
+    pub async fn sum_small_records(&self, group_id: GroupId) -> io::Result<SmallRecordSizes> {
+        let mut sizes = self.lists.sum_small_records(group_id).await?;
+        if group_id < self.get_min_open_group_id()
+            && is_packed(&*self.disk.open_file(&format_group_name(group_id)).await?).await?
+        {
+            sizes.padding_bytes = 0;
+        }
+        Ok(sizes)
     }
 
     /// Returns the last group with any bytes, up to `max_incarnation`. Opens no earlier group.

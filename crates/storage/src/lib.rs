@@ -25,6 +25,7 @@ pub use groupstore_commit_log::{AppendError, MIN_ALIGNED_LENGTH, Priority, ScanM
 pub use health::probe_disk;
 pub use options::VolumeOptions;
 pub use packed::GRANULE_LENGTH;
+pub use record_list::SmallRecordSizes;
 pub use scanner::{GroupEntry, GroupScanner, ScannedFragment};
 pub use service::add_storage_handlers;
 pub use space::AppendPurpose;

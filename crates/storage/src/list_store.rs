@@ -15,7 +15,7 @@ use groupstore_types::GroupId;
 use parking_lot::Mutex;
 
 use crate::GROUP_FILE_EXTENSION;
-use crate::record_list::{ExtentTable, ListBuilder, RecordList};
+use crate::record_list::{ExtentTable, ListBuilder, RecordList, SmallRecordSizes};
 
 const LIST_FILE_EXTENSION: &str = "list";
 
@@ -137,6 +137,21 @@ impl ListStore {
         let name = format_list_name(group_id);
         let read = async { ExtentTable::read(&*self.disk.open_file(&name).await?, group_id).await };
         ignore_lost_list(read.await)
+    }
+
+    /// Also covers the open group. A group without a list has no listed record.
+    pub async fn sum_small_records(&self, group_id: GroupId) -> io::Result<SmallRecordSizes> {
+        let unwritten_sizes = {
+            // A list that is being written is neither in memory nor in its file.
+            let _guard = self.write_lock.lock().await;
+            let unwritten = self.unwritten.lock();
+            let list = unwritten.lists.iter().find(|list| list.group_id == group_id);
+            list.map(|list| list.builder.sum_small_records())
+        };
+        match unwritten_sizes {
+            Some(sizes) => Ok(sizes),
+            None => Ok(self.read_table(group_id).await?.unwrap_or_default().sum_small_records()),
+        }
     }
 
     pub async fn read_list(&self, group_id: GroupId) -> io::Result<Option<RecordList>> {

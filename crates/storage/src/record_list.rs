@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use groupstore_commit_log::{DiskFile, find_head_length};
+use groupstore_commit_log::{BLOCK_LENGTH, DiskFile, MIN_ALIGNED_LENGTH, find_head_length};
 use groupstore_types::{GroupId, compute_crc};
 
 const TAG: &[u8; 4] = b"GRL\x01";
@@ -20,6 +20,33 @@ const HEADER_LENGTH: usize = 28;
 /// A record's offset (8) and the length of its extent (4).
 const TABLE_ENTRY_LENGTH: usize = 12;
 const CRC_LENGTH: usize = 4;
+
+/// The sums over a group's listed records that are shorter than [`MIN_ALIGNED_LENGTH`].
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct SmallRecordSizes {
+    pub record_count: u64,
+    /// Assumes that their heads have the mean length of the group's heads.
+    pub payload_bytes: u64,
+    pub extent_bytes: u64,
+    /// The zeros that follow them within their blocks. A packed group has none.
+    pub padding_bytes: u64,
+}
+
+fn sum_small_records(entries: &[u8], heads_length: usize) -> SmallRecordSizes {
+    let (entries, _) = entries.as_chunks::<TABLE_ENTRY_LENGTH>();
+    let mut extents = entries.iter().map(|entry| decode_extent(entry)).peekable();
+    let mut sizes = SmallRecordSizes::default();
+    while let Some(Range { start, end }) = extents.next() {
+        if end - start < MIN_ALIGNED_LENGTH as u64 {
+            let next_start = extents.peek().map_or(end, |next| next.start);
+            sizes.record_count += 1;
+            sizes.extent_bytes += end - start;
+            sizes.padding_bytes += next_start.clamp(end, end.next_multiple_of(BLOCK_LENGTH)) - end;
+        }
+    }
+    let head_bytes = heads_length as u64 * sizes.record_count / entries.len().max(1) as u64;
+    SmallRecordSizes { payload_bytes: sizes.extent_bytes.saturating_sub(head_bytes), ..sizes }
+}
 
 /// A list that is being built, in ascending order of offsets.
 #[derive(Default)]
@@ -39,6 +66,10 @@ impl ListBuilder {
 
     pub fn count_bytes(&self) -> usize {
         self.table.len() + self.heads.len()
+    }
+
+    pub fn sum_small_records(&self) -> SmallRecordSizes {
+        sum_small_records(&self.table, self.heads.len())
     }
 
     pub fn encode(self, group_id: GroupId) -> Vec<Bytes> {
@@ -99,6 +130,10 @@ impl ExtentTable {
         let section = read_section(file, 0, HEADER_LENGTH + table_length).await?;
         let entries = section.map(|section| section.slice(HEADER_LENGTH..));
         Ok(entries.map(|entries| Self { end_offset, entries, heads_length }))
+    }
+
+    pub fn sum_small_records(&self) -> SmallRecordSizes {
+        sum_small_records(&self.entries, self.heads_length)
     }
 
     pub fn find_extent(&self, offset: u64) -> Option<Range<u64>> {

@@ -1,13 +1,14 @@
 """All objects of a cluster are deleted.
 
-Expected: within 45 s the disks free the space, or `status` reports a backlog. Default trigger: the
-objects have 200 bytes. With `--restart` they have 200 KiB, and the storage nodes get SIGTERM 1 s
-after the deletion and are started again. `--control` has neither trigger.
+Expected: within 45 s the disks free the space. Default trigger: the objects have 200 bytes. With
+`--long-keys` their keys have 1,000 bytes, and the groups have the default size. With `--restart` or
+`--kill` they have 200 KiB, and the storage nodes get SIGTERM or SIGKILL once they have counted the
+deletions, and are started again. `--control` has no trigger.
 """
 
+import contextlib
 import signal
 import sys
-import time
 
 from disks import (
     BUCKET,
@@ -17,44 +18,58 @@ from disks import (
     put_objects,
     run_case,
 )
-from support import KIB, Cluster
+from support import KIB, Cluster, wait_until
 
-HAS_RESTART = "--restart" in sys.argv and not IS_CONTROL
+HAS_RESTART = bool({"--restart", "--kill"} & set(sys.argv)) and not IS_CONTROL
 SIZE, OBJECT_COUNT = (200 * KIB, 600) if HAS_RESTART or IS_CONTROL else (200, 8000)
+if "--restart" in sys.argv:
+    # So few releases are saved only by the shutdown.
+    OBJECT_COUNT = 15
+KEY_LENGTH = 1000 if "--long-keys" in sys.argv else 0
 
 
 def check_behaviour(directory, stack):
     mount_storage_disks(directory, stack, 3)
     flags = ["--shards=4", "--storage-nodes=3"]
-    flags += [] if "--restart" in sys.argv else ["--storage-args=--group-size 4MiB"]
+    flags += [] if HAS_RESTART or KEY_LENGTH else ["--storage-args=--group-size 4MiB"]
     cluster = stack.enter_context(Cluster(directory / "cluster", *flags))
     client = create_retrying_client(cluster)
     client.create_bucket(Bucket=BUCKET)
-    objects = [{"Key": f"object/{index}"} for index in range(OBJECT_COUNT)]
+    objects = [{"Key": f"object/{index}".ljust(KEY_LENGTH, "k")} for index in range(OBJECT_COUNT)]
     put_objects(client, [entry["Key"] for entry in objects], SIZE)
 
     def sum_allocated_kib():
-        return sum(
-            path.stat().st_blocks // 2 for path in cluster.directory.glob("storage-*/*.group")
-        )
+        total_kib = 0
+        for path in cluster.directory.glob("storage-*/*.group"):
+            with contextlib.suppress(FileNotFoundError):
+                total_kib += path.stat().st_blocks // 2
+        return total_kib
+
+    def sum_dead_kib():
+        disks = cluster.get_status()["maintenance"]["disks"].values()
+        return sum(disk["dead_bytes"] for disk in disks) // KIB
 
     initial_kib = sum_allocated_kib()
+    if HAS_RESTART:
+        # Otherwise the disks might free the bytes before they stop.
+        cluster.run_command("admin", "hold-reclamation").check_returncode()
     for start in range(0, OBJECT_COUNT, 1000):
         client.delete_objects(Bucket=BUCKET, Delete={"Objects": objects[start : start + 1000]})
     assert client.list_objects_v2(Bucket=BUCKET)["KeyCount"] == 0
     if HAS_RESTART:
-        time.sleep(1)
+        wait_until(lambda: sum_dead_kib() >= 3 * OBJECT_COUNT * SIZE // KIB)
         for node in cluster.list_nodes("storage"):
-            cluster.stop_node(node, signal.SIGTERM)
+            cluster.stop_node(node, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
             cluster.start_node(node)
-    time.sleep(45)
-    status, final_kib = cluster.get_status(), sum_allocated_kib()
-    dead_kib = sum(disk["dead_bytes"] for disk in status["maintenance"]["disks"].values()) // KIB
+        wait_until(lambda: cluster.run_command("admin", "release-reclamation").returncode == 0)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: sum_allocated_kib() <= initial_kib * 0.4, 45)
+    final_kib = sum_allocated_kib()
     message = (
         f"no object is left; groups take {final_kib} of formerly {initial_kib} KiB; "
-        f"health={status['health']}, dead_bytes={dead_kib} KiB"
+        f"dead_bytes={sum_dead_kib()} KiB"
     )
-    return final_kib <= initial_kib * 0.4 or status["health"] != "healthy", message
+    return final_kib <= initial_kib * 0.4, message
 
 
 run_case(check_behaviour)

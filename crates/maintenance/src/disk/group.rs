@@ -4,6 +4,8 @@ use groupstore_storage::ScanMode;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::overhead::SmallRecordOverhead;
+
 /// The fixed cost of one collection, in bytes that it could process instead.
 const JOB_COST_BYTES: u64 = 1 << 20;
 
@@ -50,6 +52,9 @@ pub struct Group {
     pub small_records: DeadList,
     /// The dead bytes that the running job has taken over, if there is one.
     pub running_bytes: Option<u64>,
+    pub overhead: SmallRecordOverhead,
+    /// Whether no append or job has changed the group since `overhead` was measured.
+    pub is_overhead_current: bool,
     pub allocated_bytes: u64,
     /// The greatest length that the file has had. Packing shortens the file.
     pub max_length: u64,
@@ -100,10 +105,12 @@ pub enum Queue {
     AwaitingVerification,
     Retry,
     Failing,
+    /// The groups whose `overhead` is needed and not current, by their dead bytes.
+    Unmeasured,
 }
 
 impl Queue {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Punch,
         Self::Copy,
         Self::MostlyDead,
@@ -118,6 +125,7 @@ impl Queue {
         Self::AwaitingVerification,
         Self::Retry,
         Self::Failing,
+        Self::Unmeasured,
     ];
 }
 
@@ -130,8 +138,14 @@ impl Group {
         self.large_records.byte_count + self.small_records.byte_count
     }
 
+    /// The dead bytes that only a scan or a copy frees, with their padding and their long keys.
+    fn get_unpunchable_bytes(&self) -> u64 {
+        let released_bytes = self.saved.unlisted_bytes + self.small_records.byte_count;
+        released_bytes + self.overhead.compute_share(released_bytes)
+    }
+
     pub fn get_dead_bytes(&self) -> u64 {
-        let byte_count = self.saved.unlisted_bytes + self.get_listed_bytes();
+        let byte_count = self.get_unpunchable_bytes() + self.large_records.byte_count;
         (byte_count + self.running_bytes.unwrap_or(0)).min(self.allocated_bytes)
     }
 
@@ -159,7 +173,7 @@ impl Group {
 
     /// The bytes that only a scan or a copy frees, per million that it costs.
     pub fn compute_copy_benefit(&self) -> u64 {
-        let freed_bytes = self.saved.unlisted_bytes + self.small_records.byte_count;
+        let freed_bytes = self.get_unpunchable_bytes();
         freed_bytes.min(self.allocated_bytes) * 1_000_000 / (JOB_COST_BYTES + self.allocated_bytes)
     }
 
@@ -174,6 +188,8 @@ impl Group {
             Queue::RequestedErasure => (self.erasure_request_number)
                 .map(|_| u64::from(!self.is_idle() || self.awaits_verification)),
             _ if !self.is_idle() => None,
+            Queue::Unmeasured => Some(self.get_unpunchable_bytes())
+                .filter(|byte_count| *byte_count > 0 && !self.is_overhead_current),
             Queue::Erasure => Some(saved.collected_unix_ms),
             Queue::AwaitingVerification => self.awaits_verification.then_some(0),
             Queue::Scrub | Queue::Requested | Queue::Uncollected if self.awaits_verification => {

@@ -6,6 +6,7 @@ mod deferral;
 mod group;
 mod job;
 mod liveness;
+mod overhead;
 mod policy;
 mod ranking;
 mod reader;
@@ -13,6 +14,7 @@ mod rebalance;
 mod recovery;
 mod relocate;
 mod restart;
+mod saving;
 mod scan_result;
 mod scheduler;
 mod table;
@@ -25,7 +27,7 @@ use std::time::Duration;
 
 pub use deferral::DeferredRecords;
 use groupstore_archive::{ArchiveBarrier, FloorRecorder};
-use groupstore_commit_log::{read_state_file, write_state_file};
+use groupstore_commit_log::read_state_file;
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
@@ -48,7 +50,6 @@ use crate::shard::compute_proof_delay;
 
 const TABLE_FILE_NAME: &str = "maintenance";
 const GROUPS_PER_PAGE: usize = 1024;
-const POLLS_PER_SAVE: u32 = 240;
 /// Each of the two lists of dead records has one entry per this many bytes of `max_read_bytes`. An
 /// entry takes up to 16 bytes with its spare capacity, so the lists take half of that limit.
 const READ_BYTES_PER_LISTED_RECORD: usize = 64;
@@ -68,6 +69,9 @@ pub struct DiskWorker {
     max_group_bytes: u64,
     table: Mutex<GroupTable>,
     save_at: Mutex<Instant>,
+    saving_lock: tokio::sync::Mutex<()>,
+    /// Held during the save that reports of releases wait for.
+    release_saving_lock: Arc<tokio::sync::Mutex<()>>,
     space: Mutex<DiskSpace>,
     /// The groups that may have lost records while the node was stopped.
     restart_suspects: Option<Range<GroupId>>,
@@ -137,6 +141,8 @@ impl DiskWorker {
             max_group_bytes: options.max_group_bytes,
             table: Mutex::new(table),
             save_at: Mutex::new(Instant::now()),
+            saving_lock: Default::default(),
+            release_saving_lock: Arc::default(),
             space: Mutex::default(),
             erasure_lock: Default::default(),
             freeing_lock: Default::default(),
@@ -277,13 +283,14 @@ impl DiskWorker {
         self.table.lock().reported_incarnation == self.volume.get_min_open_group_id().incarnation
     }
 
-    /// Writes the marker that lets the next start skip its scan of the index. Does nothing while
-    /// the scan for this start has not been requested.
-    pub async fn record_shutdown(&self) -> io::Result<()> {
-        if !self.is_restart_reported() {
-            return Ok(());
+    /// Saves the table, and writes the marker that lets the next start skip its scan of the index.
+    /// Omits the marker while the scan for this start has not been requested.
+    pub async fn record_shutdown(&self, unix_time_ms: u64) -> io::Result<()> {
+        if self.is_restart_reported() {
+            restart::write_shutdown_marker(&self.volume).await?;
         }
-        restart::write_shutdown_marker(&self.volume).await
+        self.write_table(unix_time_ms).await;
+        Ok(())
     }
 
     pub(crate) async fn run(self: Arc<Self>, context: Arc<Context>) {
@@ -296,6 +303,7 @@ impl DiskWorker {
             if Instant::now() >= *self.save_at.lock() {
                 self.save_table(&context).await;
             }
+            self.measure_overheads().await;
             self.limit_appends(&context);
             match self.get_recovery_phase() {
                 RecoveryPhase::Finished => {
@@ -394,18 +402,5 @@ impl DiskWorker {
             *request_id = Some(request.request_id);
         }
         !self.table.lock().has_requested_erasure()
-    }
-
-    fn schedule_save(&self) {
-        *self.save_at.lock() = Instant::now();
-    }
-
-    async fn save_table(&self, context: &Context) {
-        *self.save_at.lock() = Instant::now() + context.options.poll_interval * POLLS_PER_SAVE;
-        let mut saved = self.lock_table(context).start_saving(context.get_unix_time_ms());
-        self.visit_groups(|table, group_id| table.save_group(group_id, &mut saved)).await;
-        if let Err(error) = write_state_file(&*self.volume.disk(), TABLE_FILE_NAME, &saved).await {
-            warn_rate_limited!(disk_id = self.volume.disk_id().0, %error, "cannot save the group table");
-        }
     }
 }

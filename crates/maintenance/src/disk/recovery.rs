@@ -15,9 +15,10 @@ use groupstore_types::{Chunk, GroupId, Layout, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::DiskWorker;
 use super::reader::BatchReader;
+use super::saving::POLLS_PER_SAVE;
 use super::table::compute_fence;
-use super::{DiskWorker, POLLS_PER_SAVE};
 use crate::context::Context;
 use crate::error::{MaintenanceError, Result};
 use crate::index::SCAN_DELAY_PER_ROW;

@@ -12,7 +12,11 @@ use groupstore_storage::Volume;
 use groupstore_types::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::table::compute_fence;
+
 const MARKER_FILE_NAME: &str = "shutdown";
+/// Holds the incarnation of the last shutdown, and the IDs of the groups that existed then.
+const GROUP_IDS_FILE_NAME: &str = "shutdown-groups";
 
 #[derive(Serialize, Deserialize)]
 struct ShutdownMarker {
@@ -40,6 +44,8 @@ pub async fn write_shutdown_marker(volume: &Volume) -> io::Result<()> {
     volume.stop_acknowledgements();
     volume.write_record_lists().await;
     let incarnation = volume.get_min_open_group_id().incarnation;
+    let group_ids = (incarnation, volume.list_group_ids().await?);
+    write_state_file(&*volume.disk(), GROUP_IDS_FILE_NAME, &group_ids).await?;
     let marker = ShutdownMarker { incarnation, end: find_end(volume, incarnation).await? };
     write_state_file(&*volume.disk(), MARKER_FILE_NAME, &marker).await
 }
@@ -56,6 +62,22 @@ async fn matches_marker(volume: &Volume, marker: &ShutdownMarker) -> io::Result<
     Ok(is_previous_complete && find_end(volume, marker.incarnation).await? >= marker.end)
 }
 
+/// Returns a range with every group whose file has disappeared since the shutdown of `incarnation`.
+async fn find_missing_groups(
+    volume: &Volume,
+    incarnation: u32,
+) -> io::Result<Option<Range<GroupId>>> {
+    let saved =
+        read_state_file::<(u32, Vec<GroupId>)>(&*volume.disk(), GROUP_IDS_FILE_NAME).await?;
+    // Releases before format 5 did not write the file.
+    let Some((_, mut group_ids)) = saved.filter(|saved| saved.0 == incarnation) else {
+        return Ok(None);
+    };
+    let existing_ids = volume.list_group_ids().await?;
+    group_ids.retain(|group_id| existing_ids.binary_search(group_id).is_err());
+    Ok((group_ids.first().zip(group_ids.last())).map(|(first, last)| *first..compute_fence(*last)))
+}
+
 /// A rollback to a snapshot removes a suffix of the disk's records. A file-by-file copy can also lack
 /// the end of one earlier group, because the next file is created while that one is open. So at each
 /// start after `reported_incarnation`, the loss began no earlier than the group before the last
@@ -67,17 +89,16 @@ pub async fn find_suspects(
 ) -> Option<Range<GroupId>> {
     // An unreadable marker or group only costs a scan.
     let marker = read_state_file::<ShutdownMarker>(&*volume.disk(), MARKER_FILE_NAME).await;
+    let missing_groups = (find_missing_groups(volume, incarnation - 1).await)
+        .unwrap_or(Some(GroupId::default()..GroupId { incarnation, sequence: 0 }));
     if let Ok(Some(marker)) = marker
         && marker.incarnation == incarnation - 1
         && matches_marker(volume, &marker).await.unwrap_or(false)
     {
-        return None;
+        return missing_groups;
     }
     let end = find_end(volume, reported_incarnation.min(incarnation - 1)).await;
-    (incarnation > 1).then_some(
-        get_previous_group_id(end.unwrap_or_default().group_id)..GroupId {
-            incarnation,
-            sequence: 0,
-        },
-    )
+    let start = get_previous_group_id(end.unwrap_or_default().group_id);
+    let start = missing_groups.map_or(start, |groups| groups.start.min(start));
+    (incarnation > 1).then_some(start..GroupId { incarnation, sequence: 0 })
 }

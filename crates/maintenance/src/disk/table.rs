@@ -40,6 +40,8 @@ pub struct GroupTable {
     pub gap_count: u64,
     /// Since when the dead bytes have been far above their limit.
     pub backlog_since: Option<Instant>,
+    /// The dead bytes that releases have added since the last save.
+    pub unsaved_dead_bytes: u64,
     request_count: u64,
     /// Every group below this one has been sealed for the fence delay.
     fenceable_group_id: GroupId,
@@ -78,6 +80,7 @@ impl GroupTable {
             max_listed_count,
             gap_count: 0,
             backlog_since: None,
+            unsaved_dead_bytes: 0,
             request_count: 0,
             fenceable_group_id: GroupId::default(),
         }
@@ -102,6 +105,7 @@ impl GroupTable {
         let is_sealed = status.group_id < self.min_open_group_id;
         self.groups.update_group(status.group_id, |group| {
             group.allocated_bytes = status.allocated_bytes;
+            group.is_overhead_current &= status.length <= group.max_length;
             group.max_length = group.max_length.max(status.length);
             group.sealed_at = group.sealed_at.or(is_sealed.then(Instant::now));
         });
@@ -136,6 +140,7 @@ impl GroupTable {
         let [can_list_large, can_list_small] = [Total::LargeRecords, Total::SmallRecords]
             .map(|total| self.groups.get_total(total) < self.max_listed_count);
         self.groups.update_group(group_id, |group| {
+            let previous_bytes = group.saved.unlisted_bytes + group.get_listed_bytes();
             let mut unlisted_bytes = (group.saved.unlisted_bytes + releases.unproven_bytes)
                 .saturating_sub(releases.confirmed_bytes);
             for DeadRecord { offset, length } in releases.dead_records {
@@ -159,6 +164,9 @@ impl GroupTable {
                 group.confirmed_at = Some(Instant::now());
             }
             group.saved.unlisted_bytes = unlisted_bytes;
+            let added_bytes =
+                (unlisted_bytes + group.get_listed_bytes()).saturating_sub(previous_bytes);
+            self.unsaved_dead_bytes += added_bytes + group.overhead.compute_share(added_bytes);
             group.has_unerased_release = true;
             group.released_at = Some(Instant::now());
             group.first_released_at = group.first_released_at.or(group.released_at);
@@ -283,6 +291,10 @@ impl GroupTable {
         self.groups.update_group(job.group_id, |group| {
             group.allocated_bytes = status.allocated_bytes;
             group.running_bytes = None;
+            // Sealing and punching leave the small records in place.
+            if !matches!(job.purpose, Purpose::Seal | Purpose::Punch) {
+                (group.overhead, group.is_overhead_current) = Default::default();
+            }
             group.error = None;
             group.failure_count = 0;
             // An empty group stays open.

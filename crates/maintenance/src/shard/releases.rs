@@ -23,11 +23,9 @@ use crate::MaintenanceOptions;
 use crate::context::Context;
 use crate::error::Result;
 use crate::outbox::Ticket;
-use crate::protocol::{DeadRecord, DiskReleases};
+use crate::protocol::{DeadRecord, DiskReleases, TYPICAL_HEAD_LENGTH};
 use crate::status::list_up_storage_nodes;
 
-/// The record prefix and a header with a short key.
-const TYPICAL_HEAD_LENGTH: u32 = 96;
 /// Past either limit a release stays unproven, and each of its disks looks the record up. A chunk
 /// takes about 250 bytes, and the forwarders of one node share the first limit.
 const MAX_UNPROVEN_CHUNKS_PER_NODE: usize = 96 << 10;
