@@ -32,7 +32,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("storage/scrub_reads_cached_archive", 30),
     Case("recovery/rack_labels_leave_archive", 45),
     Case("storage/dead_disk_blocks_erasure", 50),
-    Case("known/disk_id_issued_twice", 60, TIMING_BUG),
+    Case("known/disk_id_issued_twice", 60),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -12,6 +12,8 @@ use crate::{ClusterMap, DiskEntry, DiskReport, DiskState, NodeDescriptor, NodeEn
 
 /// How many identifiers a restore assumes were issued after its backup.
 const RECOVERY_ID_MARGIN: u32 = 4096;
+/// Half of a restore's range of IDs.
+const DISK_ID_OFFSET_COUNT: u32 = 1 << 23;
 const RECOVERY_VERSION_MARGIN: u64 = 1 << 20;
 
 /// Exists once the cluster is initialized.
@@ -84,6 +86,13 @@ impl Counters {
         }
         self.map_version =
             (self.map_version + RECOVERY_VERSION_MARGIN).max(u64::from(id_floor) << 16);
+    }
+
+    /// Two restores from one copy of the secret get the same range of IDs, and cannot know of each
+    /// other. Each has new index nodes, so their random IDs select where its disk IDs start.
+    pub fn offset_disk_ids(&mut self, index_node_ids: impl Iterator<Item = NodeId>) {
+        let seed = index_node_ids.fold(0, |sum: u64, node_id| sum.wrapping_add(node_id.0));
+        self.last_disk_id = self.last_disk_id.saturating_add(seed as u32 % DISK_ID_OFFSET_COUNT);
     }
 
     fn remove_disks(

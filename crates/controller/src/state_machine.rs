@@ -177,6 +177,8 @@ fn recover_state(
         counters.raise_identifiers(map, id_floor);
         map.reclamation_hold = Some(RECOVERY_HOLD_REASON.into());
         if let Some(peers) = index_nodes {
+            // Only a restore names index nodes. It applies this command outside any log.
+            counters.offset_disk_ids(peers.iter().map(|peer| peer.node_id));
             set_index_nodes(
                 map,
                 peers.iter().map(|peer| (peer.node_id, describe_peer(peer))).collect(),

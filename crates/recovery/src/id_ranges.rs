@@ -2,12 +2,14 @@
 //!
 //! Each restore issues IDs from a range of its own, which the secret's restore count selects. An
 //! outdated copy of the secret selects a used range. The storage directories show that, because
-//! their group files have incarnations that the restored controller has not issued.
+//! their group files have incarnations that the restored controller has not issued. Disk IDs also
+//! start at a random offset in the range, for the disks that join before such a directory returns.
 
 use groupstore_controller::protocol::{Command, Query, Rejection};
 use groupstore_controller::{ClusterMap, ControllerClient, retry_until_available};
 
-/// The number of disk IDs, bucket IDs and incarnations that can be issued between two restores.
+/// The number of bucket IDs and incarnations that can be issued between two restores, and twice
+/// that of disk IDs.
 pub(crate) const IDS_PER_RESTORE: u32 = 1 << 24;
 
 pub(crate) fn find_next_range(id: u32) -> Result<u32, Rejection> {
