@@ -11,7 +11,7 @@ formed one cluster whose nodes alternated between directories.
 **Fix.** The launcher holds an abstract socket that is named after the cluster ID, so a second one in that network namespace is refused.
 
 **Remains.** Nodes that are started without the launcher, as on cloned machines in the original's network, have only their own check. Starting
-the copy's nodes directly lost nothing in over 16 rounds, which proves little.
+the copy's nodes directly lost nothing in 28 rounds, which proves little; in two of them neither cluster served.
 
 **Cost.** Two copies of one local cluster cannot run at once.
 

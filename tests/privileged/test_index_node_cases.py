@@ -32,6 +32,9 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("consensus/sigterm_restart_on_full_disk", 40),
     Case("consensus/second_sigterm_loses_floor", 40),
     Case("operations/copies_start_together", 40),
+    Case("consensus/rolling_restart_on_full_disks", 60),
+    Case("consensus/leader_link_marks_storage_down", 60),
+    Case("consensus/partial_partition_keeps_leaders", 60),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -39,6 +39,8 @@ from case_runner import Case, parametrize_cases, run_case
     Case("clients/forked_upload_not_applied", 15),
     Case("clients/forked_copy_gets_stale_error", 10),
     Case("clients/silent_copy_times_out", 50),
+    Case("consensus/cpp_retry_of_bucket_setting", 10),
+    Case("consensus/resent_bucket_deletion_after_404", 10),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

@@ -94,6 +94,7 @@ impl ControllerService {
     }
 
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
+        self.add_probe_handler(router);
         let service = self.clone();
         let controller = self.controller.clone();
         let descriptor = self.descriptor.clone();

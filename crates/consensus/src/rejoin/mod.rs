@@ -143,7 +143,9 @@ impl Rejoin {
         let barrier = answer.barrier.map(|entry| Floor { term: entry.term, last_entry: entry });
         // The custodian repeats its floor, which must not keep the rounds from lowering it.
         let handed_floor = answer.handed_floor.filter(|_| self.floor.is_none());
-        let floor = barrier.or(handed_floor).or_else(|| self.complete_round())?;
+        // Also with another floor: a round that stayed complete would end all requests.
+        let round_floor = self.complete_round();
+        let floor = barrier.or(handed_floor).or(round_floor)?;
         let is_lower = self.floor.is_none_or(|old| floor.last_entry < old.last_entry);
         is_lower.then(|| *self.floor.insert(floor))
     }

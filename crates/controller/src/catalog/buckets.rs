@@ -203,6 +203,31 @@ pub enum BucketChange {
     AdoptVersioning(Versioning),
 }
 
+impl BucketChange {
+    /// Whether this sets a setting to the value that `bucket` has.
+    pub fn is_in_effect(&self, bucket: &Bucket) -> bool {
+        let settings = &bucket.settings;
+        match self {
+            Self::SetAcl(acl) => *acl == bucket.acl,
+            Self::SetCorsRules(rules) => *rules == bucket.cors_rules,
+            Self::SetLifecycleRules(rules) => *rules == bucket.lifecycle_rules,
+            Self::SetTags(tags) => *tags == settings.tags,
+            Self::SetPolicy(policy) => *policy == settings.policy,
+            Self::SetPublicAccess(access) => *access == settings.public_access,
+            Self::SetEncryption(encryption) => *encryption == settings.encryption,
+            Self::SetTransitionMinimumSize(size) => *size == settings.transition_minimum_size,
+            Self::SetQuota(quota) => *quota == settings.quota,
+            Self::SetVersioning(versioning) => *versioning == settings.versioning,
+            Self::SetFormat2LifecycleRules(_)
+            | Self::BeginDeletion
+            | Self::DecideDeletion { .. }
+            | Self::FinishDeletion
+            | Self::AdoptVersioning(_)
+            | Self::MarkInstalled { .. } => false,
+        }
+    }
+}
+
 /// An origin or a header may contain one `*`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CorsRule {

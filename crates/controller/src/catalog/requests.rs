@@ -19,6 +19,7 @@ const MAX_EXPIRED_COUNT: usize = 16;
 pub enum RequestOutcome {
     Applied,
     BucketNotEmpty,
+    NoSuchBucket,
 }
 
 pub(super) fn encode_row_key(request_id: RequestId) -> Vec<u8> {

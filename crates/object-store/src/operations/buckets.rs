@@ -21,6 +21,8 @@ pub enum DeletionResult {
     NotEmpty,
     /// Another attempt of the request deleted the bucket that had the name then.
     Duplicate,
+    /// Another attempt of the request found no bucket.
+    NoSuchBucket,
 }
 
 impl From<RequestOutcome> for DeletionResult {
@@ -28,6 +30,7 @@ impl From<RequestOutcome> for DeletionResult {
         match outcome {
             RequestOutcome::Applied => Self::Duplicate,
             RequestOutcome::BucketNotEmpty => Self::NotEmpty,
+            RequestOutcome::NoSuchBucket => Self::NoSuchBucket,
         }
     }
 }

@@ -72,10 +72,11 @@ pub async fn configure_bucket(
     let request_id = derive_request_id(service, request, (is_preliminary, acl))?;
     let catalog = &service.catalog;
     match catalog
-        .change_bucket_once(request.context, request_id, &bucket.name, bucket.id, change)
+        .change_bucket_once(request.context, request_id, &bucket.name, bucket.id, change.clone())
         .await?
     {
         Ok(bucket) => drop(require_bucket(bucket)?),
+        Err(_) if change.is_in_effect(&*request.fetch_bucket(service).await?) => {}
         Err(_) => check_duplicate(service, request)?,
     }
     service.catalog.fetch_bucket(request.context, &bucket.name).await?;
@@ -138,8 +139,11 @@ pub async fn create_bucket(
             .await?;
     }
     // The lookup also replaces a cached bucket of the same name.
-    let exists = service.catalog.fetch_bucket(request.context, name).await?.is_some();
-    if is_duplicate && !(exists && changes.is_empty()) {
+    let bucket = service.catalog.fetch_bucket(request.context, name).await?;
+    let exists = bucket.is_some();
+    let is_in_effect =
+        bucket.is_some_and(|bucket| changes.iter().all(|(_, change)| change.is_in_effect(&bucket)));
+    if is_duplicate && !is_in_effect {
         check_duplicate(service, request)?;
     }
     if !(is_admin || exists && changes.is_empty()) {
@@ -165,6 +169,7 @@ pub async fn delete_bucket(
     {
         DeletionResult::Deleted => {}
         DeletionResult::Duplicate => check_duplicate(service, request)?,
+        DeletionResult::NoSuchBucket => require_bucket(None)?,
         DeletionResult::NotEmpty => Err(s3_error!(BucketNotEmpty, "The bucket is not empty."))?,
     }
     Ok(create_empty_response(StatusCode::NO_CONTENT))
@@ -177,7 +182,17 @@ pub async fn answer_repeated_deletion(
     error: RequestError,
 ) -> RequestResult<Response> {
     let request_id = derive_request_id(service, request, ())?;
-    match service.catalog.find_request(request.context, request_id).await? {
+    let catalog = &service.catalog;
+    // An anonymous client must not be able to make the controller write.
+    let outcome = match request.caller.key {
+        Some(_) => Some(
+            catalog
+                .record_request(request.context, request_id, RequestOutcome::NoSuchBucket)
+                .await?,
+        ),
+        None => catalog.find_request(request.context, request_id).await?,
+    };
+    match outcome {
         Some(RequestOutcome::Applied) => Ok(create_empty_response(StatusCode::NO_CONTENT)),
         _ => Err(error),
     }

@@ -13,6 +13,7 @@ use groupstore_http1::{Response, ResponseBody};
 use groupstore_object_store::GatewayError;
 use groupstore_s3_protocol::xml::{Children, Element, XmlWriter};
 use groupstore_s3_protocol::{S3Error, S3Result, s3_error};
+use groupstore_types::BucketId;
 use serde_json::json;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout_at};
@@ -109,6 +110,21 @@ fn parse_rules(root: &mut Children) -> S3Result<Vec<NotificationRule>> {
     Ok(rules)
 }
 
+async fn fetch_rules(
+    service: &Service,
+    request: &Request<'_>,
+    bucket_id: BucketId,
+) -> RequestResult<Vec<NotificationRule>> {
+    let settings = create_subscriptions(service, request).fetch_settings().await?;
+    let mut rules = Vec::new();
+    for subscription in settings.list_subscriptions(bucket_id) {
+        if let SubscriptionKind::Notification(own_rules) = &subscription.kind {
+            rules.extend_from_slice(own_rules);
+        }
+    }
+    Ok(rules)
+}
+
 pub async fn put_notification(
     service: &Service,
     request: &mut Request<'_>,
@@ -118,7 +134,10 @@ pub async fn put_notification(
     let bucket = request.fetch_bucket(service).await?;
     let request_id = derive_request_id(service, request, ())?;
     if service.catalog.find_request(request.context, request_id).await?.is_some() {
-        check_duplicate(service, request)?;
+        let stored = fetch_rules(service, request, bucket.id).await?;
+        if stored.len() != rules.len() || rules.iter().any(|rule| !stored.contains(rule)) {
+            check_duplicate(service, request)?;
+        }
     } else {
         create_subscriptions(service, request).set_notifications(&bucket, &rules).await?;
         service
@@ -156,13 +175,10 @@ pub async fn get_notification(
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
     let bucket = request.fetch_bucket(service).await?;
-    let settings = create_subscriptions(service, request).fetch_settings().await?;
+    let rules = fetch_rules(service, request, bucket.id).await?;
     Ok(create_xml_response("NotificationConfiguration", |xml| {
-        for subscription in settings.list_subscriptions(bucket.id) {
-            let SubscriptionKind::Notification(rules) = &subscription.kind else { continue };
-            for rule in rules {
-                xml.write_element("QueueConfiguration", |xml| write_rule(xml, rule));
-            }
+        for rule in &rules {
+            xml.write_element("QueueConfiguration", |xml| write_rule(xml, rule));
         }
     }))
 }
