@@ -1,5 +1,18 @@
 # Total gain
 
+## Version 0.5.0 against 0.4.0
+
+The fixes have no cost that this load resolves. `lifecycle --rate 3900 --warmup-seconds 5 --duration-seconds 60` alternated on one machine of 32 cores, with plain builds
+and under 1% steal. Every run held, with no wrong answer. Higher rates were not tried, and fixes after 2d13578 are not included.
+
+| Commit | Median PUT, ms | p99, ms | CPU per cycle, µs | Disk ratio | Index node's memory, MiB |
+|---|---|---|---|---|---|
+| de8a9e0 | 39.4, 39.2, 38.4 | 61, 65, 60 | 3,021, 2,805, 2,637 | 1.24, 1.24, 1.25 | 193, 202, 203 |
+| 2d13578 | 38.7, 38.7, 38.4 | 63, 62, 58 | 2,879, 2,822, 2,733 | 1.24, 1.25, 1.27 | 251, 243, 239 |
+
+The index nodes' higher memory was not explained. The README's former figure, 3,900/s for 120 s, was a run of a build before 0.4.0 whose disks held
+1.63 times the live fragments; its windows had a p99 of 75, 89, 100 and 94 ms.
+
 ## Version 0.4.0 against 0.3.0
 
 **No gain in photo goodput over 51176d8 (0.3.0) is shown; the target was 1.35 times.** The profile-guided 9d216ac takes the same CPU per cycle as the plain

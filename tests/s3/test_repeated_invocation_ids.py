@@ -1,10 +1,12 @@
 """A duplicate is never applied, and never acknowledged if it may be another process's write."""
 
+import contextlib
 import datetime
 import uuid
 
 import botocore.auth
 import pytest
+from botocore.exceptions import ClientError
 
 from request_headers import add_headers
 from s3_clients import create_client, expect_error, list_keys, read_object
@@ -116,3 +118,15 @@ def test_cpp_duplicate_does_not_meet_a_condition_again(
     with expect_error("OperationAborted"):
         send_attempt(operation, CPP_USER_AGENT, attempt_number, IfNoneMatch="*", **arguments)
     assert read_object(writer, bucket, "photo") == b"lock"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known issue")
+def test_cpp_first_attempt_that_a_proxy_signs_again_is_not_applied(
+    send_attempt, writer, bucket, target
+):
+    """The gateway cannot tell it from the write of a forked process."""
+    send_attempt("put_object", CPP_USER_AGENT, Body=b"old")
+    writer.put_object(**target, Body=b"new")
+    with contextlib.suppress(ClientError):
+        send_attempt("put_object", CPP_USER_AGENT, offset_seconds=1, Body=b"old")
+    assert read_object(writer, bucket, "photo") == b"new"
