@@ -13,4 +13,7 @@ like any other, for its own effect only. Holding the task back until there is ro
 
 **Cost.** One row for 20 minutes, and one HEAD, for each such write. Format 5 has two more feed commands.
 
-**Test.** `late_writes_of_many_keys_are_undone_and_other_writes_are_kept`, in `crates/simulation/src/replication_tests.rs`.
+An independent tester of these fixes, a model, found that the erasure of a key with a late write led to the same scan, which replaced 20 of 20
+later writes at MinIO. An erased key has no row, so it now gets only a sweep of the target.
+
+**Test.** `late_writes_of_many_keys_are_undone_and_other_writes_are_kept` and `the_erasure_of_a_key_with_a_late_write_keeps_other_writes`, in `crates/simulation/src/replication_tests.rs`.

@@ -21,13 +21,23 @@ def create_marker(seed):
 
 def list_files_with(cluster, *markers):
     """The files of index and storage nodes that hold a piece of any of `markers`."""
+    return list_node_files_with(
+        cluster.list_nodes("index") + cluster.list_nodes("storage"), markers
+    )
+
+
+def list_directory_files_with(directory, *markers):
+    return list_node_files_with([{"data_directory": directory}], markers)
+
+
+def list_node_files_with(nodes, markers):
     pieces = [
         marker[offset : offset + PIECE_LENGTH].encode()
         for marker in markers
         for offset in range(0, len(marker), PIECE_LENGTH)
     ]
     paths = []
-    for node in cluster.list_nodes("index") + cluster.list_nodes("storage"):
+    for node in nodes:
         # A file that disappears has a successor, which the first listing may not have had.
         visited = set()
         while unvisited := set(list_node_files(node)) - visited:

@@ -7,7 +7,7 @@ from replicated_bucket import replicate_through_proxy
 from watch_command import start_watch
 from webhook_receiver import WebhookReceiver, get_key, set_rules
 
-from file_search import create_marker, list_files_with
+from file_search import create_marker, list_directory_files_with, list_files_with
 from local_cluster import wait_until
 from s3_clients import list_keys
 
@@ -26,8 +26,10 @@ def run_reclaim(cluster):
     return result.stdout
 
 
-def test_pending_replications_lose_their_names_and_the_target_still_converges(cluster, secondary):
-    name = create_marker("pending replication")
+def test_pending_replications_lose_their_names_and_the_target_still_converges(
+    cluster, secondary, tmp_path
+):
+    name, kept_name = create_marker("pending replication"), create_marker("kept")
     with replicate_through_proxy(cluster, secondary) as (replication, proxy):
         bucket = replication.bucket
         for number in range(10):
@@ -37,11 +39,15 @@ def test_pending_replications_lose_their_names_and_the_target_still_converges(cl
         for number in range(10):
             replication.put_object(f"alice/{name}/pending-{number}")
         replication.put_object("dave/photo", b"photo")
+        replication.source_client.put_object(Bucket=cluster.create_bucket(), Key=kept_name)
         cluster.wait_for_feed(bucket, lambda feed: feed["error"])
 
         receipt = cluster.read_json("admin", "erase", f"{bucket}/alice/", "--delivery-timeout=2s")
         assert receipt["targets_with_a_gap"] == [replication.target]
         assert list_files_with(cluster, name) == []
+        cluster.run("admin", "backup", tmp_path / "backup").check_returncode()
+        assert list_directory_files_with(tmp_path / "backup", kept_name)
+        assert list_directory_files_with(tmp_path / "backup", name) == []
         proxy.is_partitioned = False
         wait_until(lambda: list_keys(replication.destination_client, bucket) == ["dave/photo"])
         assert replication.check_convergence() == {"dave/photo": b"photo"}

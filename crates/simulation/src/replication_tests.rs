@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use groupstore_checker::history::State;
 use groupstore_controller::{ControllerClient, Role, find_leaders};
-use groupstore_feed::{Subscriptions, fetch_statuses};
+use groupstore_feed::{RemoteObject, Subscriptions, fetch_statuses};
+use groupstore_index::erasure::PrefixSet;
 use groupstore_index::feed::{self, Action, ConsumerRequest};
 use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Command;
@@ -15,7 +16,9 @@ use groupstore_types::ShardId;
 use tokio::time::Instant;
 
 use crate::parameters::{LONG_FEED_RETENTION, Parameters};
-use crate::production::{FEED_BUCKET_ID, Gateway, Operator, VersionedAction, VersionedRequest};
+use crate::production::{
+    FEED_BUCKET, FEED_BUCKET_ID, Gateway, Operator, VersionedAction, VersionedRequest,
+};
 use crate::random::Random;
 use crate::world::World;
 
@@ -30,6 +33,7 @@ const CATCH_UP_DURATION: Duration = Duration::from_secs(5);
 const QUERY_DELAY: Duration = Duration::from_millis(1500);
 const MAX_RETRY_COUNT: u32 = 100;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const SIGNATURE_LIFETIME_MS: u64 = 20 * 60_000;
 const CLOCK_STEP_MS: u64 = 86_400_000;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -182,17 +186,9 @@ fn a_scan_replaces_a_copy_from_before_the_clocks_were_set_back() -> anyhow::Resu
 #[test]
 fn late_writes_of_many_keys_are_undone_and_other_writes_are_kept() -> anyhow::Result<()> {
     const WRITE_DELAY: Duration = Duration::from_secs(150);
-    const SIGNATURE_LIFETIME_MS: u64 = 20 * 60_000;
     let mut world = start_cluster_with_target(1, true)?;
-    write_key(&mut world, "other", VersionedAction::Put("old".into()))?;
-    world.run_for(CATCH_UP_DURATION)?;
-    let other_object = {
-        let mut targets = world.targets.state.lock();
-        targets.fixed_transfer_time = Some(WRITE_DELAY);
-        let object = targets.objects.get_mut("other").context("it was not replicated")?;
-        object.size += 1;
-        object.clone()
-    };
+    let other_object = overwrite_at_target(&mut world)?;
+    world.targets.state.lock().fixed_transfer_time = Some(WRITE_DELAY);
     let keys = Vec::from_iter((0..600).map(|number| format!("key/{number}")));
     for key in &keys {
         write_key(&mut world, key, VersionedAction::Put("body".into()))?;
@@ -205,12 +201,47 @@ fn late_writes_of_many_keys_are_undone_and_other_writes_are_kept() -> anyhow::Re
     world.run_for(WRITE_DELAY)?;
     let stored_count = world.targets.state.lock().objects.len();
     ensure!(stored_count > 50, "only stored_count={stored_count} late writes remain");
+    check_target_after_rechecks(&mut world, &other_object)
+}
+
+#[test]
+fn the_erasure_of_a_key_with_a_late_write_keeps_other_writes() -> anyhow::Result<()> {
+    let mut world = start_cluster_with_target(1, true)?;
+    let other_object = overwrite_at_target(&mut world)?;
+    world.targets.state.lock().fixed_transfer_time = Some(QUERY_DELAY);
+    write_key(&mut world, "erased", VersionedAction::Put("body".into()))?;
+    world.run_for(CATCH_UP_DURATION)?;
+    world.targets.state.lock().fixed_transfer_time = None;
+    write_key(&mut world, "erased", VersionedAction::Delete { version_id: None })?;
+    world.run_for(CATCH_UP_DURATION)?;
+    let late_targets = world.call_gateway(|gateway| async move {
+        let prefixes = PrefixSet::new(vec!["erased".into()]).expect("one prefix is valid");
+        let subscriptions = gateway.create_subscriptions();
+        let erasure =
+            subscriptions.erase_changes(FEED_BUCKET_ID, FEED_BUCKET, &prefixes, Instant::now());
+        Ok(erasure.await?)
+    })?;
+    ensure!(late_targets.contains("site"), "the erased key had no recheck");
+    check_target_after_rechecks(&mut world, &other_object)
+}
+
+/// Replicates the key `other`, and returns what another writer has then stored over its copy.
+fn overwrite_at_target(world: &mut World) -> anyhow::Result<RemoteObject> {
+    write_key(world, "other", VersionedAction::Put("old".into()))?;
+    world.run_for(CATCH_UP_DURATION)?;
+    let mut targets = world.targets.state.lock();
+    let object = targets.objects.get_mut("other").context("it was not replicated")?;
+    object.size += 1;
+    Ok(object.clone())
+}
+
+fn check_target_after_rechecks(world: &mut World, expected: &RemoteObject) -> anyhow::Result<()> {
     for host in &world.hosts {
         host.system.unix_time_ms.fetch_add(SIGNATURE_LIFETIME_MS, Ordering::Relaxed);
     }
     world.run_for(CATCH_UP_DURATION * 4)?;
     let targets = world.targets.state.lock();
     ensure!(targets.objects.keys().eq(["other"]), "{:?}", targets.objects.keys());
-    ensure!(targets.objects["other"] == other_object, "another writer's object was replaced");
+    ensure!(targets.objects["other"] == *expected, "another writer's object was replaced");
     Ok(())
 }

@@ -20,7 +20,7 @@ fn create_target(name: &str, protocol: TargetProtocol) -> Target {
 }
 
 impl Gateway {
-    fn create_subscriptions(&self) -> Subscriptions {
+    pub fn create_subscriptions(&self) -> Subscriptions {
         let controller = self.controller.clone();
         let index = self.objects.index().clone();
         Subscriptions { controller, index, timeout: REQUEST_TIMEOUT }
