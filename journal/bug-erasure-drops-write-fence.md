@@ -10,9 +10,10 @@ The PUT then arrived and brought the erased bytes back, while the replication wa
 **Fix.** The checkpoint keeps that ID under a keyed hash of the name, for the 20 minutes in which a site can accept the request.
 The key's next task takes it over and fences it before it writes.
 
-**Remaining.** A fence needs the name. If the key gets no further task, the delayed write can create the object at the target, which
-the receipt names. The listing 20 minutes after the erasure deletes it.
+That alone let the write arrive if the key got no further task. So the ID of a replicated write no longer depends on its key, and
+the replication fences it in every shard of the target, with a key of each, and then lists the target.
 
-**Cost.** About 31 bytes of the checkpoint for each such key. With 4,096 of them in a shard, further erasures of pending keys wait.
+**Cost.** One request for each such key and shard of the target. About 31 bytes of the checkpoint for each such key. With 4,096 of them in a shard, further erasures of pending keys wait.
 
-**Test.** `test_delayed_write_of_an_erased_key_cannot_follow_its_later_writes` in `tests/feed/test_erasure_remains.py`.
+**Test.** `test_delayed_write_of_an_erased_key_cannot_follow_its_later_writes` and
+`test_delayed_write_of_an_erased_key_is_fenced_without_its_name`, in `tests/feed/test_erasure_remains.py`.

@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from feed_cluster import FeedCluster
 from replicated_bucket import replicate_through_proxy
 from watch_command import start_watch
@@ -65,6 +66,20 @@ def test_delayed_write_of_an_erased_key_cannot_follow_its_later_writes(cluster, 
         assert replication.check_convergence() == {"alice/photo": b"new"}
         replication.delete_object("alice/photo")
         assert replication.check_convergence() == {}
+        proxy.forward_request(proxy.held_request)
+        assert list_keys(replication.destination_client, replication.bucket) == []
+
+
+@pytest.mark.parametrize("key", ["alice/1", "alice/2", "alice/3"])
+def test_delayed_write_of_an_erased_key_is_fenced_without_its_name(cluster, secondary, key):
+    with replicate_through_proxy(cluster, secondary) as (replication, proxy):
+        replication.wait_until_caught_up()
+        proxy.hold_next("PUT", is_silent=True)
+        replication.put_object(key, b"erased")
+        wait_until(lambda: proxy.held_request)
+        scope = f"{replication.bucket}/alice/"
+        cluster.read_json("admin", "erase", scope, "--delivery-timeout=1s")
+        replication.wait_until_caught_up()
         proxy.forward_request(proxy.held_request)
         assert list_keys(replication.destination_client, replication.bucket) == []
 

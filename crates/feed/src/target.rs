@@ -91,6 +91,9 @@ pub trait Site: Send + Sync {
     /// Uses up `write_id` without a change, so that no write with it can take effect any more.
     /// Only for a site that has an ID.
     async fn fence_write(&self, key: &str, write_id: u64) -> TargetResult;
+
+    /// Like [`Self::fence_write`], whatever the write's key is. Does nothing at a site without an ID.
+    async fn fence_unnamed_write(&self, write_id: u64) -> TargetResult;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -278,6 +281,8 @@ pub const TAGS_ORIGIN_HEADER: &str = "x-groupstore-tags-origin";
 pub const STATE_HEADER: &str = "x-groupstore-state";
 /// On a HEAD of a bucket, asks for [`Site::fetch_replication_start`], which the response has in it.
 pub const REPLICATION_START_HEADER: &str = "x-groupstore-replication-start";
+/// Likewise, for the number of the site's shards.
+pub const SHARD_COUNT_HEADER: &str = "x-groupstore-shard-count";
 /// See [`RemoteKey::may_be_lost`].
 pub const LOST_STATE: &str = "lost";
 /// See [`RemoteObject::has_customer_key`].

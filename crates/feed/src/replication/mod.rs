@@ -8,7 +8,7 @@
 //! leaves the checkpoint only after the target has answered its write, or has fenced it. So a write
 //! of a former owner, or a delayed one, cannot follow a later write of its key. Where no fence is
 //! possible, the write itself is saved before it is sent, and its key is checked for its effect
-//! until it has expired. An erasure keeps the ID of a task that it removes, for the key's next task.
+//! until it has expired. An erasure keeps the ID of a task that it removes, which is then fenced.
 
 mod attempts;
 mod cause;
@@ -58,6 +58,8 @@ struct Replicator {
     attempts: JoinSet<(String, AttemptResult)>,
     sweeps: JoinSet<Result<Option<String>, String>>,
     sweep_error: Option<String>,
+    /// Returns the IDs of the erased writes that it has fenced.
+    fences: JoinSet<Vec<u64>>,
     /// Holds at most one intent of each running attempt.
     intent_receiver: mpsc::UnboundedReceiver<WriteIntent>,
     intent_sender: mpsc::UnboundedSender<WriteIntent>,
@@ -79,6 +81,7 @@ pub async fn replicate_shard(
         attempts: JoinSet::new(),
         sweeps: JoinSet::new(),
         sweep_error: None,
+        fences: JoinSet::new(),
         intent_receiver,
         intent_sender,
         next_probe_at: None,
@@ -99,6 +102,7 @@ impl Replicator {
         self.save_deferred_rechecks().await;
         self.start_deferred_rechecks().await?;
         self.state.erased_writes.remove_expired(self.get_unix_time_ms());
+        self.fence_erased_writes().await;
         self.start_rechecks().await;
         self.read_changes().await?;
         self.scan_objects().await;
@@ -313,6 +317,7 @@ impl Replicator {
         report.oldest_pending_unix_ms = tasks().filter_map(|task| task.pending_since_unix_ms).min();
         report.is_scanning = state.scan.is_some()
             || state.sweep.is_some()
+            || state.erased_writes.list_unfenced_ids().next().is_some()
             || tasks().any(|task| task.pending_since_unix_ms.is_none() && !task.has_dead_letter);
         let failures = tasks().filter_map(|task| task.failure.as_ref());
         let latest_failure = failures.max_by_key(|failure| failure.retry_at);

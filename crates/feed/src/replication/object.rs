@@ -143,7 +143,7 @@ impl Replication {
         Self { objects, subscription, rule, site, maps, target_site_id, target_start, limiter }
     }
 
-    async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
+    pub(super) async fn get_target_site_id(&self) -> TargetResult<Option<u64>> {
         if let Some(site_id) = *self.target_site_id.lock() {
             return Ok(site_id);
         }

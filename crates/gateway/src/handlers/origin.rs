@@ -2,9 +2,9 @@
 
 use groupstore_controller::catalog::Permission;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, STATE_HEADER,
-    SubscriptionKind, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, compute_site_id, format_origin,
-    parse_origin, parse_timestamps,
+    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, SHARD_COUNT_HEADER,
+    STATE_HEADER, SubscriptionKind, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, compute_site_id,
+    format_origin, parse_origin, parse_timestamps,
 };
 use groupstore_http1::Response;
 use groupstore_index::feed::{GetKeyRecord, RowOrigins};
@@ -87,12 +87,15 @@ impl Request<'_> {
     }
 }
 
-/// Tells another site that asks since when this one replicates the bucket.
-pub async fn insert_replication_start(
+/// Tells another site that asks the shard count, and since when this one replicates the bucket.
+pub async fn insert_site_details(
     service: &Service,
     request: &Request<'_>,
     headers: &mut HeaderMap,
 ) -> RequestResult<()> {
+    if request.head.headers.contains_key(SHARD_COUNT_HEADER) && request.may_replicate() {
+        headers.insert(SHARD_COUNT_HEADER, service.objects.index().list_shards().count().into());
+    }
     if request.head.headers.contains_key(REPLICATION_START_HEADER) && request.may_replicate() {
         let settings = create_subscriptions(service, request).fetch_settings().await?;
         let replications = (settings.list_subscriptions(request.get_bucket().id))

@@ -159,10 +159,11 @@ impl<'a> Request<'a> {
     /// `key` is empty for an operation on the bucket.
     pub fn create_token(&self, service: &Service, key: &str) -> RequestResult<RequestToken> {
         let proof = self.caller.proof.as_ref();
-        // Another site must be able to fence a write that it sent with its previous access key.
-        let owner = match self.get_source().get_origin() {
-            Some(_) => "\0replica",
-            None => self.caller.get_access_key(),
+        // Another site must be able to fence a write that it sent with its previous access key, or
+        // whose key it has erased.
+        let (owner, key) = match self.get_source().get_origin() {
+            Some(_) if self.operation != Operation::DeleteObjects => ("\0replica", ""),
+            _ => (self.caller.get_access_key(), key),
         };
         // Stored records hold this digest. It has the bucket's name and not its ID, so it outlives
         // a deletion and re-creation.

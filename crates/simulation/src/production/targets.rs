@@ -263,6 +263,10 @@ impl Site for Targets {
         self.send_write(write, None, State::Absent).await
     }
 
+    async fn fence_unnamed_write(&self, write_id: u64) -> TargetResult {
+        self.fence_write("", write_id).await
+    }
+
     async fn fence_write(&self, _: &str, write_id: u64) -> TargetResult {
         self.send_request(move |state| {
             state.used_write_ids.insert(write_id);

@@ -9,6 +9,8 @@ mod mirror;
 mod sdk;
 mod upload;
 
+use std::collections::BTreeSet;
+use std::str::FromStr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -22,12 +24,13 @@ use aws_sdk_s3::types::{EncodingType, ServerSideEncryption, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
     CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, RemoteItem, RemoteKey,
-    RemoteObject, RemotePage, RemoteWrite, STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER,
-    TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin, format_timestamps,
-    normalize_headers, parse_origin,
+    RemoteObject, RemotePage, RemoteWrite, SHARD_COUNT_HEADER, STATE_HEADER, Site, SourceObject,
+    TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin,
+    format_timestamps, normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ETag, ReplicaOrigin, Tags, Timestamps};
+use groupstore_types::{BucketId, ObjectKey};
 
 use self::headers::HeaderCapture;
 pub use self::mirror::S3MirrorTarget;
@@ -80,6 +83,15 @@ impl S3Site {
             require_field(answer.request_id(), REQUEST_ID_HEADER)?;
         }
         Ok(())
+    }
+
+    /// Returns `None` unless the site is a groupstore, which answers the header with a number.
+    async fn fetch_site_detail<T: FromStr>(&self, header: &'static str) -> TargetResult<Option<T>> {
+        let capture = HeaderCapture::default();
+        let request = self.client.head_bucket().bucket(&self.bucket_name).customize();
+        let request = request.mutate_request(move |x| _ = x.headers_mut().insert(header, "0"));
+        self.check_request_id(&run_request(0, request.interceptor(capture.clone()).send()).await?)?;
+        Ok(capture.take_headers().get(header).and_then(|text| text.parse().ok()))
     }
 
     async fn head_bucket(&self) -> TargetResult<Option<u64>> {
@@ -164,14 +176,7 @@ impl Site for S3Site {
     }
 
     async fn fetch_replication_start(&self) -> TargetResult<Option<u64>> {
-        let capture = HeaderCapture::default();
-        let request = self.client.head_bucket().bucket(&self.bucket_name).customize();
-        let request = request.mutate_request(|request| {
-            request.headers_mut().insert(REPLICATION_START_HEADER, "0");
-        });
-        let output = run_request(0, request.interceptor(capture.clone()).send()).await?;
-        self.check_request_id(&output)?;
-        Ok(capture.take_headers().get(REPLICATION_START_HEADER).and_then(|x| x.parse().ok()))
+        self.fetch_site_detail(REPLICATION_START_HEADER).await
     }
 
     async fn head_object(&self, key: &str) -> TargetResult<RemoteKey> {
@@ -291,6 +296,22 @@ impl Site for S3Site {
             .customize();
         let request = request.mutate_request(identify_write(write));
         self.check_request_id(&run_request(0, request.send()).await?)
+    }
+
+    /// Each shard of a groupstore has its own records of IDs, so the fence is sent with a key of each.
+    async fn fence_unnamed_write(&self, write_id: u64) -> TargetResult {
+        let shard_count = self.fetch_site_detail(SHARD_COUNT_HEADER).await?.unwrap_or(0_u16);
+        let mut fenced_shards = BTreeSet::new();
+        for number in 0_u64.. {
+            if fenced_shards.len() == usize::from(shard_count) {
+                break;
+            }
+            let object = ObjectKey { bucket_id: BucketId(0), key: format!("fence-{number}") };
+            if fenced_shards.insert(object.compute_shard(shard_count)) {
+                self.fence_write(&object.key, write_id).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A groupstore records the failed condition as the outcome of the ID.

@@ -22,7 +22,7 @@ use groupstore_types::object::{CannedAcl, Tags};
 use groupstore_types::{RequestId, codec};
 use http::{StatusCode, header};
 
-use super::origin::insert_replication_start;
+use super::origin::insert_site_details;
 use crate::pipeline::response::{
     create_empty_response, create_xml_response, write_owner, write_time,
 };
@@ -204,7 +204,7 @@ pub async fn head_bucket(service: &Service, request: &mut Request<'_>) -> Reques
     let region = service.settings.region.as_bytes();
     insert_header(response.headers_mut(), "x-amz-bucket-region", region)?;
     request.insert_origin(response.headers_mut(), None);
-    insert_replication_start(service, request, response.headers_mut()).await?;
+    insert_site_details(service, request, response.headers_mut()).await?;
     Ok(response)
 }
 
