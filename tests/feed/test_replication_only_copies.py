@@ -209,3 +209,23 @@ def test_the_deletion_of_an_unreadable_key_reaches_the_target(tmp_path, secondar
         for key in keys:
             replication.delete_object(key)
         assert replication.check_convergence() == {}
+
+
+class LostObjectError(AssertionError):
+    """The known issue itself, and no failure of a test's set-up."""
+
+
+@pytest.mark.xfail(raises=LostObjectError, strict=True, reason="known issue")
+def test_a_recheck_keeps_another_writers_object_with_the_bytes_of_a_late_write(primary, secondary):
+    with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        proxy.hold_next("PUT")
+        replication.put_object("photo", b"same")
+        replication.wait_until_caught_up()
+        replication.delete_object("photo")
+        replication.wait_until_caught_up()
+        client.put_object(Bucket=bucket, Key="photo", Body=b"same")
+        for _ in range(2):
+            wait_for_recheck(replication, proxy, "photo")
+        if not list_keys(client, bucket):
+            raise LostObjectError("the recheck has deleted the object")
