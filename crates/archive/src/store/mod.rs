@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use groupstore_commit_log::{Disk, DiskFile};
+use groupstore_commit_log::{Disk, DiskFile, DiskSpace};
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::{ControllerClient, retry_until_available};
 use groupstore_rpc::{Request, Router};
@@ -26,6 +26,9 @@ use crate::protocol::{
 const SNAPSHOT_SYNC_BYTES: u64 = 4 << 20;
 /// The share of the reserve for changes. With their journal entries, they take up to twice that.
 const RESERVE_DIVISOR: u64 = 8;
+/// The same share of the largest reserve that the disk's current size permits. `reserve_bytes` is
+/// from the node's start, and too large once the file system or its quota has shrunk.
+const CAPACITY_DIVISOR: u64 = 400;
 
 pub struct ArchiveDisk {
     pub directory_id: u64,
@@ -163,13 +166,15 @@ impl Directory {
 
     /// Changes may use a part of the reserve, so that the deletions that free a full disk are archived.
     async fn check_space(&self, name: &FileName, byte_count: u64) -> io::Result<()> {
-        let available_bytes = self.disk.get_space().await?.available_bytes;
+        let DiskSpace { available_bytes, total_bytes, .. } = self.disk.get_space().await?;
+        let max_used_bytes =
+            (self.reserve_bytes / RESERVE_DIVISOR).min(total_bytes / CAPACITY_DIVISOR);
         let mut used_bytes = self.used_reserve_bytes.lock();
         if available_bytes >= self.reserve_bytes + byte_count {
             *used_bytes = 0;
         } else if !name.is_partial
             && available_bytes >= byte_count
-            && *used_bytes + byte_count <= self.reserve_bytes / RESERVE_DIVISOR
+            && *used_bytes + byte_count <= max_used_bytes
         {
             *used_bytes += byte_count;
         } else {
