@@ -11,12 +11,14 @@ archive recovered none of them.
 So does a change of an earlier term at an index that the log has in a later one. The leader stores that finding as a file in the
 archive, because its log soon grows past the evidence. Until a recovery, no leader writes that archive, so no disk frees the
 shard's bytes, and `status` names the cause and the remedy.
+A later tester found that a storage node that had restarted or joined since the snapshot began a recovery by itself, which
+replaced the archive. If the controller has never been recovered, such a node now logs the rollback and waits.
 
-**Not covered.** The rolled-back shard still answers from its old state, and a restore loses what it accepts meanwhile. A rollback
-of the controller is not detected if it goes back past a recovery, or past the start of a storage node that then starts again. That
-node puts reclamation on hold, but as a recovery does, so the archive is replaced.
+**Not covered.** The rolled-back shard still answers from its old state, and a restore loses what it accepts meanwhile. In a
+cluster that was recovered before, such a node cannot tell a rollback from a repeated restore. It puts reclamation on hold as a
+recovery does, so the archive is replaced. A rollback to before a recovery is not detected either.
 
 **Cost.** A new kind of archive file. A new leader that finds no archive starts none while more than `parity` failure domains
 neither answer nor are marked as lost.
 
-**Test.** The case `known/index_rollback_frees_live_bytes`, also with `--restart-all --map-change`.
+**Tests.** `recovery/rollback_after_storage_restart`, and the case `known/index_rollback_frees_live_bytes`, also with `--restart-all --map-change`.

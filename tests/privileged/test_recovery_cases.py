@@ -14,6 +14,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/reclamation_stops_until_disks_fill", 60, flags="--mirror"),
     Case("known/index_rollback_frees_live_bytes", 60),
     Case("known/index_rollback_frees_live_bytes", 60, flags="--restart-all --map-change"),
+    Case("recovery/rollback_after_storage_restart", 40),
     Case("known/recreated_mirror_directory", 60),
     Case("known/abandoned_mirror_is_restored", 20),
     Case("known/good_mirror_refused", 40),
