@@ -12,13 +12,15 @@ So does a change of an earlier term at an index that the log has in a later one.
 archive, because its log soon grows past the evidence. Until a recovery, no leader writes that archive, so no disk frees the
 shard's bytes, and `status` names the cause and the remedy.
 A later tester found that a storage node that had restarted or joined since the snapshot began a recovery by itself, which
-replaced the archive. If the controller has never been recovered, such a node now logs the rollback and waits.
+replaced the archive. If the controller has never been recovered, such a node now logs the rollback and waits. The same tester let
+the log outgrow the archive in the same term, so a file of the leader's own term that another process wrote now counts too.
 
 **Not covered.** The rolled-back shard still answers from its old state, and a restore loses what it accepts meanwhile. In a
 cluster that was recovered before, such a node cannot tell a rollback from a repeated restore. It puts reclamation on hold as a
-recovery does, so the archive is replaced. A rollback to before a recovery is not detected either.
+recovery does, so the archive is replaced. A rollback to before a recovery is not detected either, nor is one whose
+log passes the archive's end and then its term before any storage node answers.
 
 **Cost.** A new kind of archive file. A new leader that finds no archive starts none while more than `parity` failure domains
 neither answer nor are marked as lost.
 
-**Tests.** `recovery/rollback_after_storage_restart`, and the case `known/index_rollback_frees_live_bytes`, also with `--restart-all --map-change`.
+**Tests.** `recovery/rollback_after_storage_restart`, `recovery/rollback_outgrows_archive`, and the case `known/index_rollback_frees_live_bytes`, also with `--restart-all --map-change`.

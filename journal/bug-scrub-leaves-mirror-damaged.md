@@ -8,9 +8,10 @@
 **Cause.** An index node skipped its remaining groups after the first error, and only a part that could be read was ever
 replaced.
 
-**Fix.** The scrub visits every group. A part that fails four reads is removed, so that the leader copies it again. That
-attempt still fails, since the fault may affect the whole mirror.
+**Fix.** The scrub visits every group. An unreadable part fails that attempt and starts one new snapshot, whose copy replaces
+the part. The first fix removed a part after four failed reads. A later tester showed that this emptied an intact mirror
+whose reads were only unavailable.
 
-**Cost.** A part that was only unavailable is missing from the mirror until it is copied again.
+**Cost.** One snapshot of each group whose mirror cannot be read during a scrub.
 
-**Test.** The case `known/scrub_skips_mirror_groups`.
+**Test.** The cases `known/scrub_skips_mirror_groups` and `recovery/scrub_deletes_intact_mirror`.

@@ -15,6 +15,8 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/index_rollback_frees_live_bytes", 60),
     Case("known/index_rollback_frees_live_bytes", 60, flags="--restart-all --map-change"),
     Case("recovery/rollback_after_storage_restart", 40),
+    Case("recovery/rollback_outgrows_archive", 50),
+    Case("recovery/scrub_deletes_intact_mirror", 50),
     Case("known/recreated_mirror_directory", 60),
     Case("known/abandoned_mirror_is_restored", 20),
     Case("known/good_mirror_refused", 40),

@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ArchiveError;
+use crate::file::{FileNumber, Lineage};
 use crate::floor::{Confirmation, LogPosition};
 use crate::leader_changes::LeaderChanges;
 use crate::mirror::{Copier, CopierHandle, Mirror, add_mirror_handlers, compare_mirrors};
@@ -44,6 +45,8 @@ pub struct Resources {
     pub store: Arc<dyn Store>,
     pub snapshot_permits: Arc<Semaphore>,
     pub mirror: Option<Arc<Mirror>>,
+    /// The highest number that this process has given to a file of each group.
+    pub last_file_numbers: Mutex<BTreeMap<(RaftGroupId, Lineage), FileNumber>>,
 }
 
 #[derive(Clone)]
@@ -117,8 +120,14 @@ impl Archiver {
         let snapshot_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS));
         let mirror = mirror.map(Arc::new);
         add_mirror_handlers(router, mirror.clone(), controller.rpc_client().environment());
-        let resources =
-            Arc::new(Resources { controller, consensus, store, snapshot_permits, mirror });
+        let resources = Arc::new(Resources {
+            controller,
+            consensus,
+            store,
+            snapshot_permits,
+            mirror,
+            last_file_numbers: Mutex::default(),
+        });
         let archiver = Arc::new(Self {
             resources,
             leaderships: Mutex::default(),

@@ -54,6 +54,8 @@ pub struct CopierHandle {
     group_id: RaftGroupId,
     pub progress: watch::Sender<MirrorProgress>,
     needs_listing: AtomicBool,
+    /// Whether the last verification met one. A mirror that stays unreadable costs only one snapshot.
+    has_unreadable_part: AtomicBool,
 }
 
 impl CopierHandle {
@@ -64,7 +66,14 @@ impl CopierHandle {
             current_at: Instant::now(),
             last_error: None,
         });
-        Self { mirror, writer, group_id, progress, needs_listing: true.into() }
+        Self {
+            mirror,
+            writer,
+            group_id,
+            progress,
+            needs_listing: true.into(),
+            has_unreadable_part: false.into(),
+        }
     }
 
     /// `archived_index` is the index at which the writer has met `request`.
@@ -88,11 +97,19 @@ impl CopierHandle {
         );
     }
 
-    /// Reads the group's whole mirror. The copier replaces the damaged parts.
+    /// Reads the group's whole mirror. The copier replaces the damaged parts. An unreadable part
+    /// fails the call, and starts a new snapshot, whose copy replaces it.
     pub async fn verify_parts(&self, secret: &ClusterSecret) -> Result {
         let result = self.mirror.remove_damaged_parts(secret, self.group_id).await;
         self.needs_listing.store(true, Relaxed);
-        result.map_err(|error| self.mirror.describe_failure(error))
+        let read_error = result.map_err(|error| self.mirror.describe_failure(error))?;
+        if !self.has_unreadable_part.swap(read_error.is_some(), Relaxed)
+            && read_error.is_some()
+            && let Some(files) = self.writer.get_archived_files()
+        {
+            self.writer.replace_snapshot(&files.snapshot);
+        }
+        read_error.map_or(Ok(()), |error| Err(self.mirror.describe_failure(error)))
     }
 }
 

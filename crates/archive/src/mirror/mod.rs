@@ -18,7 +18,6 @@ mod server;
 
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -26,7 +25,6 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_rpc::ClusterSecret;
 use groupstore_runtime::metrics::get_event_counter;
 use groupstore_types::compute_crc;
-use tokio::time::sleep;
 
 pub use self::contents::RecoveryPoint;
 use self::contents::{GroupContents, Object, Part, format_group_prefix};
@@ -36,9 +34,6 @@ pub use self::server::{add_mirror_handlers, compare_mirrors};
 use crate::file::ArchiveFile;
 use crate::frame::{FileCipher, find_frame_length};
 use crate::{ArchiveError, Result};
-
-const MAX_READ_ATTEMPTS: u32 = 4;
-const READ_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A store of immutable objects. Each key is `PREFIX/NAME`, and each change is atomic and durable.
 #[async_trait]
@@ -87,39 +82,40 @@ impl Mirror {
         self.target.read_object(&Object::Part(part).format_key(file), range).await
     }
 
-    /// Reads all of the group's parts, and removes those that are damaged. A part that stays
-    /// unreadable is removed too, but fails the call, since the fault may be the whole mirror's.
-    async fn remove_damaged_parts(&self, secret: &ClusterSecret, group_id: RaftGroupId) -> Result {
+    /// Reads all of the group's parts, and removes those that are damaged. Stops at a part that cannot
+    /// be read, and returns that error. Such a part stays, since it may be intact.
+    async fn remove_damaged_parts(
+        &self,
+        secret: &ClusterSecret,
+        group_id: RaftGroupId,
+    ) -> Result<Option<io::Error>> {
         let mut contents = self.list_group(group_id).await?;
         for file in contents.list_restorable_files() {
             let cipher = FileCipher::new(secret, &file)?;
             for part in contents.list_parts(&file) {
                 let object = Object::Part(part);
-                let mut attempt_count = 0;
-                while contents.contains_object(&file, &object) {
-                    let result =
-                        self.read_part(&file, part, part.start_offset..part.end_offset).await;
-                    attempt_count += 1;
-                    match &result {
-                        Ok(bytes) if is_valid_part(&cipher, part, bytes) => break,
-                        Err(_) if attempt_count < MAX_READ_ATTEMPTS => {
-                            sleep(READ_RETRY_DELAY).await;
-                            // The copier may have replaced the part meanwhile.
-                            contents = self.list_group(group_id).await?;
-                        }
-                        _ => {
-                            let key = object.format_key(&file);
-                            tracing::warn!(key, "replacing a damaged part of the archive's mirror");
-                            get_event_counter("index_archive_damage").inc();
-                            self.target.remove_object(&key).await?;
-                            result?;
-                            break;
+                if !contents.contains_object(&file, &object) {
+                    continue;
+                }
+                match self.read_part(&file, part, part.start_offset..part.end_offset).await {
+                    Ok(bytes) if is_valid_part(&cipher, part, &bytes) => {}
+                    Ok(_) => {
+                        let key = object.format_key(&file);
+                        tracing::warn!(key, "replacing a damaged part of the archive's mirror");
+                        get_event_counter("index_archive_damage").inc();
+                        self.target.remove_object(&key).await?;
+                    }
+                    Err(error) => {
+                        // The copier may have replaced the part meanwhile.
+                        contents = self.list_group(group_id).await?;
+                        if contents.contains_object(&file, &object) {
+                            return Ok(Some(error));
                         }
                     }
                 }
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 

@@ -321,6 +321,9 @@ impl Writer {
             disk_ids,
             mirror_id: self.resources.mirror.as_ref().map(|mirror| mirror.id),
         };
+        let mut numbers = self.resources.last_file_numbers.lock();
+        let last_number = numbers.entry((self.group_id, self.lineage)).or_insert(file.number);
+        *last_number = file.number.max(*last_number);
         OpenFile::new(client, file)
     }
 

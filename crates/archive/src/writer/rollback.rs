@@ -28,8 +28,14 @@ impl Writer {
         let change_log = self.resources.consensus.change_log();
         let applied_index = change_log.get_last_index(self.group_id);
         let (term, term_index) = change_log.get_latest_term(self.group_id);
-        let has_later_file =
-            files.iter().any(|file| file.number.term > term || file.start_index > applied_index);
+        let last_number =
+            self.resources.last_file_numbers.lock().get(&(self.group_id, self.lineage)).copied();
+        // A term has one leader, so a file of this term that another process wrote is from a lost history.
+        let has_later_file = files.iter().any(|file| {
+            file.number.term > term
+                || file.start_index > applied_index
+                || (file.number.term == self.term && Some(file.number) > last_number)
+        });
         // A leader archives no change of a later term, so `term_index` follows all of an earlier one's.
         let has_later_change = chain.is_some_and(|chain| {
             let is_from_earlier_term = chain.change_files.last().is_some_and(|file| {

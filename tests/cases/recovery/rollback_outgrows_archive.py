@@ -1,0 +1,52 @@
+"""A rollback must be detected, also if the log has grown before the leader could read the archive.
+
+The stopped cluster's index directories are copied, and later put back. The storage nodes then start
+last, while a client deletes other keys. --control starts them first.
+"""
+
+import subprocess
+import time
+
+from known_support import count_read_results, create_bodies, create_bucket, delete_objects
+from recovery_cluster import IS_CONTROL, Cluster, print_progress, put_objects, run_case
+
+
+def find_violation():
+    with Cluster() as cluster:
+        client = cluster.create_cluster()
+        create_bucket(client)
+        put_objects(client, "photos", create_bodies("earlier", 20))
+        time.sleep(3)
+        names = list(cluster.processes)
+        cluster.stop_nodes(*cluster.index_names)
+        for name in cluster.index_names:
+            path = cluster.directory / name
+            subprocess.run(["cp", "-a", path, f"{path}.copy"], check=True)
+        cluster.start_nodes(*cluster.index_names)
+        bodies = create_bodies("later", 20)
+        put_objects(client, "photos", bodies)
+        time.sleep(4)
+
+        cluster.stop_nodes(*names)
+        cluster.destroy_nodes(*cluster.index_names)
+        for name in cluster.index_names:
+            (cluster.directory / f"{name}.copy").rename(cluster.directory / name)
+        cluster.start_nodes(*cluster.index_names, "gateway-0")
+        if IS_CONTROL:
+            cluster.start_nodes(*cluster.storage_names)
+            time.sleep(5)
+        delete_objects(client, [f"other-{number}" for number in range(300)])
+        if not IS_CONTROL:
+            time.sleep(12)
+            cluster.start_nodes(*cluster.storage_names)
+        time.sleep(12)
+        print_progress(cluster.get_status()["problems"])
+        print_progress(sorted({path.name[:19] for path in cluster.directory.glob("*/*rollback*")}))
+        print_progress("reclaim:", cluster.run_admin("reclaim", check=False).output[-300:])
+        print_progress(cluster.restore_index()[:300])
+        print_progress("fsck:", cluster.run_admin("fsck", check=False).output[-300:])
+        results = count_read_results(client, bodies)
+        return results != {"correct": len(bodies)}, f"after a restore from the archive: {results}"
+
+
+run_case(find_violation)
