@@ -14,7 +14,8 @@ The controller's survivors are compared with the voters of the archived map. Onl
 that follows its reconfiguration. The command then stops before it changes a shard or the archive, and names `restore`.
 
 **Not covered.** A replaced replica is still used if the storage nodes that answer have no archive of its group, even if a
-mirror has one.
+mirror has one. A survivor that is still a voter is used although the archive is newer (`known/stale_survivor_replaces_archive`);
+the command only warns of that, and names `restore`.
 
 **Cost.** In that situation, `recover-quorum` needs as many storage nodes as a restore does.
 

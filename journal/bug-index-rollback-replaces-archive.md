@@ -23,4 +23,4 @@ log passes the archive's end and then its term before any storage node answers.
 **Cost.** A new kind of archive file. A new leader that finds no archive starts none while more than `parity` failure domains
 neither answer nor are marked as lost.
 
-**Tests.** `recovery/rollback_after_storage_restart`, `recovery/rollback_outgrows_archive`, and the case `known/index_rollback_frees_live_bytes`, also with `--restart-all --map-change`.
+**Tests.** `known/rollback_after_storage_restart`, `known/rollback_outgrows_archive`, and the case `known/index_rollback_frees_live_bytes`, also with `--restart-all --map-change`.

@@ -15,7 +15,8 @@ versioning state. Finishing the deletion instead would lose what clients have wr
 Rows of buckets that do not exist are removed by `release-reclamation`, the operator's step that gives up lost data, and
 `list-lost-writes` names them until then.
 
-**Cost.** New shard commands, a new bucket change and one row per shard. `release-reclamation` needs every shard.
+**Cost.** New shard commands, a new bucket change and one row per shard. `release-reclamation` needs every shard
+after a recovery. At first it did for any hold, which a later tester found (`known/release_needs_every_shard`).
 
 **Test.** The cases `recovery/deleted_bucket_returns_unusable`, `recovery/deleted_bucket_keeps_objects` and
 `recovery/recovered_controller_ignores_newer_shards`.

@@ -14,4 +14,4 @@ whose reads were only unavailable.
 
 **Cost.** One snapshot of each group whose mirror cannot be read during a scrub.
 
-**Test.** The cases `known/scrub_skips_mirror_groups` and `recovery/scrub_deletes_intact_mirror`.
+**Test.** The cases `known/scrub_skips_mirror_groups` and `known/scrub_deletes_intact_mirror`.

@@ -7,6 +7,7 @@ The case passes if the later objects are readable, at once or after a restore fr
 --control deletes the index directories instead, which is a worse fault. --restart-all also restarts
 the storage nodes and the gateway. --map-change adds a gateway after the copies were taken.
 --no-reclaim omits `admin reclaim`, which stands for the periodic erasure pass.
+--check-reads requires instead that no GET is answered from the old state.
 """
 
 import signal
@@ -66,6 +67,8 @@ def find_violation():
                 "map version",
                 cluster.run_admin("show-map", check=False).output[:60].split(),
             )
+            if "--check-reads" in sys.argv:
+                return bool({"NoSuchKey", "other bytes"} & set(results)), description
             if results == {"correct": len(bodies)}:
                 return False, description
             if "--no-reclaim" not in sys.argv:

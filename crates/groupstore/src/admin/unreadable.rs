@@ -130,7 +130,8 @@ impl ReleaseOptions {
         if map.reclamation_hold.is_some() && !self.accept_data_loss {
             check_all_chunks_readable(&controller).await.context("reclamation stays on hold")?;
         }
-        if map.reclamation_hold.is_some() || self.accept_data_loss {
+        // Without a hold, the flag asks for what an earlier release's recovery has left.
+        if map.has_recovery_hold() || (map.reclamation_hold.is_none() && self.accept_data_loss) {
             let index = controller.create_index_client(&map);
             let removal = groupstore_recovery::remove_orphans(&controller, &index).await;
             if let count @ 1.. = removal.context("cannot remove the objects of missing buckets")? {

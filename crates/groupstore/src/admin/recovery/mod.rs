@@ -42,7 +42,9 @@ be started, do that instead. The storage nodes restart once.";
 const QUORUM_WARNING: &str = "\
 The surviving voters become the only voters. Acknowledged changes that only the other replicas
 held are lost: PUTs, DELETEs, buckets, access keys, and revocations of keys and policies. The other
-index nodes must never start again with their old directories. If any can be started, do that instead.";
+index nodes must never start again with their old directories. If any can be started, do that instead.
+If a survivor was down before the others failed, the archive is newer, and this command replaces it.
+`groupstore admin restore` then loses less.";
 const INTACT_WARNING: &str = "\
 These replicas will vote without confirmation from their unreachable peers. Nothing is lost if their
 disks hold everything that they ever synced. If a disk was restored from a snapshot or a copy,
