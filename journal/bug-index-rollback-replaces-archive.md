@@ -20,6 +20,9 @@ cluster that was recovered before, such a node cannot tell a rollback from a rep
 recovery does, so the archive is replaced. A rollback to before a recovery is not detected either, nor is one whose
 log passes the archive's end and then its term before any storage node answers.
 
+If a storage node has joined since the snapshot (`--add-node`), 1 of 5 runs still lost 26 of 100 objects. That was not diagnosed. The
+old map lacks that node, so a leader may take a listing as complete while the nodes with the other copies are still starting.
+
 **Cost.** A new kind of archive file. A new leader that finds no archive starts none while more than `parity` failure domains
 neither answer nor are marked as lost.
 

@@ -20,6 +20,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("known/index_rollback_frees_live_bytes", 40, TIMING_BUG, "--check-reads"),
     Case("known/release_needs_every_shard", 20),
     Case("known/stale_survivor_replaces_archive", 40, TIMING_BUG),
+    Case("known/rollback_after_storage_restart", 40, TIMING_BUG, "--add-node"),
     Case("known/recreated_mirror_directory", 60),
     Case("known/abandoned_mirror_is_restored", 20),
     Case("known/good_mirror_refused", 40),
