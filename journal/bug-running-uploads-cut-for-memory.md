@@ -9,9 +9,10 @@ their bodies, and 0-5 objects were stored in 15 s. `test_paused_uploaders_free_t
 fragments had a fixed timeout, however steadily the queue moved. An upload also kept its slots while it waited for memory, which only chunks with slots could free.
 
 **Fix.** An upload that has waited for memory, or has several chunks, waits in every queue until the cluster has stored no chunk at all for 1.5 s. It gives up its slots while
-it waits for memory. Its first block is part of its connection's allowance. New uploads are refused before their bodies while the waiting ones
-need three times the pool for their next chunks. That measure does not depend on the disks' speed, so a burst is absorbed on any disks. The same load then stored 153 objects, and cut none.
+it waits for memory. If no memory is free, its connection's allowance pays for a first block of 4 KiB. For 1 s the waiting uploads may need three times the pool, which absorbs a burst on any disks.
+After that, new uploads are refused before their bodies unless that backlog is short. The first version had no such time limit: it stored 153 objects under the same load, and cut none,
+but in a lasting overload it admitted nearly every client, and photos took 2.5 s.
 
-**Cost.** Under overload an admitted upload can take longer than 2 s after its last byte, and then succeeds. A running chunk keeps its plaintext until it is synced.
+**Cost.** An upload that is admitted at the onset of an overload can take longer than 2 s, and then succeeds: up to 9.6 s for 3 MB, with 200 clients, a budget of 256 MiB and six disks of 10 MB/s. A running chunk keeps its plaintext until it is synced.
 
-**Tests.** `test_overload_refuses_new_uploads_and_completes_admitted_ones` and `test_paused_uploads_continue_on_slow_disks` in `tests/gateway/test_running_uploads.py`.
+**Tests.** `test_overload_refuses_new_uploads_and_completes_admitted_ones`, `test_lasting_overload_is_refused_and_not_queued` and `test_paused_uploads_continue_on_slow_disks` in `tests/gateway/test_running_uploads.py`.

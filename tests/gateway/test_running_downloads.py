@@ -6,6 +6,7 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import IncompleteRead
 
 import pytest
 from raw_http import format_head, open_connection, receive_response
@@ -88,8 +89,22 @@ def test_download_continues_after_its_storage_nodes_were_removed(tmp_path):
         assert received + response.read() == body
 
 
-@pytest.mark.parametrize(("size", "count"), [(4_000_000, 12), (len(VIDEO), 2)])
-def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(tmp_path, size, count):
+NO_GRACE_FOR_VERSIONS = pytest.mark.xfail(
+    raises=IncompleteRead, reason="a removed version of one chunk has no download grace"
+)
+
+
+@pytest.mark.parametrize(
+    ("size", "count", "is_suspended"),
+    [
+        (4_000_000, 12, False),
+        (len(VIDEO), 2, False),
+        pytest.param(4_000_000, 12, True, marks=NO_GRACE_FOR_VERSIONS),
+    ],
+)
+def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(
+    tmp_path, size, count, is_suspended
+):
     """The cleanup runs on one of the two gateways, and each has half of the downloads."""
     arguments = (
         "--storage-args=--group-size=1MiB",
@@ -105,6 +120,12 @@ def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(tmp_path, s
         return total
 
     with LocalCluster(tmp_path, *arguments) as cluster, contextlib.ExitStack() as stack:
+        if is_suspended:
+            client = store_objects(cluster, {})
+            for status in "Enabled", "Suspended":
+                client.put_bucket_versioning(
+                    Bucket="photos", VersioningConfiguration={"Status": status}
+                )
         client = store_objects(cluster, dict.fromkeys(keys, VIDEO[:size]))
         downloaded_bytes = count_stored_bytes()
         client.put_object(Bucket="photos", Key="unread", Body=4 * VIDEO)

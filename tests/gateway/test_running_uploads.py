@@ -1,11 +1,14 @@
 """An upload that has begun waits for slow disks and for memory. Only new uploads are refused."""
 
 import contextlib
+import os
 import random
+import statistics
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from raw_http import format_head, open_connection, receive_response
 
 from benchmark.host import read_peak_mebibytes
@@ -84,3 +87,30 @@ def test_concurrent_large_uploads_share_slow_disks(tmp_path):
             pool.map(lambda index: upload_if_admitted(client, str(index), 6 * VIDEO), range(10))
         )
     assert set(statuses) - {None} == {200}, statuses
+
+
+@pytest.mark.parametrize(
+    ("size", "client_count", "memory_budget_mib"), [(200_000, 600, 128), (len(VIDEO), 100, 4096)]
+)
+def test_lasting_overload_is_refused_and_not_queued(
+    tmp_path, size, client_count, memory_budget_mib
+):
+    """If every client were admitted, each upload would take the disks at least 3 s."""
+    body = VIDEO[:size]
+    with (
+        start_slow_cluster(tmp_path, "10MB", memory_budget_mib) as client,
+        ThreadPoolExecutor(client_count) as pool,
+    ):
+        load_start = time.monotonic()
+        durations = []
+
+        def upload_repeatedly(client_index):
+            time.sleep(2 * client_index / client_count)
+            while (start := time.monotonic()) < load_start + 16:
+                if upload_if_admitted(client, os.urandom(8).hex(), body) != 200:
+                    time.sleep(0.5)
+                elif start > load_start + 8:
+                    durations.append(time.monotonic() - start)
+
+        list(pool.map(upload_repeatedly, range(client_count)))
+    assert statistics.quantiles(durations)[0] < 2

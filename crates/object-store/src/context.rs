@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::admission::{Claim, Entry, Gate, KeyLimiter, Slot, SlotOutcome, WorkKind};
+use crate::admission::{BacklogSize, Claim, Entry, Gate, KeyLimiter, Slot, SlotOutcome, WorkKind};
 use crate::stages::RequestStage;
 use crate::thresholds::{MIN_CLIENT_GRACE, REQUEST_TIMEOUT};
 use crate::transfer::ProgressClock;
@@ -88,8 +88,10 @@ impl RequestContext {
         *deadline
     }
 
-    pub(crate) fn has_quiet_key(&self) -> bool {
-        self.access_ticket(|ticket| ticket.claim.has_quiet_key()) == Some(true)
+    /// Refuses a new upload if too many before it wait for memory.
+    pub(crate) fn check_backlog(&self, size: BacklogSize) -> Result<(), RefusalReason> {
+        self.access_ticket(|ticket| ticket.gate.check_backlog(&ticket.claim, size))
+            .unwrap_or(Ok(()))
     }
 
     pub fn get_stage_times(&self) -> StageTimes {

@@ -134,9 +134,12 @@ pub const MAX_PARTIAL_CHUNK_SIXTEENTHS: usize = 8;
 /// fragments of chunks, so that the bytes in the pool can always leave it.
 pub const NEW_TRANSFER_SIXTEENTHS: usize = 11;
 pub const RUNNING_TRANSFER_SIXTEENTHS: usize = 13;
-/// New uploads are refused while those that wait for memory need this multiple of the upload pool
-/// for their next chunks.
-pub const MAX_UPLOAD_BACKLOG_MULTIPLE: usize = 3;
+/// Uploads that wait for memory may need this multiple of the upload pool for their next chunks, for
+/// this long. After that, new uploads are refused while they need more than the gate's limit allows,
+/// or than the pool divided by [`STANDING_BACKLOG_DIVISOR`].
+pub const MAX_BURST_BACKLOG_MULTIPLE: usize = 3;
+pub const MAX_BURST_DURATION: Duration = Duration::from_millis(1000);
+pub const STANDING_BACKLOG_DIVISOR: usize = 4;
 /// When memory is not abundant, a download's window is the memory that is left for new transfers,
 /// divided by this.
 pub const DOWNLOAD_WINDOW_DIVISOR: usize = 2048;

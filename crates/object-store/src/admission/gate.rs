@@ -56,6 +56,16 @@ struct Waiter {
     sender: oneshot::Sender<Slot>,
 }
 
+/// The work of admitted uploads that wait for memory.
+#[derive(Clone, Copy)]
+pub struct BacklogSize {
+    pub slot_count: usize,
+    /// Whether it is a small part of the memory for uploads.
+    pub is_short: bool,
+    /// Whether it is recent and small enough to be absorbed, however slow the disks are.
+    pub is_burst: bool,
+}
+
 /// Selects the queue in which a claim waits.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WorkKind {
@@ -228,6 +238,20 @@ impl Gate {
         Ok(self.enter_claim(&mut state, claim, WorkKind::Head, now))
     }
 
+    /// Refuses an admitted head if too much work waits outside this gate, or any while it is shedding.
+    pub fn check_backlog(&self, claim: &Claim, size: BacklogSize) -> Result<(), RefusalReason> {
+        let mut state = self.state.lock();
+        let is_tolerable =
+            size.is_burst || size.is_short && size.slot_count <= state.limit.get_limit();
+        if claim.has_quiet_key() || is_tolerable && !state.history.is_shedding() {
+            return Ok(());
+        }
+        state.history.record_refusal(None, Instant::now());
+        // The request's slot is released, but it remains unserved demand.
+        state.demand.released_count -= 1;
+        Err(RefusalReason::OutOfMemory)
+    }
+
     /// Records that an upload has its first chunk and a slot. The
     /// longer the queue, the smaller the credit, so the queue drains within about one upload's duration.
     pub fn record_upload(&self, waits: Waits) {
@@ -295,6 +319,7 @@ impl Gate {
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter { claim, sender };
         match (state.load.has_priority(&claim), kind) {
+            (true, WorkKind::RunningChunk) => state.priority_waiters.push_back(waiter),
             (true, _) => state.priority_waiters.push_front(waiter),
             (false, WorkKind::WholeRequest) => state.priority_waiters.push_back(waiter),
             (false, WorkKind::RunningChunk) => state.chunk_waiters.push_back((waiter, now)),

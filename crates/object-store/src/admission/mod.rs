@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use gate::{Entry, Gate, Slot, SlotOutcome, WorkKind};
+pub(crate) use gate::{BacklogSize, Entry, Gate, Slot, SlotOutcome, WorkKind};
 use groupstore_types::ShardId;
 pub(crate) use keys::KeyLimiter;
 pub use keys::{KeyLimit, KeyLimitSyntaxError};

@@ -113,8 +113,11 @@ impl Load {
         2 * self.shards[usize::from(shard_id.0)].slot_count > self.main
     }
 
+    /// Under a low limit, one or two large chunks are a majority although their shard is not slow.
     fn avoids_busy_shard(&self, claim: &Claim) -> bool {
+        let busiest = self.shards[usize::from(self.busiest_shard_id.0)];
         claim.shard_id.is_some_and(|shard_id| shard_id != self.busiest_shard_id)
+            && (busiest.is_failing || busiest.slot_count > 2 * claim.slot_count)
             && self.has_majority(self.busiest_shard_id)
     }
 

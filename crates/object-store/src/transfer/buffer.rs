@@ -15,6 +15,7 @@ use crate::RequestContext;
 /// One TLS record.
 pub const MIN_BLOCK_LENGTH: usize = 16 << 10;
 const MAX_BLOCK_LENGTH: usize = 256 << 10;
+const MAX_UNRESERVED_BLOCK_LENGTH: usize = 4 << 10;
 
 struct Block {
     bytes: Vec<u8>,
@@ -52,9 +53,9 @@ impl<'a> ReceiveBuffer<'a> {
         self.push_block(reservation.get_length(), Some(reservation));
     }
 
-    /// Adds the first block of a request, of up to [`MIN_BLOCK_LENGTH`] bytes, outside the pool.
+    /// Adds the first block of a request, of up to [`MAX_UNRESERVED_BLOCK_LENGTH`] bytes, outside the pool.
     pub fn add_unreserved_block(&mut self, length: usize) {
-        self.push_block(length.min(MIN_BLOCK_LENGTH), None);
+        self.push_block(length.min(MAX_UNRESERVED_BLOCK_LENGTH), None);
     }
 
     fn push_block(&mut self, length: usize, reservation: Option<Reservation>) {

@@ -13,18 +13,18 @@ use bytes::Bytes;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 
+use super::backlog::UploadBacklog;
 use super::key_memory::KeyMemory;
 use crate::RefusalReason;
 use crate::thresholds::{
     BATCH_POOL_SIXTEENTHS, DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS,
-    MAX_CACHE_SIXTEENTHS, MAX_UPLOAD_BACKLOG_MULTIPLE, NEW_TRANSFER_SIXTEENTHS,
-    RUNNING_TRANSFER_SIXTEENTHS, UPLOAD_POOL_SIXTEENTHS,
+    MAX_CACHE_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS, RUNNING_TRANSFER_SIXTEENTHS,
+    UPLOAD_POOL_SIXTEENTHS,
 };
 
 pub struct BodyMemory {
     pub uploads: Arc<MemoryPool>,
-    /// Has no capacity, and counts the bytes that uploads are waiting to receive.
-    pub upload_backlog: Arc<MemoryPool>,
+    pub upload_backlog: UploadBacklog,
     pub downloads: Arc<MemoryPool>,
     /// For what is held as a whole: parsed bodies, long heads and responses.
     pub documents: Arc<MemoryPool>,
@@ -39,18 +39,13 @@ impl BodyMemory {
         let sixteenth = total_bytes / 16;
         Self {
             uploads: MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),
-            upload_backlog: MemoryPool::new(0),
+            upload_backlog: UploadBacklog::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),
             downloads: MemoryPool::new(DOWNLOAD_POOL_SIXTEENTHS * sixteenth),
             documents: MemoryPool::new(DOCUMENT_POOL_SIXTEENTHS * sixteenth),
             document_shares: KeyMemory::default(),
             batches: MemoryPool::new(BATCH_POOL_SIXTEENTHS * sixteenth),
             max_cache_bytes: MAX_CACHE_SIXTEENTHS * sixteenth,
         }
-    }
-
-    /// Whether a further upload would only delay those that already wait for memory.
-    pub fn is_upload_backlog_full(&self) -> bool {
-        self.upload_backlog.get_used_bytes() > MAX_UPLOAD_BACKLOG_MULTIPLE * self.uploads.capacity
     }
 
     /// Returns a function for the capacity of a cache that borrows half of the free memory.

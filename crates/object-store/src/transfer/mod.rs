@@ -3,6 +3,7 @@
 //! Invariant: a transfer that makes progress is never cut to free memory. Under pressure an upload
 //! stores shorter chunks, and a download reads shorter windows.
 
+mod backlog;
 mod buffer;
 pub(crate) mod checksum;
 mod crc_combination;

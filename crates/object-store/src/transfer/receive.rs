@@ -2,7 +2,7 @@
 //!
 //! A chunk normally ends at its maximum length or with the body. While partial chunks fill much of
 //! the pool, a slow upload ends its chunk early, and so frees its memory without being cut.
-//! The first block is part of the connection's allowance, so an admitted upload can always begin.
+//! If no memory is free, the connection's allowance pays for a short first block.
 //! Invariant: every chunk but the last is a whole number of units long.
 
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use groupstore_index::rows::MAX_UNITS_PER_CHUNK;
 use groupstore_types::ReadBody;
 use tokio::time::{Instant, timeout};
 
+use super::backlog::UploadBacklog;
 use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
 use super::memory::{MemoryPool, Reservation, Stage};
 use super::progress::ProgressClock;
@@ -37,8 +38,7 @@ pub struct ReceivedChunk {
 #[derive(Clone, Copy)]
 pub struct UploadResources<'a> {
     pub pool: &'a Arc<MemoryPool>,
-    /// Counts the bytes that uploads are waiting to receive.
-    pub backlog: &'a Arc<MemoryPool>,
+    pub backlog: &'a UploadBacklog,
     pub progress: &'a ProgressClock,
 }
 
@@ -46,7 +46,7 @@ pub struct ChunkReader<'a, B> {
     context: &'a RequestContext,
     body: &'a mut B,
     pool: &'a Arc<MemoryPool>,
-    backlog: &'a Arc<MemoryPool>,
+    backlog: &'a UploadBacklog,
     progress: &'a ProgressClock,
     /// The upload's part of `backlog`. It is released once `last_wait_end` is no longer recent.
     backlog_share: Option<Reservation>,
@@ -56,7 +56,7 @@ pub struct ChunkReader<'a, B> {
     /// `None` if the body does not declare its size.
     size: Option<u64>,
     pub unit_length: usize,
-    max_chunk_length: usize,
+    pub max_chunk_length: usize,
     /// The total length of the chunks that were returned.
     pub returned_size: u64,
 }
@@ -182,17 +182,15 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         let whole_chunk =
             takes_whole_chunk.then(|| self.pool.try_reserve_bytes(missing_length, stage));
         let length = missing_length.min(self.buffer.choose_block_length());
-        let reservation = match whole_chunk.flatten() {
-            None if is_new => {
-                self.buffer.add_unreserved_block(length);
-                return Ok(true);
-            }
-            whole_chunk => whole_chunk.or_else(|| self.pool.try_reserve_bytes(length, stage)),
-        };
-        let reservation = match reservation {
-            None => Box::pin(self.wait_for_block(length, missing_length)).await?,
-            reservation => reservation,
-        };
+        let reservation =
+            match whole_chunk.flatten().or_else(|| self.pool.try_reserve_bytes(length, stage)) {
+                None if is_new => {
+                    self.buffer.add_unreserved_block(length);
+                    return Ok(true);
+                }
+                None => Box::pin(self.wait_for_block(length, missing_length)).await?,
+                reservation => reservation,
+            };
         Ok(reservation.map(|reservation| self.buffer.add_block(reservation)).is_some())
     }
 
@@ -204,7 +202,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
     ) -> Result<Option<Reservation>, RefusalReason> {
         // The chunks that hold the memory need the slots to free it.
         self.context.keep_slot(None);
-        self.backlog_share = Some(self.backlog.force_reserve_bytes(missing_length));
+        self.backlog_share = Some(self.backlog.add_bytes(missing_length));
         let wait = self.pool.wait_for_bytes(length, Stage::Running);
         let reservation = timeout(SLOW_CHUNK_DURATION, wait).await.ok();
         self.last_wait_end = Some(Instant::now());
@@ -257,7 +255,7 @@ mod tests {
         let pool = &MemoryPool::new(pool_capacity);
         let resources = UploadResources {
             pool,
-            backlog: &MemoryPool::new(0),
+            backlog: &UploadBacklog::new(0),
             progress: &ProgressClock::default(),
         };
         let random = &mut StdRng::seed_from_u64(0);
@@ -314,7 +312,7 @@ mod tests {
         let context = &RequestContext::start_now();
         let resources = UploadResources {
             pool,
-            backlog: &MemoryPool::new(0),
+            backlog: &UploadBacklog::new(0),
             progress: &ProgressClock::default(),
         };
         let mut reader = ChunkReader::new(context, &mut body, None, resources, CHUNK_LENGTH);
