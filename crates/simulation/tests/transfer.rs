@@ -29,6 +29,7 @@ struct Gateway {
     cluster: Cluster,
     store: Arc<ObjectStore>,
     first_disk_id: DiskId,
+    second_disk_id: DiskId,
 }
 
 fn create_object(key: &str) -> ObjectKey {
@@ -84,7 +85,12 @@ impl Gateway {
         let options = StoreOptions { body_memory_bytes, chunk_length, ..StoreOptions::default() };
         let start =
             async { ObjectStore::start(controller, controller.watch_map(map), options, |_| {}) };
-        Self { store: cluster.hosts.run(start), first_disk_id: cluster.find_disk_id(0), cluster }
+        Self {
+            store: cluster.hosts.run(start),
+            first_disk_id: cluster.find_disk_id(0),
+            second_disk_id: cluster.find_disk_id(1),
+            cluster,
+        }
     }
 
     fn generate_bytes(&self, length: usize) -> Bytes {
@@ -121,7 +127,7 @@ impl Gateway {
     }
 
     /// Stores `parts` as format 2 did: without seals, and with one unit per chunk. Each chunk has a
-    /// data fragment on the first node, so it needs its parity without that node.
+    /// data fragment on the first node and any on the second, so it needs all its parity without them.
     async fn put_unsealed_object(&self, key: &str, parts: &[Bytes], etag: ETag) {
         let object = create_object(key);
         let mut extents = Vec::new();
@@ -137,6 +143,10 @@ impl Gateway {
                     let chunk = write.await.unwrap();
                     let data_locations = &chunk.locations[..chunk.layout.data_count.into()];
                     if data_locations.iter().any(|location| location.disk_id == self.first_disk_id)
+                        && chunk
+                            .locations
+                            .iter()
+                            .any(|location| location.disk_id == self.second_disk_id)
                     {
                         break chunk;
                     }
