@@ -11,7 +11,7 @@ use groupstore_types::{BlobId, NodeId};
 use crate::create_deadline;
 use crate::transfer::ListDownloads;
 
-/// The latest answer of each gateway that is up.
+/// The latest answer of each gateway in the map. One that is down may only be paused.
 #[derive(Default)]
 pub struct DownloadLists(BTreeMap<NodeId, Vec<BlobId>>);
 
@@ -30,13 +30,14 @@ impl DownloadLists {
         let calls = gateways.map(async |(node_id, node)| {
             (*node_id, client.call(&node.address, request, create_deadline()).await)
         });
-        let mut previous_lists = std::mem::take(&mut self.0);
+        self.0.retain(|node_id, _| map.nodes.contains_key(node_id));
         for (node_id, result) in join_all(calls).await {
-            let list = result.unwrap_or_else(|error| {
-                tracing::debug!(%node_id, %error, "cannot list the downloads of a gateway");
-                previous_lists.remove(&node_id).unwrap_or_default()
-            });
-            self.0.insert(node_id, list);
+            match result {
+                Ok(list) => drop(self.0.insert(node_id, list)),
+                Err(error) => {
+                    tracing::debug!(%node_id, %error, "cannot list the downloads of a gateway")
+                }
+            }
         }
         self.0.values().flatten().copied().collect()
     }

@@ -22,6 +22,7 @@ use super::{
     BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written,
     check_customer_key, extract_summary,
 };
+use crate::thresholds::REQUEST_TIMEOUT;
 use crate::transfer::ProgressClock;
 use crate::{DownloadRequest, GatewayError, ObjectStore, RefusalReason, RequestContext};
 
@@ -55,8 +56,7 @@ struct CopyPlan {
     checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
-/// A download retries its reads for long, because it cannot be refused any more. A copy is refused
-/// once the cluster has completed no read for one request timeout.
+/// A copy waits behind other reads until the cluster has completed none for one request timeout.
 fn limit_each_read<T>(
     context: &RequestContext,
     progress: &ProgressClock,
@@ -214,9 +214,10 @@ impl ObjectStore {
             value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
         let customer_key = request.source_customer_key.clone();
         let blocks = self
-            .open_download(
+            .open_reader(
                 context,
                 DownloadRequest { object: source.object.clone(), value, range, customer_key },
+                REQUEST_TIMEOUT,
             )
             .await?;
         let reader = StreamReader::new(limit_each_read(context, &self.read_progress, blocks));

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{RemoteHandle, ready};
@@ -20,7 +21,9 @@ use super::planner::{PlannedWindow, WindowPlanner, is_abundant};
 use super::progress::{MAX_IN_FLIGHT_COUNT, adjust_in_flight_limit};
 use super::registry::DownloadRegistration;
 use super::window::Window;
-use crate::thresholds::{ADMISSION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, MAX_DOWNLOAD_WINDOW_LENGTH};
+use crate::thresholds::{
+    ADMISSION_TIMEOUT, DOWNLOAD_QUEUE_DELAYS, DOWNLOAD_RETRY_TIMEOUT, MAX_DOWNLOAD_WINDOW_LENGTH,
+};
 use crate::{GatewayError, ObjectStore, RefusalReason, RequestContext, check_customer_key};
 
 pub type ByteStream = BoxStream<'static, Result<Bytes, GatewayError>>;
@@ -48,6 +51,16 @@ impl ObjectStore {
         context: &RequestContext,
         request: DownloadRequest,
     ) -> Result<ByteStream, GatewayError> {
+        self.open_reader(context, request, DOWNLOAD_RETRY_TIMEOUT).await
+    }
+
+    /// Like [`Self::open_download`], but retries each later read for `retry_timeout`.
+    pub(crate) async fn open_reader(
+        self: &Arc<Self>,
+        context: &RequestContext,
+        request: DownloadRequest,
+        retry_timeout: Duration,
+    ) -> Result<ByteStream, GatewayError> {
         check_customer_key(
             request.value.customer_key_check.as_ref(),
             request.customer_key.as_ref(),
@@ -55,6 +68,7 @@ impl ObjectStore {
         context.charge_bytes(request.range.end - request.range.start);
         let mut etag_check = EtagCheck::new(&request);
         let mut planner = WindowPlanner::new(&request);
+        planner.retry_timeout = retry_timeout;
         let deadline = context.get_deadline();
         let Some(mut planned) = planner.plan_window(self, deadline).await? else {
             return Ok(stream::empty().boxed());

@@ -5,6 +5,7 @@
 //! minimum length is part of each connection's allowance, so no download waits for another's client.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use groupstore_index::protocol::IndexedChunk;
 use groupstore_index::rows::{BlobExtent, Content, MAX_FIXED_INLINE_LENGTH};
@@ -33,6 +34,7 @@ pub struct PlannedWindow {
     pub window: Window,
     /// `None` if the window is at most [`MIN_DOWNLOAD_WINDOW_LENGTH`] long.
     pub reservation: Option<Reservation>,
+    pub retry_timeout: Duration,
 }
 
 /// The part of one blob that remains to be planned.
@@ -44,6 +46,8 @@ struct BlobRange {
 
 pub struct WindowPlanner {
     object: ObjectKey,
+    /// How long a failed lookup or read is retried once the first window has been returned.
+    pub retry_timeout: Duration,
     object_size: u64,
     is_inline: bool,
     md5: Option<[u8; 16]>,
@@ -70,7 +74,16 @@ impl WindowPlanner {
         };
         blob_ranges.retain(|blob| !blob.range.is_empty());
         blob_ranges.reverse();
-        Self { object, object_size: digest.size, is_inline, md5, customer_key, blob_ranges, chunks }
+        Self {
+            object,
+            retry_timeout: DOWNLOAD_RETRY_TIMEOUT,
+            object_size: digest.size,
+            is_inline,
+            md5,
+            customer_key,
+            blob_ranges,
+            chunks,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -82,7 +95,7 @@ impl WindowPlanner {
         &mut self,
         store: &ObjectStore,
     ) -> Result<Option<PlannedWindow>, GatewayError> {
-        let retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+        let retry_deadline = Instant::now() + self.retry_timeout;
         loop {
             match self.plan_window(store, Instant::now() + REQUEST_TIMEOUT).await {
                 Err(error) => wait_for_retry(error, retry_deadline).await?,
@@ -157,7 +170,7 @@ impl WindowPlanner {
         } else if range.start == chunk_end {
             self.chunks.pop();
         }
-        Ok(Some(PlannedWindow { window, reservation }))
+        Ok(Some(PlannedWindow { window, reservation, retry_timeout: self.retry_timeout }))
     }
 }
 

@@ -21,9 +21,7 @@ use super::planner::PlannedWindow;
 use crate::admission::SlotOutcome;
 use crate::context::convert_partial_deadline;
 use crate::stages::RequestStage;
-use crate::thresholds::{
-    ADMISSION_TIMEOUT, DOWNLOAD_RETRY_DELAY, DOWNLOAD_RETRY_TIMEOUT, MIN_DOWNLOAD_WINDOW_LENGTH,
-};
+use crate::thresholds::{ADMISSION_TIMEOUT, DOWNLOAD_RETRY_DELAY, MIN_DOWNLOAD_WINDOW_LENGTH};
 use crate::{
     ErrorClass, GatewayError, ObjectStore, RefusalReason, RequestContext, create_deadline,
 };
@@ -63,7 +61,7 @@ impl ObjectStore {
     pub(super) async fn read_window(
         self: &Arc<Self>,
         context: &RequestContext,
-        PlannedWindow { window, reservation }: &mut PlannedWindow,
+        PlannedWindow { window, reservation, .. }: &mut PlannedWindow,
     ) -> Result<ChunkData, GatewayError> {
         let start = Instant::now();
         let result = self.fetch_window(window, context.get_deadline()).await;
@@ -105,7 +103,7 @@ impl ObjectStore {
         self: &Arc<Self>,
         planned: &mut PlannedWindow,
     ) -> Result<ChunkData, GatewayError> {
-        let mut retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+        let mut retry_deadline = Instant::now() + planned.retry_timeout;
         let mut has_failed = false;
         loop {
             let admission = async {
@@ -116,7 +114,7 @@ impl ObjectStore {
             let admitted = self.read_progress.run_until_stall(retry_deadline, admission).await;
             let (mut slot, read_memory) = admitted.ok_or(RefusalReason::StorageBusy)?;
             if !has_failed {
-                retry_deadline = Instant::now() + DOWNLOAD_RETRY_TIMEOUT;
+                retry_deadline = Instant::now() + planned.retry_timeout;
             }
             let context = RequestContext::start_now();
             let result = self.read_window(&context, planned).await;
