@@ -5,6 +5,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
 
 @parametrize_cases(
     Case("overload/single_copy_refused", 60),
+    Case("clients/batch_deletes_fail_on_slow_index", 30),
     Case("storage/copy_hangs_on_unreadable_source", 20),
     Case("access/policy_condition_blocks_gateway", 35),
     Case("overload/quiet_key_shed", 60, TIMING_BUG),

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::admission::{Admission, ClusterLatencies};
 use crate::stages::RequestStage;
+use crate::thresholds::CONTINUATION_TIMEOUT;
 use crate::transfer::{BodyMemory, DownloadRegistry, LossMonitor, Md5Batcher, ProgressClock};
 use crate::{
     AdmissionRequest, GatewayError, KeyLimit, RefusalReason, RequestClass, RequestContext,
@@ -143,7 +144,10 @@ impl ObjectStore {
             outcome,
             Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. })
         );
-        self.is_shard_failing[usize::from(shard_id.0)].store(has_failed, Relaxed);
+        // A command that had little of its request's time left says nothing about its shard.
+        if !has_failed || start.elapsed() >= CONTINUATION_TIMEOUT {
+            self.is_shard_failing[usize::from(shard_id.0)].store(has_failed, Relaxed);
+        }
         if has_failed {
             context.record_shard_failure();
         }
