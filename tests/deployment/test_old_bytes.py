@@ -1,10 +1,10 @@
 """`encrypt-objects` erases the bytes that it replaces, or says that they remain."""
 
 import json
-import subprocess
 
-from test_data_keys import BUCKET, FORMAT_2_ARCHIVE, is_on_storage_disks, run_local_admin
+from test_data_keys import BUCKET, is_on_storage_disks, run_local_admin
 
+from fixture_archive import extract_cluster
 from local_cluster import LocalCluster, wait_until
 from s3_clients import create_client, list_keys, read_object
 
@@ -12,8 +12,7 @@ MARKER_LENGTH = 32
 
 
 def test_plaintext_is_gone_once_the_command_succeeds(tmp_path):
-    subprocess.run(["tar", "-xf", FORMAT_2_ARCHIVE, "-C", tmp_path], check=True)
-    with LocalCluster(tmp_path / "cluster") as cluster:
+    with extract_cluster("format-2.tar.gz", tmp_path) as path, LocalCluster(path) as cluster:
         client = create_client(cluster)
         bodies = [read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)]
         markers = [body[:MARKER_LENGTH] for body in bodies if len(body) >= MARKER_LENGTH]
