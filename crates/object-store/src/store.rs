@@ -129,6 +129,13 @@ impl ObjectStore {
         self.index.find_shard(&ObjectKey { bucket_id: BucketId(0), key: key.into() })
     }
 
+    /// A command that had little of its request's time left after `start` says nothing about its shard.
+    pub(crate) fn record_shard_result(&self, shard_id: ShardId, has_failed: bool, start: Instant) {
+        if !has_failed || start.elapsed() >= CONTINUATION_TIMEOUT {
+            self.is_shard_failing[usize::from(shard_id.0)].store(has_failed, Relaxed);
+        }
+    }
+
     /// Returns once `command` is committed on a durable quorum and applied.
     pub async fn commit_command(
         &self,
@@ -144,10 +151,7 @@ impl ObjectStore {
             outcome,
             Err(ExecuteError::Unavailable { .. } | ExecuteError::OutcomeUnknown { .. })
         );
-        // A command that had little of its request's time left says nothing about its shard.
-        if !has_failed || start.elapsed() >= CONTINUATION_TIMEOUT {
-            self.is_shard_failing[usize::from(shard_id.0)].store(has_failed, Relaxed);
-        }
+        self.record_shard_result(shard_id, has_failed, start);
         if has_failed {
             context.record_shard_failure();
         }
