@@ -104,7 +104,8 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
     match command {
         Command::Catalog(
             catalog::Command::CreateBucket { .. }
-            | catalog::Command::CreateBucketWithoutBlock { .. },
+            | catalog::Command::CreateBucketWithoutBlock { .. }
+            | catalog::Command::CreateBucketOnce(_),
         ) => SpaceLevel::Normal,
         Command::Catalog(
             catalog::Command::ChangeBucket { change, .. }

@@ -150,7 +150,8 @@ fn apply_command(
         }
         Command::Catalog(
             catalog::Command::CreateBucket { .. }
-            | catalog::Command::CreateBucketWithoutBlock { .. },
+            | catalog::Command::CreateBucketWithoutBlock { .. }
+            | catalog::Command::CreateBucketOnce(_),
         ) if transaction.get::<()>(UNCHECKED_RESTORE_KEY)?.is_some()
             && load_map(transaction)?.reclamation_hold.is_some() =>
         {

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use groupstore_consensus::ExecuteError;
-use groupstore_controller::catalog::{self, Bucket, FeedDocument};
+use groupstore_controller::catalog::{
+    self, Bucket, FeedDocument, ReplacementResult, RequestOutcome,
+};
 use groupstore_controller::{ControllerClient, ControllerError, protocol};
 use groupstore_index::IndexClient;
 use groupstore_index::feed::{
     Action, ConsumerId, ConsumerRequest, DeadLetterQueue, ListDeadLetters,
 };
-use groupstore_types::{BucketId, ShardId};
+use groupstore_types::{BucketId, RequestId, ShardId};
 use tokio::time::Instant;
 
 use crate::consumer::run_action;
@@ -49,6 +51,19 @@ pub struct Subscriptions {
     pub index: IndexClient,
     /// The limit of each call.
     pub timeout: Duration,
+}
+
+fn encode_document(settings: &FeedSettings) -> Result<FeedDocument> {
+    let document = FeedDocument { revision: settings.revision, bytes: settings.encode() };
+    if document.bytes.len() > MAX_DOCUMENT_BYTES
+        || settings.subscriptions.len() > MAX_SUBSCRIPTION_COUNT
+    {
+        refuse!(
+            "a cluster's targets and rules are limited to {MAX_DOCUMENT_BYTES} bytes, and to \
+             {MAX_SUBSCRIPTION_COUNT} pairs of a bucket and a target"
+        );
+    }
+    Ok(document)
 }
 
 fn decode_document(document: FeedDocument) -> Result<FeedSettings> {
@@ -98,15 +113,7 @@ impl Subscriptions {
         min_revision: u64,
         deadline: Instant,
     ) -> Result<FeedSettings> {
-        let document = FeedDocument { revision: settings.revision, bytes: settings.encode() };
-        if document.bytes.len() > MAX_DOCUMENT_BYTES
-            || settings.subscriptions.len() > MAX_SUBSCRIPTION_COUNT
-        {
-            refuse!(
-                "a cluster's targets and rules are limited to {MAX_DOCUMENT_BYTES} bytes, and to \
-                 {MAX_SUBSCRIPTION_COUNT} pairs of a bucket and a target"
-            );
-        }
+        let document = encode_document(settings)?;
         let command =
             protocol::Command::Catalog(catalog::Command::ReplaceFeeds { document, min_revision });
         decode_document(self.controller.run_command(&command, deadline).await?)
@@ -126,6 +133,38 @@ impl Subscriptions {
                 return Ok(stored);
             }
             stored = self.store_settings(&edited, 0, deadline).await?;
+        }
+    }
+
+    /// Applies `edit` together with the record of `request_id`. Returns `None` for a duplicate.
+    async fn edit_settings_once(
+        &self,
+        request_id: RequestId,
+        edit: impl Fn(&mut FeedSettings) -> Result,
+    ) -> Result<Option<FeedSettings>> {
+        let deadline = self.compute_deadline();
+        let mut settings = self.fetch_settings().await?;
+        loop {
+            let document = match edit(&mut settings).and_then(|()| encode_document(&settings)) {
+                Ok(document) => document,
+                // A duplicate can have become invalid, for example because its target was deleted.
+                Err(error) => {
+                    let query = protocol::Query::Catalog(catalog::Query::FindRequest(request_id));
+                    let outcome: Option<RequestOutcome> =
+                        self.controller.run_query(&query, deadline).await?;
+                    return outcome.map(|_| None).ok_or(error);
+                }
+            };
+            let command = catalog::Command::ReplaceFeedsOnce { request_id, document };
+            match self
+                .controller
+                .run_command(&protocol::Command::Catalog(command), deadline)
+                .await?
+            {
+                ReplacementResult::Applied(stored) => return decode_document(stored).map(Some),
+                ReplacementResult::Duplicate => return Ok(None),
+                ReplacementResult::Conflict(stored) => settings = decode_document(stored)?,
+            }
         }
     }
 
@@ -162,7 +201,13 @@ impl Subscriptions {
     }
 
     /// Replaces all notification rules of `bucket`. A target that keeps a rule keeps its cursors.
-    pub async fn set_notifications(&self, bucket: &Bucket, rules: &[NotificationRule]) -> Result {
+    /// Returns false, and leaves the rules unchanged, if `request_id` was applied before.
+    pub async fn set_notifications(
+        &self,
+        bucket: &Bucket,
+        rules: &[NotificationRule],
+        request_id: RequestId,
+    ) -> Result<bool> {
         if let Some(rule) = rules.iter().find(|rule| rule.filter.decode_key_filters().is_none()) {
             refuse!("the filter of rule={:?} must be URL-encoded UTF-8; write % as %25", rule.id);
         }
@@ -180,7 +225,13 @@ impl Subscriptions {
             }
             Ok(())
         };
-        self.install_consumers(&self.edit_settings(edit).await?, bucket.id).await
+        let (settings, is_applied) = match self.edit_settings_once(request_id, edit).await? {
+            Some(settings) => (settings, true),
+            // The attempt that was applied may have ended before its installation.
+            None => (self.fetch_settings().await?, false),
+        };
+        self.install_consumers(&settings, bucket.id).await?;
+        Ok(is_applied)
     }
 
     /// Starts a replication, or changes whether it replicates deletions.

@@ -35,8 +35,6 @@ pub struct Catalog {
     keys: Cache<AccessKey>,
     /// That of the entries that the latest successful poll found unchanged.
     lease_end: watch::Sender<Instant>,
-    /// Whether the buckets that [`Self::create_bucket`] creates have a public access block.
-    pub blocks_new_buckets: bool,
 }
 
 /// Strings and lists take more memory than their encoding.
@@ -69,7 +67,6 @@ impl Catalog {
             buckets: Cache::new(RowName::Bucket, estimate_bucket_bytes),
             keys: Cache::new(RowName::AccessKey, estimate_row_bytes),
             lease_end: watch::Sender::new(Instant::now() + CACHE_LEASE),
-            blocks_new_buckets: true,
         }
     }
 
@@ -136,11 +133,7 @@ impl Catalog {
         context: &RequestContext,
         name: String,
     ) -> Result<Bucket, GatewayError> {
-        let command = match self.blocks_new_buckets {
-            true => Command::CreateBucket { name },
-            false => Command::CreateBucketWithoutBlock { name },
-        };
-        self.run_command(context, command).await
+        self.run_command(context, Command::CreateBucket { name }).await
     }
 
     pub async fn change_bucket(

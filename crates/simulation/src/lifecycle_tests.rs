@@ -23,8 +23,8 @@ fn rule_aborts_only_the_old_uploads_under_its_prefix() -> anyhow::Result<()> {
     let mut world = World::new(random.clone(), Parameters::draw(&random));
     world.run_client_task(Operator(world.create_node(0)).initialize_cluster())??;
     world.run_for(Duration::from_secs(5))?;
-    let bucket_id = world.call_gateway(|Gateway { objects, catalog, .. }| async move {
-        let id = objects.create_bucket(&RequestContext::start_now(), &catalog, "videos").await?.id;
+    let bucket_id = world.call_gateway(|Gateway { catalog, .. }| async move {
+        let id = catalog.create_bucket(&RequestContext::start_now(), "videos".into()).await?.id;
         let rules = [("a/", true), ("b/", false)].map(|(prefix, is_enabled)| LifecycleRule {
             is_enabled,
             prefix: prefix.into(),

@@ -11,7 +11,7 @@ use groupstore_consensus::{Reader, Transaction};
 use groupstore_types::codec;
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, Bucket, Command, Counters, buckets, keys};
+use super::{AccessKey, Bucket, BucketCreation, Command, Counters, buckets, keys};
 
 const CHANGE_TAG: u8 = b'g';
 const TRACKING_START_KEY: &[u8] = b"h";
@@ -63,6 +63,7 @@ pub(super) fn find_changed_row(command: &Command) -> Option<RowName> {
     match command {
         Command::CreateBucket { name }
         | Command::CreateBucketWithoutBlock { name }
+        | Command::CreateBucketOnce(BucketCreation { name, .. })
         | Command::ChangeBucket { name, .. }
         | Command::ChangeBucketOnce { name, .. } => Some(RowName::Bucket(name.clone())),
         Command::CreateKey(key) => Some(RowName::AccessKey(key.credential.access_key.clone())),
@@ -71,6 +72,7 @@ pub(super) fn find_changed_row(command: &Command) -> Option<RowName> {
         }
         Command::AddDataKey { .. }
         | Command::ReplaceFeeds { .. }
+        | Command::ReplaceFeedsOnce { .. }
         | Command::RecordRequest { .. }
         | Command::TrackChanges => None,
     }

@@ -35,7 +35,7 @@ use groupstore_consensus::{LogTime, Reader, Transaction};
 use groupstore_types::{BucketId, DataKey, RequestId, codec};
 pub use keys::{AccessKey, Credential, Grant, Permission, has_credential, store_root_key};
 pub use lifecycle::{DAY_MS, Expiration, LifecycleRule, NoncurrentExpiration};
-pub use requests::RequestOutcome;
+pub use requests::{BucketCreation, CreationResult, ReplacementResult, RequestOutcome};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use witness::{CACHE_LEASE, PropagationError, WITNESS_POLL_INTERVAL, start_witness};
@@ -72,6 +72,10 @@ pub enum Command {
     ChangeBucketOnce { request_id: RequestId, name: String, id: BucketId, change: BucketChange },
     /// Returns the [`RequestOutcome`] that was recorded first.
     RecordRequest { request_id: RequestId, outcome: RequestOutcome },
+    /// Returns a [`CreationResult`].
+    CreateBucketOnce(BucketCreation),
+    /// Like `ReplaceFeeds`, unless `request_id` has a record. Returns a [`ReplacementResult`].
+    ReplaceFeedsOnce { request_id: RequestId, document: FeedDocument },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -226,6 +230,12 @@ pub(crate) fn apply_command(
         }
         Command::RecordRequest { request_id, outcome } => {
             encode_success(requests::record_request(transaction, time, request_id, outcome)?)
+        }
+        Command::CreateBucketOnce(creation) => {
+            encode_result(requests::create_bucket_once(transaction, &mut counters, time, creation)?)
+        }
+        Command::ReplaceFeedsOnce { request_id, document } => {
+            encode_success(requests::replace_feeds_once(transaction, time, request_id, document)?)
         }
         Command::CreateKey(key) => encode_success(keys::create_key(transaction, key)?),
         Command::ExpireKey { access_key, expires_unix_ms } => {

@@ -6,10 +6,12 @@ use std::io;
 
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Transaction};
-use groupstore_types::{RequestId, codec};
+use groupstore_types::{BucketId, RequestId, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Bucket, BucketChange, Deletion};
+use super::{
+    Bucket, BucketChange, Counters, Deletion, FeedDocument, PublicAccess, Rejection, buckets, feeds,
+};
 use crate::state_machine::load_map;
 
 /// Each new record removes up to this many expired ones.
@@ -20,6 +22,35 @@ pub enum RequestOutcome {
     Applied,
     BucketNotEmpty,
     NoSuchBucket,
+}
+
+/// Creates the bucket unless it exists, and applies `changes` to it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BucketCreation {
+    pub request_id: RequestId,
+    pub name: String,
+    /// An existing bucket keeps its own.
+    pub public_access: PublicAccess,
+    pub changes: Vec<BucketChange>,
+    /// The only existing bucket to which `changes` may be applied.
+    pub authorized_id: Option<BucketId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CreationResult {
+    Applied,
+    Duplicate,
+    /// Nothing changed: this bucket's deletion is committed, or its changes are not authorized.
+    Conflict(Box<Bucket>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ReplacementResult {
+    /// Holds the document with its new revision.
+    Applied(FeedDocument),
+    Duplicate,
+    /// Nothing changed: this stored document has another revision.
+    Conflict(FeedDocument),
 }
 
 pub(super) fn encode_row_key(request_id: RequestId) -> Vec<u8> {
@@ -76,4 +107,48 @@ pub(super) fn change_once(
         record_request(transaction, time, request_id, RequestOutcome::Applied)?;
     }
     Ok(Ok(bucket))
+}
+
+pub(super) fn create_bucket_once(
+    transaction: &mut Transaction,
+    counters: &mut Counters,
+    time: LogTime,
+    creation: BucketCreation,
+) -> io::Result<Result<CreationResult, Rejection>> {
+    let BucketCreation { request_id, name, public_access, changes, authorized_id } = creation;
+    if transaction.get::<RequestOutcome>(&encode_row_key(request_id))?.is_some() {
+        return Ok(Ok(CreationResult::Duplicate));
+    }
+    if let Some(bucket) = transaction.get::<Bucket>(&buckets::encode_row_key(&name))?
+        && (bucket.deletion == Some(Deletion::Committed)
+            || !changes.is_empty() && authorized_id != Some(bucket.id))
+    {
+        return Ok(Ok(CreationResult::Conflict(Box::new(bucket))));
+    }
+    let bucket = match buckets::create_bucket(transaction, counters, time, name, public_access)? {
+        Ok(bucket) => bucket,
+        Err(rejection) => return Ok(Err(rejection)),
+    };
+    for change in changes {
+        buckets::change_bucket(transaction, counters, &bucket.name, bucket.id, change)?;
+    }
+    record_request(transaction, time, request_id, RequestOutcome::Applied)?;
+    Ok(Ok(CreationResult::Applied))
+}
+
+pub(super) fn replace_feeds_once(
+    transaction: &mut Transaction,
+    time: LogTime,
+    request_id: RequestId,
+    document: FeedDocument,
+) -> io::Result<ReplacementResult> {
+    if transaction.get::<RequestOutcome>(&encode_row_key(request_id))?.is_some() {
+        return Ok(ReplacementResult::Duplicate);
+    }
+    let stored: FeedDocument = transaction.get(feeds::ROW_KEY)?.unwrap_or_default();
+    if stored.revision != document.revision {
+        return Ok(ReplacementResult::Conflict(stored));
+    }
+    record_request(transaction, time, request_id, RequestOutcome::Applied)?;
+    feeds::replace_document(transaction, time, document, 0).map(ReplacementResult::Applied)
 }

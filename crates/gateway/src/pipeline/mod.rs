@@ -70,8 +70,7 @@ pub fn require_bucket<T>(bucket: Option<T>) -> RequestResult<T> {
 
 impl Service {
     /// Also keeps `catalog` current until the service is dropped.
-    pub fn new(objects: Arc<ObjectStore>, mut catalog: Catalog, settings: Settings) -> Self {
-        catalog.blocks_new_buckets = !settings.allows_public_acls;
+    pub fn new(objects: Arc<ObjectStore>, catalog: Catalog, settings: Settings) -> Self {
         let catalog = Arc::new(catalog);
         tokio::spawn(catalog.clone().refresh_periodically());
         let domains = Domains::new(&settings.domains);

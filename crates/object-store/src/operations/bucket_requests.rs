@@ -1,12 +1,23 @@
 //! The controller's records of bucket operations, by which each is applied at most once.
 
-use groupstore_controller::catalog::{Bucket, BucketChange, Command, Query, RequestOutcome};
+use groupstore_controller::catalog::{
+    Bucket, BucketChange, BucketCreation, Command, CreationResult, Query, RequestOutcome,
+};
 use groupstore_controller::protocol;
 use groupstore_types::{BucketId, RequestId};
 
 use crate::{Catalog, GatewayError, RequestContext};
 
 impl Catalog {
+    pub(super) async fn create_bucket_once(
+        &self,
+        context: &RequestContext,
+        creation: BucketCreation,
+    ) -> Result<CreationResult, GatewayError> {
+        let command = protocol::Command::Catalog(Command::CreateBucketOnce(creation));
+        Ok(self.controller().run_command(&command, context.get_deadline()).await?)
+    }
+
     /// Like [`Self::change_bucket`], unless `request_id` has a record. Its outcome is then the inner
     /// error.
     pub async fn change_bucket_once(

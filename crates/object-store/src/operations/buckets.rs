@@ -6,7 +6,7 @@
 
 use futures::future::{join_all, try_join_all};
 use groupstore_controller::catalog::{
-    Bucket, BucketChange, BucketSettings, Deletion, RequestOutcome,
+    Bucket, BucketChange, BucketCreation, BucketSettings, CreationResult, Deletion, RequestOutcome,
 };
 use groupstore_index::protocol::{Command, ListPage, ListQuery, Rejection};
 use groupstore_index::queries::ListBucketFences;
@@ -36,19 +36,23 @@ impl From<RequestOutcome> for DeletionResult {
 }
 
 impl ObjectStore {
-    /// Returns the bucket, which may have existed before.
+    /// A conflict is never with a deleted bucket, whose deletion this finishes.
     pub async fn create_bucket(
         &self,
         context: &RequestContext,
         catalog: &Catalog,
-        name: &str,
-    ) -> Result<Bucket, GatewayError> {
-        let bucket = catalog.create_bucket(context, name.into()).await?;
-        if bucket.deletion != Some(Deletion::Committed) {
-            return Ok(bucket);
+        creation: &BucketCreation,
+    ) -> Result<CreationResult, GatewayError> {
+        loop {
+            match catalog.create_bucket_once(context, creation.clone()).await? {
+                CreationResult::Conflict(bucket)
+                    if bucket.deletion == Some(Deletion::Committed) =>
+                {
+                    self.finish_deletion(context, catalog, &bucket.name, bucket.id).await?
+                }
+                result => return Ok(result),
+            }
         }
-        self.finish_deletion(context, catalog, name, bucket.id).await?;
-        catalog.create_bucket(context, name.into()).await
     }
 
     /// Fails with [`Rejection::BucketDeleted`] if the bucket does not exist.

@@ -7,6 +7,7 @@ use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use groupstore_checker::history::{Outcome, State, Version};
 use groupstore_controller::ControllerClient;
+use groupstore_controller::catalog::{BucketCreation, PublicAccess};
 use groupstore_index::protocol::{Condition, ListPage, ListQuery, Rejection};
 use groupstore_index::rows::{Attributes, BodyDigest, ETag, UploadId};
 use groupstore_object_store::{
@@ -99,7 +100,14 @@ impl Change {
 impl Gateway {
     pub async fn create_bucket(self) -> anyhow::Result<()> {
         let context = &RequestContext::start_now();
-        Ok(self.objects.create_bucket(context, &self.catalog, EPHEMERAL_BUCKET).await.map(drop)?)
+        let creation = BucketCreation {
+            request_id: RequestId(self.objects.environment().generate_bytes()),
+            name: EPHEMERAL_BUCKET.into(),
+            public_access: PublicAccess::Default,
+            changes: Vec::new(),
+            authorized_id: None,
+        };
+        Ok(self.objects.create_bucket(context, &self.catalog, &creation).await.map(drop)?)
     }
 
     pub async fn delete_bucket(self) -> anyhow::Result<()> {

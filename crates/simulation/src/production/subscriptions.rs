@@ -8,7 +8,8 @@ use groupstore_feed::{
     EventFilter, NotificationRule, ReplicationRule, Subscriptions, Target, TargetProtocol,
     fetch_statuses,
 };
-use groupstore_object_store::{RequestContext, create_deadline};
+use groupstore_object_store::{RequestContext, compute_digest, create_deadline};
+use groupstore_types::RequestId;
 
 use super::Gateway;
 use super::versions::{FEED_BUCKET, FEED_BUCKET_ID};
@@ -46,7 +47,8 @@ impl Gateway {
         let rule = NotificationRule { id: "all".into(), target_name: target.name.clone(), filter };
         let subscriptions = self.create_subscriptions();
         subscriptions.create_target(target, true).await?;
-        Ok(subscriptions.set_notifications(&bucket, &[rule]).await?)
+        let request_id = RequestId(compute_digest(&FEED_BUCKET));
+        Ok(subscriptions.set_notifications(&bucket, &[rule], request_id).await.map(drop)?)
     }
 
     pub async fn start_replication(self) -> anyhow::Result<()> {

@@ -10,7 +10,9 @@ pub mod versioning;
 
 use std::sync::Arc;
 
-use groupstore_controller::catalog::{BucketChange, Deletion, RequestOutcome};
+use groupstore_controller::catalog::{
+    BucketChange, BucketCreation, CreationResult, Deletion, PublicAccess, RequestOutcome,
+};
 use groupstore_http1::Response;
 use groupstore_object_store::{DeletionResult, RequestToken, compute_digest};
 use groupstore_s3_protocol::attributes::{MAX_BUCKET_TAG_COUNT, parse_acl, parse_tag_set};
@@ -119,25 +121,37 @@ pub async fn create_bucket(
         (!tags.is_empty()).then_some((RequestOption::SetBucketTags, BucketChange::SetTags(tags))),
     );
     let is_admin = request.caller.is_admin();
-    let request_id = derive_request_id(service, request, acl)?;
-    let is_duplicate =
-        is_admin && service.catalog.find_request(request.context, request_id).await?.is_some();
-    if is_admin && !is_duplicate {
-        let bucket = service.objects.create_bucket(request.context, &service.catalog, name).await?;
-        service.check_new_acl(Some(&bucket), acl)?;
-        let bucket = Arc::new(bucket);
-        let target = OptionTarget { bucket: &bucket, key: "", version_id: None };
-        for (option, _) in &changes {
-            service.authorize_option_on(request, *option, target)?;
-        }
-        for (_, change) in changes.drain(..) {
-            service.catalog.change_bucket(request.context, name, bucket.id, change).await?;
-        }
-        service
-            .catalog
-            .record_request(request.context, request_id, RequestOutcome::Applied)
-            .await?;
-    }
+    let mut creation = BucketCreation {
+        request_id: derive_request_id(service, request, acl)?,
+        name: name.into(),
+        public_access: match service.settings.allows_public_acls {
+            true => PublicAccess::BlockDeleted,
+            false => PublicAccess::Default,
+        },
+        changes: changes.iter().map(|(_, change)| change.clone()).collect(),
+        authorized_id: None,
+    };
+    let is_duplicate = is_admin
+        && loop {
+            match service
+                .objects
+                .create_bucket(request.context, &service.catalog, &creation)
+                .await?
+            {
+                CreationResult::Applied => break false,
+                CreationResult::Duplicate => break true,
+                // Only an existing bucket can have a block or a policy that refuses `changes`.
+                CreationResult::Conflict(bucket) => {
+                    let bucket = Arc::from(bucket);
+                    service.check_new_acl(Some(&bucket), acl)?;
+                    let target = OptionTarget { bucket: &bucket, key: "", version_id: None };
+                    for (option, _) in &changes {
+                        service.authorize_option_on(request, *option, target)?;
+                    }
+                    creation.authorized_id = Some(bucket.id);
+                }
+            }
+        };
     // The lookup also replaces a cached bucket of the same name.
     let bucket = service.catalog.fetch_bucket(request.context, name).await?;
     let exists = bucket.is_some();

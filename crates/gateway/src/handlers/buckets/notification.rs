@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use groupstore_controller::catalog::RequestOutcome;
 use groupstore_feed::{
     EventFilter, LISTENER_SLOTS, NotificationRule, SubscriptionError, SubscriptionKind,
     Subscriptions, TARGET_ARN_PREFIX, WatchItem, Watcher, is_event_name,
@@ -133,17 +132,12 @@ pub async fn put_notification(
         .read_children(parse_rules)?;
     let bucket = request.fetch_bucket(service).await?;
     let request_id = derive_request_id(service, request, ())?;
-    if service.catalog.find_request(request.context, request_id).await?.is_some() {
+    let subscriptions = create_subscriptions(service, request);
+    if !subscriptions.set_notifications(&bucket, &rules, request_id).await? {
         let stored = fetch_rules(service, request, bucket.id).await?;
         if stored.len() != rules.len() || rules.iter().any(|rule| !stored.contains(rule)) {
             check_duplicate(service, request)?;
         }
-    } else {
-        create_subscriptions(service, request).set_notifications(&bucket, &rules).await?;
-        service
-            .catalog
-            .record_request(request.context, request_id, RequestOutcome::Applied)
-            .await?;
     }
     Ok(Response::default())
 }
