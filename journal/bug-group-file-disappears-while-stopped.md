@@ -9,9 +9,12 @@ nothing was rebuilt, while `fsck --check-only` found degraded chunks.
 
 **Fix.** A clean shutdown also records the IDs of all groups. The next start has the index verify its references into those that are missing.
 
-**What remains.** After a crash, a missing file looks like a group that was just deleted, so only a read or a scrub finds it.
+After a crash there is no such record. A deletion removes the group's record list first, so a list without its group is reported in the
+same way. The saved group table was not used for that: it lags deletions by a minute, so most crashes would verify the whole disk.
+
+**Limit.** If a crash takes the list too, only a read or the 30-day scrub finds the loss.
 
 **Cost.** The new optional file `shutdown-groups`, and two more syncs at shutdown. A group that a running job deletes in the last moment
 before the exit costs one scan of the index.
 
-**Test.** `tests/operations/test_missing_group_file.py`.
+**Test.** `tests/operations/test_missing_group_file.py`, after SIGTERM and after SIGKILL.

@@ -11,4 +11,4 @@ skipped the end of its round. If it came last, no peer was missing, and no reque
 
 **Cost.** None.
 
-**Test.** `tests/cases/consensus/rolling_restart_on_full_disks.py`. The rule's model covers its safety.
+**Test.** `tests/cases/consensus/rolling_restart_on_full_disks.py`. The rule's model does not run this code; the simulation does.

@@ -74,8 +74,8 @@ class OperatedCluster(LocalCluster):
     def list_reported(self, role, field):
         return [node[field] for node in self.get_status()["nodes"] if node["role"] == role]
 
-    def stop_node(self, node):
-        os.kill(node["pid"], signal.SIGTERM)
+    def stop_node(self, node, signal_number=signal.SIGTERM):
+        os.kill(node["pid"], signal_number)
         wait_until(lambda: not is_running(node["pid"]))
 
     def start_node(self, node):

@@ -71,6 +71,12 @@ impl Volume {
         Ok(file_ids.into_iter().map(GroupId::from).collect())
     }
 
+    /// Returns the groups that had a record list but no file at the start, in ascending order.
+    /// [`Self::delete_group`] removes the list first, so these files were probably lost.
+    pub fn get_missing_group_ids(&self) -> &[GroupId] {
+        &self.lists.orphaned_ids
+    }
+
     pub async fn get_group_status(&self, group_id: GroupId) -> io::Result<GroupStatus> {
         let file = self.disk.open_file(&format_group_name(group_id)).await?;
         let length = file.get_length().await?;

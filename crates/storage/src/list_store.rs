@@ -63,21 +63,25 @@ pub struct ListStore {
     unwritten: Mutex<UnwrittenLists>,
     /// Held while new lists are written, so that none appears after its group was erased.
     write_lock: tokio::sync::Mutex<()>,
+    /// The ascending IDs of the groups whose list had no group file at the start.
+    pub orphaned_ids: Vec<GroupId>,
 }
 
 impl ListStore {
     /// Removes the lists that a crash left without their group.
     pub async fn open(disk: Arc<dyn Disk>, max_unwritten_bytes: usize) -> io::Result<Self> {
-        let store = Self {
+        let mut store = Self {
             disk,
             max_unwritten_bytes,
             unwritten: Mutex::default(),
             write_lock: Default::default(),
+            orphaned_ids: Vec::new(),
         };
         let group_ids = list_file_ids(&*store.disk, GROUP_FILE_EXTENSION).await?;
         for file_id in list_file_ids(&*store.disk, LIST_FILE_EXTENSION).await? {
             if group_ids.binary_search(&file_id).is_err() {
                 store.remove_list(file_id.into()).await?;
+                store.orphaned_ids.push(file_id.into());
             }
         }
         Ok(store)

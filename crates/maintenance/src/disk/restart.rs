@@ -62,20 +62,20 @@ async fn matches_marker(volume: &Volume, marker: &ShutdownMarker) -> io::Result<
     Ok(is_previous_complete && find_end(volume, marker.incarnation).await? >= marker.end)
 }
 
-/// Returns a range with every group whose file has disappeared since the shutdown of `incarnation`.
+/// Returns a range with every group whose file has disappeared since `incarnation` ran. A crash
+/// saves no IDs, and then only the group's record list shows that it existed.
 async fn find_missing_groups(
     volume: &Volume,
     incarnation: u32,
 ) -> io::Result<Option<Range<GroupId>>> {
     let saved =
         read_state_file::<(u32, Vec<GroupId>)>(&*volume.disk(), GROUP_IDS_FILE_NAME).await?;
-    // Releases before format 5 did not write the file.
-    let Some((_, mut group_ids)) = saved.filter(|saved| saved.0 == incarnation) else {
-        return Ok(None);
-    };
+    let (_, mut group_ids) = saved.filter(|saved| saved.0 == incarnation).unwrap_or_default();
     let existing_ids = volume.list_group_ids().await?;
     group_ids.retain(|group_id| existing_ids.binary_search(group_id).is_err());
-    Ok((group_ids.first().zip(group_ids.last())).map(|(first, last)| *first..compute_fence(*last)))
+    group_ids.extend(volume.get_missing_group_ids());
+    let bounds = group_ids.iter().min().zip(group_ids.iter().max());
+    Ok(bounds.map(|(first, last)| *first..compute_fence(*last)))
 }
 
 /// A rollback to a snapshot removes a suffix of the disk's records. A file-by-file copy can also lack
