@@ -14,6 +14,7 @@ from case_runner import Case, parametrize_cases, run_case
     Case("operations/impossible_drain_fills_disks", 40),
     Case("storage/full_disk_restart", 23),
     Case("storage/scrub_reads_page_cache", 7),
+    Case("storage/scrub_reads_cached_log", 7),
     Case("storage/hold_keeps_freeing", 60),
     Case("storage/live_copy_rollback", 27),
     Case("storage/unmounted_while_running", 60),

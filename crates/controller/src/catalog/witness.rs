@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{Command, Query, RecentChanges};
-use crate::{ControllerClient, ControllerError, protocol};
+use crate::{ClusterMap, ControllerClient, ControllerError, protocol};
 
 pub const CACHE_LEASE: Duration = Duration::from_secs(3);
 pub const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -80,6 +80,14 @@ pub fn start_witness(
     }
 }
 
+impl ClusterMap {
+    /// A replaced node and its successor may have one address, and are then one witness.
+    pub(crate) fn list_witnesses(&self) -> BTreeSet<String> {
+        let peers = self.groups.iter().flatten().filter_map(|node_id| self.find_peer(*node_id));
+        peers.map(|peer| peer.address).collect()
+    }
+}
+
 impl ControllerClient {
     async fn query_catalog<R: DeserializeOwned>(
         &self,
@@ -111,11 +119,7 @@ impl ControllerClient {
 
     /// Asks each index node that holds a replica. Returns their count, and their answers.
     pub fn poll_witnesses(&self) -> (usize, impl Stream<Item = Arc<RecentChanges>> + Unpin) {
-        let map = self.get_cached_map();
-        // A replaced node and its successor may have one address, and are then one witness.
-        let peers =
-            map.iter().flat_map(|map| map.groups.iter().flatten().map(|id| map.find_peer(*id)));
-        let addresses: BTreeSet<_> = peers.flatten().map(|peer| peer.address).collect();
+        let addresses = self.get_cached_map().map(|map| map.list_witnesses()).unwrap_or_default();
         let deadline = Instant::now() + CALL_TIMEOUT;
         let mut calls = FuturesUnordered::new();
         for address in addresses {

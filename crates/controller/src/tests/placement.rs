@@ -144,3 +144,12 @@ fn unreachable_voter_is_removed_before_the_promotion_only_if_it_cannot_return() 
     map.nodes.get_mut(&NodeId(5)).unwrap().is_up = false;
     assert_eq!(plan_step(&map, &[1, 2, 3, 5], &[3, 5]), Some(Step::Remove(NodeId(3))));
 }
+
+#[test]
+fn replaced_node_and_its_successor_at_one_address_are_one_witness() {
+    let mut map = create_map(3, (1..=3).map(|id| describe_node(id, None)));
+    map.nodes.insert(NodeId(4), describe_node(3, None).1.into());
+    map.groups[0] = vec![NodeId(1), NodeId(2), NodeId(4)];
+    assert!(map.groups[1].contains(&NodeId(3)));
+    assert_eq!(Vec::from_iter(map.list_witnesses()), ["n1:1", "n2:1", "n3:1"]);
+}
