@@ -13,6 +13,8 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("operations/refused_init_creates_raft_groups", 38),
     Case("consensus/old_directory_of_drained_node", 28),
     Case("consensus/removed_node_is_still_a_voter", 39),
+    Case("cluster/stale_dns_pins_wrong_node", 25),
+    Case("cluster/stale_dns_pins_wrong_node", 25, flags="--storage"),
     Case("consensus/sigterm_restart_after_custodian_crash", 40, TIMING_BUG),
     Case("cluster/index_node_absent_after_clean_stop", 43, TIMING_BUG),
     Case("cluster/index_restart_on_full_disk", 40),

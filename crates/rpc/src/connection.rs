@@ -223,10 +223,8 @@ impl Connection {
         }
     }
 
-    /// The lookup has the resolver's own timeouts, which pass over a name server that is down.
     async fn open_stream(&self) -> io::Result<Box<dyn Stream>> {
         let ClientContext { environment, secret, .. } = &*self.context;
-        environment.network.resolve_address(&self.address).await?;
         let connect = async {
             let mut stream = environment.network.connect(&self.address).await?;
             perform_handshake(&mut stream, Side::Client, secret, environment).await?;
@@ -236,6 +234,10 @@ impl Connection {
     }
 
     async fn run(self: &Arc<Self>) -> io::Result<()> {
+        let network = &self.context.environment.network;
+        // The lookup has the resolver's own timeouts, which pass over a name server that is down.
+        network.resolve_address(&self.address).await?;
+        let address_change = network.watch_address(&self.address);
         let SplitStream { reader, writer, link } = split_stream(self.open_stream().await?)?;
         {
             let mut state = self.state.lock();
@@ -251,6 +253,13 @@ impl Connection {
         tasks.spawn(self.clone().read_responses(reader));
         tasks.spawn(self.clone().send_pings());
         tasks.spawn(self.clone().expire_calls());
+        // After an outdated lookup, another node of the cluster may be answering the pings.
+        if let Some(address_change) = address_change {
+            tasks.spawn(async {
+                address_change.await;
+                Err(io::Error::other("the host name has other IP addresses now"))
+            });
+        }
         tasks.wait_for_first().await
     }
 

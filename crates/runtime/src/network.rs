@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::sleep;
 
-use crate::resolver::{find_known_addresses, refresh_addresses};
+use crate::resolver::{AddressChange, find_known_addresses, refresh_addresses, watch_addresses};
 
 const LISTEN_BACKLOG: u32 = 16_384;
 /// A name's next address is tried after this long without an answer from the previous ones.
@@ -35,6 +35,11 @@ pub struct FileRange {
 pub trait Network: Send + Sync {
     /// Looks up the host name in `address`, so that the next [`Self::connect`] needs no lookup.
     async fn resolve_address(&self, address: &str) -> io::Result<()>;
+
+    /// Returns a future that ends once the last lookup of `address` is outdated, if it can become so.
+    fn watch_address(&self, _address: &str) -> Option<AddressChange> {
+        None
+    }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
 
@@ -84,6 +89,10 @@ impl SocketOptions for ClusterNetwork {
 impl<T: SocketOptions> Network for T {
     async fn resolve_address(&self, address: &str) -> io::Result<()> {
         refresh_addresses(address).await
+    }
+
+    fn watch_address(&self, address: &str) -> Option<AddressChange> {
+        watch_addresses(address)
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {

@@ -12,17 +12,22 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// How long a caller waits for a lookup before it uses the previous one's result.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
+/// The interval between the checks of a connection's name doubles within these bounds.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 
+pub type AddressChange = BoxFuture<'static, ()>;
 type Lookup = Shared<BoxFuture<'static, Result<(), String>>>;
 
 #[derive(Default)]
 struct Entry {
     addresses: Option<Vec<SocketAddr>>,
     running_lookup: Option<Lookup>,
+    checked_at: Option<Instant>,
 }
 
 static ENTRIES: Mutex<BTreeMap<String, Entry>> = Mutex::new(BTreeMap::new());
@@ -60,4 +65,34 @@ pub async fn refresh_addresses(address: &str) -> io::Result<()> {
     // A failed lookup does not show that the node has moved.
     let _ = timeout(REFRESH_TIMEOUT, lookup).await;
     Ok(())
+}
+
+/// Whether the caller must look `address` up. All connections to it share one lookup per `interval`.
+fn start_check(address: &str, interval: Duration) -> bool {
+    let mut entries = ENTRIES.lock();
+    let checked_at = &mut entries.entry(address.into()).or_default().checked_at;
+    let is_due = checked_at.is_none_or(|time| time.elapsed() >= interval);
+    if is_due {
+        *checked_at = Some(Instant::now());
+    }
+    is_due
+}
+
+/// Returns a future that ends when `address` has lost one of its current IP addresses, or `None` if
+/// it has no host name.
+pub fn watch_addresses(address: &str) -> Option<AddressChange> {
+    let initial = ENTRIES.lock().get(address)?.addresses.clone()?;
+    let address = address.to_owned();
+    Some(Box::pin(async move {
+        let is_current =
+            |known: Vec<_>| initial.iter().all(|ip_address| known.contains(ip_address));
+        let mut interval = MIN_CHECK_INTERVAL;
+        while find_known_addresses(&address).is_some_and(is_current) {
+            sleep(interval).await;
+            if start_check(&address, interval) {
+                refresh_addresses(&address).await.expect("a known name keeps its addresses");
+            }
+            interval = MAX_CHECK_INTERVAL.min(2 * interval);
+        }
+    }))
 }

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use groupstore_runtime::{Listener, Network, Stream, StreamResult, defer_handshake};
+use groupstore_runtime::{AddressChange, Listener, Network, Stream, StreamResult, defer_handshake};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -75,6 +75,10 @@ impl InternalNetwork {
 impl Network for InternalNetwork {
     async fn resolve_address(&self, address: &str) -> io::Result<()> {
         self.inner.resolve_address(address).await
+    }
+
+    fn watch_address(&self, address: &str) -> Option<AddressChange> {
+        self.inner.watch_address(address)
     }
 
     async fn connect(&self, address: &str) -> StreamResult {
