@@ -9,8 +9,12 @@ resumed during a partition, both sides acknowledged PUTs, and 64 were lost.
 
 **Fix.** Each node relays all fences that it knows, the latest 32 for each node. A sequence number orders them alike everywhere.
 
-**Remains.** Fences are in memory. They are lost if all index nodes are down at once while the replaced process stays paused.
+The table was still only in memory. So 62 and 64 PUTs were lost when all peers restarted at once, or restarted before the copy did and never
+learned the paused process's ID. Each node now saves its table in the file `processes`.
 
-**Cost.** Up to about 600 bytes per index node in each frame while a peer rejoins.
+**Limit.** Frames do not wait for that file, or full disks would block every restart. If it cannot be written or is rolled back on every peer
+before they all restart, the paused process is unknown again.
 
-**Test.** `tests/cases/consensus/fence_forgotten_after_restarts.py`.
+**Cost.** Up to about 600 bytes per index node in each frame while a peer rejoins, and two syncs on each peer when an index node starts.
+
+**Test.** `tests/cases/consensus/fence_forgotten_after_restarts.py`, also with `--together` and `--before-copy`.

@@ -9,9 +9,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 /// For each node.
 const MAX_FENCED_PROCESS_COUNT: usize = 32;
@@ -40,11 +42,14 @@ pub struct FencedProcess {
     pub process_id: ProcessId,
 }
 
-#[derive(Default)]
+#[derive(Default, Clone, Serialize, Deserialize)]
 pub struct ProcessTable {
     current_ids: BTreeMap<NodeId, ProcessId>,
     /// Former values of `current_ids`, here or at any peer. Oldest first.
     fenced_processes: BTreeMap<NodeId, Vec<FencedProcess>>,
+    /// Signaled when the table must be saved again.
+    #[serde(skip)]
+    pub changed: Arc<Notify>,
 }
 
 impl ProcessTable {
@@ -61,6 +66,7 @@ impl ProcessTable {
         if let Some(process) = fenced.iter().find(|process| process.process_id == process_id) {
             return Err(*process);
         }
+        self.changed.notify_one();
         let sequence = fenced.last().map_or(0, |process| process.sequence + 1);
         if let Some(process_id) = self.current_ids.insert(node_id, process_id) {
             self.fence_process(FencedProcess { sequence, node_id, process_id });
@@ -84,11 +90,19 @@ impl ProcessTable {
         known.flat_map(|(_, processes)| processes).copied().collect()
     }
 
+    pub fn retain_nodes(&mut self, is_known: impl Fn(NodeId) -> bool) {
+        self.current_ids.retain(|node_id, _| is_known(*node_id));
+        self.fenced_processes.retain(|node_id, _| is_known(*node_id));
+    }
+
     fn fence_process(&mut self, process: FencedProcess) {
         let fenced = self.fenced_processes.entry(process.node_id).or_default();
         if fenced.iter().all(|other| other.process_id != process.process_id) {
             fenced.insert(fenced.partition_point(|other| *other < process), process);
             fenced.drain(..fenced.len().saturating_sub(MAX_FENCED_PROCESS_COUNT));
+            if fenced.contains(&process) {
+                self.changed.notify_one();
+            }
         }
     }
 }

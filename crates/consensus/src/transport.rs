@@ -106,6 +106,7 @@ impl Transport {
         client: Client,
         local: Peer,
         addresses: AddressBook,
+        processes: ProcessTable,
         max_queued_bytes: usize,
     ) -> Self {
         let epoch = Epoch(u64::from_le_bytes(client.environment().generate_bytes()));
@@ -113,7 +114,7 @@ impl Transport {
             heartbeat: NodeHeartbeat { epoch, is_rejoining: true },
             process_id: ProcessId(epoch.0.to_le_bytes()),
             links: Links::default(),
-            processes: ProcessTable::default(),
+            processes,
             has_rejoining_peer: false,
             timely_peer_ids: BTreeSet::new(),
             read_probes: Vec::new(),
@@ -127,6 +128,10 @@ impl Transport {
             frames: BTreeMap::new(),
             snapshot_requests: Vec::new(),
         }
+    }
+
+    pub fn is_known_node(&self, node_id: NodeId) -> bool {
+        node_id == self.local.node_id || self.addresses.contains_key(&node_id)
     }
 
     pub fn observe_peers(&mut self, peers: &Peers) {
@@ -247,9 +252,7 @@ impl Transport {
             self.frame_counter.inc();
             let mut batch = self.create_batch(recipient_id);
             if self.has_rejoining_peer || !known_peers.is_empty() {
-                let is_known = |node_id| {
-                    node_id == self.local.node_id || self.addresses.contains_key(&node_id)
-                };
+                let is_known = |node_id| self.is_known_node(node_id);
                 batch.fenced_processes = self.processes.list_fenced_processes(is_known);
             }
             batch.known_peers = known_peers;

@@ -2,14 +2,33 @@
 
 Trigger: index-0 is paused, and a copy of its directory replaces it. index-1 and index-2 restart
 with SIGTERM, one at a time. index-0 resumes during a partition between {index-0, index-2,
-gateway-0} and {the copy, index-1, gateway-1}. --control omits the two restarts.
+gateway-0} and {the copy, index-1, gateway-1}. --control omits the two restarts. With --together
+all three restart at once, and with --before-copy the two restart before the copy starts.
 """
 
 import shutil
 import signal
+import sys
 import time
 
 from harness import Cluster, poll_until, run, run_case, wait_until
+
+
+def restart_in_turn(nodes):
+    for node in nodes:
+        node.stop(signal.SIGTERM)
+        node.start()
+        wait_until(node.is_ready)
+        time.sleep(2)
+
+
+def restart_together(nodes):
+    for node in nodes:
+        node.stop(signal.SIGKILL)
+    for node in nodes:
+        node.start()
+    wait_until(lambda: all(node.is_ready() for node in nodes))
+    time.sleep(2)
 
 
 def check_fence(is_control):
@@ -25,13 +44,14 @@ def check_fence(is_control):
         # gateway-0 keeps the address of the original.
         isolated = [(cluster.gateways[0], node) for node in (copy, second, third)]
         cluster.cut_links(isolated)
+        if "--before-copy" in sys.argv:
+            restart_in_turn([second, third])
         copy.start()
         wait_until(copy.is_ready)
-        for node in [] if is_control else [second, third]:
-            node.stop(signal.SIGTERM)
-            node.start()
-            wait_until(node.is_ready)
-            time.sleep(2)
+        if "--together" in sys.argv:
+            restart_together([copy, second, third])
+        elif not is_control and "--before-copy" not in sys.argv:
+            restart_in_turn([second, third])
         sides = [[original, third, cluster.gateways[0]], [copy, second, cluster.gateways[1]]]
         pairs = [(left, right) for left in sides[0] for right in sides[1]]
         cluster.cut_links(pairs + [(right, left) for left, right in pairs])

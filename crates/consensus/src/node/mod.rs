@@ -1,6 +1,7 @@
 //! Starts a consensus node, and admits requests to its driver.
 
 mod log_upkeep;
+mod process_file;
 mod rebuild;
 mod store_passes;
 
@@ -151,6 +152,7 @@ impl ConsensusNode {
         let NodeResources { client, local, log_disk, store, select_state_machine } = resources;
         let environment = client.environment().clone();
         let metas = RaftGroupMeta::load_all(&*store)?;
+        let processes = process_file::load_process_table(&*log_disk).await;
         let log_disk = Arc::new(LogDisk(log_disk));
         let budget = SpaceBudget::new(log_disk.get_space().await?, options.max_log_file_bytes);
         let recovered = SharedLog::recover(log_disk.clone(), &metas, budget.log_file_bytes).await?;
@@ -169,6 +171,7 @@ impl ConsensusNode {
                 client.clone(),
                 local,
                 load_address_book(&*store)?,
+                processes,
                 options.max_unsent_bytes,
             ),
             peers: Peers::default(),
@@ -236,6 +239,7 @@ impl ConsensusNode {
             merged_query_quota: query_pool.create_quota(),
             creation_lock: Mutex::default(),
         });
+        tokio::spawn(node.clone().save_process_tables(log_disk.0.clone()));
         tokio::spawn(node.clone().track_free_space(log_disk));
         tokio::spawn(node.clone().expire_log_files(options.max_log_age.max(options.max_absence)));
         tokio::spawn(node.clone().stop_when_damaged());

@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep};
 
 const PREFIX: &str = "damaged-";
 const PENDING_NAME: &str = "damaged-pending";
-const INDEX_ENTRY_NAMES: [&str; 5] =
-    ["identity", "index-addresses", "store", "sync-probe", "disk-probe"];
+const INDEX_ENTRY_NAMES: [&str; 6] =
+    ["identity", "index-addresses", "processes", "store", "sync-probe", "disk-probe"];
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(600);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
