@@ -128,7 +128,7 @@ def start_groupstore(setup: Setup, directory: Path) -> Iterator[RunningSystem]:
     else:
         wrapper = f"{build_syncdelay(directory)} --min-ms 2 --max-ms 10 --serial --"
         arguments += [f"--storage-wrapper={wrapper}", f"--index-wrapper={wrapper}"]
-    variables, client_variables = {}, {}
+    variables, client_variables = {"GROUPSTORE_INTERNAL_TLS": "off"}, {}
     if not setup.plaintext:
         certificate_file, key_file = map(str, create_certificate(directory))
         client_variables["SSL_CERT_FILE"] = certificate_file

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -147,3 +148,18 @@ def test_a_silent_webhook_gets_few_connections_however_many_buckets_use_it(clust
             is_released.set()
         assert 0 < connection_count <= MAX_REQUESTS_PER_GATEWAY * len(cluster.list_nodes("gateway"))
         wait_until(lambda: len(silent.list_records()) == 8 * bucket_count)
+
+
+def test_status_page_without_a_password_hides_the_key_of_a_dead_letter(cluster, subscription):
+    subscription.put_object("private-name.jpg", 13)
+    subscription.put_object("accepted")
+    subscription.wait_for_dead_letters(1)
+    url = f"http://{cluster.list_nodes('index')[0]['metrics_address']}/status.json"
+
+    def fetch_document():
+        with urllib.request.urlopen(url, timeout=30) as response:
+            return response.read().decode()
+
+    wait_until(lambda: f"bucket {subscription.bucket} " in fetch_document())
+    document = fetch_document()
+    assert "1 dead letters" in document and "private-name" not in document

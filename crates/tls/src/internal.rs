@@ -25,10 +25,10 @@ const PEEK_LENGTH: usize = 1;
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum InternalTlsMode {
-    /// Require mutual TLS, except on loopback addresses
+    /// Require mutual TLS
     #[default]
     Auto,
-    /// Require mutual TLS on loopback addresses too
+    /// The same as `auto`
     Always,
     // Saves the CPU time of encryption (`journal/tls.md`). Not the default, because anyone on the
     // network path can then read and alter objects and credentials.
@@ -41,15 +41,9 @@ pub fn is_loopback_address(address: &str) -> bool {
     address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
 }
 
-impl InternalTlsMode {
-    fn requires_tls(self, address: &str) -> bool {
-        self == Self::Always || (self == Self::Auto && !is_loopback_address(address))
-    }
-}
-
 pub struct InternalNetwork {
     inner: Arc<dyn Network>,
-    mode: InternalTlsMode,
+    requires_tls: bool,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -64,7 +58,7 @@ impl InternalNetwork {
         let (client, server) = create_configurations(authority_seed).map_err(io::Error::other)?;
         Ok(Self {
             inner,
-            mode,
+            requires_tls: mode != InternalTlsMode::Off,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
@@ -83,7 +77,7 @@ impl Network for InternalNetwork {
 
     async fn connect(&self, address: &str) -> StreamResult {
         let mut stream = self.inner.connect(address).await?;
-        if !self.mode.requires_tls(address) {
+        if !self.requires_tls {
             stream.write_u8(PLAINTEXT).await?;
             if stream.read_u8().await? == PLAINTEXT {
                 return Ok(stream);
@@ -96,7 +90,7 @@ impl Network for InternalNetwork {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let inner = self.inner.listen(address).await?;
-        let requires_tls = self.mode.requires_tls(&inner.get_local_address()?);
+        let requires_tls = self.requires_tls;
         tracing::info!(address, requires_tls, "listening for internal RPC");
         Ok(Box::new(InternalListener { inner, requires_tls, acceptor: self.acceptor.clone() }))
     }

@@ -89,8 +89,9 @@ async fn transfer_message(client: Peer, server: Peer) -> io::Result<bool> {
 #[tokio::test]
 async fn traffic_is_plaintext_only_if_both_ends_permit_it() {
     let peers = [
-        ((Auto, LOOPBACK, 1), true),
-        ((Auto, "[::1]:7000", 1), true),
+        ((Auto, LOOPBACK, 1), false),
+        ((Auto, "[::1]:7000", 1), false),
+        ((Off, LOOPBACK, 1), true),
         ((Off, REMOTE, 1), true),
         ((Auto, REMOTE, 1), false),
         ((Auto, WILDCARD, 1), false),

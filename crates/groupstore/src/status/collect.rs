@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::disk_locations::fetch_disk_locations;
 use super::disk_report::DiskAnswers;
 use super::erasures::fetch_erasures;
-use super::feeds::fetch_feeds;
+use super::feeds::{fetch_feeds, hide_keys};
 use super::groups::{GroupReport, describe_groups};
 use super::node_health::{NodeHealth, fetch_node_health};
 use super::report::{ClusterActivity, ClusterReport, Health};
@@ -27,6 +27,14 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<ClusterReport> {
+    collect_report_for_reader(controller, true).await
+}
+
+/// Hides object keys unless the reader `is_authenticated`.
+pub(super) async fn collect_report_for_reader(
+    controller: &ControllerClient,
+    is_authenticated: bool,
+) -> anyhow::Result<ClusterReport> {
     controller.rpc_client().resolve_addresses(&controller.list_seed_addresses()).await;
     let map = match controller.refresh_map(Instant::now() + RESPONSE_TIMEOUT).await {
         Ok(map) => Some(map),
@@ -74,7 +82,7 @@ pub async fn collect_report(controller: &ControllerClient) -> anyhow::Result<Clu
     report.add_maintenance(map, maintenance);
     report.add_node_health(map, &nodes);
     report.add_slow_disks();
-    report.add_feeds(feeds);
+    report.add_feeds(if is_authenticated { feeds } else { feeds.map(hide_keys) });
     report.add_buckets(buckets);
     report.add_erasures(erasures);
     report.add_stop_risks(map, &index_spaces);

@@ -33,6 +33,17 @@ pub async fn fetch_feeds(
     Ok(fetch_statuses(&subscriptions.index, &settings, deadline).await)
 }
 
+/// A target's answer may repeat the key, so the text of each error is hidden too.
+pub fn hide_keys(mut feeds: Vec<SubscriptionStatus>) -> Vec<SubscriptionStatus> {
+    for feed in &mut feeds {
+        let texts = [&mut feed.dead_letter_key, &mut feed.dead_letter_reason, &mut feed.error];
+        for text in texts.into_iter().flatten().filter(|text| !text.is_empty()) {
+            *text = "hidden; see `groupstore status`".into();
+        }
+    }
+    feeds
+}
+
 /// How far `feed` is behind, if that is a problem.
 fn describe_delay(feed: &SubscriptionStatus) -> Option<String> {
     let condition = if feed.has_gap {

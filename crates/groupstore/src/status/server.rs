@@ -31,7 +31,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
-use super::collect::collect_report;
+use super::collect::collect_report_for_reader;
 use super::gauges::publish_health;
 use super::pseudonyms::render_pseudonymous_metrics;
 use super::report::ClusterReport;
@@ -50,6 +50,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:";
 struct StatusSource {
     role: Role,
     controller: ControllerClient,
+    requires_password: bool,
     cached: Option<CachedStatus>,
     /// The last known metrics address of each member, so that a node that is down is still scraped.
     metrics_addresses: BTreeMap<NodeId, String>,
@@ -99,8 +100,13 @@ pub fn start_http_thread(
         };
         ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
     });
-    let source =
-        StatusSource { role, controller, cached: None, metrics_addresses: BTreeMap::new() };
+    let source = StatusSource {
+        role,
+        controller,
+        requires_password: authorization.is_some(),
+        cached: None,
+        metrics_addresses: BTreeMap::new(),
+    };
     let source = Arc::new(Mutex::new(source));
     let router = axum::Router::new()
         .route("/", serve_asset("text/html; charset=utf-8", include_str!("page.html")))
@@ -208,7 +214,7 @@ impl StatusSource {
         if let Some(status) = self.cached.take_if(|status| status.time.elapsed() < CACHE_PERIOD) {
             return self.cached.insert(status);
         }
-        let result = collect_report(&self.controller).await;
+        let result = collect_report_for_reader(&self.controller, self.requires_password).await;
         if self.role == Role::Index {
             publish_health(result.as_ref().ok());
         }

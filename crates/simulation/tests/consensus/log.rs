@@ -137,7 +137,9 @@ fn damaged_log_and_outdated_store_are_reported_as_corruption() {
     cluster.kill_node(1);
     let disk = cluster.hosts[1].directory.disk.clone();
     cluster.run_task(async move {
-        let file = disk.open_file(&disk.list_files().await.unwrap()[0]).await.unwrap();
+        let mut names = disk.list_files().await.unwrap().into_iter();
+        let name = names.find(|name| name.ends_with(".raft")).unwrap();
+        let file = disk.open_file(&name).await.unwrap();
         file.write_at(2000, vec!["damage".into()]).await.unwrap();
     });
     cluster.kill_node(2);
