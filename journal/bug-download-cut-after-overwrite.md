@@ -12,8 +12,7 @@ a gateway that is short of memory reads it in many windows.
 an inline chunk of over 256 KiB at once has the index move it to a blob, which has the grace. Shorter chunks are now read at once while any memory is left for new downloads.
 Pinning records on the storage nodes was rejected, because an erasure relies on a collection leaving no dead record.
 
-**What remains.** Erasure and `admin reclaim` still end a download, as they must. So can the permanent deletion of a version of one chunk, on a gateway that is short of memory, or an overwrite
-that commits between a GET's lookup and its move. A gateway that is shutting down is no longer asked. An independent tester, a model, showed the race.
+**What remains.** Erasure and `admin reclaim` still end a download, as they must. `bug-single-chunk-download-cut.md` and `bug-download-cut-at-shutdown.md` have the other cases.
 
 **Cost.** A new log entry, `MoveInlineChunk`, and a new RPC, `ListDownloads`. A moved object takes one more lookup for each GET. A PUT of one chunk of over 256 KiB
 takes one more lookup in apply, so that a late duplicate cannot refer to a moved chunk. Neither was measured.

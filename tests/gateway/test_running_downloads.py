@@ -6,7 +6,6 @@ import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from http.client import IncompleteRead
 
 import pytest
 from raw_http import format_head, open_connection, receive_response
@@ -33,6 +32,14 @@ def send_get(stack, client, key):
     connection = stack.enter_context(open_connection(client, receive_buffer_size=32 << 10))
     connection.sendall(format_head(client, "GET", key))
     return connection
+
+
+def count_stored_bytes(directory):
+    total = 0
+    for path in directory.rglob("*.group"):
+        with contextlib.suppress(FileNotFoundError):
+            total += 512 * path.stat().st_blocks
+    return total
 
 
 def test_paused_downloads_at_most_of_the_connection_limit_block_no_read(tmp_path):
@@ -89,17 +96,12 @@ def test_download_continues_after_its_storage_nodes_were_removed(tmp_path):
         assert received + response.read() == body
 
 
-NO_GRACE_FOR_VERSIONS = pytest.mark.xfail(
-    raises=IncompleteRead, reason="a removed version of one chunk has no download grace"
-)
-
-
 @pytest.mark.parametrize(
     ("size", "count", "is_suspended"),
     [
         (4_000_000, 12, False),
         (len(VIDEO), 2, False),
-        pytest.param(4_000_000, 12, True, marks=NO_GRACE_FOR_VERSIONS),
+        (4_000_000, 12, True),
     ],
 )
 def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(
@@ -112,13 +114,6 @@ def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(
     )
     keys = [str(index) for index in range(count)]
 
-    def count_stored_bytes():
-        total = 0
-        for path in tmp_path.rglob("*.group"):
-            with contextlib.suppress(FileNotFoundError):
-                total += 512 * path.stat().st_blocks
-        return total
-
     with LocalCluster(tmp_path, *arguments) as cluster, contextlib.ExitStack() as stack:
         if is_suspended:
             client = store_objects(cluster, {})
@@ -127,7 +122,7 @@ def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(
                     Bucket="photos", VersioningConfiguration={"Status": status}
                 )
         client = store_objects(cluster, dict.fromkeys(keys, VIDEO[:size]))
-        downloaded_bytes = count_stored_bytes()
+        downloaded_bytes = count_stored_bytes(tmp_path)
         client.put_object(Bucket="photos", Key="unread", Body=4 * VIDEO)
         clients = [client, create_client(cluster, 1)] * count
         responses = [
@@ -143,9 +138,53 @@ def test_download_outlasts_the_overwrite_of_its_object_and_the_grace(
             for response in responses:
                 assert response.read(1024) == VIDEO[read_length : read_length + 1024]
             read_length += 1024
-            return count_stored_bytes() < downloaded_bytes + len(VIDEO)
+            return count_stored_bytes(tmp_path) < downloaded_bytes + len(VIDEO)
 
         read_length = 0
         wait_until(is_unread_object_freed, 50)
         assert all(response.read() == VIDEO[read_length:size] for response in responses)
-        wait_until(lambda: count_stored_bytes() < downloaded_bytes / 2, 50)
+        wait_until(lambda: count_stored_bytes(tmp_path) < downloaded_bytes / 2, 50)
+
+
+SHORT_GRACE = (
+    "--storage-args=--group-size=1MiB",
+    "--gateway-args=--memory-budget=128MiB --download-grace=1s",
+)
+
+
+def delete_and_wait_until_freed(cluster, client, keys):
+    """Returns once an unread object that was deleted after `keys` has lost its bytes."""
+    stored_bytes = count_stored_bytes(cluster.directory)
+    client.put_object(Bucket="photos", Key="unread", Body=4 * VIDEO)
+    for key in [*keys, "unread"]:
+        client.delete_object(Bucket="photos", Key=key)
+    wait_until(lambda: count_stored_bytes(cluster.directory) < stored_bytes + len(VIDEO), 50)
+
+
+def test_short_downloads_beyond_the_memory_outlast_the_deletion_of_their_objects(tmp_path):
+    body, keys = VIDEO[: 256 << 10], [str(index) for index in range(150)]
+    with LocalCluster(tmp_path, *SHORT_GRACE) as cluster, contextlib.ExitStack() as stack:
+        client = store_objects(cluster, dict.fromkeys(keys, body) | {"first": bytes(200_000)})
+        # The sockets can hold one such body, so it follows another response.
+        connections = [send_get(stack, client, "first") for _ in keys]
+        for connection, key in zip(connections, keys, strict=True):
+            connection.sendall(format_head(client, "GET", key, headers="Connection: close\r\n"))
+        delete_and_wait_until_freed(cluster, create_client(cluster, 1), keys)
+        streams = [connection.makefile("rb").read() for connection in connections]
+        started = [stream for stream in streams if stream.count(b"HTTP/1.1 200") == 2]
+        assert len(started) > len(keys) / 2
+        assert sum(not stream.endswith(body) for stream in started) == 0
+
+
+def test_download_outlasts_the_grace_on_a_gateway_that_shuts_down(tmp_path):
+    with LocalCluster(tmp_path, *SHORT_GRACE) as cluster, contextlib.ExitStack() as stack:
+        client = store_objects(cluster, {"video": VIDEO})
+        response = receive_response(send_get(stack, client, "video"))
+        stopping, other = cluster.list_nodes("gateway")
+        os.kill(stopping["pid"], signal.SIGTERM)
+        delete_and_wait_until_freed(cluster, create_client(cluster, 1), ["video"])
+        nodes = {node["name"]: node for node in cluster.get_status()["nodes"]}
+        assert response.read() == VIDEO
+        assert nodes[stopping["name"]]["state"] == "stopping"
+        assert nodes[other["name"]]["stop_risk"] == "no gateway would remain"
+        wait_until(lambda: len(cluster.get_status()["nodes"]) == len(nodes) - 1, 30)

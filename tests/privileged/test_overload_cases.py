@@ -12,7 +12,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("clients/batch_deletes_fail_on_slow_index", 30),
     Case("storage/copy_hangs_on_unreadable_source", 20),
     Case("access/policy_condition_blocks_gateway", 35),
-    Case("storage/download_cut_despite_registration", 50, TIMING_BUG, flags="--hot"),
+    Case("storage/download_cut_despite_registration", 50, flags="--hot"),
     Case("overload/quiet_key_shed", 60, TIMING_BUG),
     Case("overload/gateway_starves_another", 60, TIMING_BUG),
 )

@@ -19,7 +19,8 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         Command::Mutate { mutation: Mutation::Delete | Mutation::DeleteVersion(_), .. } => {
             SpaceLevel::Low
         }
-        Command::Mutate { mutation: Mutation::AbortUpload(_), .. } => SpaceLevel::Low,
+        Command::Mutate { mutation: Mutation::AbortUpload(_), .. }
+        | Command::ProtectChunk { .. } => SpaceLevel::Low,
         Command::Mutate { .. }
         | Command::WithMinTime { .. }
         | Command::AppendChunk { .. }

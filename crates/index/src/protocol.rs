@@ -81,11 +81,14 @@ pub enum Command {
     /// Removes a bounded number of the rows of the erasures below `min_number`. Answers `Done` once
     /// none remains.
     ExpireErasures { min_number: u64 },
-    /// Gives the current version's inline chunk rows of its own, and so the download grace, if its
-    /// blob is `blob_id` and it is movable.
+    /// Gives the current version's inline chunk rows of its own, if its blob is `blob_id` and it is
+    /// longer than [`crate::rows::MAX_FIXED_INLINE_LENGTH`]. Only in logs.
     MoveInlineChunk { object: ObjectKey, blob_id: BlobId },
     /// Makes the shard agree with the catalog after a recovery.
     Reconciliation(crate::reconciliation::Command),
+    /// Gives the download grace to `blob_id`, the only chunk of a version of `object`. Answers
+    /// `NoSuchVersion` if that chunk was released.
+    ProtectChunk { object: ObjectKey, blob_id: BlobId },
 }
 
 /// A change that is applied at most once per request ID.

@@ -17,6 +17,7 @@ use groupstore_tls::S3TlsOptions;
 use ipnet::IpNet;
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::sync::oneshot;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -25,6 +26,8 @@ use super::feed::FeedOptions;
 use super::identity::generate_node_id;
 use super::lifecycle::{is_stopping, set_serving};
 
+/// Covers the closing of the listener, and the time from a GET's lookup to its first read.
+const SHUTDOWN_MARGIN: Duration = Duration::from_secs(5);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(128);
 const MAX_DEFAULT_MEMORY_BUDGET: ByteSize = ByteSize::gib(16);
@@ -217,9 +220,23 @@ impl Options {
         };
         tokio::spawn(track_readiness(catalog_lease_end));
         tokio::spawn(node.serve_rpc(objects.create_router(), rpc_listener));
-        let deregistration = tokio::spawn(node.deregister_at_shutdown(node_id));
+        // The cleanup asks only the gateways in the map for their downloads. The grace of one that
+        // has run for less than `min_duration` outlasts the shutdown.
+        let min_duration =
+            self.download_grace.checked_sub(*self.shutdown_timeout + SHUTDOWN_MARGIN);
+        let (server_handle, server_end) = oneshot::channel::<()>();
+        let store = objects.clone();
+        let downloads_end = async move {
+            let Some(min_duration) = min_duration else { return drop(server_end.await) };
+            tokio::select! {
+                () = store.wait_for_downloads(min_duration) => {}
+                _ = server_end => {}
+            }
+        };
+        let deregistration = tokio::spawn(node.deregister_at_shutdown(node_id, downloads_end));
         let server = serve_s3(options, objects, service, node.wait_for_shutdown());
         tokio::spawn(server).await??;
+        drop(server_handle);
         if is_stopping() {
             deregistration.await?;
         }

@@ -58,16 +58,18 @@ pub fn listen_for_shutdown() -> impl Future<Output = ()> + Send {
 }
 
 impl Node {
-    /// Removes a gateway from the cluster map on SIGTERM or SIGINT. It holds no data, so a gateway
-    /// that was stopped on purpose is no failure.
-    pub(super) fn deregister_at_shutdown(
+    /// Removes a gateway from the cluster map after SIGTERM or SIGINT, and then `delay`. It holds no
+    /// data, so a gateway that was stopped on purpose is no failure.
+    pub(super) fn deregister_at_shutdown<F: Future<Output = ()> + Send>(
         &self,
         node_id: NodeId,
-    ) -> impl Future<Output = ()> + Send + use<> {
+        delay: F,
+    ) -> impl Future<Output = ()> + Send + use<F> {
         let signal = listen_for_shutdown();
         let controller = self.controller.clone();
         async move {
             signal.await;
+            delay.await;
             let deadline = Instant::now() + DEREGISTRATION_TIMEOUT;
             let deregister = async || {
                 let map = controller.refresh_map(deadline).await?;

@@ -45,6 +45,8 @@ pub struct NodeHealth {
     pub clock_offset_ms: i64,
     /// Of the Raft groups that the node leads.
     pub archive_lag_ms: u64,
+    /// Whether a signal has asked the node to stop.
+    pub is_stopping: bool,
 }
 
 struct TimedSample {
@@ -69,6 +71,7 @@ pub fn add_health_handler(
             metrics_address: metrics_address.clone(),
             clock_offset_ms: environment.system.get_unix_time_ms() as i64,
             archive_lag_ms: get_state_gauge(LAG_GAUGE_NAME).get() as u64,
+            is_stopping: crate::node::lifecycle::is_stopping(),
         })
     });
 }

@@ -63,6 +63,12 @@ impl ClusterReport {
                     (false, _) if map.is_superseded(node_id) => "superseded",
                     (false, _) => "down",
                     (true, _) if answer.is_none() => "unreachable",
+                    (true, _)
+                        if node.role == Role::Gateway
+                            && answer.is_some_and(|answer| answer.is_stopping) =>
+                    {
+                        "stopping"
+                    }
                     (true, true) if map.is_node_empty(node_id) => "drained",
                     (true, true) => "draining",
                     (true, false) => "up",
@@ -123,7 +129,8 @@ impl ClusterReport {
                 self.add_problem(Health::Degraded, format!("{name}: {problem}"));
             }
         }
-        if !map.list_nodes(Role::Gateway).any(|(node_id, _)| nodes.contains_key(&node_id)) {
+        let is_serving = |node_id| nodes.get(&node_id).is_some_and(|health| !health.is_stopping);
+        if !map.list_nodes(Role::Gateway).any(|(node_id, _)| is_serving(node_id)) {
             self.add_problem(Health::Unavailable, "no gateway answers".into());
         }
         self.add_wrong_clocks(map, nodes);

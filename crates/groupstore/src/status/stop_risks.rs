@@ -26,6 +26,7 @@ impl ClusterReport {
             other.descriptor.role == Role::Gateway
                 && other.node_id != node.node_id
                 && other.is_running()
+                && other.state != "stopping"
         };
         (!self.nodes.iter().any(is_alternative)).then_some("no gateway would remain")
     }

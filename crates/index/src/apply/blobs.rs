@@ -153,15 +153,19 @@ impl Applier<'_, '_> {
         Ok(is_inline)
     }
 
-    /// Changes nothing that a client or the change feed can see.
+    /// Moves the current version's inline chunk if its blob is `blob_id` and it is longer than
+    /// `fixed_length`. Changes nothing that a client or the change feed can see.
     pub(super) fn move_current_chunk(
         &mut self,
         object: &ObjectKey,
         blob_id: BlobId,
+        fixed_length: u32,
     ) -> io::Result<()> {
         let mut key = self.open_key(object)?;
         if let Some(mut row) = key.current.clone()
-            && row.value.content.find_movable_blob_id() == Some(blob_id)
+            && let Content::Inline { blob_id: current_id, chunk } = &row.value.content
+            && *current_id == blob_id
+            && chunk.length > fixed_length
         {
             self.move_inline_chunk(object, &mut row.value.content)?;
             self.update_version(&mut key, row);
@@ -169,11 +173,32 @@ impl Applier<'_, '_> {
         Ok(())
     }
 
+    pub(super) fn protect_chunk(&mut self, object: &ObjectKey, blob_id: BlobId) -> ApplyResult {
+        self.move_current_chunk(object, blob_id, 0)?;
+        let blob = self.get_blob(blob_id)?.ok_or(Rejection::NoSuchVersion)?;
+        let version_count = match blob.state {
+            BlobState::Closed => 1,
+            BlobState::Shared { version_count } => version_count,
+            BlobState::Protected { .. } => return Ok(()),
+            BlobState::Open { .. } => return Err(Rejection::NoSuchVersion.into()),
+        };
+        let state = BlobState::Protected { version_count };
+        self.transaction.put(encode_blob_key(blob_id), &BlobRow { state, ..blob });
+        Ok(())
+    }
+
+    fn is_blob_protected(&self, blob_id: BlobId) -> io::Result<bool> {
+        let state = self.get_blob(blob_id)?.map(|blob| blob.state);
+        Ok(matches!(state, Some(BlobState::Protected { .. })))
+    }
+
     /// A duplicate that outlived its request's record must not refer to a chunk that was moved, because
     /// the removal of its blob releases it.
     pub(super) fn check_not_moved(&self, content: &Content) -> ApplyResult {
-        match content.find_movable_blob_id() {
-            Some(blob_id) if self.get_blob(blob_id)?.is_some() => Err(Rejection::BlobClosed.into()),
+        match content {
+            Content::Inline { blob_id, .. } if self.get_blob(*blob_id)?.is_some() => {
+                Err(Rejection::BlobClosed.into())
+            }
             _ => Ok(()),
         }
     }
@@ -183,12 +208,17 @@ impl Applier<'_, '_> {
         let Some(first) = extents.iter().find(|extent| extent.size > 0) else { return Ok(0) };
         let Some(blob) = self.get_blob(first.blob_id)? else { return Ok(0) };
         let version_count = match blob.state {
-            BlobState::Shared { version_count } => version_count,
+            BlobState::Shared { version_count } | BlobState::Protected { version_count } => {
+                version_count
+            }
             _ => 1,
         };
         let version_count = version_count.saturating_add_signed(change);
         let state = match version_count {
             0 => return Ok(0),
+            _ if matches!(blob.state, BlobState::Protected { .. }) => {
+                BlobState::Protected { version_count }
+            }
             1 => BlobState::Closed,
             _ => BlobState::Shared { version_count },
         };
@@ -224,10 +254,10 @@ impl Applier<'_, '_> {
         if self.change_version_count(extents, -1)? > 0 {
             return Ok(());
         }
-        match extents[..] {
-            // Like an inline chunk, a version's only chunk gets no download grace.
-            [extent] if row.version.is_some() && extent.chunk_count() == 1 => {
-                self.remove_last_chunk(extent.blob_id)?;
+        match row.value.content.find_single_chunk_blob_id() {
+            // Like an inline chunk, a version's only chunk gets the download grace only on request.
+            Some(blob_id) if row.version.is_some() && !self.is_blob_protected(blob_id)? => {
+                self.remove_last_chunk(blob_id)?;
             }
             _ => self.release_extents(extents),
         }

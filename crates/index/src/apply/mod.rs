@@ -31,7 +31,7 @@ use crate::maintenance::LocationTracker;
 pub use crate::outcome::{ApplyError, ApplyResult};
 use crate::protocol::{Command, Outcome, Receipt, Rejection};
 use crate::requests::RequestTable;
-use crate::rows::{BucketState, ShardSettings};
+use crate::rows::{BucketState, MAX_FIXED_INLINE_LENGTH, ShardSettings};
 
 pub struct Applier<'a, 'store> {
     transaction: &'a mut Transaction<'store>,
@@ -111,8 +111,9 @@ impl<'a, 'store> Applier<'a, 'store> {
                 self.locations.apply_command(self.transaction, command)?;
             }
             Command::MoveInlineChunk { object, blob_id } => {
-                self.move_current_chunk(&object, blob_id)?
+                self.move_current_chunk(&object, blob_id, MAX_FIXED_INLINE_LENGTH)?
             }
+            Command::ProtectChunk { object, blob_id } => self.protect_chunk(&object, blob_id)?,
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
                 let target = ExpiryTarget::CurrentOfFormat3;

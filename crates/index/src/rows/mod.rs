@@ -147,7 +147,7 @@ pub enum Content {
     Blobs(Vec<BlobExtent>),
 }
 
-/// An inline chunk of up to this length stays inline in a bucket that was never versioned.
+/// An inline chunk of up to this length stays inline while a gateway has the memory to read it at once.
 pub const MAX_FIXED_INLINE_LENGTH: u32 = 256 << 10;
 
 impl Content {
@@ -162,11 +162,13 @@ impl Content {
         }
     }
 
-    /// Returns the blob of an inline chunk that is longer than [`MAX_FIXED_INLINE_LENGTH`].
-    pub fn find_movable_blob_id(&self) -> Option<BlobId> {
+    /// Returns the blob of content that is released without the download grace unless it is
+    /// [`BlobState::Protected`].
+    pub fn find_single_chunk_blob_id(&self) -> Option<BlobId> {
         match self {
-            Self::Inline { blob_id, chunk } if chunk.length > MAX_FIXED_INLINE_LENGTH => {
-                Some(*blob_id)
+            Self::Inline { blob_id, .. } => Some(*blob_id),
+            Self::Blobs(extents) if extents.len() == 1 && extents[0].chunk_count() == 1 => {
+                Some(extents[0].blob_id)
             }
             _ => None,
         }
@@ -210,6 +212,8 @@ pub enum BlobState {
     Closed,
     /// The first blob of content that several versions of a key have. The count is at least 2.
     Shared { version_count: u64 },
+    /// The only chunk of at least one version. A download has asked for it to get the download grace.
+    Protected { version_count: u64 },
 }
 
 /// Starts with the creation time, so the uploads of a key sort by age.

@@ -234,3 +234,25 @@ fn moved_inline_chunk_outlasts_its_object_and_gets_no_second_reference() {
     shard.run_cleanup(1, 1);
     assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
 }
+
+#[test]
+fn protected_short_chunk_outlasts_its_object_and_gets_no_second_reference() {
+    let shard = &mut Shard::default();
+    let layout = Layout { data_count: 1, parity_count: 0 };
+    let chunk = Chunk { length: 1, layout, locations: Default::default(), seal: None };
+    let blob_id = BlobId([1; 16]);
+    let content = Content::Inline { blob_id, chunk };
+    let put = Mutation::Put(Box::new(ObjectValue { content, ..Default::default() }));
+    let protect = || Command::ProtectChunk { object: create_object_key(), blob_id };
+    shard.mutate_object(1, put.clone()).unwrap();
+    for _ in 0..2 {
+        shard.run_command(protect()).unwrap();
+    }
+    assert_eq!(shard.mutate_object(2, put), Err(Rejection::BlobClosed));
+    shard.mutate_object(3, Mutation::Delete).unwrap();
+    shard.run_cleanup(1, MIN_AGE_MS - 1);
+    assert_eq!(shard.count_rows(b"bc"), 2);
+    shard.run_cleanup(1, 1);
+    assert_eq!(shard.run_command(protect()), Err(Rejection::NoSuchVersion));
+    assert_eq!(shard.count_rows(BLOB_ROW_TAGS), 0);
+}

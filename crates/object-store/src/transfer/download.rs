@@ -73,11 +73,16 @@ impl ObjectStore {
         let Some(mut planned) = planner.plan_window(self, deadline).await? else {
             return Ok(stream::empty().boxed());
         };
-        let registration = match planner.is_finished() {
-            true => None,
-            false => self.register_download(&request.object, &request.value.content),
-        };
         let memory_deadline = context.get_partial_deadline(ADMISSION_TIMEOUT);
+        let mut registration = None;
+        if !planner.is_finished() {
+            let DownloadRequest { object, value, .. } = &request;
+            registration =
+                Box::pin(self.register_download(object, &value.content, memory_deadline)).await;
+            if registration.is_none() {
+                planner.extend_to_end(self, &mut planned, memory_deadline).await?;
+            }
+        }
         let read_memory = timeout_at(memory_deadline, self.reserve_read_memory(&planned)).await;
         let read_memory = read_memory.or(Err(RefusalReason::OutOfMemory))?;
         let start = Instant::now();

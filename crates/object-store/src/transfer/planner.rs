@@ -90,6 +90,24 @@ impl WindowPlanner {
         self.blob_ranges.is_empty()
     }
 
+    /// Adds the rest of the range to `planned`, the first window of an object of one chunk. Waits
+    /// for its memory until `deadline`.
+    pub async fn extend_to_end(
+        &mut self,
+        store: &ObjectStore,
+        planned: &mut PlannedWindow,
+        deadline: Instant,
+    ) -> Result<(), GatewayError> {
+        let Some(BlobRange { range, .. }) = self.blob_ranges.pop() else { return Ok(()) };
+        planned.reservation = None;
+        planned.window.range.end = range.end as usize;
+        let length = planned.window.get_peak_length();
+        let reservation =
+            store.memory.downloads.reserve_bytes(length, Stage::New, deadline).await?;
+        planned.reservation = Some(reservation);
+        Ok(())
+    }
+
     /// For a download whose response has started.
     pub async fn plan_window_with_retries(
         &mut self,
@@ -141,7 +159,7 @@ impl WindowPlanner {
         let is_only_chunk = self.is_inline || u64::from(chunk.length) == self.object_size;
         let is_short = chunk.length <= MAX_FIXED_INLINE_LENGTH;
         let end = if is_only_chunk && (is_short || is_abundant(pool, max_end - start)) {
-            // One read cannot be interrupted by the object's deletion.
+            // One read cannot be interrupted by the object's deletion, so it needs no grace.
             max_end
         } else {
             max_end.min(choose_window_end(pool, start, get_read_unit(&chunk)))

@@ -1,8 +1,10 @@
 //! Keeps the bytes of a running download from being reclaimed after their object is deleted.
 //!
 //! The chunks of a deleted blob stay for the download grace. By then the cleanup worker has learned
-//! from each gateway which blobs it still reads, and it skips those. An inline chunk has no grace, so a
-//! download that cannot read it at once has it moved to a blob. Erasure overrides all of this.
+//! from each gateway which blobs it still reads, and it skips those. An object of one chunk has no grace
+//! until a download asks for it. Erasure overrides all of this.
+//!
+//! Invariant: a response starts only once all its bytes are in memory, or have the grace.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,9 +17,11 @@ use groupstore_runtime::warn_rate_limited;
 use groupstore_types::{BlobId, ObjectKey};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::{ObjectStore, create_deadline};
+use crate::ObjectStore;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the first blob of each object that the gateway has been reading for at least `min_duration`.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +39,8 @@ struct BlobReaders {
     count: usize,
     /// Since when `count` has been above 0.
     start: Instant,
+    /// Whether the index has confirmed [`Command::ProtectChunk`].
+    is_protected: bool,
 }
 
 #[derive(Default)]
@@ -73,35 +79,46 @@ impl ObjectStore {
         router
     }
 
-    /// For a download of `content` that takes several reads. Returns `None` if `content` is empty.
-    pub(super) fn register_download(
+    /// Resolves once no download runs that began at least `min_duration` before this call.
+    pub async fn wait_for_downloads(&self, min_duration: Duration) {
+        let call_time = Instant::now();
+        let is_old = |readers: &BlobReaders| readers.start + min_duration <= call_time;
+        while self.download_registry.0.lock().values().any(is_old) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// For a download of `content` that takes several reads. Returns `None` if `content` does not get
+    /// the download grace by `deadline`. It then has at most one chunk.
+    pub(super) async fn register_download(
         self: &Arc<Self>,
         object: &ObjectKey,
         content: &Content,
+        deadline: Instant,
     ) -> Option<DownloadRegistration> {
-        let blob_id = content.find_first_blob_id()?;
-        let mut blobs = self.download_registry.0.lock();
-        let readers =
-            blobs.entry(blob_id).or_insert(BlobReaders { count: 0, start: Instant::now() });
-        readers.count += 1;
-        drop(blobs);
         // Only its object's ETag verifies a chunk without a seal, so that stays in the same row.
-        let is_sealed = matches!(content, Content::Inline { chunk, .. } if chunk.seal.is_some());
-        if is_sealed && content.find_movable_blob_id().is_some() {
-            self.start_inline_move(object.clone(), blob_id);
+        if matches!(content, Content::Inline { chunk, .. } if chunk.seal.is_none()) {
+            return None;
         }
-        Some(DownloadRegistration { store: self.clone(), blob_id })
-    }
-
-    /// The download does not wait for this, and needs it only if its object is deleted.
-    fn start_inline_move(&self, object: ObjectKey, blob_id: BlobId) {
-        let index = self.index().clone();
-        tokio::spawn(async move {
-            let shard_id = index.find_shard(&object);
-            let command = Command::MoveInlineChunk { object, blob_id };
-            if let Err(error) = index.run_command(shard_id, &command, create_deadline()).await {
-                warn_rate_limited!(%error, "a slow download ends early if its object is deleted");
-            }
-        });
+        let blob_id = content.find_first_blob_id()?;
+        let is_protected = {
+            let mut blobs = self.download_registry.0.lock();
+            let readers = BlobReaders { count: 0, start: Instant::now(), is_protected: false };
+            let readers = blobs.entry(blob_id).or_insert(readers);
+            readers.count += 1;
+            readers.is_protected
+        };
+        let registration = DownloadRegistration { store: self.clone(), blob_id };
+        if !is_protected && content.find_single_chunk_blob_id().is_some() {
+            let shard_id = self.index().find_shard(object);
+            let command = Command::ProtectChunk { object: object.clone(), blob_id };
+            let outcome = self.index().run_command(shard_id, &command, deadline).await;
+            let outcome = outcome.inspect_err(|error| {
+                warn_rate_limited!(%error, "a download must hold its whole chunk in memory")
+            });
+            outcome.ok()?.ok()?;
+            self.download_registry.0.lock().get_mut(&blob_id)?.is_protected = true;
+        }
+        Some(registration)
     }
 }
