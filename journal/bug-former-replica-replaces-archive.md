@@ -8,15 +8,10 @@ the operator started the old node. `restore-shards` demanded `recover-quorum`, w
 
 **Cause.** Both commands trusted a replica's own list of voters.
 
-**Fix.** If the controller's map lists none of a shard's surviving voters, both commands compare them with the archive.
-If it is ahead, or its end cannot be read, the shard counts as lost, and `restore-shards` restores it.
-The controller's survivors are compared with the voters of the archived map. Only the controller knows the storage nodes, so
-that follows its reconfiguration. The command then stops before it changes a shard or the archive, and names `restore`.
+**Fix.** At first, both commands compared only the survivors that the map omits with the archive. That left out a survivor that
+is still a voter, so `recover-quorum` now compares every survivor, and installs the archive on it if that is newer
+([the later fix](bug-stale-survivor-replaces-archive.md)).
 
-**Not covered.** A replaced replica is still used if the storage nodes that answer have no archive of its group, even if a
-mirror has one. A survivor that is still a voter is used although the archive is newer (`known/stale_survivor_replaces_archive`);
-the command only warns of that, and names `restore`.
-
-**Cost.** In that situation, `recover-quorum` needs as many storage nodes as a restore does.
+**Cost.** `recover-quorum` needs as many storage nodes as a restore does.
 
 **Tests.** The cases `recovery/former_replica_replaces_archive` and `recovery/former_controller_replaces_archive`.

@@ -38,6 +38,4 @@ A backup that was taken after a restore also raises the range by itself.
 
 - A storage node that was down for the whole life of the earlier restore shows nothing. If it starts first,
   IDs of the used range can be issued until another node starts.
-- Quorum recovery cannot rewrite a live controller offline, so it raises the counters just after forcing
-  the controller. A registration in that interval can get an ID that only lost entries had issued.
 - Records name their owner, so a scan could re-link fragments that moved after the backup. It is not built.

@@ -118,7 +118,7 @@ def recover_quorums(cluster, survivor_count):
         return refusal.count("voters survive") == survivor_count
 
     wait_until(can_recover)
-    cluster.run_on_index("admin", "recover-quorum", "--accept-data-loss")
+    cluster.run_on_index("admin", "recover-quorum", "--ignore-archive", "--accept-data-loss")
 
 
 def test_running_gateway_returns_its_key_to_a_recovered_controller(cluster):

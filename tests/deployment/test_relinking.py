@@ -152,7 +152,7 @@ def test_stale_survivor_keeps_the_objects_that_moved_without_it(cluster):
 
     cluster.kill_nodes("index-1", "index-2")
     cluster.start_nodes("index-0")
-    cluster.run_on_index("admin", "recover-quorum", "--accept-data-loss")
+    cluster.run_on_index("admin", "recover-quorum", "--ignore-archive", "--accept-data-loss")
     for name in ("index-1", "index-2"):
         shutil.rmtree(cluster.directory / name)
     cluster.start_nodes("index-1", "index-2")

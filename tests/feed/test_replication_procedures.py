@@ -206,7 +206,7 @@ def test_a_quorum_recovery_keeps_the_changes_that_only_one_site_has(tmp_path, se
 
         restart_index_nodes(first, [survivor])
         arguments = [f"--index-nodes={survivor['rpc_address']}", "--accept-data-loss"]
-        result = first.run_admin("recover-quorum", *arguments)
+        result = first.run_admin("recover-quorum", "--ignore-archive", *arguments)
         assert result.returncode == 0, result.stderr
         if adds_hold:
             run_admin(first, "hold-reclamation", "incident")

@@ -120,6 +120,10 @@ impl Archive {
         let snapshot = snapshot.ok_or(ArchiveError::Missing(group_id))?;
         let mut group = ArchivedGroup {
             group_id,
+            recovery_id: snapshot.lineage.recovery_id,
+            is_rolled_back: listing
+                .list_files(group_id)
+                .any(|file| file.kind == FileKind::Rollback && file.lineage >= snapshot.lineage),
             term: snapshot.number.term,
             is_outdated: false,
             omits_changes: false,
@@ -196,6 +200,8 @@ impl Changes {
 
 pub struct ArchivedGroup {
     group_id: RaftGroupId,
+    recovery_id: Option<u64>,
+    is_rolled_back: bool,
     term: u64,
     is_outdated: bool,
     omits_changes: bool,
@@ -216,6 +222,16 @@ impl ArchivedGroup {
     /// Whether disks may have freed bytes whose deletion this copy lacks.
     pub fn is_outdated(&self) -> bool {
         self.is_outdated
+    }
+
+    /// The latest recovery before the snapshot.
+    pub fn get_recovery_id(&self) -> Option<u64> {
+        self.recovery_id
+    }
+
+    /// Whether a leader has found that its log lacks changes of this copy.
+    pub fn is_rolled_back(&self) -> bool {
+        self.is_rolled_back
     }
 
     /// The term of the last leader that archived a change.

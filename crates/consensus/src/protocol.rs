@@ -170,6 +170,7 @@ impl Method for ReportUnreachable {
 pub(crate) struct ForceMembership {
     pub group_id: RaftGroupId,
     pub voters: Vec<NodeId>,
+    pub command: Option<Vec<u8>>,
 }
 
 impl Method for ForceMembership {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_archive::Archive;
+use groupstore_archive::{Archive, ArchivedGroup};
 use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_controller::CONTROLLER_RAFT_GROUP_ID;
@@ -22,6 +22,7 @@ pub struct GroupCopy {
     pub is_outdated: bool,
     /// Whether the archive has later changes that cannot be restored.
     pub omits_changes: bool,
+    pub(crate) recovery_id: Option<u64>,
     pub(crate) term: u64,
     pub(crate) last_index: u64,
     pub(crate) manifest: GroupManifest,
@@ -33,7 +34,15 @@ pub(crate) async fn copy_group(
     disk: &dyn Disk,
     report_progress: ProgressCallback<'_>,
 ) -> Result<GroupCopy, Error> {
-    let mut group = archive.open_group(group_id).await?;
+    copy_opened_group(archive.open_group(group_id).await?, group_id, disk, report_progress).await
+}
+
+pub(crate) async fn copy_opened_group(
+    mut group: ArchivedGroup,
+    group_id: RaftGroupId,
+    disk: &dyn Disk,
+    report_progress: ProgressCallback<'_>,
+) -> Result<GroupCopy, Error> {
     let read_rows = async || Ok(group.read_rows().await?);
     let pages = write_pages(disk, group_id, read_rows, report_progress).await?;
     Ok(GroupCopy {
@@ -41,6 +50,7 @@ pub(crate) async fn copy_group(
         archived_unix_ms: group.get_unix_time_ms(),
         is_outdated: group.is_outdated(),
         omits_changes: group.omits_changes(),
+        recovery_id: group.get_recovery_id(),
         term: group.get_term(),
         last_index: group.get_last_index(),
         manifest: GroupManifest { elapsed_ms: group.get_elapsed_ms(), pages },

@@ -22,6 +22,12 @@ pub(crate) fn find_next_range(id: u32) -> Result<u32, Rejection> {
     (id / IDS_PER_RESTORE + 1).checked_mul(IDS_PER_RESTORE).ok_or(Rejection::IdentifiersExhausted)
 }
 
+/// The range of IDs that the recovery `recovery_id` has selected. A recovery's ID is a map version,
+/// which it raises to at least `id_floor << 16`.
+pub(crate) fn compute_range_number(recovery_id: Option<u64>) -> u64 {
+    (recovery_id.unwrap_or(0) >> 16) / u64::from(IDS_PER_RESTORE)
+}
+
 /// Holds reclamation and moves the controller to an unused range, if it has not issued the
 /// `incarnation` that a directory stores. A storage node calls this before it registers.
 ///

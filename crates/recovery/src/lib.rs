@@ -6,10 +6,12 @@
 
 mod archive;
 mod backup;
+mod controller_rows;
 mod id_ranges;
 mod lost_shards;
 mod orphans;
 mod quorum;
+mod quorum_recovery;
 mod restore;
 
 use std::time::Duration;
@@ -21,8 +23,9 @@ use groupstore_controller::{BootstrapError, ControllerError};
 use groupstore_rpc::RpcError;
 pub use id_ranges::skip_used_ids;
 pub use lost_shards::LostShards;
-pub use orphans::remove_orphans;
+pub use orphans::{count_orphans, remove_orphans};
 pub use quorum::{LostQuorum, Survivors};
+pub use quorum_recovery::QuorumRecovery;
 pub use restore::BackupCatalog;
 use tokio::time::Instant;
 
@@ -63,10 +66,10 @@ pub enum Error {
     #[error(transparent)]
     Execute(#[from] groupstore_consensus::ExecuteError),
     #[error(
-        "the controller's surviving replicas were replaced while they were down, and its archive is \
-         newer; no shard was changed. Stop every node, and run `groupstore admin restore`"
+        "the index node at address={0} was removed from the cluster; omit it from --index-nodes, or \
+         stop every node and run `groupstore admin restore`"
     )]
-    FormerController,
+    RemovedSurvivor(String),
     #[error("every shard has a voter on --index-nodes")]
     NoLostShard,
     #[error(

@@ -4,16 +4,16 @@
 //! Invariant: a bucket is created before its rows, and its ID is never reused. So a row is an orphan
 //! if a later read of the catalog lacks its bucket.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use groupstore_controller::ControllerClient;
 use groupstore_controller::catalog::{self, BucketSummary, Deletion};
 use groupstore_controller::protocol::Query;
 use groupstore_index::IndexClient;
 use groupstore_index::protocol::Command;
-use groupstore_index::reconciliation::{self, ListOrphans, OrphanPage};
+use groupstore_index::reconciliation::{self, DescribeBuckets, ListOrphans, Orphan, OrphanPage};
 use groupstore_index::rows::BucketState;
-use groupstore_types::BucketId;
+use groupstore_types::{BucketId, ShardId};
 
 use crate::{Error, compute_deadline};
 
@@ -24,13 +24,13 @@ async fn fetch_bucket_ids(controller: &ControllerClient) -> Result<BTreeSet<Buck
     Ok(buckets.iter().map(|bucket| bucket.id).collect())
 }
 
-/// Returns the number of removed versions, delete markers and uploads. Can be repeated.
-pub async fn remove_orphans(
+/// Passes each page of orphans to `visit`.
+async fn visit_orphans(
     controller: &ControllerClient,
     index: &IndexClient,
-) -> Result<usize, Error> {
+    mut visit: impl AsyncFnMut(ShardId, Vec<Orphan>) -> Result<(), Error>,
+) -> Result<(), Error> {
     let mut bucket_ids = fetch_bucket_ids(controller).await?;
-    let mut removed_count = 0;
     for shard_id in index.list_shards() {
         let mut next_cursor = Some(Vec::new());
         while let Some(cursor) = next_cursor {
@@ -43,16 +43,53 @@ pub async fn remove_orphans(
             }
             bucket_ids = fetch_bucket_ids(controller).await?;
             orphans.retain(|orphan| !bucket_ids.contains(&orphan.object.bucket_id));
-            removed_count += orphans.len();
-            let deleted_ids =
-                BTreeSet::from_iter(orphans.iter().map(|orphan| orphan.object.bucket_id));
-            let tombstones = (deleted_ids.into_iter())
-                .map(|bucket_id| Command::AdvanceBucket { bucket_id, state: BucketState::Deleted });
-            let removal = Command::Reconciliation(reconciliation::Command::RemoveOrphans(orphans));
-            for command in tombstones.chain([removal]) {
-                index.run_command(shard_id, &command, compute_deadline()).await??;
-            }
+            visit(shard_id, orphans).await?;
         }
     }
+    Ok(())
+}
+
+/// Counts, by bucket, the orphans that no client is known to have deleted. A tombstone in any shard
+/// shows that the bucket was empty and was then deleted.
+pub async fn count_orphans(
+    controller: &ControllerClient,
+    index: &IndexClient,
+) -> Result<BTreeMap<BucketId, usize>, Error> {
+    let mut counts = BTreeMap::new();
+    visit_orphans(controller, index, async |_, orphans| {
+        for orphan in orphans {
+            *counts.entry(orphan.object.bucket_id).or_default() += 1;
+        }
+        Ok(())
+    })
+    .await?;
+    for shard_id in index.list_shards() {
+        if !counts.is_empty() {
+            let query = DescribeBuckets(counts.keys().copied().collect());
+            let buckets = index.query(shard_id, query, compute_deadline()).await?;
+            counts.retain(|bucket_id, _| !buckets.deleted_ids.contains(bucket_id));
+        }
+    }
+    Ok(counts)
+}
+
+/// Returns the number of removed versions, delete markers and uploads. Can be repeated.
+pub async fn remove_orphans(
+    controller: &ControllerClient,
+    index: &IndexClient,
+) -> Result<usize, Error> {
+    let mut removed_count = 0;
+    visit_orphans(controller, index, async |shard_id, orphans| {
+        removed_count += orphans.len();
+        let deleted_ids = BTreeSet::from_iter(orphans.iter().map(|orphan| orphan.object.bucket_id));
+        let tombstones = (deleted_ids.into_iter())
+            .map(|bucket_id| Command::AdvanceBucket { bucket_id, state: BucketState::Deleted });
+        let removal = Command::Reconciliation(reconciliation::Command::RemoveOrphans(orphans));
+        for command in tombstones.chain([removal]) {
+            index.run_command(shard_id, &command, compute_deadline()).await??;
+        }
+        Ok(())
+    })
+    .await?;
     Ok(removed_count)
 }

@@ -5,59 +5,19 @@
 //! before their import, so no node ever sees them without the reclamation hold.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use groupstore_archive::Archive;
 use groupstore_commit_log::Disk;
+use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::protocol::Peer;
-use groupstore_consensus::recovery::{RaftGroupImport, Rows};
-use groupstore_consensus::store::{MemoryStore, Mutation, ScanStep, Store};
-use groupstore_consensus::{LogTime, RaftGroupId, Reader, RowPrefix, Transaction};
+use groupstore_consensus::recovery::RaftGroupImport;
 use groupstore_controller::catalog::{self, AccessKey, Bucket, BucketSummary, DataKeyEntry};
-use groupstore_controller::protocol::{Command, Query, Rejection};
-use groupstore_controller::{
-    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, select_state_machine,
-};
+use groupstore_controller::protocol::{Command, Query};
+use groupstore_controller::{BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap};
 use groupstore_rpc::{Client, ClusterSecret};
-use groupstore_types::codec;
-use serde::de::DeserializeOwned;
 
 use crate::backup::{GroupManifest, ProgressCallback, read_page};
+use crate::controller_rows::ControllerRows;
 use crate::id_ranges::{IDS_PER_RESTORE, find_next_range};
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
-
-const CONTROLLER_ROWS_PER_PAGE: usize = 64;
-
-fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T, Error> {
-    Ok(codec::decode::<Result<T, Rejection>>(response).map_err(std::io::Error::from)??)
-}
-
-/// Answers `query` from a copy of the controller's rows.
-fn run_query<T: DeserializeOwned>(store: &MemoryStore, query: Query) -> Result<T, Error> {
-    let reader = Reader::new(store, CONTROLLER_RAFT_GROUP_ID, 0);
-    let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
-    decode_response(&state_machine.query(&reader, &codec::encode(&query))?)
-}
-
-fn store_rows(store: &MemoryStore, rows: Rows) -> Result<(), Error> {
-    let prefix = RowPrefix::new(CONTROLLER_RAFT_GROUP_ID, 0);
-    let puts =
-        rows.into_iter().map(|(key, value)| Mutation::Put(prefix.encode_key(&key), value.into()));
-    Ok(store.write(puts.collect())?)
-}
-
-fn query_map(store: &MemoryStore) -> Result<ClusterMap, Error> {
-    let map: Option<ClusterMap> = run_query(store, Query::GetMap { known_version: 0 })?;
-    Ok(map.ok_or(Rejection::NotInitialized)?)
-}
-
-/// Also returns the log index of the controller's last archived change.
-pub(crate) async fn read_archived_map(archive: &Archive) -> Result<(ClusterMap, u64), Error> {
-    let store = MemoryStore::default();
-    let mut group = archive.open_group(CONTROLLER_RAFT_GROUP_ID).await?;
-    while let Some(rows) = group.read_rows().await? {
-        store_rows(&store, rows)?;
-    }
-    Ok((query_map(&store)?, group.get_last_index()))
-}
 
 pub(crate) async fn import_pages(
     disk: &dyn Disk,
@@ -123,40 +83,31 @@ impl Backup {
                     .await
             })
             .await?;
-        let mut import = start_import(CONTROLLER_RAFT_GROUP_ID);
-        for rows in controller_rows.chunks(CONTROLLER_ROWS_PER_PAGE) {
-            import.write_rows(rows.to_vec()).await?;
-        }
-        Ok(import.finish(self.manifest.groups[0].elapsed_ms).await?)
+        let import = start_import(CONTROLLER_RAFT_GROUP_ID);
+        controller_rows.import_rows(import, self.manifest.groups[0].elapsed_ms).await
     }
 
     pub(crate) async fn read_map(&self) -> Result<ClusterMap, Error> {
-        query_map(&self.load_controller_rows().await?)
+        self.load_controller_rows().await?.query_map()
     }
 
     pub async fn read_catalog(&self) -> Result<BackupCatalog, Error> {
         let store = self.load_controller_rows().await?;
         let summaries: Vec<BucketSummary> =
-            run_query(&store, Query::Catalog(catalog::Query::ListBuckets))?;
+            store.run_query(Query::Catalog(catalog::Query::ListBuckets))?;
         let mut buckets = Vec::new();
         for BucketSummary { name, .. } in summaries {
             let (_, bucket): (u64, Option<Bucket>) =
-                run_query(&store, Query::Catalog(catalog::Query::GetBucket(name)))?;
+                store.run_query(Query::Catalog(catalog::Query::GetBucket(name)))?;
             buckets.extend(bucket);
         }
-        let keys = run_query(&store, Query::Catalog(catalog::Query::ListKeys))?;
-        let data_keys = run_query(&store, Query::Catalog(catalog::Query::ListDataKeys))?;
+        let keys = store.run_query(Query::Catalog(catalog::Query::ListKeys))?;
+        let data_keys = store.run_query(Query::Catalog(catalog::Query::ListDataKeys))?;
         Ok(BackupCatalog { buckets, keys, data_keys })
     }
 
-    async fn load_controller_rows(&self) -> Result<MemoryStore, Error> {
-        let store = MemoryStore::default();
-        let group = &self.manifest.groups[0];
-        for page in &group.pages {
-            store_rows(&store, read_page(&*self.disk, CONTROLLER_RAFT_GROUP_ID, page).await?)?;
-        }
-
-        Ok(store)
+    async fn load_controller_rows(&self) -> Result<ControllerRows, Error> {
+        ControllerRows::read_pages(&*self.disk, &self.manifest.groups[0]).await
     }
 
     /// Applies [`Command::Recover`] to an in-memory copy of the controller's rows.
@@ -164,32 +115,18 @@ impl Backup {
         &self,
         id_floor: u32,
         peers: Vec<Peer>,
-    ) -> Result<(ClusterMap, Rows), Error> {
-        let store = self.load_controller_rows().await?;
-        let group = &self.manifest.groups[0];
-        let state_machine = select_state_machine(CONTROLLER_RAFT_GROUP_ID);
-        let create_reader = || Reader::new(&store, CONTROLLER_RAFT_GROUP_ID, 0);
-        let backup_floor = run_query(&store, Query::GetIncarnationFloor)?;
+    ) -> Result<(ClusterMap, ControllerRows), Error> {
+        let rows = self.load_controller_rows().await?;
+        let backup_floor = rows.run_query(Query::GetIncarnationFloor)?;
         let id_floor = id_floor.max(find_next_range(backup_floor)?);
         let node_count = peers.len();
-        let command = codec::encode(&Command::Recover { id_floor, index_nodes: Some(peers) });
-        let elapsed_ms = group.elapsed_ms;
-        let unix_time_ms = self.manifest.started_unix_ms;
-        let time = LogTime { elapsed_ms, previous_elapsed_ms: elapsed_ms, unix_time_ms };
-        let mut transaction = Transaction::new(create_reader());
-        let map: ClusterMap =
-            decode_response(&state_machine.apply(&mut transaction, time, &[&command])?[0])?;
+        let command = Command::Recover { id_floor, index_nodes: Some(peers) };
+        let elapsed_ms = self.manifest.groups[0].elapsed_ms;
+        let map = rows.apply_recovery(&command, elapsed_ms, self.manifest.started_unix_ms)?;
         let replica_count = map.settings.index_replica_count.into();
         if node_count < replica_count {
             return Err(BootstrapError::TooFewNodes { replica_count, node_count }.into());
         }
-        store.write(transaction.into_mutations().collect())?;
-
-        let mut rows = Rows::new();
-        create_reader().scan(&[], &[0xff], &mut |key, value| {
-            rows.push((key.to_vec().into(), value.to_vec().into()));
-            Ok(ScanStep::Next)
-        })?;
         Ok((map, rows))
     }
 }

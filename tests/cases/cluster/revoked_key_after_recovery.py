@@ -40,7 +40,7 @@ def find_violation():
         time.sleep(4)
         if "--no-pause" not in sys.argv:
             cluster.signal_nodes(signal.SIGSTOP, "gateway-0")
-        cluster.run_recovery("recover-quorum")
+        cluster.run_recovery("recover-quorum", "--ignore-archive")
         if IS_CONTROL:
             cluster.signal_nodes(signal.SIGCONT, "gateway-0")
             time.sleep(8)

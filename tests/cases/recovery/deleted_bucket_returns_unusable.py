@@ -57,7 +57,7 @@ def recover_quorum(cluster, client):
     if not IS_CONTROL:
         cluster.spawn_nodes(survivor)
     time.sleep(6)
-    cluster.run_recovery("recover-quorum")
+    cluster.run_recovery("recover-quorum", "--ignore-archive")
     cluster.run_recovery("declare-intact", check=False)
     cluster.start_nodes(*lost_names)
 

@@ -42,7 +42,7 @@ def find_violation():
             result = cluster.run_recovery("recover-quorum", check=False)
             print_progress(f"recover-quorum exits with {result.returncode}: {result.output}")
             assert "the controller: 1 of 3 voters survive" in result.output
-            if "admin restore`" not in result.output:
+            if read_objects(client, "photos", bodies) != bodies:
                 return True, "recover-quorum continues from the replaced replica"
             # The reconfigured controller has the time to replace the archive.
             time.sleep(8)

@@ -43,7 +43,7 @@ def find_violation():
         if not IS_CONTROL:
             cluster.spawn_nodes(survivor)
         time.sleep(6)
-        cluster.run_recovery("recover-quorum")
+        cluster.run_recovery("recover-quorum", "--ignore-archive")
         cluster.run_recovery("declare-intact", check=False)
         cluster.start_nodes(*lost_names)
         wait_until(lambda: cluster.run_admin("fsck", check=False).returncode == 0)
@@ -55,7 +55,7 @@ def find_violation():
             if body != bodies[key]
         }
         listed_keys = cluster.list_lost_keys("list-lost-writes --since 2020-01-01T00:00:00Z")
-        cluster.run_admin("release-reclamation")
+        cluster.run_admin("release-reclamation", "--accept-data-loss")
         wait_until(lambda: cluster.run_admin("reclaim", check=False).returncode == 0)
         chunk_count = json.loads(cluster.run_admin("fsck", "--json").stdout)["chunk_count"]
         orphan_count = chunk_count - (len(bodies) - len(lost_keys))

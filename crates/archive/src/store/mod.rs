@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -29,6 +30,8 @@ const RESERVE_DIVISOR: u64 = 8;
 /// The same share of the largest reserve that the disk's current size permits. `reserve_bytes` is
 /// from the node's start, and too large once the file system or its quota has shrunk.
 const CAPACITY_DIVISOR: u64 = 400;
+/// A starting node serves its archive files once the controller has not answered for this long.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ArchiveDisk {
     pub directory_id: u64,
@@ -43,6 +46,8 @@ struct Directory {
     /// The bytes that were appended since the free space fell below `reserve_bytes`.
     used_reserve_bytes: Mutex<u64>,
     contents: OnceCell<Contents>,
+    /// Whether the journal is only applied in memory, because another store can open `disk` at any time.
+    is_read_only: bool,
     /// Serves a restore while `contents` cannot be loaded, which needs a writable disk.
     overlay: Mutex<Option<Arc<JournalOverlay>>>,
     /// The files whose first append has failed. No file is created until they are removed, so a
@@ -78,6 +83,7 @@ impl Directory {
             reserve_bytes,
             used_reserve_bytes: Mutex::default(),
             contents: OnceCell::new(),
+            is_read_only: false,
             overlay: Mutex::default(),
             failed_files: Mutex::default(),
             change_permits: Semaphore::new(MAX_QUEUED_CHANGES),
@@ -88,6 +94,9 @@ impl Directory {
     }
 
     async fn load_contents(&self) -> io::Result<&Contents> {
+        if self.is_read_only {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         let load = async || {
             let file_names = self.disk.list_files().await?;
             let journal = Journal::open(self.disk.clone(), &file_names).await?;
@@ -105,7 +114,9 @@ impl Directory {
             return Ok(cached);
         }
         let Err(error) = self.load_contents().await else { return Ok(None) };
-        tracing::warn!(%error, "cannot checkpoint the archive's journal; applying it in memory");
+        if !self.is_read_only {
+            tracing::warn!(%error, "cannot checkpoint the archive's journal; applying it in memory");
+        }
         let overlay = Arc::new(JournalOverlay::load(&*self.disk).await?);
         *self.overlay.lock() = Some(overlay.clone());
         Ok(Some(overlay))
@@ -376,22 +387,25 @@ impl ArchiveStore {
     }
 }
 
-/// If the secret is prepared for a restore, lets that restore read `disks` until a controller answers.
+/// Lets a restore or a quorum recovery read `disks` until a controller answers.
 pub async fn serve_until_restored(
     controller: &ControllerClient,
     disks: &[(u64, Arc<dyn Disk>)],
     listener: &dyn Listener,
 ) {
     let client = controller.rpc_client();
-    if !client.secret().is_restore_pending {
+    let deadline = Instant::now() + CONTROLLER_TIMEOUT;
+    if !client.secret().is_restore_pending && controller.fetch_map(deadline).await.is_ok() {
         return;
     }
     let mut router = Router::default();
-    let disks = disks.iter().cloned();
-    let disks =
-        disks.map(|(directory_id, disk)| ArchiveDisk { directory_id, disk, reserve_bytes: 0 });
+    let is_read_only = !client.secret().is_restore_pending;
+    let directories = disks.iter().map(|(directory_id, disk)| {
+        (*directory_id, Directory { is_read_only, ..Directory::new(disk.clone(), 0) })
+    });
     tracing::info!("waiting for a restore, or for the controller");
-    ArchiveStore::open(disks).add_read_handlers(&mut router, false);
+    let store = Arc::new(ArchiveStore { directories: directories.collect() });
+    store.add_read_handlers(&mut router, false);
     let server = router.serve_listener(listener, client.environment(), client.secret());
     tokio::select! {
         biased;

@@ -10,13 +10,12 @@ use super::Driver;
 use crate::events::{Confirmation, Event};
 use crate::keyspace::{RaftGroupMeta, RowPrefix, encode_tombstone_key, list_destruction_mutations};
 use crate::protocol::DestroyReplica;
-use crate::recovery::{ImportRows, InitialState};
+use crate::recovery::ImportRows;
 use crate::replica::Replica;
 use crate::replica_log::ReplicaLog;
 use crate::shared_log::reconcile_with_store;
 use crate::snapshot::{ChunkId, stage_rows};
 use crate::store::Store;
-use crate::wire::Membership;
 use crate::{MAX_RAFT_GROUP_COUNT, RaftGroupId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,13 +88,10 @@ impl Driver {
         if !chunk_id.is_expected(next_chunk) || usize::from(group_id.0) >= MAX_RAFT_GROUP_COUNT {
             return;
         }
-        let meta =
-            initial_state.map(|InitialState { voters, elapsed_ms, applied }| RaftGroupMeta {
-                applied,
-                membership: Membership { index: applied.index, voters, learners: Vec::new() },
-                elapsed_ms,
-                ..self.create_empty_meta()
-            });
+        let meta = initial_state.map(|state| RaftGroupMeta {
+            incarnation: self.context.environment.generate_bytes(),
+            ..state.to_meta()
+        });
         if meta.as_ref().is_some_and(|meta| !meta.membership.is_valid()) {
             return;
         }

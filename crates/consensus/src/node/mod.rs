@@ -289,11 +289,10 @@ impl ConsensusNode {
         self.add_driver_handler(router, |driver, DeclareIntact { group_id }| {
             driver.select_replicas(group_id).for_each(Replica::declare_intact)
         });
-        self.add_driver_handler(router, |driver, ForceMembership { group_id, voters }| {
-            driver
-                .replicas
-                .activate(group_id)
-                .is_some_and(|replica| replica.force_membership(voters))
+        self.add_driver_handler(router, |driver, ForceMembership { group_id, voters, command }| {
+            let replica = driver.replicas.activate(group_id);
+            replica
+                .is_some_and(|replica| replica.force_membership(&driver.context, voters, command))
         });
     }
 

@@ -57,21 +57,32 @@ impl RaftGroupExport {
             let read_index: u64 =
                 groups.execute(group_id, Operation::ReadIndex, &(), deadline).await?;
             let address = groups.find_leader_address(group_id, deadline).await;
-            let session_id = client.environment().generate_bytes();
-            let mut export = Self {
-                elapsed_ms: 0,
-                applied_index: 0,
-                client: client.clone(),
-                address: address.ok_or(RecoveryError::NoLeader(group_id))?,
-                request: ReadExport { group_id, session_id, start_key: Vec::new() },
-                next_page: Rows::new(),
-            };
-            export.fetch_page().await?;
+            let address = address.ok_or(RecoveryError::NoLeader(group_id))?;
+            let export = Self::start_at_replica(client, group_id, address).await?;
             // Otherwise the leader has just changed.
             if export.applied_index >= read_index {
                 return Ok(export);
             }
         }
+    }
+
+    /// Exports the rows that one replica has applied, which may be outdated. Needs no quorum.
+    pub async fn start_at_replica(
+        client: &Client,
+        group_id: RaftGroupId,
+        address: String,
+    ) -> Result<Self, RecoveryError> {
+        let session_id = client.environment().generate_bytes();
+        let mut export = Self {
+            elapsed_ms: 0,
+            applied_index: 0,
+            client: client.clone(),
+            address,
+            request: ReadExport { group_id, session_id, start_key: Vec::new() },
+            next_page: Rows::new(),
+        };
+        export.fetch_page().await?;
+        Ok(export)
     }
 
     /// Returns the next rows in key order, or `None` after the last.

@@ -1,17 +1,21 @@
-//! Founds a group with given rows, by sending the same rows to each of its voters.
+//! Founds a group with given rows, or replaces the rows of one that has no quorum, by sending the
+//! same rows to each of its voters.
 
 use futures::future::try_join_all;
 use groupstore_rpc::{Client, Lane, Method};
 use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, RecoveryError, Rows};
-use crate::RaftGroupId;
-use crate::protocol::{CreateReplicas, Peer};
-use crate::snapshot::ChunkId;
-use crate::wire::EntryId;
+use super::{CALL_TIMEOUT, RecoveryError, Rows, fetch_replica};
+use crate::keyspace::RaftGroupMeta;
+use crate::protocol::{CreateReplicas, DeclareIntact, Peer};
+use crate::snapshot::{ChunkId, SnapshotChunk};
+use crate::wire::{EntryId, Membership};
+use crate::{RaftGroupId, TICK_INTERVAL};
 
+/// The sender of a replacement's snapshot. No node has this ID, so the voters then hold an election.
+const REPLACEMENT_SENDER_ID: u64 = u64::MAX;
 /// More terms, and more log entries, than a group has after its last archived entry.
 const TERM_MARGIN: u64 = 1 << 20;
 const INDEX_MARGIN: u64 = 1 << 32;
@@ -38,6 +42,14 @@ impl InitialState {
     /// The initial membership is in no log entry. Starting after index 1 makes a replica that is
     /// added later receive it in a snapshot.
     pub const FIRST_ENTRY: EntryId = EntryId { index: 1, term: 1 };
+
+    /// The recipient chooses the incarnation and the generation.
+    pub fn to_meta(&self) -> RaftGroupMeta {
+        let Self { ref voters, elapsed_ms, applied } = *self;
+        let membership =
+            Membership { index: applied.index, voters: voters.clone(), learners: Vec::new() };
+        RaftGroupMeta { applied, membership, elapsed_ms, ..RaftGroupMeta::default() }
+    }
 }
 
 impl Method for ImportRows {
@@ -46,19 +58,57 @@ impl Method for ImportRows {
     type Response = bool;
 }
 
-/// The voters must never have held the group. It starts once all of them have finished.
+/// The group starts once all voters have finished.
 pub struct RaftGroupImport {
     client: Client,
     group_id: RaftGroupId,
     voters: Vec<Peer>,
     next_chunk: ChunkId,
     applied: EntryId,
+    is_replacement: bool,
 }
 
 impl RaftGroupImport {
+    /// The `voters` must never have held the group.
     pub fn new(client: Client, group_id: RaftGroupId, voters: Vec<Peer>) -> Self {
         let next_chunk = ChunkId::generate(client.environment());
-        Self { client, group_id, voters, next_chunk, applied: InitialState::FIRST_ENTRY }
+        Self {
+            client,
+            group_id,
+            voters,
+            next_chunk,
+            applied: InitialState::FIRST_ENTRY,
+            is_replacement: false,
+        }
+    }
+
+    /// Replaces the rows, the log and the membership of those of `survivors` that hold data of the
+    /// group. Each installs them as a snapshot, so an interruption leaves its old state whole. The
+    /// other voters must be stopped. `term` and `index` are as in [`Self::supersede_log`].
+    pub async fn start_replacement(
+        client: Client,
+        group_id: RaftGroupId,
+        survivors: &[Peer],
+        mut term: u64,
+        mut index: u64,
+    ) -> Result<Self, RecoveryError> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let mut voters = Vec::new();
+        for peer in survivors {
+            if let Some(status) = fetch_replica(&client, peer, group_id, deadline).await? {
+                (term, index) = (term.max(status.term), index.max(status.last_index));
+                // A replica that waits for its peers' answers refuses a snapshot.
+                let declare = DeclareIntact { group_id: Some(group_id) };
+                client.call(&peer.address, &declare, deadline).await?;
+                voters.push(peer.clone());
+            }
+        }
+        if voters.is_empty() {
+            return Err(RecoveryError::NoSurvivor(group_id));
+        }
+        let mut import = Self { is_replacement: true, ..Self::new(client, group_id, voters) };
+        import.supersede_log(term, index);
+        Ok(import)
     }
 
     /// Starts the log far after a lost one that reached `term` and `index`. Clients and the
@@ -82,7 +132,46 @@ impl RaftGroupImport {
             Rows::new(),
             Some(InitialState { voters, elapsed_ms, applied: self.applied }),
         )
-        .await
+        .await?;
+        // A replica accepts the last chunk of a snapshot before it has installed the rows.
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        for peer in self.voters.iter().filter(|_| self.is_replacement) {
+            while (fetch_replica(&self.client, peer, self.group_id, deadline).await?)
+                .is_none_or(|status| status.membership_index < self.applied.index)
+            {
+                sleep(TICK_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_to_voter(&self, peer: &Peer, request: &ImportRows) -> Result<(), RecoveryError> {
+        let ImportRows { group_id, chunk_id, ref rows, ref initial_state } = *request;
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let (is_accepted, reason) = if self.is_replacement {
+            let chunk = SnapshotChunk {
+                group_id,
+                sender_id: REPLACEMENT_SENDER_ID,
+                recipient_id: peer.node_id.0,
+                term: self.applied.term,
+                id: chunk_id,
+                rows: rows.clone(),
+                meta: initial_state.as_ref().map(InitialState::to_meta),
+            };
+            let is_accepted = self.client.call(&peer.address, &chunk, deadline).await?;
+            (is_accepted, "its disk is full, or it restarted during the import")
+        } else {
+            let is_accepted = self.client.call(&peer.address, request, deadline).await?;
+            (is_accepted, "it has held this group before, or restarted during the import")
+        };
+        if is_accepted {
+            return Ok(());
+        }
+        Err(RecoveryError::Refused {
+            group_id,
+            address: peer.address.clone(),
+            reason: reason.into(),
+        })
     }
 
     async fn send_chunk(
@@ -94,19 +183,8 @@ impl RaftGroupImport {
         let chunk_id = self.next_chunk;
         self.next_chunk = chunk_id.get_next();
         let request = ImportRows { group_id, chunk_id, rows, initial_state };
-        let deadline = Instant::now() + CALL_TIMEOUT;
-        let calls: Vec<_> = self
-            .voters
-            .iter()
-            .map(|peer| self.client.call(&peer.address, &request, deadline))
-            .collect();
-        match try_join_all(calls).await?.iter().position(|is_accepted| !is_accepted) {
-            None => Ok(()),
-            Some(index) => Err(RecoveryError::Refused {
-                group_id,
-                address: self.voters[index].address.clone(),
-                reason: "it has held this group before, or restarted during the import".into(),
-            }),
-        }
+        let calls =
+            Vec::from_iter(self.voters.iter().map(|peer| self.send_to_voter(peer, &request)));
+        try_join_all(calls).await.map(drop)
     }
 }

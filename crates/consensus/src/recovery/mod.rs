@@ -35,21 +35,30 @@ pub enum RecoveryError {
     Execute(#[from] ExecuteError),
 }
 
+/// Returns `None` unless `peer` holds data of the group.
+async fn fetch_replica(
+    client: &Client,
+    peer: &Peer,
+    group_id: RaftGroupId,
+    deadline: Instant,
+) -> Result<Option<ReplicaStatus>, RpcError> {
+    let replicas = client.call(&peer.address, &GetStatus, deadline).await?.replicas;
+    Ok(replicas.into_iter().find(|status| status.group_id == group_id && status.applied_index > 0))
+}
+
 /// Makes those of `survivors` that hold data of the group its only voters, and returns the
 /// status that the most advanced one had. That one's whole log is committed, and every write that
 /// none of them received is lost. The other voters must be stopped.
+///
+/// The encoded `command` is applied before the group accepts any other request.
 pub async fn force_membership(
     client: &Client,
     group_id: RaftGroupId,
     survivors: &[Peer],
+    command: Option<Vec<u8>>,
 ) -> Result<ReplicaStatus, RecoveryError> {
     let deadline = Instant::now() + CALL_TIMEOUT;
-    let get_status = async |peer: &Peer| {
-        let replicas = client.call(&peer.address, &GetStatus, deadline).await?.replicas;
-        let has_data =
-            |status: &ReplicaStatus| status.group_id == group_id && status.applied_index > 0;
-        Ok::<_, RpcError>(replicas.into_iter().find(has_data))
-    };
+    let get_status = async |peer: &Peer| fetch_replica(client, peer, group_id, deadline).await;
     let mut holders = Vec::new();
     for peer in survivors {
         holders.extend(get_status(peer).await?.map(|status| (peer, status)));
@@ -62,7 +71,10 @@ pub async fn force_membership(
     let announce = CreateReplicas { groups: Vec::new(), peers: survivors.to_vec() };
     client.call(&source.address, &announce, deadline).await?;
     let voters = holders.iter().map(|(peer, _)| peer.node_id).collect();
-    if !client.call(&source.address, &ForceMembership { group_id, voters }, deadline).await? {
+    if !client
+        .call(&source.address, &ForceMembership { group_id, voters, command }, deadline)
+        .await?
+    {
         let reason = "it is installing a snapshot or has another node ID".into();
         return Err(RecoveryError::Refused { group_id, address: source.address.clone(), reason });
     }

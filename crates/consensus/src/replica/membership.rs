@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::health::TransferReason;
 use crate::proposals::Call;
 use crate::protocol::{MembershipChange, MembershipError};
-use crate::wire::Membership;
+use crate::wire::{CommandBatch, Membership};
 
 /// Added to the term by a forced membership, to exceed any term that the lost voters reached.
 const FORCED_TERM_INCREMENT: u64 = 1 << 20;
@@ -141,12 +141,17 @@ impl Replica {
         }
     }
 
-    /// Commits the whole local log, followed by a membership of `voters`, without a quorum.
-    /// Returns false if this replica is empty or not one of `voters`.
-    pub fn force_membership(&mut self, voters: Vec<NodeId>) -> bool {
+    /// Commits the whole local log, followed by `command` and a membership of `voters`, without a
+    /// quorum. Returns false if this replica is empty or not one of `voters`.
+    pub fn force_membership(
+        &mut self,
+        context: &Context,
+        voters: Vec<NodeId>,
+        command: Option<Vec<u8>>,
+    ) -> bool {
         let node_id = self.node.raft.id;
         let last = self.get_last_entry();
-        let index = last.index + 1;
+        let index = last.index + 1 + u64::from(command.is_some());
         let membership = Membership { index, voters, learners: Vec::new() };
         let is_valid = membership.is_valid() && membership.contains(NodeId(node_id));
         if self.log().is_empty() || self.node.snap().is_some() || !is_valid {
@@ -154,6 +159,12 @@ impl Replica {
         }
         tracing::warn!(group_id = self.group_id.0, voters = ?membership.voters, "forcing a membership");
         let term = self.node.raft.term + FORCED_TERM_INCREMENT;
+        let command_entry = command.map(|command| {
+            let unix_time_ms = context.get_unix_time_ms();
+            let commands = vec![bytes::Bytes::from(command)];
+            let data = codec::encode(&CommandBatch { interval_ms: 0, unix_time_ms, commands });
+            Entry { term, index: last.index + 1, data: data.into(), ..Entry::default() }
+        });
         let context = codec::encode(&membership).into();
         let entry = Entry {
             entry_type: EntryType::EntryConfChange,
@@ -169,7 +180,7 @@ impl Replica {
             term,
             index: last.index,
             log_term: last.term,
-            entries: vec![entry].into(),
+            entries: command_entry.into_iter().chain([entry]).collect(),
             commit: index,
             ..Message::default()
         });

@@ -3,6 +3,7 @@
 
 use anyhow::{Context, ensure};
 use groupstore_controller::{ClusterMap, ControllerClient, DiskState, MapChange};
+use groupstore_index::IndexClient;
 use groupstore_maintenance::fsck::{FsckReport, FsckState};
 use groupstore_maintenance::removal::{LostEntry, LostEntryKind, remove_unreadable_entries};
 use groupstore_maintenance::{MaintenanceIndex, fetch_status};
@@ -30,7 +31,7 @@ pub struct RemovalOptions {
 
 #[derive(clap::Args)]
 pub struct ReleaseOptions {
-    /// Release without a check, although what remains of unreadable objects is then freed
+    /// Release without a check, although unreadable objects and those of lost buckets are then freed
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]
@@ -133,6 +134,9 @@ impl ReleaseOptions {
         // Without a hold, the flag asks for what an earlier release's recovery has left.
         if map.has_recovery_hold() || (map.reclamation_hold.is_none() && self.accept_data_loss) {
             let index = controller.create_index_client(&map);
+            if !self.accept_data_loss {
+                check_no_orphans(&controller, &index).await.context("reclamation stays on hold")?;
+            }
             let removal = groupstore_recovery::remove_orphans(&controller, &index).await;
             if let count @ 1.. = removal.context("cannot remove the objects of missing buckets")? {
                 println!("Removed {count} versions and uploads of buckets that do not exist.");
@@ -149,6 +153,22 @@ impl ReleaseOptions {
         println!("Reclamation is running.");
         Ok(())
     }
+}
+
+async fn check_no_orphans(
+    controller: &ControllerClient,
+    index: &IndexClient,
+) -> anyhow::Result<()> {
+    let counts = groupstore_recovery::count_orphans(controller, index).await?;
+    ensure!(
+        counts.is_empty(),
+        "every chunk is readable, but {} versions and uploads belong to {} buckets that the recovered \
+         controller lacks, and a release would remove them. `groupstore admin list-lost-writes` lists \
+         their keys. To remove them, add --accept-data-loss",
+        counts.values().sum::<usize>(),
+        counts.len()
+    );
+    Ok(())
 }
 
 async fn check_all_chunks_readable(controller: &ControllerClient) -> anyhow::Result<()> {

@@ -53,7 +53,9 @@ fn survivors_of_a_lost_quorum_continue_from_the_most_advanced_log() {
 
         let client = cluster.client.rpc_client().clone();
         let peers: Vec<_> = survivors.iter().copied().map(get_peer).collect();
-        cluster.run_task(async move { force_membership(&client, GROUP_ID, &peers).await.unwrap() });
+        cluster.run_task(async move {
+            force_membership(&client, GROUP_ID, &peers, None).await.unwrap()
+        });
         cluster.write_rows(10..20);
         cluster.add_voter(5);
 

@@ -6,7 +6,7 @@ use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{RaftGroupExport, RaftGroupImport, Rows};
 use groupstore_controller::protocol::Command;
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, ControllerClient};
-use groupstore_recovery::{Backup, Survivors};
+use groupstore_recovery::{Backup, QuorumRecovery, Survivors};
 use groupstore_rpc::Client;
 use groupstore_simulation::disk::SimulatedDisk;
 
@@ -102,8 +102,11 @@ impl RecoveryPoint {
                 hosts.advance_time(200);
                 hosts.start_index_node(0);
                 hosts.advance_time(1000);
-                let recover =
-                    async { Survivors::fetch(client, &addresses).await?.recover_quorums().await };
+                let disk = Arc::new(SimulatedDisk::new(hosts.get_random().clone()));
+                let recover = async {
+                    let survivors = Survivors::fetch(client, &addresses).await?;
+                    QuorumRecovery::new(survivors, disk).recover_quorums(&|_| {}).await
+                };
                 hosts.run(recover).unwrap();
             }
             Self::Controller(controller_group) => {

@@ -13,7 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, anyhow, ensure};
 use groupstore_commit_log::LocalDisk;
 use groupstore_consensus::RaftGroupId;
-use groupstore_recovery::{ArchiveCopy, Backup, LostShards, Survivors};
+use groupstore_recovery::{ArchiveCopy, Backup, LostShards, QuorumRecovery, Survivors};
 use groupstore_rpc::{Client, ClusterSecret};
 use groupstore_runtime::Environment;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -40,11 +40,15 @@ const SHARDS_WARNING: &str = "\
 The index nodes that held these shards must never start again with their old directories. If any can
 be started, do that instead. The storage nodes restart once.";
 const QUORUM_WARNING: &str = "\
-The surviving voters become the only voters. Acknowledged changes that only the other replicas
-held are lost: PUTs, DELETEs, buckets, access keys, and revocations of keys and policies. The other
-index nodes must never start again with their old directories. If any can be started, do that instead.
-If a survivor was down before the others failed, the archive is newer, and this command replaces it.
-`groupstore admin restore` then loses less.";
+The surviving voters become the only voters. Acknowledged changes that neither they nor the archive
+hold are lost: PUTs, DELETEs, buckets, access keys, and revocations of keys and policies. The other
+index nodes must never start again with their old directories. If any can be started, do that instead.";
+const IGNORED_ARCHIVE_WARNING: &str = "\
+With --ignore-archive, the archive is replaced. If a survivor was down before the others failed, every
+change since then is lost.";
+const UNREADABLE_ARCHIVE_HINT: &str = "\
+it may be newer than the survivors. Start the storage nodes, or add --from-mirror, or run `groupstore \
+admin restore`. To continue from the survivors and replace the archive, add --ignore-archive";
 const INTACT_WARNING: &str = "\
 These replicas will vote without confirmation from their unreachable peers. Nothing is lost if their
 disks hold everything that they ever synced. If a disk was restored from a snapshot or a copy,
@@ -101,7 +105,18 @@ pub enum Command {
     /// After a recovery, list the keys of earlier writes that the disks hold and the index lacks
     ListLostWrites(lost_writes::Options),
     /// Reconfigure the shards, and the controller, that permanently lost a majority of replicas
-    RecoverQuorum(RecoveryOptions),
+    RecoverQuorum {
+        #[command(flatten)]
+        source: SourceOptions,
+        /// Continue from the survivors, although the archive may be newer and is then replaced
+        #[arg(long, conflicts_with = "from_mirror")]
+        ignore_archive: bool,
+        /// Where to keep an unencrypted copy of a newer archive meanwhile [default: $TMPDIR or /tmp]
+        #[arg(long = "temporary-dir", value_name = "DIR")]
+        temporary_directory: Option<PathBuf>,
+        #[command(flatten)]
+        options: RecoveryOptions,
+    },
     /// Let restarted index nodes vote although a peer is unreachable
     DeclareIntact(RecoveryOptions),
 }
@@ -176,7 +191,11 @@ impl Command {
                 run_in_private_directory(temporary_directory, restore).await
             }
             Self::ListLostWrites(options) => options.run().await,
-            Self::RecoverQuorum(options) => options.recover_quorums().await,
+            Self::RecoverQuorum { source, ignore_archive, temporary_directory, options } => {
+                let source = (!ignore_archive).then_some(source);
+                let recover = async |path: &Path| options.recover_quorums(source, path).await;
+                run_in_private_directory(temporary_directory, recover).await
+            }
             Self::DeclareIntact(options) => options.declare_intact().await,
         }
     }
@@ -354,8 +373,7 @@ impl RecoveryOptions {
 
     async fn restore_shards(self, source: SourceOptions, directory: &Path) -> anyhow::Result<()> {
         let mirror_address = self.select_mirror_address(source.from_mirror);
-        let mut survivors = self.fetch_survivors().await?;
-        survivors.exclude_former_replicas(mirror_address).await.context("nothing was changed")?;
+        let survivors = self.fetch_survivors().await?;
         ensure!(
             survivors.list_lost_quorums().is_empty(),
             "nothing was changed: some groups lack a majority; run `groupstore admin \
@@ -411,22 +429,77 @@ impl RecoveryOptions {
         write_secret_file(&self.secret.secret_file, &secret)
     }
 
-    async fn recover_quorums(self) -> anyhow::Result<()> {
-        let mut survivors = self.fetch_survivors().await?;
-        survivors.exclude_former_replicas(None).await.context("nothing was changed")?;
-        let quorums = survivors.list_lost_quorums();
+    /// Without `source`, ignores the archive.
+    async fn recover_quorums(
+        self,
+        source: Option<SourceOptions>,
+        directory: &Path,
+    ) -> anyhow::Result<()> {
+        let disk = Arc::new(LocalDisk::open(directory)?);
+        let mut recovery = QuorumRecovery::new(self.fetch_survivors().await?, disk);
         ensure!(
-            !quorums.is_empty(),
+            !recovery.quorums.is_empty(),
             "nothing was changed: every group on --index-nodes has a leader or a majority there"
         );
-        for quorum in &quorums {
+        for quorum in &recovery.quorums {
             let name = quorum.group_id.describe();
             let survivor_count = quorum.surviving_voters.len();
             println!("{name}: {survivor_count} of {} voters survive", quorum.voter_count);
         }
-        self.require_confirmation(QUORUM_WARNING)?;
-        survivors.recover_quorums().await?;
-        println!("Recovered {} groups. Add empty index nodes.\n{HOLD_NOTICE}", quorums.len());
+        match source {
+            Some(source) => self.compare_archive(&mut recovery, source).await?,
+            None => println!("{IGNORED_ARCHIVE_WARNING}"),
+        }
+        if !recovery.quorums.is_empty() {
+            self.require_confirmation(QUORUM_WARNING)?;
+            recovery.recover_quorums(&create_row_counter("imported")).await?;
+            println!(
+                "Recovered {} groups. If another one waits for a lost node, run `groupstore admin \
+                 declare-intact`. Add empty index nodes.\n{HOLD_NOTICE}",
+                recovery.quorums.len()
+            );
+            if let Some(unix_ms) = recovery.copies.values().map(|copy| copy.archived_unix_ms).min()
+            {
+                print_listing_hint(unix_ms, "");
+            }
+        }
+        ensure!(
+            recovery.skipped_shards.is_empty(),
+            "{} shards were not changed, because their archive cannot be read: {UNREADABLE_ARCHIVE_HINT}",
+            recovery.skipped_shards.len()
+        );
+        Ok(())
+    }
+
+    async fn compare_archive(
+        &self,
+        recovery: &mut QuorumRecovery,
+        source: SourceOptions,
+    ) -> anyhow::Result<()> {
+        let mirror_address = self.select_mirror_address(source.from_mirror);
+        let result =
+            recovery.compare_archive(mirror_address, &create_row_counter("verified")).await;
+        result.with_context(|| {
+            format!(
+                "nothing was changed: cannot read the index archive, and {UNREADABLE_ARCHIVE_HINT}"
+            )
+        })?;
+        for copy in recovery.copies.values() {
+            println!(
+                "{}: the archive is newer than the survivors, and replaces their rows; last archived at {}",
+                copy.group_id.describe(),
+                format_unix_time(copy.archived_unix_ms)
+            );
+            if copy.omits_changes {
+                print_omitted_changes(copy.group_id);
+            }
+        }
+        for (group_id, error) in &recovery.skipped_shards {
+            println!("{}: stays without a quorum: {error}", group_id.describe());
+        }
+        let outdated_copies = recovery.copies.values().filter(|copy| copy.is_outdated);
+        source.check_outdated_groups(outdated_copies.map(|copy| copy.group_id).collect())?;
+        print_missing_nodes(&recovery.missing_node_names);
         Ok(())
     }
 
