@@ -139,9 +139,8 @@ impl QuorumRecovery {
                 Archive::discover(client, &list_storage_addresses(&map), mirror_address).await?;
             return Ok(Discovery { archive, map, range_number: compute_range_number(recovery_id) });
         };
-        let address = quorum.source.address.clone();
         let mut export =
-            RaftGroupExport::start_at_replica(client, quorum.group_id, address).await?;
+            RaftGroupExport::start_at_replica(client, quorum.group_id, &quorum.source).await?;
         let rows = ControllerRows::load(async || Ok(export.read_rows().await?)).await?;
         let DirectoryRegistration { recovery_id, .. } = rows.run_query(RECOVERY_ID_QUERY)?;
         let range_number = compute_range_number(recovery_id);

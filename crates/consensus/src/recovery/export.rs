@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, RecoveryError, Rows};
+use super::{CALL_TIMEOUT, RecoveryError, Rows, fetch_replica};
 use crate::keyspace::RaftGroupMeta;
-use crate::protocol::Operation;
+use crate::protocol::{Operation, Peer};
 use crate::snapshot::{compute_next_key, read_page};
 use crate::store::{Store, StoreReader};
-use crate::{RaftGroupClient, RaftGroupId};
+use crate::{RaftGroupClient, RaftGroupId, TICK_INTERVAL};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_SESSION_COUNT: usize = 2 * crate::MAX_RAFT_GROUP_COUNT;
@@ -58,7 +58,7 @@ impl RaftGroupExport {
                 groups.execute(group_id, Operation::ReadIndex, &(), deadline).await?;
             let address = groups.find_leader_address(group_id, deadline).await;
             let address = address.ok_or(RecoveryError::NoLeader(group_id))?;
-            let export = Self::start_at_replica(client, group_id, address).await?;
+            let export = Self::open_session(client, group_id, address).await?;
             // Otherwise the leader has just changed.
             if export.applied_index >= read_index {
                 return Ok(export);
@@ -66,8 +66,23 @@ impl RaftGroupExport {
         }
     }
 
-    /// Exports the rows that one replica has applied, which may be outdated. Needs no quorum.
+    /// Exports the rows that `peer` knows as committed, which may be outdated. Needs no quorum.
     pub async fn start_at_replica(
+        client: &Client,
+        group_id: RaftGroupId,
+        peer: &Peer,
+    ) -> Result<Self, RecoveryError> {
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        // A restarted replica applies its log again.
+        while (fetch_replica(client, peer, group_id, deadline).await?)
+            .is_some_and(|status| status.applied_index < status.commit_index)
+        {
+            sleep(TICK_INTERVAL).await;
+        }
+        Self::open_session(client, group_id, peer.address.clone()).await
+    }
+
+    async fn open_session(
         client: &Client,
         group_id: RaftGroupId,
         address: String,
