@@ -42,6 +42,10 @@ def find_violation():
             result = cluster.run_recovery("recover-quorum", check=False)
             print_progress(f"recover-quorum exits with {result.returncode}: {result.output}")
             assert "the controller: 1 of 3 voters survive" in result.output
+            if "admin restore-shards`" in result.output:
+                wait_until(
+                    lambda: not cluster.run_recovery("restore-shards", check=False).returncode
+                )
             if read_objects(client, "photos", bodies) != bodies:
                 return True, "recover-quorum continues from the replaced replica"
             # The reconfigured controller has the time to replace the archive.
