@@ -10,6 +10,6 @@ keep moving. That applied even when hundreds of their permits were free.
 **Fix.** Such a connection has 2 s, like the others. It is closed earlier only if it is the oldest, has had 100 ms, and the listener has no permit for the next connection.
 All 200 clients then got `SlowDown`.
 
-**Cost.** None was measured. Connections that arrive faster than the up to 1,024 permits are returned can still be closed.
+**Cost.** None was measured. Connections that arrived faster than the up to 1,024 permits were returned could still be closed, which is [fixed separately](bug-refusals-cut-by-later-connections.md).
 
 **Test.** `test_distant_clients_beyond_the_connection_limit_get_slow_down` in `tests/gateway/test_connections.py`.

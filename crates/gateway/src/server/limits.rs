@@ -2,6 +2,9 @@
 //!
 //! At the limit, a new connection takes the slot of an idle or stalled one. Invariants: it gets a
 //! slot or a refusal within [`SLOT_TIMEOUT`], and a transfer that is progressing is never cut.
+//!
+//! The connections without a slot are bounded too. Further ones wait in the listener's backlog, and
+//! take the permits of those that are idle, but never of one whose refusal is under way.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +15,7 @@ use groupstore_http1::{Slot, SlotTable, WaitKind};
 use groupstore_runtime::metrics::{get_event_counter, get_state_gauge};
 use groupstore_runtime::warn_rate_limited;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Capacity;
 
@@ -20,16 +23,16 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Applies to a connection without a running transfer while another client needs its slot.
-const IDLE_EVICTION_TIMEOUT: Duration = Duration::from_millis(350);
+pub const IDLE_EVICTION_TIMEOUT: Duration = Duration::from_millis(350);
 /// Applies to a running transfer then. A reader's TCP acknowledges bytes in steps of 64 KiB or
 /// more, so a slow reader can appear stalled for many seconds.
 const TRANSFER_EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a refused client has to read the refusal.
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replaces it for the oldest connection in the second half of the overflow while another connection
-/// needs its permit, so that the listener's backlog keeps moving.
-const SHORT_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replaces it while another connection needs the permit, if the refusal has been sent or can be sent
+/// at once. This keeps the listener's backlog moving.
+pub const SHORT_REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// At shutdown, busy clients get this long to see `Connection: close` before idle connections are
 /// closed, which could race with their next request.
 const CLOSE_NOTICE_DURATION: Duration = Duration::from_millis(500);
@@ -40,7 +43,6 @@ const SHUTDOWN_HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct OverflowPermit {
     _permit: OwnedSemaphorePermit,
     slot_timeout: Duration,
-    min_refusal_duration: Duration,
 }
 
 pub struct ConnectionLimits {
@@ -49,7 +51,7 @@ pub struct ConnectionLimits {
     waiting_permits: Arc<Semaphore>,
     /// Bound the further connections, which are refused at once.
     refusal_permits: Arc<Semaphore>,
-    /// Each notification ends the oldest refusal that has had its minimum duration.
+    /// Each notification ends the refusal that has been idle for longest.
     permit_demand: Notify,
     waiting_count: AtomicUsize,
     is_draining: AtomicBool,
@@ -74,31 +76,36 @@ impl ConnectionLimits {
         self.slots.try_acquire_slot()
     }
 
-    /// Waits for at most [`SHORT_REFUSAL_TIMEOUT`].
+    /// Waits for at most [`REFUSAL_TIMEOUT`].
     pub async fn acquire_overflow_permit(&self) -> OverflowPermit {
         if self.waiting_permits.available_permits() + self.refusal_permits.available_permits() == 0
         {
             self.permit_demand.notify_one();
         }
-        let (permit, slot_timeout, min_refusal_duration) = tokio::select! {
+        let (permit, slot_timeout) = tokio::select! {
             biased;
-            permit = self.waiting_permits.clone().acquire_owned() => {
-                (permit, SLOT_TIMEOUT, REFUSAL_TIMEOUT)
-            }
-            permit = self.refusal_permits.clone().acquire_owned() => {
-                (permit, Duration::ZERO, SHORT_REFUSAL_TIMEOUT)
-            }
+            permit = self.waiting_permits.clone().acquire_owned() => (permit, SLOT_TIMEOUT),
+            permit = self.refusal_permits.clone().acquire_owned() => (permit, Duration::ZERO),
         };
         let _permit = permit.expect("the semaphore is never closed");
-        OverflowPermit { _permit, slot_timeout, min_refusal_duration }
+        OverflowPermit { _permit, slot_timeout }
     }
 
-    /// Returns when a connection that is being refused must be closed.
-    pub async fn wait_for_refusal_timeout(&self, permit: &OverflowPermit) {
-        let deadline = Instant::now() + REFUSAL_TIMEOUT;
-        sleep(permit.min_refusal_duration).await;
-        if Instant::now() < deadline {
-            drop(timeout_at(deadline, self.permit_demand.notified()).await);
+    /// Runs `step` of a connection without a slot, which waits for its client. Returns `None` if
+    /// another connection needs its permit at or after `earliest_time`.
+    pub async fn run_until_eviction<F: Future>(
+        &self,
+        earliest_time: Instant,
+        step: F,
+    ) -> Option<F::Output> {
+        let wait_for_eviction = async {
+            sleep_until(earliest_time).await;
+            self.permit_demand.notified().await;
+        };
+        tokio::select! {
+            biased;
+            output = step => Some(output),
+            () = wait_for_eviction => None,
         }
     }
 
