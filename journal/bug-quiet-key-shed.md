@@ -6,8 +6,11 @@
 
 **Cause.** A key's share counted request heads, whatever their size, and an upload kept the share of its head for all of its chunks.
 
-**Fix.** The share counts slots, also those of later chunks, and each chunk uses the current share. In one run, none of 600 photos was refused.
+**Fix.** The share counts slots, also those of later chunks, and each chunk uses the current share. That still failed about one run in 12:
+a gateway's limit starts at 128 MiB, so the first burst of chunks filled the disks' queues for over a second, and photos timed out behind it.
+A lower initial limit refused small uploads on disks with slow syncs, and was reverted. Now only chunks of over 256 KiB are bounded by
+[what the disks have recently stored](bug-uploads-hang-at-onset.md), and those of a quiet key are exempt.
 
-**Cost.** None was measured.
+**Cost.** That of the write window.
 
-**Test.** `tests/cases/overload/quiet_key_shed.py`. It failed one run of seven, in which 2 photos timed out behind the first burst of chunks, and so is not required to pass.
+**Test.** `tests/cases/overload/quiet_key_shed.py`.

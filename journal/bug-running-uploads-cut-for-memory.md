@@ -13,6 +13,6 @@ it waits for memory. If no memory is free, its connection's allowance pays for a
 After that, new uploads are refused before their bodies unless that backlog is short. The first version had no such time limit: it stored 153 objects under the same load, and cut none,
 but in a lasting overload it admitted nearly every client, and photos took 2.5 s.
 
-**Cost.** An upload that is admitted at the onset of an overload can take longer than 2 s, and then succeeds: up to 7.6 s for 3 MB, with 200 clients, a budget of 256 MiB and six disks of 10 MB/s. A running chunk keeps its plaintext until it is synced.
+**Cost.** Too many uploads were admitted at the onset of an overload, which is [fixed separately](bug-uploads-hang-at-onset.md). A running chunk keeps its plaintext until it is synced.
 
 **Tests.** `test_overload_refuses_new_uploads_and_completes_admitted_ones`, `test_lasting_overload_is_refused_and_not_queued` and `test_paused_uploads_continue_on_slow_disks` in `tests/gateway/test_running_uploads.py`.

@@ -1,5 +1,6 @@
 """An upload that has begun waits for slow disks and for memory. Only new uploads are refused."""
 
+import asyncio
 import contextlib
 import os
 import random
@@ -9,6 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from paced_clients import open_stream
 from raw_http import format_head, open_connection, receive_response
 
 from benchmark.host import read_peak_mebibytes
@@ -114,3 +116,48 @@ def test_lasting_overload_is_refused_and_not_queued(
 
         list(pool.map(upload_repeatedly, range(client_count)))
     assert statistics.quantiles(durations)[0] < 2
+
+
+async def time_upload(client, head, body, delay_seconds):
+    """Sends `body` once the gateway has asked for it and `delay_seconds` have passed. Returns the
+    final status, and the time until then without that delay.
+    """
+    reader, writer = await open_stream(client)
+    try:
+        start = time.monotonic()
+        writer.write(head)
+        response = await reader.readuntil(b"\r\n\r\n")
+        if response == CONTINUE_RESPONSE:
+            start += delay_seconds
+            await asyncio.sleep(delay_seconds)
+            writer.write(body)
+            response = await reader.readuntil(b"\r\n\r\n")
+        return int(response[9:12]), time.monotonic() - start
+    finally:
+        writer.transport.abort()
+
+
+@pytest.mark.parametrize(
+    ("size", "client_count", "memory_budget_mib", "delay_seconds"),
+    [(3_000_000, 200, 256, 0), (3_000_000, 200, 256, 1), (200_000, 500, 128, 0)],
+)
+def test_onset_of_an_overload_is_answered_within_two_seconds(
+    tmp_path, size, client_count, memory_budget_mib, delay_seconds
+):
+    """The disks need at least 3 s for all uploads, which start at once."""
+    with start_slow_cluster(tmp_path, "10MB", memory_budget_mib) as client:
+        body = memoryview(VIDEO)[:size]
+        expectation = "Expect: 100-continue\r\n"
+        heads = [
+            format_head(client, "PUT", str(index), size, expectation)
+            for index in range(client_count)
+        ]
+
+        async def upload_photos():
+            return await asyncio.gather(
+                *(time_upload(client, head, body, delay_seconds) for head in heads)
+            )
+
+        statuses, durations = zip(*asyncio.run(upload_photos()), strict=True)
+    assert set(statuses) == {200, 503}
+    assert max(durations) < 2

@@ -13,7 +13,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("storage/copy_hangs_on_unreadable_source", 20),
     Case("access/policy_condition_blocks_gateway", 35),
     Case("storage/download_cut_despite_registration", 50, flags="--hot"),
-    Case("overload/quiet_key_shed", 60, TIMING_BUG),
+    Case("overload/quiet_key_shed", 60),
     Case("overload/gateway_starves_another", 60, TIMING_BUG),
 )
 def test_case(case, tmp_path):

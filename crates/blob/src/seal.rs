@@ -1,7 +1,7 @@
 //! Encrypts new chunks, and stored chunks that have no seal or an old key.
 
 use groupstore_storage::Priority;
-use groupstore_types::{Chunk, ChunkOwner, CustomerKey, Payload};
+use groupstore_types::{Chunk, ChunkOwner, CustomerKey, ObjectKey, Payload};
 use tokio::time::Instant;
 
 use crate::cipher::{KeyInputs, seal_bytes};
@@ -20,6 +20,15 @@ impl SealedChunk {
 }
 
 impl BlobClient {
+    /// Returns once [`Self::seal_chunk`] would not wait for the shard of `object`.
+    pub async fn wait_for_write_key(
+        &self,
+        object: &ObjectKey,
+        deadline: Instant,
+    ) -> Result<(), BlobError> {
+        self.get_key_source()?.get_write_key(object, deadline).await.map(drop)
+    }
+
     /// Encrypts the nonempty `data` with the current data key. Waits only for the first chunk that
     /// this process seals with that key in the owner's shard.
     pub async fn seal_chunk(

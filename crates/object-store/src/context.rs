@@ -94,6 +94,17 @@ impl RequestContext {
             .unwrap_or(Ok(()))
     }
 
+    /// See [`Gate::record_memory_refusal`].
+    pub(crate) fn record_memory_refusal(&self) -> RefusalReason {
+        self.access_ticket(|ticket| ticket.gate.record_memory_refusal())
+            .unwrap_or(RefusalReason::OutOfMemory)
+    }
+
+    /// Whether the request's access key used so little when it was admitted that it is never shed.
+    pub(crate) fn has_quiet_key(&self) -> bool {
+        self.access_ticket(|ticket| ticket.claim.has_quiet_key()).unwrap_or(false)
+    }
+
     pub fn get_stage_times(&self) -> StageTimes {
         self.state.lock().stage_times
     }

@@ -47,6 +47,24 @@ pub const MIN_WINDOW_SAMPLE_COUNT: usize = 8;
 /// While shedding, the limit grows with this time constant.
 pub const OVERLOAD_GROWTH_DURATION: Duration = Duration::from_millis(250);
 
+// The bounds that follow the throughput
+
+/// A gateway sends the disks as many large chunks at once as they have stored in about this time.
+pub const THROUGHPUT_TIME_CONSTANT: Duration = Duration::from_millis(700);
+/// It may always send this many bytes.
+pub const MIN_WRITE_WINDOW_LENGTH: usize = 16 << 20;
+/// An upload is expected to need the memory for what its client sends in this time.
+pub const FORECAST_DURATION: Duration = Duration::from_secs(2);
+/// A client that has sent nothing for this long is expected to send nothing more.
+pub const CLIENT_PAUSE_DURATION: Duration = Duration::from_millis(150);
+/// Replaces it before the first byte, which follows `100 Continue` by a round trip.
+pub const FIRST_BYTE_PAUSE_DURATION: Duration = Duration::from_millis(300);
+/// An upload needs no forecast once it has received this many chunks, and so has stored some.
+pub const FORECAST_CHUNK_COUNT: u64 = 3;
+/// A write this fast met no long queue. Its bytes make room for this multiple of forecasts.
+pub const MAX_FAST_WRITE_LATENCY: Duration = Duration::from_millis(200);
+pub const FAST_WRITE_WEIGHT: usize = 5;
+
 // The target latency
 
 /// A write waits for the running sync and then for its own, on the slowest of several disks.

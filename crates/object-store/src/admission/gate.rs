@@ -240,16 +240,23 @@ impl Gate {
 
     /// Refuses an admitted head if too much work waits outside this gate, or any while it is shedding.
     pub fn check_backlog(&self, claim: &Claim, size: BacklogSize) -> Result<(), RefusalReason> {
-        let mut state = self.state.lock();
+        let state = self.state.lock();
         let is_tolerable =
             size.is_burst || size.is_short && size.slot_count <= state.limit.get_limit();
         if claim.has_quiet_key() || is_tolerable && !state.history.is_shedding() {
             return Ok(());
         }
+        drop(state);
+        Err(self.record_memory_refusal())
+    }
+
+    /// Records that an admitted head is refused for lack of memory, and returns that reason.
+    pub fn record_memory_refusal(&self) -> RefusalReason {
+        let mut state = self.state.lock();
         state.history.record_refusal(None, Instant::now());
         // The request's slot is released, but it remains unserved demand.
         state.demand.released_count -= 1;
-        Err(RefusalReason::OutOfMemory)
+        RefusalReason::OutOfMemory
     }
 
     /// Records that an upload has its first chunk and a slot. The

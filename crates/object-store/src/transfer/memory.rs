@@ -14,17 +14,22 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 
 use super::backlog::UploadBacklog;
+use super::forecast::UploadForecasts;
 use super::key_memory::KeyMemory;
+use super::throughput::ThroughputPool;
 use crate::RefusalReason;
 use crate::thresholds::{
     BATCH_POOL_SIXTEENTHS, DOCUMENT_POOL_SIXTEENTHS, DOWNLOAD_POOL_SIXTEENTHS,
-    MAX_CACHE_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS, RUNNING_TRANSFER_SIXTEENTHS,
-    UPLOAD_POOL_SIXTEENTHS,
+    MAX_CACHE_SIXTEENTHS, MIN_WRITE_WINDOW_LENGTH, NEW_TRANSFER_SIXTEENTHS,
+    RUNNING_TRANSFER_SIXTEENTHS, UPLOAD_POOL_SIXTEENTHS,
 };
 
 pub struct BodyMemory {
     pub uploads: Arc<MemoryPool>,
     pub upload_backlog: UploadBacklog,
+    pub upload_forecasts: UploadForecasts,
+    /// Counts the chunks of several slots that are on their way to the disks.
+    pub write_window: ThroughputPool,
     pub downloads: Arc<MemoryPool>,
     /// For what is held as a whole: parsed bodies, long heads and responses.
     pub documents: Arc<MemoryPool>,
@@ -37,8 +42,11 @@ pub struct BodyMemory {
 impl BodyMemory {
     pub fn new(total_bytes: usize) -> Self {
         let sixteenth = total_bytes / 16;
+        let uploads = MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth);
         Self {
-            uploads: MemoryPool::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),
+            upload_forecasts: UploadForecasts::new(uploads.get_max_used_bytes(Stage::Running)),
+            write_window: ThroughputPool::new(MIN_WRITE_WINDOW_LENGTH),
+            uploads,
             upload_backlog: UploadBacklog::new(UPLOAD_POOL_SIXTEENTHS * sixteenth),
             downloads: MemoryPool::new(DOWNLOAD_POOL_SIXTEENTHS * sixteenth),
             documents: MemoryPool::new(DOCUMENT_POOL_SIXTEENTHS * sixteenth),
@@ -67,7 +75,7 @@ pub enum Stage {
 }
 
 pub struct MemoryPool {
-    capacity: usize,
+    capacity: AtomicUsize,
     used_bytes: AtomicUsize,
     /// The part of `used_bytes` that waits for the rest of its body.
     pub partial_bytes: AtomicUsize,
@@ -80,7 +88,7 @@ pub struct MemoryPool {
 impl MemoryPool {
     pub fn new(capacity: usize) -> Arc<Self> {
         Arc::new(Self {
-            capacity,
+            capacity: capacity.into(),
             used_bytes: 0.into(),
             partial_bytes: 0.into(),
             queues: Default::default(),
@@ -89,9 +97,22 @@ impl MemoryPool {
         })
     }
 
+    /// A lower capacity affects only later reservations.
+    pub fn set_capacity(&self, capacity: usize) {
+        if self.capacity.swap(capacity, SeqCst) < capacity {
+            self.notify_waiters();
+        }
+    }
+
+    fn notify_waiters(&self) {
+        if self.waiter_count.load(SeqCst) > 0 {
+            self.released.notify_waiters();
+        }
+    }
+
     /// Returns `count` sixteenths of the capacity.
     pub fn get_sixteenths(&self, count: usize) -> usize {
-        self.capacity / 16 * count
+        self.capacity.load(SeqCst) / 16 * count
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -99,7 +120,7 @@ impl MemoryPool {
     }
 
     pub fn get_free_bytes(&self) -> usize {
-        self.capacity.saturating_sub(self.get_used_bytes())
+        self.capacity.load(Relaxed).saturating_sub(self.get_used_bytes())
     }
 
     /// Reserves `length` bytes that are about to replace others, even beyond the capacity.
@@ -145,12 +166,13 @@ impl MemoryPool {
     /// Waits in arrival order. A length beyond the distance between two stages may exceed its
     /// stage's level by the difference, because it could otherwise wait forever in a small pool.
     pub async fn wait_for_bytes(self: &Arc<Self>, length: usize, stage: Stage) -> Reservation {
-        let distance = self.get_sixteenths(RUNNING_TRANSFER_SIXTEENTHS - NEW_TRANSFER_SIXTEENTHS);
-        let max_used_bytes = self.get_max_used_bytes(stage) + length.saturating_sub(distance);
         let _waiter = Waiter::new(&self.waiter_count);
         let _turn = self.queues[stage as usize].lock().await;
         loop {
             let released = pin!(self.released.notified());
+            let distance =
+                self.get_sixteenths(RUNNING_TRANSFER_SIXTEENTHS - NEW_TRANSFER_SIXTEENTHS);
+            let max_used_bytes = self.get_max_used_bytes(stage) + length.saturating_sub(distance);
             match self.take_bytes(length, max_used_bytes) {
                 Some(reservation) => return reservation,
                 None => released.await,
@@ -189,9 +211,16 @@ impl Reservation {
         let Some(excess @ 1..) = self.length.checked_sub(length) else { return };
         self.length = length;
         self.pool.used_bytes.fetch_sub(excess, SeqCst);
-        if self.pool.waiter_count.load(SeqCst) > 0 {
-            self.pool.released.notify_waiters();
+        self.pool.notify_waiters();
+    }
+
+    /// Sets the length, even beyond the pool's capacity.
+    pub fn force_resize(&mut self, length: usize) {
+        if length > self.length {
+            self.pool.used_bytes.fetch_add(length - self.length, SeqCst);
+            self.length = length;
         }
+        self.shrink_to(length);
     }
 
     /// Releases the reservation when the last clone or slice of the result is dropped.

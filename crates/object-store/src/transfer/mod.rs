@@ -10,6 +10,7 @@ mod crc_combination;
 mod document;
 mod download;
 mod etag_check;
+mod forecast;
 mod key_memory;
 mod loss;
 mod md5;
@@ -18,6 +19,7 @@ mod planner;
 mod progress;
 mod receive;
 mod registry;
+mod throughput;
 mod upload;
 mod window;
 

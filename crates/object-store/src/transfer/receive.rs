@@ -16,11 +16,13 @@ use tokio::time::{Instant, timeout};
 
 use super::backlog::UploadBacklog;
 use super::buffer::{MIN_BLOCK_LENGTH, ReceiveBuffer, wait_for_body};
+use super::forecast::{Forecast, UploadForecasts};
 use super::memory::{MemoryPool, Reservation, Stage};
 use super::progress::ProgressClock;
 use crate::stages::RequestStage;
 use crate::thresholds::{
-    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, MAX_PARTIAL_CHUNK_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS,
+    ABUNDANT_SIXTEENTHS, ADMISSION_TIMEOUT, BYTES_PER_SLOT, CONTINUATION_TIMEOUT,
+    FORECAST_CHUNK_COUNT, MAX_PARTIAL_CHUNK_SIXTEENTHS, NEW_TRANSFER_SIXTEENTHS,
     SLOW_CHUNK_DURATION,
 };
 use crate::{GatewayError, RefusalReason, RequestContext};
@@ -52,6 +54,8 @@ pub struct ChunkReader<'a, B> {
     backlog_share: Option<Reservation>,
     /// `None` unless the upload has waited for memory.
     last_wait_end: Option<Instant>,
+    /// `None` before [`Self::reserve_forecast`], and after [`FORECAST_CHUNK_COUNT`] chunks.
+    forecast: Option<Forecast<'a>>,
     buffer: ReceiveBuffer<'a>,
     /// `None` if the body does not declare its size.
     size: Option<u64>,
@@ -78,12 +82,36 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
             progress,
             backlog_share: None,
             last_wait_end: None,
+            forecast: None,
             buffer: ReceiveBuffer::new(pool),
             size,
             unit_length,
             max_chunk_length: chunk_length as usize / unit_length * unit_length,
             returned_size: 0,
         }
+    }
+
+    /// Refuses the upload if the admitted ones need all the memory until `max_wait` of its timeout is used up.
+    pub async fn reserve_forecast(
+        &mut self,
+        forecasts: &'a UploadForecasts,
+        max_wait: Duration,
+    ) -> Result<(), RefusalReason> {
+        let length = self.size.map_or(BYTES_PER_SLOT, |_| self.compute_max_forecast());
+        let forecast =
+            forecasts.admit_upload(self.context, length, max_wait, self.progress).await?;
+        if forecast.has_waited_for_clients {
+            self.last_wait_end = Some(Instant::now());
+        }
+        self.forecast = Some(forecast);
+        Ok(())
+    }
+
+    /// Returns the memory for the fragments of the first chunk, and later of the first two.
+    fn compute_max_forecast(&self) -> usize {
+        let chunk_count = if self.returned_size < self.max_chunk_length as u64 { 1 } else { 2 };
+        let length = self.size.unwrap_or(u64::MAX).min(chunk_count * self.max_chunk_length as u64);
+        (length + length / 2) as usize
     }
 
     pub fn has_waited_for_memory(&self) -> bool {
@@ -124,11 +152,7 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
             if self.last_wait_end.is_some_and(|end| end.elapsed() >= SLOW_CHUNK_DURATION) {
                 self.backlog_share = None;
             }
-            let check_interval = self.choose_check_interval();
-            let read = self.buffer.read_more(self.context, self.body);
-            if let Ok(result) = timeout(check_interval, read).await
-                && result? == 0
-            {
+            if self.read_more().await? == Some(0) {
                 assert_eq!(self.size, None, "a body shorter than its size must fail");
                 break (length, true);
             }
@@ -136,7 +160,37 @@ impl<'a, B: ReadBody<Error: From<GatewayError>>> ChunkReader<'a, B> {
         self.context.record_stage(RequestStage::Receive, start);
         self.context.charge_bytes(length as u64);
         self.returned_size += length as u64;
+        if is_last || length == full_length {
+            self.forecast.iter().for_each(Forecast::record_whole_chunk);
+        }
+        if self.returned_size >= FORECAST_CHUNK_COUNT * self.max_chunk_length as u64 {
+            self.forecast = None;
+        }
         Ok(ReceivedChunk { data: self.buffer.take_prefix(length), is_last })
+    }
+
+    /// Returns the number of bytes read, or `None` if none arrived within one check interval.
+    async fn read_more(&mut self) -> Result<Option<usize>, B::Error> {
+        let forecast_interval =
+            self.forecast.as_ref().map_or(Duration::MAX, Forecast::get_check_interval);
+        let check_interval = self.choose_check_interval().min(forecast_interval);
+        let start = Instant::now();
+        let read = self.buffer.read_more(self.context, self.body);
+        let length = timeout(check_interval, read).await.ok().transpose()?;
+        let mut duration = start.elapsed();
+        if let Some(1..) = length
+            && let Some(forecasts) =
+                self.forecast.as_ref().and_then(Forecast::find_expired_admission)
+        {
+            let admission = self.reserve_forecast(forecasts, CONTINUATION_TIMEOUT);
+            Box::pin(admission).await.map_err(GatewayError::from)?;
+            duration = Duration::ZERO;
+        }
+        let max_length = self.compute_max_forecast();
+        if let Some(forecast) = &mut self.forecast {
+            forecast.record_read(length.unwrap_or(0), duration, max_length);
+        }
+        Ok(length)
     }
 
     /// How long the upload may wait for its client before it checks the pool again. The uploads
