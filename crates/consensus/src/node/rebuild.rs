@@ -8,6 +8,7 @@
 //! Invariant: a node leaves only if a majority of each of its groups was voting, and not leaving,
 //! after the node declared that it is leaving. Of two concurrent nodes, one sees the other.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -46,14 +47,14 @@ impl Method for GetRebuildStatus {
 }
 
 /// Whether `peers` keep a majority of the group, with an undamaged replica to copy.
-fn has_majority_without(local: &ReplicaStatus, peers: &BTreeMap<NodeId, RebuildStatus>) -> bool {
+fn has_majority_without(latest: &ReplicaStatus, peers: &BTreeMap<NodeId, RebuildStatus>) -> bool {
     let is_voting = |replica: &ReplicaStatus| {
-        replica.group_id == local.group_id && replica.waiting_for.is_none()
+        replica.group_id == latest.group_id && replica.waiting_for.is_none()
     };
-    let remaining: Vec<_> = (local.voters.iter().filter_map(|voter| peers.get(voter)))
+    let remaining: Vec<_> = (latest.voters.iter().filter_map(|voter| peers.get(voter)))
         .filter(|peer| !peer.is_leaving && peer.node.replicas.iter().any(is_voting))
         .collect();
-    remaining.len() > local.voters.len() / 2 && remaining.iter().any(|peer| !peer.is_damaged)
+    remaining.len() > latest.voters.len() / 2 && remaining.iter().any(|peer| !peer.is_damaged)
 }
 
 /// A full disk also stalls writes, but its node still serves reads, and resumes by itself.
@@ -98,18 +99,22 @@ impl ConsensusNode {
     }
 
     async fn can_leave(&self) -> bool {
-        let mut replicas = self.get_status().await.replicas;
-        replicas.retain(|replica| replica.voters.contains(&self.node_id));
+        let local = self.get_status().await;
         let mut addresses =
             self.driver.run_task(|driver| driver.context.transport.addresses.clone()).await;
-        addresses
-            .retain(|node_id, _| replicas.iter().any(|replica| replica.voters.contains(node_id)));
+        addresses.remove(&self.node_id);
         let deadline = Instant::now() + CALL_TIMEOUT;
         let calls: Vec<_> = (addresses.values())
             .map(|address| self.client.call(address, &GetRebuildStatus, deadline))
             .collect();
         let answers = join_all(calls).await.into_iter().flatten();
-        let peers = answers.map(|status| (status.node.node_id, status)).collect();
+        let peers: BTreeMap<_, _> = answers.map(|status| (status.node.node_id, status)).collect();
+        // This node may be unable to apply the changes of its groups' memberships.
+        let mut replicas = Vec::from_iter(&local.replicas);
+        replicas.extend(peers.values().flat_map(|peer| &peer.node.replicas));
+        replicas.sort_by_key(|replica| (replica.group_id, Reverse(replica.membership_index)));
+        replicas.dedup_by_key(|replica| replica.group_id);
+        replicas.retain(|replica| replica.voters.contains(&self.node_id));
         replicas.iter().all(|replica| has_majority_without(replica, &peers))
     }
 }

@@ -144,6 +144,17 @@ fn damaged_node_gives_up_its_leaderships_and_stops_only_once_its_groups_can_spar
 }
 
 #[test]
+fn damaged_node_stops_although_it_has_missed_the_move_of_another_replica() {
+    let mut cluster = Cluster::start(4, 3, 1, LONG_LOG);
+    cluster.transfer_leadership(2);
+    cluster.set_disk_condition(0, DiskCondition { stalls_syncs: true, ..Default::default() });
+    cluster.move_replica(1, 3);
+    cluster.report_corruption(0);
+    cluster.wait_until(|cluster| cluster.list_failed_hosts() == [0]);
+    cluster.write_rows(0..3);
+}
+
+#[test]
 fn only_one_of_two_damaged_nodes_stops() {
     let mut cluster = Cluster::start(3, 3, 3, LONG_LOG);
     (0..2).for_each(|host| cluster.report_corruption(host));

@@ -45,7 +45,7 @@ impl Cluster {
         self.wait_until(|cluster| cluster.find_leader(GROUP_ID) == Some(host));
     }
 
-    fn move_replica(&mut self, source: usize, target: usize) {
+    pub fn move_replica(&mut self, source: usize, target: usize) {
         self.add_voter(target);
         self.change_membership(Remove(get_peer(source).node_id));
         self.wait_until(|cluster| cluster.destroy_removed_replica(source));
