@@ -4,6 +4,8 @@ from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
+    Case("access/rotated_key_outlives_wrong_clock", 12),
+    Case("access/rotated_key_outlives_wrong_clock", 12, flags="--operator-clock"),
     Case("access/presigned_v2_dropped_parameters", 8),
     Case("access/presigned_range_if_range", 8),
     Case("access/batch_delete_memory", 10),

@@ -13,6 +13,8 @@ from case_runner import Case, parametrize_cases, run_case
     Case("storage/drain_without_space", 60),
     Case("operations/impossible_drain_fills_disks", 40),
     Case("storage/full_disk_restart", 23),
+    Case("storage/bad_sector_blocks_erasure", 25),
+    Case("storage/bad_sector_blocks_erasure", 25, flags="--before-erased"),
     Case("storage/scrub_reads_page_cache", 7),
     Case("storage/scrub_reads_cached_log", 7),
     Case("storage/hold_keeps_freeing", 60),

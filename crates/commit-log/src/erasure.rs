@@ -55,7 +55,11 @@ async fn erase_unaligned_records(
             _ => {}
         }
     }
-    file.punch_holes(std::mem::take(&mut holes)).await?;
+    // A hole that ends within an unreadable block cannot be punched, but a whole run may cover it.
+    match file.punch_holes(std::mem::take(&mut holes)).await {
+        Err(error) if !is_media_error(&error) => return Err(error),
+        _ => {}
+    }
     file.sync_data().await?;
     let runs = merge_neighbours(extents);
     file.punch_holes(runs.clone()).await?;

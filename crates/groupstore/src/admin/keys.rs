@@ -191,8 +191,11 @@ impl Command {
                 client.create_key(key.name, key.is_admin, key.grants, None).await?;
                 let sent_unix_ms = client.0.rpc_client().environment().system.get_unix_time_ms();
                 let delay_ms = overlap.as_millis() as u64;
-                let command =
-                    catalog::Command::ExpireKeyAfter { access_key, sent_unix_ms, delay_ms };
+                let command = match delay_ms {
+                    // A revocation depends on no clock.
+                    0 => catalog::Command::ExpireKey { access_key, expires_unix_ms: 0 },
+                    _ => catalog::Command::ExpireKeyAfter { access_key, sent_unix_ms, delay_ms },
+                };
                 let old_key = client.run_command(command).await?;
                 if *overlap < catalog::CACHE_LEASE {
                     client.wait_for_gateways(&old_key).await?;

@@ -79,6 +79,8 @@ pub struct Group {
     pub error: Option<String>,
     /// Its last collection found damage that the shards had not verified yet.
     pub awaits_verification: bool,
+    /// A collection has failed with a media error, and none has completed since.
+    pub has_media_error: bool,
 }
 
 /// The orders in which the table keeps its groups, so that no decision visits all of them.
@@ -165,6 +167,16 @@ impl Group {
         Some(released_at + (released_at - self.sealed_at?) / QUIET_AGE_DIVISOR)
     }
 
+    /// Keeps an earlier request's number, and its mode if that is the more thorough one.
+    pub fn request_mode(&mut self, mode: ScanMode, request_number: u64) {
+        if self.saved.requested_mode.is_none() {
+            self.open_request_number = request_number;
+        }
+        if self.saved.requested_mode != Some(ScanMode::Payloads) {
+            self.saved.requested_mode = Some(mode);
+        }
+    }
+
     /// The bytes that punching frees, per million that it costs.
     pub fn compute_punch_benefit(&self) -> u64 {
         let freed_bytes = self.large_records.byte_count.min(self.allocated_bytes);
@@ -197,7 +209,8 @@ impl Group {
             }
             Queue::Scrub => Some(saved.scrubbed_unix_ms),
             Queue::Requested => saved.requested_mode.map(|_| saved.collected_unix_ms),
-            _ if self.sealed_at.is_none() => None,
+            // Reclamation would fail again, and keep displacing the requested scan.
+            _ if self.sealed_at.is_none() || self.has_media_error => None,
             Queue::Uncollected => (!saved.was_collected).then_some(0),
             Queue::Depleted | Queue::HalfEmpty if saved.was_collected => None,
             Queue::Depleted => self.is_depleted_below(DEPLETED_DIVISOR).then_some(0),

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
+use groupstore_commit_log::is_media_error;
 use groupstore_storage::{GroupStatus, MIN_ALIGNED_LENGTH, ScanMode};
 use groupstore_types::GroupId;
 use serde::{Deserialize, Serialize};
@@ -182,15 +183,10 @@ impl GroupTable {
 
     pub fn request_collection(&mut self, group_id: GroupId, mode: ScanMode) {
         self.groups.update_group(group_id, |group| {
-            if group.saved.requested_mode.is_none() {
-                group.open_request_number = self.request_count;
-            }
+            group.request_mode(mode, self.request_count);
             group.retry_at = None;
             group.failure_count = 0;
             group.error = None;
-            if group.saved.requested_mode != Some(ScanMode::Payloads) {
-                group.saved.requested_mode = Some(mode);
-            }
         });
     }
 
@@ -297,6 +293,7 @@ impl GroupTable {
             }
             group.error = None;
             group.failure_count = 0;
+            group.has_media_error = false;
             // An empty group stays open.
             if job.purpose == Purpose::Seal && status.length > 0 {
                 group.sealed_at.get_or_insert_with(Instant::now);
@@ -332,6 +329,13 @@ impl GroupTable {
             }
             _ => u32::MAX,
         };
+        // Only a scan of the payloads finds the unreadable record, and has it rebuilt.
+        if matches!(error, MaintenanceError::Io(error) if is_media_error(error)) {
+            self.groups.update_group(job.group_id, |group| {
+                group.request_mode(ScanMode::Payloads, self.request_count);
+                group.has_media_error = true;
+            });
+        }
         self.groups.update_group(job.group_id, |group| {
             if let MaintenanceError::Deferred { records, .. } = error {
                 job.large_records = DeadList::default();
