@@ -11,8 +11,7 @@ counted as current until its next existing version, although a later null versio
 **Fix.** A row keeps 1,024 periods once its shard has applied a mutation of format 5. Where the stored rows cannot decide, the key
 stays as it is, the report counts it in `uncertain_count`, and the command lists it and exits with 1.
 
-**Remaining.** If 0.3.0 made a version noncurrent and its successor was then deleted by its version ID, no row shows that. A gap in the
-sequence numbers proves nothing, because all keys of a shard share them; refusing on it would refuse nearly every old version.
+`bug-undelete-ignores-removed-successor.md` extends this to successors that were deleted by their version ID.
 
 **Cost.** Each undone deletion adds up to 13 bytes to its row. The format marker of a shard has the new value 5.
 

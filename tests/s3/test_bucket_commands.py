@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 import pytest
 from botocore.exceptions import ClientError
 
+from fixture_archive import extract_cluster
 from local_cluster import BINARY, LocalCluster, wait_until
 from s3_clients import (
     create_client,
@@ -75,6 +76,21 @@ def test_undelete_skips_a_version_whose_successor_is_gone(cluster, writer, bucke
     assert read_object(writer, bucket, "photo") == b"second"
     assert run_admin(cluster, "undelete", bucket, f"--at={current_time}")["restored_count"] == 1
     assert read_object(writer, bucket, "photo") == b"first"
+
+
+def test_uncertain_version_is_restored_only_on_request(tmp_path):
+    with (
+        extract_cluster("format-3-upgrade.tar.xz", tmp_path) as directory,
+        LocalCluster(directory) as cluster,
+    ):
+        client = create_client(cluster)
+        timestamp = (directory / "absent-at.txt").read_text()
+        arguments = "undelete", "albums/photo", f"--at={timestamp}"
+        result = try_admin(cluster, *arguments)
+        assert (result.returncode, json.loads(result.stdout)["uncertain_count"]) == (1, 1)
+        assert read_object(client, "albums", "photo") == b"current"
+        assert run_admin(cluster, *arguments, "--restore-uncertain")["restored_count"] == 1
+        assert read_object(client, "albums", "photo") == b"deleted"
 
 
 def test_undelete_restores_an_album_and_removes_nothing(cluster, writer, reader, bucket):

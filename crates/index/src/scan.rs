@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use groupstore_consensus::Reader;
 use groupstore_consensus::store::ScanStep;
-use groupstore_types::{BucketId, ObjectKey, VersionId, codec};
+use groupstore_types::{BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{Table, encode_version_key, encode_versions_end};
@@ -90,22 +90,16 @@ pub(crate) fn list_restorable(
     })
 }
 
-/// Only its successor tells when a version of format 3 became noncurrent, and a later null version
-/// may have replaced that one.
+/// Only its successor tells when a version of format 3 became noncurrent. Any sequence between its own
+/// and that of the next existing version may have been a successor that was removed or replaced.
 fn may_have_lost_successor(
     reader: &Reader,
     object: &ObjectKey,
     row: &ObjectRow,
     current: Option<&ObjectRow>,
 ) -> io::Result<bool> {
-    if !row.history.is_empty() {
-        return Ok(false);
-    }
     let next_sequence = row.get_version().sequence + 1;
-    let null_version = match current.map(ObjectRow::get_version) {
-        Some(version) if version.id == VersionId::Null => Some(version),
-        _ => reader.find_version_row(object, VersionId::Null)?.map(|row| row.get_version()),
-    };
-    Ok(null_version.is_some_and(|version| version.sequence > next_sequence)
+    Ok(row.history.is_empty()
+        && current.is_none_or(|current| current.get_version().sequence != next_sequence)
         && reader.get_bytes(&encode_version_key(object, next_sequence))?.is_none())
 }

@@ -28,6 +28,8 @@ struct UndeleteDocument {
     at: String,
     #[serde(default)]
     dry_run: bool,
+    #[serde(default)]
+    restore_uncertain: bool,
 }
 
 /// Stops if the client disconnects. It can be repeated.
@@ -35,7 +37,7 @@ pub async fn undelete_objects(
     service: &Service,
     request: &mut Request<'_>,
 ) -> RequestResult<Response> {
-    let UndeleteDocument { prefix, at, dry_run } = request.parse_json()?;
+    let UndeleteDocument { prefix, at, dry_run, restore_uncertain } = request.parse_json()?;
     let bucket = request.fetch_bucket(service).await?;
     service.check_prefix_access(request, &bucket, &prefix)?;
     let at = humantime::parse_rfc3339(&at).map_err(|_| {
@@ -44,6 +46,7 @@ pub async fn undelete_objects(
     let now = UNIX_EPOCH + Duration::from_millis(service.get_unix_time_ms());
     let mut undelete = UndeleteRequest::new(&bucket, prefix, at, now, dry_run)
         .map_err(|error| s3_error!(InvalidArgument, "Refused: {error}."))?;
+    undelete.restores_uncertain = restore_uncertain;
     if let Some(ClientRequestId::Exact(id) | ClientRequestId::Invocation { id, .. }) =
         find_request_id(&request.head, request.caller.proof.as_ref())?
     {

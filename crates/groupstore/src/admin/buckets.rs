@@ -65,6 +65,9 @@ pub struct UndeleteOptions {
     /// Only count what would be restored
     #[arg(long)]
     dry_run: bool,
+    /// Also restore the versions that may already have been deleted or replaced at that time
+    #[arg(long)]
+    restore_uncertain: bool,
     /// List each restored key on standard error
     #[arg(long, conflicts_with = "s3_endpoint")]
     verbose: bool,
@@ -116,19 +119,24 @@ impl UndeleteOptions {
     async fn undelete_objects(self) -> anyhow::Result<()> {
         let Scope { bucket_name, prefix } = self.scope;
         if let Some(mut gateway) = self.access.create_gateway_client()? {
-            let document =
-                json!({ "prefix": prefix, "at": self.at.to_string(), "dry_run": self.dry_run });
+            let document = json!({
+                "prefix": prefix,
+                "at": self.at.to_string(),
+                "dry_run": self.dry_run,
+                "restore_uncertain": self.restore_uncertain,
+            });
             let path = format!("/{bucket_name}?undelete=");
             return print_undelete_report(&gateway.send_request(&path, Some(document)).await?);
         }
         let client = BucketClient::connect(&self.access.cluster, &bucket_name).await?;
-        let request = UndeleteRequest::new(
+        let mut request = UndeleteRequest::new(
             &client.bucket,
             prefix,
             *self.at,
             SystemTime::now(),
             self.dry_run,
         )?;
+        request.restores_uncertain = self.restore_uncertain;
         let bar =
             create_progress_bar(client.objects.index().list_shards().count() as u64, "shards")?;
         let verb = if self.dry_run { "Would restore" } else { "Restored" };
@@ -156,7 +164,7 @@ fn print_undelete_report(report: &Value) -> anyhow::Result<()> {
     ensure!(
         count == 0,
         "{count} keys stay as they are, because the index cannot tell whether their version was \
-         current at that time; to restore one, copy that version onto its key"
+         current at that time; add --restore-uncertain to restore them all, or copy one onto its key"
     );
     Ok(())
 }

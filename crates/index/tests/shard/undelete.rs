@@ -123,3 +123,25 @@ fn version_of_format_3_is_uncertain_only_if_a_null_version_may_have_replaced_its
     let shard = create_shard(Versioning::Enabled, vec![Mutation::Delete, create_chunk_put(2)]);
     assert_eq!([5, 15].map(|unix_ms| shard.list_certainties(unix_ms)), [vec![true], vec![]]);
 }
+
+#[test]
+fn version_of_format_3_is_uncertain_after_its_successor_was_deleted_by_id() {
+    let mut shard = Shard::create_versioned();
+    shard.mutate_at(1, create_chunk_put(1));
+    let marker_id = shard.mutate_at(10, Mutation::Delete);
+    shard.mutate_at(20, create_chunk_put(2));
+    shard.mutate_at(30, Mutation::DeleteVersion(marker_id));
+    assert_eq!(shard.list_certainties(15), [false]);
+}
+
+/// A known issue: format 3 stored the same rows as if the marker had never existed.
+#[test]
+#[should_panic(expected = "the key was deleted at that time")]
+fn version_that_was_deleted_and_recovered_in_format_3_is_not_selected_for_that_time() {
+    let mut shard = Shard::create_versioned();
+    shard.mutate_at(1, create_chunk_put(1));
+    shard.delete_and_recover(1..=1);
+    shard.switch_to_format_4();
+    shard.mutate_at(20, create_chunk_put(2));
+    assert_eq!(shard.scan_restorable(12), [], "the key was deleted at that time");
+}

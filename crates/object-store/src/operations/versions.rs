@@ -42,6 +42,8 @@ pub struct UndeleteRequest {
     prefix: String,
     at_unix_ms: u64,
     is_dry_run: bool,
+    /// Also restores the versions that may not have been current at that time. Set it before the ID.
+    pub restores_uncertain: bool,
     /// The same in every attempt of a client's request.
     id: Option<RequestId>,
 }
@@ -66,7 +68,15 @@ impl UndeleteRequest {
         } else if prefix.ends_with('*') {
             Err(UndeleteError::Wildcard)
         } else {
-            Ok(Self { bucket_id: bucket.id, bucket_name, prefix, at_unix_ms, is_dry_run, id: None })
+            Ok(Self {
+                bucket_id: bucket.id,
+                bucket_name,
+                prefix,
+                at_unix_ms,
+                is_dry_run,
+                restores_uncertain: false,
+                id: None,
+            })
         }
     }
 
@@ -74,7 +84,11 @@ impl UndeleteRequest {
     /// and none after one of them has finished.
     pub fn set_client_id(&mut self, client_id: impl Serialize) {
         let scope = ("undelete", client_id, &self.bucket_name, &self.prefix, self.at_unix_ms);
-        self.id = (!self.is_dry_run).then(|| RequestId(compute_digest(&scope)));
+        let digest = match self.restores_uncertain {
+            true => compute_digest(&(scope, "restores_uncertain")),
+            false => compute_digest(&scope),
+        };
+        self.id = (!self.is_dry_run).then_some(RequestId(digest));
     }
 
     /// The request under which the counts are recorded, in the shard of the prefix.
@@ -212,8 +226,10 @@ impl ObjectStore {
                 break;
             }
             next_cursor = page.next_cursor;
-            let (found, uncertain): (Vec<_>, Vec<_>) =
-                page.items.into_iter().partition(|item| item.is_certain);
+            let (found, uncertain): (Vec<_>, Vec<_>) = page
+                .items
+                .into_iter()
+                .partition(|item| item.is_certain || request.restores_uncertain);
             let found_count = found.len() as u64;
             let restored: Vec<_> = stream::iter(found)
                 .map(|RestorableVersion { version, .. }| async move {
