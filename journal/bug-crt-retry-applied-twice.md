@@ -11,7 +11,6 @@ signature for a new request of a forked worker, and applied that rule to every c
 **Fix.** The invocation ID alone identifies a request, whatever its attempt number or signature. The rule for forked
 workers remains only for the C++ SDK's own HTTP client, which `is_cpp_sdk` recognizes.
 
-**Cost.** Up to 4 more index lookups for each mutation of an SDK; not measured. A first attempt of the C++ SDK that a
-proxy signs again is still applied again.
+**Cost.** Up to 4 more index lookups for each mutation of an SDK; not measured. `bug-re-signed-request-applied-twice.md` has the rule for the C++ SDK.
 
 **Tests.** `tests/cases/clients/crt_retry_applied_twice.py`, `tests/s3/test_repeated_invocation_ids.py`.

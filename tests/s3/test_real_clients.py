@@ -28,13 +28,16 @@ def start_client(cluster, script_name, *arguments, **options):
 def test_forked_pyarrow_workers_repeat_invocation_ids(cluster, writer, bucket, command):
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with start_client(cluster, "forked_pyarrow.py", bucket, **pipes) as process:
-        for _ in range(3):
+        for is_first in True, False, False:
             writer.put_object(Bucket=bucket, Key="lock", Body=b"other client")
             # Within one second, two such requests would be identical to the last byte.
             time.sleep(1 - time.time() % 1)
             print(command, file=process.stdin, flush=True)
-            assert process.stdout.readline() == "0\n"
-            if command == "delete":
+            # A later worker's request may be the first one's, which a proxy has signed again.
+            assert (process.stdout.readline() == "0\n") == is_first
+            if not is_first:
+                assert read_object(writer, bucket, "lock") == b"other client"
+            elif command == "delete":
                 assert list_keys(writer, bucket) == []
             else:
                 assert read_object(writer, bucket, "lock") == b"worker"

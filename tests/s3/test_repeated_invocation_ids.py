@@ -1,17 +1,16 @@
 """A duplicate is never applied, and never acknowledged if it may be another process's write."""
 
-import contextlib
 import datetime
 import uuid
 
 import botocore.auth
 import pytest
-from botocore.exceptions import ClientError
 
 from request_headers import add_headers
-from s3_clients import create_client, expect_error, list_keys, read_object
+from s3_clients import create_client, expect_error, list_keys, read_object, set_versioning
 
 CPP_USER_AGENT = "aws-sdk-cpp/1.11.500"
+RUST_USER_AGENT = "aws-sdk-rust/1.3.0 os/linux lang/rust/1.95.0"
 
 
 @pytest.fixture
@@ -120,13 +119,30 @@ def test_cpp_duplicate_does_not_meet_a_condition_again(
     assert read_object(writer, bucket, "photo") == b"lock"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known issue")
-def test_cpp_first_attempt_that_a_proxy_signs_again_is_not_applied(
-    send_attempt, writer, bucket, target
+@pytest.mark.parametrize("user_agent", [CPP_USER_AGENT, RUST_USER_AGENT])
+@pytest.mark.parametrize("operation", ["put_object", "delete_object"])
+def test_first_attempt_with_a_new_signature_is_not_applied_again(
+    send_attempt, writer, bucket, target, user_agent, operation
 ):
-    """The gateway cannot tell it from the write of a forked process."""
-    send_attempt("put_object", CPP_USER_AGENT, Body=b"old")
+    """The gateway cannot tell a proxy that signs it again from a forked process."""
+    arguments = {"Body": b"old"} if operation == "put_object" else {}
+    set_versioning(writer, bucket, "Enabled")
+    version_id = send_attempt(operation, user_agent, **arguments)["VersionId"]
+    assert send_attempt(operation, user_agent, 1, 1, **arguments)["VersionId"] == version_id
     writer.put_object(**target, Body=b"new")
-    with contextlib.suppress(ClientError):
-        send_attempt("put_object", CPP_USER_AGENT, offset_seconds=1, Body=b"old")
+    with expect_error("OperationAborted"):
+        send_attempt(operation, user_agent, 1, 2, **arguments)
     assert read_object(writer, bucket, "photo") == b"new"
+
+
+@pytest.mark.parametrize("user_agent", [CPP_USER_AGENT, RUST_USER_AGENT])
+def test_forked_processes_write_different_bodies_and_get_their_own_uploads(
+    send_attempt, writer, bucket, user_agent
+):
+    upload_ids = set()
+    for offset_seconds, body in enumerate([b"first", b"second"]):
+        send_attempt("put_object", user_agent, 1, offset_seconds, Body=body)
+        assert read_object(writer, bucket, "photo") == body
+        upload = send_attempt("create_multipart_upload", user_agent, 1, offset_seconds)
+        upload_ids.add(upload["UploadId"])
+    assert len(upload_ids) == 2

@@ -19,10 +19,10 @@ use std::io;
 
 use groupstore_types::RequestId;
 
-use crate::outcome::{Outcome, Rejection};
+use crate::outcome::{Outcome, Receipt, Rejection};
 use crate::request_row::RequestRow;
 use crate::requests::RequestTable;
-use crate::rows::{Attempt, ObjectRow, RequestIdentity, mix_into_id};
+use crate::rows::{Attempt, IdSharing, ObjectRow, RequestIdentity, mix_into_id};
 
 const LATEST_RETRY_ALIAS: u64 = u64::MAX;
 /// A gateway accepts signatures from 15 minutes ahead to 15 minutes behind, so a client's clock can
@@ -77,6 +77,30 @@ impl RequestRow {
                 signed_unix_seconds <= retry_time.saturating_add(margin)
             }
         }
+    }
+
+    /// The outcome of the first attempt `request` if it may be this recorded write, which a proxy has
+    /// signed again. `None` if it can be applied without writing anything twice.
+    fn answer_new_signature(
+        &self,
+        request: RequestIdentity,
+        signed_unix_seconds: u32,
+    ) -> Option<Outcome> {
+        let (Attempt::First { signed_unix_seconds: recorded_time, .. }
+        | Attempt::Retry { signed_unix_seconds: recorded_time }) = self.attempt
+        else {
+            return None;
+        };
+        // Each forked process needs an upload of its own, and an unused one holds nothing.
+        let is_write = !matches!(self.outcome, Err(_) | Ok(Receipt::UploadCreated(_)));
+        let is_repeated = request.get_id_sharing() == Some(IdSharing::Possible)
+            && self.fingerprint == request.fingerprint;
+        // Another process that got this success would take an old modification time for a new one.
+        let is_late = signed_unix_seconds > recorded_time.saturating_add(MAX_CLOCK_STEP_SECONDS);
+        (is_repeated && is_write).then(|| match is_late {
+            true => Err(Rejection::AmbiguousDuplicate),
+            false => self.outcome.clone(),
+        })
     }
 
     /// The aliases under which this record stays reachable after another has replaced it.
@@ -182,12 +206,15 @@ fn find_identity_history(
                 find_row(get_fingerprint_alias_id(request))?,
                 find_row(get_retry_alias_id(request))?,
             ];
-            let original = (candidates.into_iter().flatten())
+            let candidates = candidates.iter().flatten();
+            let original = (candidates.clone())
                 .find(|candidate| candidate.covers_first_attempt(request, signed_unix_seconds));
-            Ok(match original {
-                Some(original) => original.answer_duplicate(request),
-                None => RequestHistory::RepeatedId(record),
-            })
+            if let Some(original) = original {
+                return Ok(original.clone().answer_duplicate(request));
+            }
+            let outcome = (candidates.filter(|candidate| table.is_retained(candidate.period)))
+                .find_map(|candidate| candidate.answer_new_signature(request, signed_unix_seconds));
+            Ok(outcome.map_or(RequestHistory::RepeatedId(record), RequestHistory::Duplicate))
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::keys::{
     SETTINGS_KEY, encode_format_2_request_key, encode_request_key, read_array,
 };
 use crate::request_row::RequestRow;
-use crate::rows::{Attempt, ObjectRow, RequestIdentity, ShardSettings};
+use crate::rows::{Attempt, IdSharing, ObjectRow, RequestIdentity, ShardSettings};
 
 const PERIODS_PER_RETENTION: u64 = 4;
 const MINUTE_MS: u64 = 60_000;
@@ -47,7 +47,8 @@ pub struct RequestTable {
 
 /// Whether `request` is a first attempt that only a record of the last minutes can make a duplicate.
 pub fn is_recent_first_attempt(request: RequestIdentity, time: LogTime) -> bool {
-    matches!(request.attempt, Attempt::First { signed_unix_seconds, .. }
+    request.get_id_sharing() != Some(IdSharing::Possible)
+        && matches!(request.attempt, Attempt::First { signed_unix_seconds, .. }
         if (u64::from(signed_unix_seconds) * 1000).abs_diff(time.unix_time_ms) <= MAX_RECENT_SKEW_MS)
 }
 
@@ -143,7 +144,7 @@ impl RequestTable {
         self.get_current_period().saturating_sub(PERIODS_PER_RETENTION)..=self.get_current_period()
     }
 
-    fn is_retained(&self, period: u64) -> bool {
+    pub fn is_retained(&self, period: u64) -> bool {
         self.list_periods().contains(&period)
     }
 

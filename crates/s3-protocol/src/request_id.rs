@@ -59,7 +59,7 @@ pub fn find_request_id<'a>(
     }
     if let Some(id) = find_header(INVOCATION_ID) {
         let attempt_number = parse_attempt_number(&head.headers)
-            .filter(|_| delegation.is_none() && is_cpp_sdk(&head.headers));
+            .filter(|_| delegation.is_none() && repeats_ids_after_fork(&head.headers));
         return Ok(Some(ClientRequestId::Invocation {
             id: limit_to_delegation(id),
             attempt_number,
@@ -71,7 +71,13 @@ pub fn find_request_id<'a>(
     }))
 }
 
-/// Whether the AWS C++ SDK's own HTTP client sent the request. Its random generator survives `fork`.
+/// The random generators of these SDKs survive `fork`.
+fn repeats_ids_after_fork(headers: &HeaderMap) -> bool {
+    let user_agent = get_text(headers, header::USER_AGENT).unwrap_or_default();
+    user_agent.contains("aws-sdk-rust") || is_cpp_sdk(headers)
+}
+
+/// Whether the AWS C++ SDK's own HTTP client sent the request.
 /// An application can replace its user agent, but not its `x-amz-api-version` and uppercase IDs.
 pub fn is_cpp_sdk(headers: &HeaderMap) -> bool {
     let user_agent = get_text(headers, header::USER_AGENT).unwrap_or_default();
@@ -79,7 +85,7 @@ pub fn is_cpp_sdk(headers: &HeaderMap) -> bool {
     let is_sdk = user_agent.contains("aws-sdk-cpp")
         || headers.contains_key("x-amz-api-version")
             && get_text(headers, INVOCATION_ID).is_some_and(is_uppercase);
-    // The CRT signs each retry again, and may mark all as first attempts.
+    // The CRT's IDs come from the operating system's generator.
     is_sdk && !user_agent.contains("CRTS3NativeClient")
 }
 

@@ -15,7 +15,7 @@ use crate::keys::{FORMAT_KEY, encode_upload_key};
 use crate::protocol::{Condition, Mutation, Outcome, Receipt, Rejection};
 use crate::request_row::RequestRow;
 use crate::requests::{compute_applied_minute, is_recent_first_attempt};
-use crate::rows::{ObjectRow, RequestIdentity, UploadRow, VersionRow};
+use crate::rows::{IdSharing, ObjectRow, RequestIdentity, UploadRow, VersionRow};
 
 /// Whether `request` cannot overcome `rejection` by being sent again.
 fn is_final(rejection: Rejection, request: RequestIdentity) -> bool {
@@ -58,7 +58,7 @@ impl Applier<'_, '_> {
                 if let Some(alias) = create_retry_alias(request, &outcome, find_row)? {
                     self.record_duplicate_retry(current, request, alias)?;
                 }
-                if request.format_5.is_some_and(|options| options.may_share_id)
+                if request.get_id_sharing().is_some_and(|sharing| sharing != IdSharing::Impossible)
                     && !self.is_outcome_current(&key, conditions, &mutation, &outcome)?
                 {
                     return Err(Rejection::AmbiguousDuplicate.into());

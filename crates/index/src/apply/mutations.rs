@@ -15,7 +15,9 @@ use crate::change::{Change, ChangeKind};
 use crate::feed::RowOrigins;
 use crate::protocol::{Condition, Mutation, Receipt, Rejection, VersionReceipt};
 use crate::request_row::{RequestRow, create_object_receipt, create_receipt};
-use crate::rows::{Attributes, Content, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow};
+use crate::rows::{
+    Attributes, Content, IdSharing, ObjectRow, ObjectValue, RequestIdentity, Tags, VersionRow,
+};
 
 impl Applier<'_, '_> {
     pub(super) fn apply_mutation(
@@ -28,7 +30,9 @@ impl Applier<'_, '_> {
         let object = key.object;
         // The completion that lost a race with an identical one must not fail on its own object.
         // Forked processes share uploads, so there the object may be that of another process.
-        if request.format_5.is_some_and(|options| !options.may_share_id || conditions.is_empty())
+        if request
+            .get_id_sharing()
+            .is_some_and(|sharing| sharing == IdSharing::Impossible || conditions.is_empty())
             && let Mutation::CompleteUpload(completion) = &mutation
             && let Some(row) = &key.current
             && row.is_completion_of(completion.upload_id, completion.value.digest.etag)

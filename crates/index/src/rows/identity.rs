@@ -34,8 +34,17 @@ pub struct RequestIdentity {
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Format5Options {
-    /// Whether another process may have sent a different request with the same ID and content.
-    pub may_share_id: bool,
+    pub id_sharing: IdSharing,
+}
+
+/// Whether another process may have sent a different request with the same ID and content.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdSharing {
+    #[default]
+    Impossible,
+    /// Like `Possible`, but a first attempt with another signature is a new request. Only in logs.
+    PossibleWithinSignature,
+    Possible,
 }
 
 /// How formats 1 to 3 recorded the same request. Their fingerprints omit some options, and all
@@ -83,6 +92,11 @@ impl RequestIdentity {
             format_5: None,
             source_version_id: None,
         }
+    }
+
+    /// `None` in rows, and in the commands of formats 1 to 4.
+    pub(crate) fn get_id_sharing(&self) -> Option<IdSharing> {
+        self.format_5.map(|options| options.id_sharing)
     }
 
     /// Makes the ID of this request differ from its ID in any other `scope`.

@@ -23,7 +23,7 @@ pub use self::buckets::{BucketRow, BucketState, Usage};
 pub(crate) use self::encoding::decode_leading_fields;
 use self::encoding::{EncodedObjectValue, EncodedUploadSummary};
 pub(crate) use self::identity::mix_into_id;
-pub use self::identity::{Attempt, Format3Identity, Format5Options, RequestIdentity};
+pub use self::identity::{Attempt, Format3Identity, Format5Options, IdSharing, RequestIdentity};
 pub use self::versions::{
     DeleteMarker, KeyVersion, Version, VersionHistory, VersionRow, VersionSummary,
 };

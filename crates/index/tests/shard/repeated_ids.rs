@@ -1,7 +1,7 @@
 //! Invocation IDs that forked clients repeat, or that the steps of one upload share.
 
 use groupstore_index::protocol::{Command, Condition, Mutation, Outcome, Receipt, Rejection};
-use groupstore_index::rows::{Attempt, RequestIdentity};
+use groupstore_index::rows::{Attempt, Format5Options, IdSharing, RequestIdentity};
 use groupstore_types::{RequestId, codec};
 
 use crate::{Shard, create_object_key, create_put};
@@ -124,4 +124,40 @@ fn a_record_of_format_2_deduplicates_a_scoped_request() {
         shard.invoke_mutation(attempt, Mutation::Delete);
     }
     assert_eq!(shard.get_size(), Ok(1));
+}
+
+#[test]
+fn id_sharing_encodes_like_the_boolean_of_older_logs() {
+    assert_eq!(codec::encode(&IdSharing::Impossible), codec::encode(&false));
+    assert_eq!(codec::encode(&IdSharing::PossibleWithinSignature), codec::encode(&true));
+}
+
+#[test]
+fn write_with_a_new_signature_is_confirmed_for_30_minutes_and_refused_until_its_record_expires() {
+    const HOUR_MS: u64 = 3_600_000;
+    let put = |shard: &mut Shard, id_sharing, signed_unix_seconds: u32| {
+        shard.unix_time_ms = u64::from(signed_unix_seconds) * 1000;
+        let request = RequestIdentity {
+            format_5: Some(Format5Options { id_sharing }),
+            ..RequestIdentity::new(RequestId([200; 16]), [1; 8], false)
+        };
+        shard.run_command(Command::Mutate {
+            object: create_object_key(),
+            request: request.with_scope(0, create_first_attempt(signed_unix_seconds)),
+            conditions: Vec::new(),
+            mutation: create_put(1),
+        })
+    };
+    let shard = &mut Shard::default();
+    let refusal = Err(Rejection::AmbiguousDuplicate);
+    for (signed_unix_seconds, expected) in [(1, Ok(Receipt::Done)), (1801, Ok(Receipt::Done))] {
+        assert_eq!(put(shard, IdSharing::Possible, signed_unix_seconds), expected);
+    }
+    assert_eq!(put(shard, IdSharing::Possible, 1802), refusal);
+    shard.elapsed_ms += 31 * HOUR_MS;
+    assert_eq!(put(shard, IdSharing::Possible, 200_000), Ok(Receipt::Done));
+    shard.mutate_object(1, create_put(2)).unwrap();
+    shard.elapsed_ms += 23 * HOUR_MS;
+    assert_eq!(put(shard, IdSharing::Possible, 300_000), refusal);
+    assert_eq!(put(shard, IdSharing::PossibleWithinSignature, 300_001), Ok(Receipt::Done));
 }

@@ -5,7 +5,8 @@
 
 use groupstore_index::protocol::{Condition, Mutation};
 use groupstore_index::rows::{
-    Attempt, ChecksumAlgorithm, Format3Identity, Format5Options, RequestIdentity, UploadId,
+    Attempt, ChecksumAlgorithm, Format3Identity, Format5Options, IdSharing, RequestIdentity,
+    UploadId,
 };
 use groupstore_types::object::RequestSource;
 use groupstore_types::{CustomerKey, ObjectKey, RequestId, VersionId, codec};
@@ -177,8 +178,10 @@ impl WriteRequest {
             // The log must not hold a hash of the plaintext's MD5 that omits the customer key.
             format_3.fingerprint = fingerprint;
         }
+        let id_sharing =
+            if token.may_share_id() { IdSharing::Possible } else { IdSharing::Impossible };
         let identity = RequestIdentity {
-            format_5: Some(Format5Options { may_share_id: token.may_share_id() }),
+            format_5: Some(Format5Options { id_sharing }),
             source: *source,
             format_3: Some(format_3),
             ..RequestIdentity::new(id, fingerprint, false)
