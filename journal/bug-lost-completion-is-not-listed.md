@@ -9,8 +9,7 @@
 **Fix.** An upload that lost its completion is open again, so the command also lists the open uploads of the selected shards.
 It also lists the records whose bucket the catalog lacks.
 
-**Not covered.** An empty PUT leaves no trace outside the index (`recovery/lost_empty_put_is_not_listed`). Listing it would
-take a synced record on the storage nodes for each such request; that was not built.
+[Empty PUTs](bug-lost-empty-put-is-not-listed.md) needed a record of their own.
 
 **Cost.** One listing of uploads per bucket. The list includes uploads that were never completed.
 

@@ -223,6 +223,9 @@ impl ObjectStore {
         let reader = StreamReader::new(limit_each_read(context, &self.read_progress, blocks));
         let source = BodySource::new(reader, Some(size), checksum_algorithm);
         let (body, digest) = self.store_source(context, &request, source).await?;
+        if size == 0 && options.part.is_none() {
+            Box::pin(self.record_empty_write(context, &request.object, &identity)).await?;
+        }
         let digest = request.conceal_digest(digest);
         let content = body.content;
         let mutation = match options.part {

@@ -6,6 +6,7 @@
 mod bucket_requests;
 mod buckets;
 mod copy;
+mod empty_writes;
 mod encryption;
 mod multipart;
 mod read;

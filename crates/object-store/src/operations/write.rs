@@ -93,6 +93,9 @@ impl ObjectStore {
             RequestScope::PutObject,
             ("put", digest.size, digest.etag, &attributes),
         );
+        if digest.size == 0 {
+            Box::pin(self.record_empty_write(context, &request.object, &identity)).await?;
+        }
         let stored_digest = request.conceal_digest(digest.clone());
         let digest = BodyDigest { etag: stored_digest.etag, ..digest };
         let value = ObjectValue {
