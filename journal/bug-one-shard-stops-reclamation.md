@@ -15,7 +15,7 @@ within 16 s. A disk that is nearly full, or whose backlog makes it refuse upload
 **Rejected.** Freeing only what was written after the mirror's last marker would keep the mirror usable. But a new leader cannot
 know that marker while the mirror fails, and the retained bytes can still fill the disks.
 
-**Not covered.** A lagging archive of the controller still stops all reclamation. `reclaim` and erasures need every shard.
+**Not covered.** The controller has [its own rule](bug-controller-archive-stops-reclamation.md). `reclaim` and erasures need every shard.
 
 **Cost.** While a shard lags, a collection reads its group's record list twice. A mirror that fails while disks are nearly full
 is refused by a restore until it has caught up, unless the operator accepts it.

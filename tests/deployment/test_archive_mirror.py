@@ -329,6 +329,33 @@ def test_shard_whose_mirror_fails_holds_back_only_its_own_bytes(tmp_path, direct
         assert restored and restored.items() <= bodies.items()
 
 
+def test_controller_whose_mirror_fails_holds_back_no_bytes(tmp_path, directory_mirror):
+    def count_group_bytes():
+        return sum(path.stat().st_blocks * 512 for path in tmp_path.glob("storage-*/*.group"))
+
+    with MirroredCluster(tmp_path, directory_mirror) as site:
+        site.create_populated_cluster()
+        expected_bodies = read_bodies(site.client)
+        keys = [f"large/{index}" for index in range(120)]
+        for key in keys:
+            site.client.put_object(Bucket=BUCKET, Key=key, Body=random.randbytes(200_000))
+        site.run_admin("reclaim")
+        controller_directory = directory_mirror.root / "0000"
+        controller_directory.rename(tmp_path / "controller")
+        controller_directory.symlink_to(tmp_path / "missing")
+        site.client.create_bucket(Bucket="unmirrored")
+        initial_bytes = count_group_bytes()
+        for key in keys:
+            site.client.delete_object(Bucket=BUCKET, Key=key)
+        wait_until(lambda: count_group_bytes() < initial_bytes / 2, timeout_seconds=60)
+
+        site.destroy_index()
+        controller_directory.unlink()
+        (tmp_path / "controller").rename(controller_directory)
+        site.restore_index("--from-mirror")
+        assert read_bodies(site.client).items() >= expected_bodies.items()
+
+
 def test_second_cluster_leaves_the_mirror_of_the_first_unchanged(tmp_path, directory_mirror):
     with MirroredCluster(tmp_path, directory_mirror) as site:
         site.create_populated_cluster()

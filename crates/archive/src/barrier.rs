@@ -2,6 +2,9 @@
 //!
 //! A group that misses a wait is *lagging* until a background task finds its archive current. No
 //! wait includes a lagging group, so it delays only the callers that depend on it.
+//!
+//! Freed bytes depend on the controller only through its disks, to which fragments may have moved. So
+//! a caller can exclude the controller too, while its archive has every disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +12,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use groupstore_consensus::{RaftGroupClient, RaftGroupId};
-use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, MapWatch};
+use groupstore_types::DiskId;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +36,38 @@ struct WaitOutcome {
     lagging_groups: LaggingGroups,
 }
 
+/// The disks that the controller's archive is known to have.
+#[derive(Default)]
+struct ArchivedDisks {
+    disk_ids: BTreeSet<DiskId>,
+    confirmation: Option<Confirmation>,
+}
+
+impl ArchivedDisks {
+    fn covers_map(&self, map: &ClusterMap) -> bool {
+        map.disks.keys().all(|disk_id| self.disk_ids.contains(disk_id))
+    }
+}
+
+async fn track_archived_disks(
+    groups: RaftGroupClient,
+    goal: ArchiveGoal,
+    mut maps: MapWatch,
+    archived_disks: watch::Sender<ArchivedDisks>,
+) {
+    let has_new_disk = |map: &Arc<ClusterMap>| !archived_disks.borrow().covers_map(map);
+    while let Ok(map) = maps.wait_for(has_new_disk).await.map(|map| map.clone()) {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        let group_id = CONTROLLER_RAFT_GROUP_ID;
+        if let Ok(confirmation) =
+            wait_for_group(&groups, group_id, goal, None, map.version, deadline).await
+        {
+            let disk_ids = map.disks.keys().copied().collect();
+            archived_disks.send_replace(ArchivedDisks { disk_ids, confirmation });
+        }
+    }
+}
+
 pub struct ArchiveBarrier {
     groups: RaftGroupClient,
     goal: ArchiveGoal,
@@ -40,6 +76,7 @@ pub struct ArchiveBarrier {
     /// Each running wait holds a read guard.
     running_waits: RwLock<()>,
     lagging_groups: watch::Sender<LaggingGroups>,
+    archived_disks: watch::Receiver<ArchivedDisks>,
 }
 
 fn extract_reason(error: ArchiveError) -> Option<String> {
@@ -61,8 +98,11 @@ fn check_groups(lagging_groups: &LaggingGroups, excluded_shards: &BTreeSet<RaftG
 }
 
 impl ArchiveBarrier {
-    pub fn new(groups: RaftGroupClient, goal: ArchiveGoal) -> Self {
+    pub fn new(groups: RaftGroupClient, goal: ArchiveGoal, maps: MapWatch) -> Self {
+        let (sender, archived_disks) = watch::channel(ArchivedDisks::default());
+        tokio::spawn(track_archived_disks(groups.clone(), goal, maps, sender));
         Self {
+            archived_disks,
             groups,
             goal,
             next_wait: Mutex::default(),
@@ -71,9 +111,8 @@ impl ArchiveBarrier {
         }
     }
 
-    pub fn list_lagging_shards(&self) -> BTreeSet<RaftGroupId> {
-        let lagging_groups = self.lagging_groups.borrow();
-        lagging_groups.keys().copied().filter(|id| *id != CONTROLLER_RAFT_GROUP_ID).collect()
+    pub fn list_lagging_groups(&self) -> BTreeSet<RaftGroupId> {
+        self.lagging_groups.borrow().keys().copied().collect()
     }
 
     /// Fails with the reason if a group is lagging.
@@ -101,13 +140,22 @@ impl ArchiveBarrier {
         });
     }
 
-    /// Meets the goal for every change that was committed before the call, in the controller and in
-    /// each shard outside `excluded_shards`.
+    /// Meets the goal for every change that was committed before the call, in each group outside
+    /// `excluded_shards`. If that names the controller, `map` must have been current at the call.
     pub async fn wait_for_groups(
         &self,
         map: &ClusterMap,
         excluded_shards: &BTreeSet<RaftGroupId>,
     ) -> Result<BTreeMap<RaftGroupId, Confirmation>> {
+        let mut excluded_shards = excluded_shards.clone();
+        let controller_confirmation = {
+            let archived_disks = self.archived_disks.borrow();
+            archived_disks.confirmation.filter(|_| archived_disks.covers_map(map))
+        };
+        if controller_confirmation.is_none() {
+            excluded_shards.remove(&CONTROLLER_RAFT_GROUP_ID);
+        }
+        let excluded_shards = &excluded_shards;
         let mut receiver = self.lagging_groups.subscribe();
         let recovery = receiver.wait_for(|lagging| check_groups(lagging, excluded_shards).is_ok());
         if timeout(WAIT_TIMEOUT, recovery).await.is_err() {
@@ -123,7 +171,11 @@ impl ArchiveBarrier {
         let environment = self.groups.rpc_client().environment();
         let delay_us = environment.generate_in_range(0..spread.as_micros() as u64 + 1);
         sleep(Duration::from_micros(delay_us)).await;
-        Ok(outcome.confirmations.clone())
+        let mut confirmations = outcome.confirmations.clone();
+        if let Some(confirmation) = controller_confirmation {
+            confirmations.entry(CONTROLLER_RAFT_GROUP_ID).or_insert(confirmation);
+        }
+        Ok(confirmations)
     }
 
     async fn run_wait(&self, map: &ClusterMap) -> WaitOutcome {

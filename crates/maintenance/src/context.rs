@@ -61,13 +61,13 @@ impl Context {
         let disks_per_node =
             (map.disks.len() / map.list_nodes(Role::Storage).count().max(1)).max(1);
         let create_barrier =
-            |goal| ArchiveBarrier::new(controller.raft_group_client().clone(), goal);
+            |goal| ArchiveBarrier::new(controller.raft_group_client().clone(), goal, maps.clone());
         Self {
             scrub_pacer: Pacer::new(options.scrub_bytes_per_second * disks_per_node as u64),
             index: MaintenanceIndex { client, expected_id: Some(index_id) },
             blobs: BlobClient::start(controller.rpc_client().clone(), maps.clone()),
             controller: controller.clone(),
-            maps,
+            maps: maps.clone(),
             options,
             archive_barrier: create_barrier(ArchiveGoal::Durable),
             full_disk_barrier: create_barrier(ArchiveGoal::DurableUnlessMirrorLags),

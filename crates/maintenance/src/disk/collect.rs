@@ -73,7 +73,7 @@ pub async fn collect_group(
         purpose,
         dead_offsets: job.list_dead_offsets(),
         excluded_shards: match purpose.is_reclamation() {
-            true => worker.select_barrier(context).list_lagging_shards(),
+            true => worker.select_barrier(context).list_lagging_groups(),
             false => BTreeSet::new(),
         },
         is_retry: job.is_retry,

@@ -29,7 +29,7 @@ pub use deferral::DeferredRecords;
 use groupstore_archive::{ArchiveBarrier, FloorRecorder};
 use groupstore_commit_log::read_state_file;
 use groupstore_consensus::RaftGroupId;
-use groupstore_controller::{DiskReport, DiskSpace};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, DiskReport, DiskSpace};
 use groupstore_runtime::metrics::{IntCounter, get_event_counter};
 use groupstore_runtime::warn_rate_limited;
 use groupstore_storage::{GroupStatus, ScanMode, Volume, VolumeOptions};
@@ -219,7 +219,10 @@ impl DiskWorker {
                 && shards.is_subset(excluded_shards)
         });
         if !is_confirmed {
-            let map = context.get_map();
+            let map = match excluded_shards.contains(&CONTROLLER_RAFT_GROUP_ID) {
+                true => context.controller.refresh_map(start_deadline()).await?,
+                false => context.get_map(),
+            };
             let confirmations =
                 self.select_barrier(context).wait_for_groups(&map, excluded_shards).await?;
             let disk = self.volume.disk();
