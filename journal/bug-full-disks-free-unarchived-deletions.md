@@ -2,24 +2,22 @@
 
 **Found by** the independent check of the known bugs, a model.
 
-**Symptom.** While a foreign file filled each disk, 200 objects were deleted. After a restore 20 s later, all of them
-returned and got 500. The restore did not mention that.
+**Symptom.** Uploads and tags, or a foreign file, filled every disk, and 200 objects were deleted. After a restore, up to all of
+them returned and got 500.
 
-**Cause.** The archive had to leave each disk's whole reserve. So it stopped while there was room for the deletions, and
-reclamation then proceeded without it.
+**Cause.** Nothing kept space for the archive. Waiting for it would then never end, so reclamation proceeded without it.
 
-**Fix.** Change files may append an eighth of the reserve's size after the free space has fallen below it. The count is of
-the archive's own bytes, so a foreign file does not use it up. If bytes are still freed without the archive, the disk's
-reclamation floor makes a restore say so.
+**Fix.** Reclamation always waits, and three rules keep that wait finite. Uploads and repair leave each disk a headroom for one new
+snapshot. Changes stop at that headroom, and the writer then replaces them by a snapshot; only the longest of concurrent snapshots may
+enter it. Gateways refuse the commands that grow the index once every disk is near it, and then the deletions that remove no row.
+An allowance of an eighth of the reserve was tried first, and tags spent it. With the headroom alone the case got stuck, because
+each refused append left a copy on the other disks. A retry now asks all its disks first, and a refusal frees the journal.
 
-**Not covered.** Bytes are still freed without the archive once that allowance is spent, a disk has no free block, or a shard
-needs a new snapshot that fits nowhere. Waiting would then never end. The same check found that changes made while `parity`
-storage nodes are down are lost if all the others are then destroyed (`known/archive_with_fewer_copies`). No surviving disk
-could have received them, so only refusing those requests would prevent that.
+**Not covered.** If other files leave no disk room for the changes, or for a snapshot after a gap, nothing is freed until an operator
+makes room. So can a cluster that 0.4.0 filled, until its index has shrunk. Deletions continue, and `status` names the cause.
 
-With `--uploads`, the case spends the allowance on tags first, and still fails: 13 of 200 objects returned unreadable. Preventing
-that takes refusing such changes while the archive lacks space, which was not built.
+**Cost.** Each disk takes less data, by its largest shard's archive. A full cluster can refuse tags, completions and delete markers.
+Each gateway asks one storage node for its space twice a second, and all of them while that node is full.
 
-**Cost.** With their journal entries, changes can take up to a quarter of the reserve from compaction.
-
-**Test.** The case `known/full_disks_free_unarchived_deletions`.
+**Tests.** The case `known/full_disks_free_unarchived_deletions`, also with `--uploads` (8 of 8 runs pass, with the bytes freed
+within 0.4 s), `recovery/full_cluster_never_reclaims`, and `disks_without_space_for_a_deletion_keep_its_bytes_until_it_is_archived`.

@@ -44,7 +44,7 @@ Counterexamples that shaped the files' order:
 - The archive first wrote until `ENOSPC`. In the simulation it then took the space that compaction needs, and a nearly full disk
   was never compacted. It now leaves that reserve.
 - If no disk has room, waiting for the archive would deadlock: deletions cannot be archived, so nothing is freed. Reclamation
-  proceeds in that one case, and `status` reports the lag. A restore from that time can list deleted objects whose bytes are gone.
+  first proceeded in that one case. Disks now [keep space for a snapshot](bug-full-disks-free-unarchived-deletions.md) instead.
 - Reclamation first made a shard flush whenever it waited. With 600 PUTs and DELETEs per second on 32 shards, that made 4,742 appends
   in 22 s, where the periodic flushes need 726. Each shard now flushes early in bursts of 24, and then once in 8 s: 1,455 appends,
   of which up to 792 are the first burst.

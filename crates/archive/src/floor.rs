@@ -32,8 +32,7 @@ pub type Floor = BTreeMap<RaftGroupId, LogPosition>;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Confirmation {
     pub(crate) position: LogPosition,
-    /// Whether a restore could read a copy that ends before `position`: the group has a mirror, or
-    /// no disk had space for its archive.
+    /// Whether a restore could read a copy that ends before `position`: the group has a mirror.
     pub(crate) is_urgent: bool,
 }
 

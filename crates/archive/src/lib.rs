@@ -10,7 +10,7 @@
 //! 1. A change file holds only committed changes, as whole rows. Replaying a change twice is harmless,
 //!    so two leaders may write at once, and a snapshot need not be read at one instant.
 //! 2. A snapshot is committed only after the changes that were made while it was read are archived.
-//! 3. A file is removed only after a later snapshot is committed.
+//! 3. A file that a committed snapshot can need is removed only after a later snapshot is committed.
 //! 4. Storage nodes free a shard's bytes only after an [`ArchiveBarrier`] has confirmed that shard.
 //! 5. An archive that is ahead of its group's log is never replaced within its lineage.
 //!

@@ -14,7 +14,7 @@ use twox_hash::XxHash3_64;
 
 use crate::file::{ArchiveFile, FileKind, FileName};
 use crate::frame::{FileCipher, Frame};
-use crate::protocol::{ChangeFile, FileOperation};
+use crate::protocol::{ChangeFile, FailureCause, FileOperation};
 use crate::{ArchiveError, Result};
 
 /// Keeps a file's name within 255 bytes.
@@ -27,7 +27,7 @@ const MIN_FREE_PERCENT: u64 = 5;
 struct Failure {
     time: Instant,
     incarnation: u32,
-    is_out_of_space: bool,
+    cause: FailureCause,
 }
 
 pub struct Placement {
@@ -48,22 +48,21 @@ impl Placement {
     }
 
     /// Ranks the disks by a hash, so a group keeps its disks, and a lost disk affects few groups.
-    /// Those that lacked space come last, by the time of that failure, so retries reach every disk.
+    /// Those whose write failed come last, by the time of that failure, so retries reach every disk.
     /// Returns fewer than `parity_count + 1` if fewer failure domains work.
     pub fn choose_disks(&self, map: &ClusterMap) -> Vec<DiskId> {
         let mut disks = Vec::from_iter(list_usable_disks(map).filter(|(disk_id, disk)| {
             self.failures.get(disk_id).is_none_or(|failure| {
                 failure.incarnation != disk.incarnation
+                    || failure.cause == FailureCause::Headroom
                     || failure.time.elapsed() >= EXCLUSION_PERIOD
             })
         }));
         disks.sort_by_cached_key(|(disk_id, DiskEntry { space, .. })| {
             let is_nearly_full = space.free_bytes < space.capacity_bytes / 100 * MIN_FREE_PERCENT;
             let seed = self.group_id.0.into();
-            let failure = self.failures.get(disk_id).filter(|failure| failure.is_out_of_space);
-            let out_of_space_at = failure.map(|failure| failure.time);
             (
-                out_of_space_at,
+                self.failures.get(disk_id).map(|failure| failure.time),
                 is_nearly_full,
                 XxHash3_64::oneshot_with_seed(seed, &disk_id.0.to_le_bytes()),
             )
@@ -83,7 +82,11 @@ impl Placement {
     pub fn is_out_of_space(&self, map: &ClusterMap) -> bool {
         let mut disks = list_usable_disks(map).peekable();
         disks.peek().is_some()
-            && disks.all(|(id, _)| self.failures.get(id).is_some_and(|last| last.is_out_of_space))
+            && disks.all(|(disk_id, _)| self.has_failure(disk_id, FailureCause::OutOfSpace))
+    }
+
+    pub fn has_failure(&self, disk_id: &DiskId, cause: FailureCause) -> bool {
+        self.failures.get(disk_id).is_some_and(|failure| failure.cause == cause)
     }
 }
 
@@ -111,6 +114,13 @@ impl OpenFile {
         let offset = self.length;
         let bytes = self.cipher.seal_frame(self.client.environment(), offset, frame)?;
         let length = bytes.len() as u64;
+        // Otherwise each retry would leave a copy on the disks that still have space.
+        let has_refused =
+            |id| placement.failures.get(id).is_some_and(|last| last.cause != FailureCause::Other);
+        if self.file.disk_ids.iter().any(has_refused) {
+            let operation = FileOperation::CheckSpace { byte_count: length };
+            self.change_copies(map, placement, operation, Payload::default()).await?;
+        }
         self.change_copies(map, placement, FileOperation::Append { offset }, bytes.into()).await?;
         get_event_counter("index_archive_append").inc();
         get_event_counter("index_archive_bytes").inc_by(length);
@@ -145,7 +155,10 @@ impl OpenFile {
         });
         let mut result = Ok(());
         for ((disk_id, disk), response) in disks.iter().zip(join_all(calls).await) {
-            let is_out_of_space = matches!(&response, Ok((Err(error), _)) if error.is_out_of_space);
+            let cause = match &response {
+                Ok((Err(error), _)) => error.cause,
+                _ => FailureCause::Other,
+            };
             result = match response {
                 Ok((Ok(()), _)) => {
                     placement.failures.remove(disk_id);
@@ -154,8 +167,7 @@ impl OpenFile {
                 Ok((Err(error), _)) => Err(error.add_address(&map.nodes[&disk.node_id].address)),
                 Err(error) => Err(error.into()),
             };
-            let failure =
-                Failure { time: Instant::now(), incarnation: disk.incarnation, is_out_of_space };
+            let failure = Failure { time: Instant::now(), incarnation: disk.incarnation, cause };
             placement.failures.insert(*disk_id, failure);
         }
         result

@@ -22,11 +22,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A shard waits this long for the controller's archive. A controller that is down changes nothing.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(1);
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureCause {
+    OutOfSpace,
+    /// The disk keeps its remaining space for one snapshot.
+    Headroom,
+    Other,
+}
+
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
 #[error("{reason}")]
 pub struct FileError {
     pub reason: String,
-    pub is_out_of_space: bool,
+    pub cause: FailureCause,
 }
 
 impl FileError {
@@ -68,6 +76,10 @@ pub enum FileOperation {
     /// creates the file.
     Append {
         offset: u64,
+    },
+    /// Fails if an append of this length would be refused for lack of space.
+    CheckSpace {
+        byte_count: u64,
     },
     /// Syncs and renames a partial snapshot.
     Commit,
@@ -154,8 +166,7 @@ impl Method for GetStartId {
 /// What a caller needs of the archive. Each includes every change before the call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveGoal {
-    /// A restore from the storage nodes would include the changes. Also met while no disk has space
-    /// for the archive, because only reclamation can end that.
+    /// A restore from the storage nodes would include the changes.
     Stored,
     /// So would a restore from the mirror, if there is one.
     Durable,

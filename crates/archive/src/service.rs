@@ -90,7 +90,7 @@ impl Leadership {
         }
         Some(Confirmation {
             position: LogPosition { lineage: progress.lineage?, index: request.min_index },
-            is_urgent: self.copier.is_some() || progress.archived_index < Some(request.min_index),
+            is_urgent: self.copier.is_some(),
         })
     }
 }

@@ -36,6 +36,8 @@ struct GroupChanges {
     last_index: u64,
     /// The end of the first write set that has ended in the latest term.
     term_entry: EntryId,
+    /// No change expires before this time.
+    retained_until: Option<Instant>,
 }
 
 impl GroupChanges {
@@ -143,10 +145,17 @@ impl ChangeLog {
         }
     }
 
+    /// Restarts the expiry period of the group's changes, while they cannot be archived.
+    pub fn retain_changes(&self, group_id: RaftGroupId) {
+        if let Some(group) = self.state.lock().groups.get_mut(&group_id) {
+            group.retained_until = Some(Instant::now() + MAX_AGE);
+        }
+    }
+
     pub fn expire_changes(&self) {
         let now = Instant::now();
         let State { groups, byte_count } = &mut *self.state.lock();
-        for group in groups.values_mut() {
+        for group in groups.values_mut().filter(|group| group.retained_until < Some(now)) {
             *byte_count -= group.discard_while(|old, _| now - old.recorded_at > MAX_AGE);
         }
     }

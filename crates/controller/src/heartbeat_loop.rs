@@ -34,6 +34,7 @@ impl ControllerClient {
         let maps = self.spawn_heartbeats(Some(node_id), map, report_disks);
         if is_gateway {
             tokio::spawn(self.clone().track_index_space());
+            tokio::spawn(self.clone().track_archive_space());
             tokio::spawn(self.clone().report_unreachable_index_nodes());
         }
         maps

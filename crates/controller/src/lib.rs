@@ -3,6 +3,7 @@
 //! The controller is one more Raft group on the index nodes. It is never on the PUT path: nodes
 //! cache what they read from it, and keep serving while it is unavailable.
 
+mod archive_space;
 mod bootstrap;
 pub mod catalog;
 mod client;
@@ -23,6 +24,7 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 
+pub use archive_space::GetArchiveSpace;
 pub use bootstrap::{BootstrapError, announce_index_addresses, initialize_cluster};
 pub use client::{ControllerClient, ControllerError, MapWatch, retry_until_available};
 pub use disk_locations::{DiskLocation, DiskLocations};

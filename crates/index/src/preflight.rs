@@ -47,7 +47,8 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
 }
 
 impl IndexClient {
-    /// Returns what to send for `command`, or refuses it because the shard's disks are full.
+    /// Returns what to send for `command`, or refuses it because the shard's disks, or those of its
+    /// archive, are full.
     pub(crate) async fn prepare_command<'a>(
         &self,
         shard_id: ShardId,
@@ -55,12 +56,17 @@ impl IndexClient {
         deadline: Instant,
     ) -> Result<Cow<'a, Command>, ExecuteError> {
         let group_id = get_raft_group_id(shard_id);
-        let level = self.groups().get_space_level(group_id);
+        let index_level = self.groups().get_space_level(group_id);
+        let level = index_level.max(self.groups().get_archive_space_level());
         let max_level = get_max_space_level(command);
         let is_exempt = (level, max_level) == (SpaceLevel::Critical, SpaceLevel::Low)
             && Box::pin(self.adds_no_net_row(shard_id, command, deadline)).await?;
         if !is_exempt {
-            level.check_at_most(max_level, group_id)?;
+            index_level.check_at_most(max_level, group_id)?;
+            if level > max_level {
+                let reason = format!("the storage disks are full: archive_space_level={level:?}");
+                return Err(ExecuteError::Unavailable { group_id, reason });
+            }
         }
         // With more replicas, their clocks outvote a wrong one.
         if matches!(command, Command::Mutate { .. })

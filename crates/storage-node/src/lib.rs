@@ -194,6 +194,7 @@ pub async fn start_storage_node(
         directory_id: map.disks[disk_id].directory_id,
         disk: worker.volume.disk(),
         reserve_bytes: worker.volume.get_reserve_bytes(),
+        headroom_bytes: worker.volume.share_archive_headroom(),
     });
     ArchiveStore::open(archive_disks).add_handlers(router);
 

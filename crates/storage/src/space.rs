@@ -1,7 +1,7 @@
 //! Tracks a disk's free space, so that appends stop before the disk is full.
 //!
 //! Uploads stop first, and then repair. The reserve that both leave is for compaction, which must
-//! write before it can free anything.
+//! write before it can free anything. They also leave the headroom of the index archive.
 
 use std::io;
 use std::sync::Arc;
@@ -29,6 +29,8 @@ pub enum AppendPurpose {
 #[derive(Default)]
 pub struct SpaceBudget {
     reserve_bytes: AtomicU64,
+    /// Set by the index archive, to the space that its next snapshot can take.
+    pub archive_headroom_bytes: Arc<AtomicU64>,
     /// The bytes of all appends that were ever admitted.
     admitted_bytes: AtomicU64,
     /// The part of `admitted_bytes` that has been written or has failed.
@@ -65,7 +67,8 @@ impl SpaceBudget {
     }
 
     fn compute_limit(&self, purpose: AppendPurpose) -> u64 {
-        let full_at_bytes = self.full_at_bytes.load(Relaxed);
+        let headroom_bytes = self.archive_headroom_bytes.load(Relaxed);
+        let full_at_bytes = self.full_at_bytes.load(Relaxed).saturating_sub(headroom_bytes);
         let reserve_bytes = self.reserve_bytes.load(Relaxed);
         match purpose {
             // The margin lets a corrupt fragment be repaired in a cluster that uploads have filled.

@@ -161,6 +161,11 @@ impl Volume {
         self.space.get_reserve_bytes()
     }
 
+    /// The free space that uploads and repair leave to the index archive, which sets it.
+    pub fn share_archive_headroom(&self) -> Arc<std::sync::atomic::AtomicU64> {
+        self.space.archive_headroom_bytes.clone()
+    }
+
     /// Calls `completion` once `payload` is synced or has failed.
     pub fn append_fragment(
         &self,

@@ -2,7 +2,7 @@
 
 A growing file, such as a log, fills each disk. Objects are deleted, and 20 s later the index nodes
 are lost. --uploads fills the disks with uploads and tags only, and loses the index as soon as bytes
-are freed, which is a race. --control leaves the disks half empty.
+are freed, which must happen within 20 s. --control leaves the disks half empty.
 """
 
 import contextlib
@@ -24,10 +24,10 @@ from known_support import (
 from recovery_cluster import (
     IS_CONTROL,
     Cluster,
+    get_error_code,
     map_concurrently,
     print_progress,
     put_objects,
-    retry_request,
     run_case,
 )
 
@@ -78,23 +78,32 @@ def find_violation():
                         failure_count += 1
             print_progress("uploads are refused; free KiB:", get_free_kib())
 
-            # Requests without object bytes continue, and their changes use the archive's
+            # Requests without object bytes continue until their changes have used the archive's
             # remaining space.
             def change_tags(key):
                 tags = [
                     {"Key": f"tag-{number}", "Value": os.urandom(120).hex()} for number in range(10)
                 ]
-                retry_request(
-                    lambda: client.put_object_tagging(
-                        Bucket="photos", Key=key, Tagging={"TagSet": tags}
-                    )
-                )
+                try:
+                    client.put_object_tagging(Bucket="photos", Key=key, Tagging={"TagSet": tags})
+                except ClientError as error:
+                    assert get_error_code(error) == "SlowDown", error
+                    return False
+                return True
 
             deadline = time.monotonic() + 60
-            while time.monotonic() < deadline and "archive" not in describe_status(cluster):
-                map_concurrently(change_tags, list(bodies) * 2)
+            refused_round_count = 0
+            while (
+                time.monotonic() < deadline
+                and refused_round_count < 10
+                and "archive" not in describe_status(cluster)
+            ):
+                is_accepted = any(map_concurrently(change_tags, list(bodies) * 2))
+                refused_round_count = 0 if is_accepted else refused_round_count + 1
         print_progress("free KiB:", free_kib := get_free_kib(), describe_status(cluster))
-        client.delete_objects(Bucket="photos", Delete={"Objects": [{"Key": key} for key in bodies]})
+        objects = [{"Key": key} for key in bodies]
+        response = client.delete_objects(Bucket="photos", Delete={"Objects": objects})
+        assert "Errors" not in response, response["Errors"][0]
         deleted_at = time.monotonic()
         while time.monotonic() < deleted_at + 20 and (
             HAS_FOREIGN_FILE or sum(get_free_kib()) < sum(free_kib) + 16000
@@ -105,6 +114,13 @@ def find_violation():
         print_progress(
             f"the index is lost {age_seconds:.1f} s after the deletions; free KiB:", get_free_kib()
         )
+        if not HAS_FOREIGN_FILE and age_seconds >= 20:
+            archive_files = [
+                [(path.name[:19], path.stat().st_size) for path in sorted(disk.glob("*archive"))]
+                for disk in disks
+            ]
+            print_progress("archive files:", *archive_files)
+            return True, "the deleted bytes were not freed within 20 s"
         is_finished.set()
         time.sleep(0.3)
         for disk in disks:

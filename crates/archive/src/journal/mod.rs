@@ -57,6 +57,8 @@ pub enum Change {
     /// A file was created or renamed.
     Link,
     Remove(ArchiveFile),
+    /// Closes the open segment.
+    Checkpoint,
 }
 
 /// The byte ranges of the bodies of each file's entries in a segment, unless they are known to be erased.
@@ -131,7 +133,10 @@ async fn read_entries(segment: &dyn DiskFile, name: &str) -> io::Result<Vec<Entr
 async fn rewrite_bytes(file: &dyn DiskFile, offset: u64, bytes: Bytes) -> io::Result<()> {
     let length = bytes.len();
     let Err(write_error) = file.write_at(offset, vec![bytes]).await else { return Ok(()) };
-    match read_with_retries(file, offset, length).await {
+    // A write beyond the file's end reads its last sector.
+    let end_offset = file.get_length().await?.min(offset + length as u64);
+    let start_offset = offset.min(end_offset.saturating_sub(1));
+    match read_with_retries(file, start_offset, (end_offset - start_offset) as usize).await {
         Err(error) if is_media_error(&error) => {
             tracing::warn!(offset, length, %error, "an archive file has a bad sector");
             Ok(())
@@ -260,6 +265,7 @@ impl OpenSegment {
                     entry.offset == 0
                 }
                 Change::Link | Change::Remove(_) => true,
+                Change::Checkpoint => false,
             };
         }
         let erased_ranges = list_removed_ranges(&self.entry_ranges, changes);
@@ -317,8 +323,12 @@ async fn commit_batches(
         {
             tracing::warn!(%error, "removals wait for a checkpoint of the archive's journal");
         }
+        let is_requested = changes.iter().any(|change| matches!(change, Change::Checkpoint))
+            && closed.entry_ranges.lock().is_empty();
         // After an error, the end of the segment is unknown.
-        if segment.needs_closing(&closed) || (result.is_err() && segment.length > 0) {
+        if segment.needs_closing(&closed)
+            || ((result.is_err() || is_requested) && segment.length > 0)
+        {
             let next = OpenSegment { number: segment.number + 1, ..OpenSegment::default() };
             let OpenSegment { number, entry_ranges, .. } = std::mem::replace(&mut segment, next);
             closed.entry_ranges.lock().insert(number, entry_ranges);
@@ -359,6 +369,12 @@ impl Journal {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_CHANGES);
         tokio::spawn(commit_batches(receiver, closed.clone(), next_number));
         Ok(Self { queue, closed })
+    }
+
+    /// Does nothing while the queue is full, or an earlier checkpoint is unfinished.
+    pub fn request_checkpoint(&self) {
+        let (result_sender, _) = oneshot::channel();
+        drop(self.queue.try_send(QueuedChange { change: Change::Checkpoint, result_sender }));
     }
 
     /// For bytes that are not in the journal.

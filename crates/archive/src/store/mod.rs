@@ -1,50 +1,53 @@
 //! A storage node's part of the archive: append-only files whose contents it does not interpret.
 
+mod space;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use groupstore_commit_log::{Disk, DiskFile, DiskSpace};
+use groupstore_commit_log::{Disk, DiskFile};
 use groupstore_consensus::RaftGroupId;
-use groupstore_controller::{ControllerClient, retry_until_available};
+use groupstore_controller::{ControllerClient, GetArchiveSpace, retry_until_available};
 use groupstore_rpc::{Request, Router};
 use groupstore_runtime::Listener;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::space::{ArchiveSpace, ArchiveUsage, HeadroomError};
 use crate::file::{ArchiveFile, FileName, read_file_lengths};
 use crate::floor::read_floor;
 use crate::journal::{Change, Entry, Journal, JournalOverlay, MAX_ENTRY_BYTES, MAX_QUEUED_CHANGES};
 use crate::protocol::{
-    ChangeFile, FileError, FileOperation, ListFiles, ListFloors, ReadFile, add_read_handler,
+    ChangeFile, FailureCause, FileError, FileOperation, ListFiles, ListFloors, ReadFile,
+    add_read_handler,
 };
 
 /// A partial snapshot is synced only this often, which bounds the duration of each sync.
 const SNAPSHOT_SYNC_BYTES: u64 = 4 << 20;
-/// The share of the reserve for changes. With their journal entries, they take up to twice that.
-const RESERVE_DIVISOR: u64 = 8;
-/// The same share of the largest reserve that the disk's current size permits. `reserve_bytes` is
-/// from the node's start, and too large once the file system or its quota has shrunk.
-const CAPACITY_DIVISOR: u64 = 400;
 /// A starting node serves its archive files once the controller has not answered for this long.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ArchiveDisk {
     pub directory_id: u64,
     pub disk: Arc<dyn Disk>,
-    /// The free space that snapshots must leave, so that reclamation can always copy records.
+    /// The free space that uploads and repair leave for compaction.
     pub reserve_bytes: u64,
+    /// Receives the free space that they must leave besides that, for a new snapshot.
+    pub headroom_bytes: Arc<AtomicU64>,
 }
 
 struct Directory {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
-    /// The bytes that were appended since the free space fell below `reserve_bytes`.
-    used_reserve_bytes: Mutex<u64>,
+    headroom_bytes: Arc<AtomicU64>,
+    usage: Mutex<ArchiveUsage>,
     contents: OnceCell<Contents>,
     /// Whether the journal is only applied in memory, because another store can open `disk` at any time.
     is_read_only: bool,
@@ -72,7 +75,12 @@ struct Contents {
 
 impl From<io::Error> for FileError {
     fn from(error: io::Error) -> Self {
-        Self { reason: error.to_string(), is_out_of_space: Self::is_lack_of_space(&error) }
+        let cause = match error.get_ref() {
+            Some(inner) if inner.is::<HeadroomError>() => FailureCause::Headroom,
+            _ if Self::is_lack_of_space(&error) => FailureCause::OutOfSpace,
+            _ => FailureCause::Other,
+        };
+        Self { reason: error.to_string(), cause }
     }
 }
 
@@ -81,7 +89,8 @@ impl Directory {
         Self {
             disk,
             reserve_bytes,
-            used_reserve_bytes: Mutex::default(),
+            headroom_bytes: Arc::default(),
+            usage: Mutex::default(),
             contents: OnceCell::new(),
             is_read_only: false,
             overlay: Mutex::default(),
@@ -102,6 +111,7 @@ impl Directory {
             let journal = Journal::open(self.disk.clone(), &file_names).await?;
             let lengths = read_file_lengths(&*self.disk, &file_names).await?;
             self.overlay.lock().take();
+            self.update_usage(&lengths);
             Ok(Contents { journal, lengths: Mutex::new(lengths) })
         };
         self.contents.get_or_try_init(load).await
@@ -163,10 +173,14 @@ impl Directory {
                 }
                 result
             }
+            FileOperation::CheckSpace { byte_count } => self.check_space(&name, byte_count).await,
             FileOperation::Commit => self.commit_snapshot(name, deadline).await,
             FileOperation::Remove => self.remove_file(name).await,
         };
         self.changing_files.lock().remove(&file);
+        if let Some(contents) = self.contents.get() {
+            self.update_usage(&contents.lengths.lock());
+        }
         result
     }
 
@@ -175,23 +189,24 @@ impl Directory {
         self.load_contents().await?.journal.sync_file(file).await
     }
 
-    /// Changes may use a part of the reserve, so that the deletions that free a full disk are archived.
+    async fn measure_space(&self) -> io::Result<ArchiveSpace> {
+        let space = self.disk.get_space().await?;
+        Ok(ArchiveSpace::new(space, self.reserve_bytes, *self.usage.lock()))
+    }
+
+    fn update_usage(&self, lengths: &BTreeMap<FileName, u64>) {
+        let usage = ArchiveUsage::from_lengths(lengths);
+        *self.usage.lock() = usage;
+        self.headroom_bytes.store(usage.headroom_bytes, Relaxed);
+    }
+
+    /// A refusal starts a checkpoint, which frees the journal's copies of the appends.
     async fn check_space(&self, name: &FileName, byte_count: u64) -> io::Result<()> {
-        let DiskSpace { available_bytes, total_bytes, .. } = self.disk.get_space().await?;
-        let max_used_bytes =
-            (self.reserve_bytes / RESERVE_DIVISOR).min(total_bytes / CAPACITY_DIVISOR);
-        let mut used_bytes = self.used_reserve_bytes.lock();
-        if available_bytes >= self.reserve_bytes + byte_count {
-            *used_bytes = 0;
-        } else if !name.is_partial
-            && available_bytes >= byte_count
-            && *used_bytes + byte_count <= max_used_bytes
-        {
-            *used_bytes += byte_count;
-        } else {
-            return Err(io::Error::new(ErrorKind::StorageFull, "its disk is full"));
-        }
-        Ok(())
+        let Contents { journal, lengths } = self.load_contents().await?;
+        let space = self.measure_space().await?;
+        space
+            .check_append(&lengths.lock(), name, byte_count)
+            .inspect_err(|_| journal.request_checkpoint())
     }
 
     async fn append_bytes(
@@ -316,14 +331,18 @@ pub struct ArchiveStore {
 
 impl ArchiveStore {
     pub fn open(disks: impl IntoIterator<Item = ArchiveDisk>) -> Arc<Self> {
-        let create_entry = |ArchiveDisk { directory_id, disk, reserve_bytes }| {
-            (directory_id, Directory::new(disk, reserve_bytes))
+        let create_entry = |ArchiveDisk { directory_id, disk, reserve_bytes, headroom_bytes }| {
+            (directory_id, Directory { headroom_bytes, ..Directory::new(disk, reserve_bytes) })
         };
         Arc::new(Self { directories: disks.into_iter().map(create_entry).collect() })
     }
 
     pub fn add_handlers(self: &Arc<Self>, router: &mut Router) {
         self.add_read_handlers(router, true);
+        router.add_async_handler(self, |store, request: Request<GetArchiveSpace>| async move {
+            let spaces = store.read_directories(request.deadline, Directory::measure_space).await;
+            spaces.into_iter().map(|(id, space)| (id, space.get_level())).collect()
+        });
         router.add_async_handler(self, |store, request: Request<ChangeFile>| async move {
             let ChangeFile { directory_id, name, operation } = request.message;
             let directory = store.find_directory(directory_id)?;

@@ -89,7 +89,7 @@ impl Writer {
         });
         let ends = Vec::from_iter(join_all(reads).await.into_iter().flatten());
         // The last frame counts only if every copy has it.
-        let has_all_copies = ends.len() == last_file.disk_ids.len();
+        let has_all_copies = ends.len() >= last_file.disk_ids.len();
         let indexes = ends
             .iter()
             .map(|end| if has_all_copies { end.last_index } else { end.acknowledged_index });
@@ -141,6 +141,8 @@ impl Writer {
         let is_abandoned = *is_partial
             && (file.lineage != self.lineage || file.number.term <= self.term)
             && self.new_snapshot.as_ref().is_none_or(|new| new.output.file != *file);
-        is_replaced || is_abandoned
+        let is_discarded = file.lineage == self.lineage
+            && self.discarded_files.as_ref().is_some_and(|numbers| numbers.contains(&file.number));
+        is_replaced || is_abandoned || is_discarded
     }
 }

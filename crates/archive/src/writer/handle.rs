@@ -37,7 +37,6 @@ pub struct Progress {
     pub is_redundant: bool,
     /// The map for which the last two fields hold.
     pub map_version: u64,
-    pub is_out_of_space: bool,
     /// Whether the cluster has no storage disk, and so no archive.
     pub has_no_disks: bool,
     /// `archived_index` covers every change that was applied before this time.
@@ -59,7 +58,7 @@ impl Progress {
         match request.goal {
             _ if self.has_no_disks => is_map_current,
             ArchiveGoal::Stored | ArchiveGoal::Durable | ArchiveGoal::DurableUnlessMirrorLags => {
-                is_archived || self.is_out_of_space
+                is_archived
             }
             ArchiveGoal::Redundant => is_archived && is_map_current && self.is_redundant,
             ArchiveGoal::Erased => is_map_current && self.erased_index >= Some(request.min_index),
@@ -128,7 +127,7 @@ impl WriterHandle {
         self.wakeup.notify_one();
     }
 
-    /// Without disks or without space, the archived index can be below `request.min_index`.
+    /// Without disks, the archived index can be below `request.min_index`.
     pub async fn wait_for_goal(&self, request: WaitForGoal) -> Progress {
         let mut progress = self.progress.subscribe();
         if let Some(current) = Some(progress.borrow()).filter(|current| current.meets_goal(request))

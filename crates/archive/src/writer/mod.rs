@@ -4,16 +4,19 @@
 //! only files that are older than its own, so it cannot undo what its successor has archived.
 
 mod audit;
+mod copies;
 mod handle;
 mod rollback;
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use groupstore_consensus::{RaftGroupId, compute_next_key, read_page};
 use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, DiskState};
 use groupstore_runtime::metrics::get_event_counter;
+use groupstore_types::DiskId;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -23,7 +26,7 @@ pub use self::handle::{ArchivedFiles, WriterHandle};
 use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
 use crate::frame::{Frame, Position, compute_current_key_id};
 use crate::placement::{OpenFile, Placement, WRITE_TIMEOUT};
-use crate::protocol::{ArchiveGoal, wait_for_controller};
+use crate::protocol::{ArchiveGoal, FailureCause, wait_for_controller};
 use crate::service::Resources;
 use crate::{ArchiveError, Result};
 
@@ -49,6 +52,10 @@ struct Chain {
     change_bytes: u64,
     last_index: u64,
     has_lost_copy: bool,
+    /// The whole copies of change files on disks that their names omit.
+    added_copies: BTreeSet<(FileNumber, DiskId)>,
+    /// Whether no committed snapshot can need the change files, so that no leader can continue them.
+    is_disposable: bool,
 }
 
 impl Chain {
@@ -60,6 +67,8 @@ impl Chain {
             change_bytes: 0,
             last_index,
             has_lost_copy: false,
+            added_copies: BTreeSet::new(),
+            is_disposable: false,
         }
     }
 
@@ -90,6 +99,8 @@ pub struct Writer {
     /// The last of the chain's change files, while it can be appended to.
     output: Option<OpenFile>,
     new_snapshot: Option<NewSnapshot>,
+    /// The change files that are removed to make space for the snapshot that they lack.
+    discarded_files: Option<RangeInclusive<FileNumber>>,
     /// The failed attempts at the snapshot that is needed now.
     abandoned_snapshot_count: u64,
     flush_at: Instant,
@@ -98,6 +109,8 @@ pub struct Writer {
     /// The disks of the last complete audit. `None` while one is due.
     audited_disks: Option<Vec<AvailableDisk>>,
     audit_at: Instant,
+    /// No change file is copied before this time.
+    copy_at: Instant,
 }
 
 impl Writer {
@@ -119,11 +132,13 @@ impl Writer {
             chain: Chain::new(0),
             output: None,
             new_snapshot: None,
+            discarded_files: None,
             abandoned_snapshot_count: 0,
             flush_at: Instant::now(),
             burst_restored_at: Instant::now(),
             audited_disks: None,
             audit_at: Instant::now(),
+            copy_at: Instant::now(),
         };
         let mut has_resumed = false;
         loop {
@@ -146,6 +161,9 @@ impl Writer {
                 Err(ArchiveError::Superseded) => false,
                 Err(_) => has_resumed,
             };
+            if result.is_err() && has_resumed && writer.placement.is_out_of_space(&map) {
+                writer.handle_lack_of_space();
+            }
             writer.publish_progress(&map, has_resumed);
             match result {
                 Ok(next_step_at) => {
@@ -178,7 +196,6 @@ impl Writer {
             erased_index: snapshot.filter(|_| is_audited).map(|file| file.start_index),
             is_redundant: !self.needs_repair(map),
             map_version: map.version,
-            is_out_of_space: has_resumed && self.placement.is_out_of_space(map),
             has_no_disks: false,
             current_at: Some(*self.handle.current_at.lock()),
         });
@@ -207,7 +224,10 @@ impl Writer {
         if chain.is_none() && listing.may_omit_files(map) {
             return Err(ArchiveError::IncompleteListing(map.settings.parity_count));
         }
-        self.start_chain(chain.unwrap_or(Chain::new(applied_index)));
+        let is_disposable = !(listing.list_files(self.group_id))
+            .any(|file| file.lineage == lineage && file.kind == FileKind::Snapshot);
+        self.discarded_files = None;
+        self.start_chain(chain.unwrap_or(Chain { is_disposable, ..Chain::new(applied_index) }));
         // The lag of earlier leaders continues.
         let change_log = self.resources.consensus.change_log();
         if let Some(applied_at) =
@@ -226,6 +246,32 @@ impl Writer {
         self.chain = chain;
         self.output = None;
         self.abandon_snapshot();
+    }
+
+    /// Skips the changes that are not archived yet. A new snapshot then has to cover them.
+    fn skip_changes(&mut self) {
+        get_event_counter("index_archive_gap").inc();
+        let applied_index = self.resources.consensus.change_log().get_last_index(self.group_id);
+        let is_disposable = applied_index > self.chain.last_index || self.chain.is_disposable;
+        self.start_chain(Chain { is_disposable, ..Chain::new(applied_index) });
+    }
+
+    /// A chain that has a snapshot can continue once there is space. Any other must not fill the disks.
+    fn handle_lack_of_space(&mut self) {
+        if self.chain.snapshot.is_some() {
+            self.resources.consensus.change_log().retain_changes(self.group_id);
+        } else if self.chain.is_disposable
+            && let Some(first) = self.chain.change_files.first()
+        {
+            let last_number = FileNumber { term: self.term, sequence: self.last_sequence };
+            // The first file stays, and shows a restore that the gap before it is no damage.
+            let second_number = FileNumber { sequence: first.number.sequence + 1, ..first.number };
+            let first_number =
+                self.discarded_files.take().map_or(second_number, |old| *old.start());
+            self.discarded_files = Some(first_number..=last_number);
+            self.audited_disks = None;
+            self.skip_changes();
+        }
     }
 
     fn abandon_snapshot(&mut self) {
@@ -254,6 +300,9 @@ impl Writer {
             self.run_audit(map).await?;
         }
         flush_result?;
+        if self.add_missing_copies(map).await {
+            return Ok(Instant::now());
+        }
         if self.new_snapshot.is_none() {
             if self.needs_snapshot(map) {
                 self.start_snapshot(map)?;
@@ -346,8 +395,7 @@ impl Writer {
             let indexes = self.chain.last_index + 1..=applied_index;
             let Some(changes) = change_log.merge_changes(self.group_id, indexes, MAX_FRAME_BYTES)
             else {
-                get_event_counter("index_archive_gap").inc();
-                self.start_chain(Chain::new(change_log.get_last_index(self.group_id)));
+                self.skip_changes();
                 return Ok(());
             };
             if changes.last_entry.term > self.term {
@@ -361,7 +409,14 @@ impl Writer {
             };
             let first_index = changes.first_index;
             let frame = Frame::Changes { first_index, end, transactions: changes.transactions };
-            self.append_changes(map, &frame).await?;
+            let had_only_headroom = self.has_only_headroom(map);
+            if let Err(error) = self.append_changes(map, &frame).await {
+                if !had_only_headroom || !self.has_only_headroom(map) {
+                    return Err(error);
+                }
+                self.skip_changes();
+                return Ok(());
+            }
             self.chain.last_index = index;
             change_log.discard_changes(self.group_id, index);
         }
@@ -374,6 +429,14 @@ impl Writer {
             *self.handle.last_error.lock() = None;
         }
         Ok(())
+    }
+
+    /// Whether even the best disks refuse more changes until a snapshot has replaced the earlier ones.
+    fn has_only_headroom(&self, map: &ClusterMap) -> bool {
+        let is_refusing = |disk_id| self.placement.has_failure(&disk_id, FailureCause::Headroom);
+        self.output.is_none()
+            && self.new_snapshot.is_none()
+            && self.placement.choose_disks(map).into_iter().any(is_refusing)
     }
 
     async fn append_changes(&mut self, map: &ClusterMap, frame: &Frame) -> Result {
@@ -467,12 +530,15 @@ impl Writer {
         if self.chain.last_index < snapshot.end.index {
             return Ok(());
         }
+        self.chain.is_disposable = false;
+        self.discarded_files = None;
         snapshot.output.commit_snapshot(map, &mut self.placement).await?;
         self.chain.change_files.retain(|file| file.number > snapshot.output.file.number);
         self.chain.change_bytes -= snapshot.earlier_change_bytes;
         self.chain.snapshot = Some(snapshot.output.file.clone());
         self.chain.snapshot_bytes = snapshot.output.length;
         self.chain.has_lost_copy = false;
+        self.chain.added_copies.retain(|(number, _)| *number > snapshot.output.file.number);
         self.new_snapshot = None;
         self.abandoned_snapshot_count = 0;
         self.audited_disks = None;

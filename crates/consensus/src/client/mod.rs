@@ -94,6 +94,7 @@ pub struct RaftGroupClient {
     client: Client,
     groups: Arc<[RaftGroup]>,
     sync_latency: Arc<RunningMedian>,
+    archive_space_level: Arc<Mutex<SpaceLevel>>,
 }
 
 impl RaftGroupClient {
@@ -103,7 +104,7 @@ impl RaftGroupClient {
             space_level: Mutex::default(),
         };
         let groups = (0..MAX_RAFT_GROUP_COUNT as u16).map(create_group).collect();
-        Self { client, groups, sync_latency: Arc::default() }
+        Self { client, groups, sync_latency: Arc::default(), archive_space_level: Arc::default() }
     }
 
     pub fn rpc_client(&self) -> &Client {
@@ -131,6 +132,15 @@ impl RaftGroupClient {
 
     pub fn get_space_level(&self, group_id: RaftGroupId) -> SpaceLevel {
         *self.get_group(group_id).space_level.lock()
+    }
+
+    /// The level of the storage disks' space for the index archive, which all groups share.
+    pub fn set_archive_space_level(&self, level: SpaceLevel) {
+        *self.archive_space_level.lock() = level;
+    }
+
+    pub fn get_archive_space_level(&self) -> SpaceLevel {
+        *self.archive_space_level.lock()
     }
 
     pub fn get_replica_count(&self, group_id: RaftGroupId) -> usize {

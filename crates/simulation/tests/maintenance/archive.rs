@@ -258,6 +258,26 @@ fn bytes_are_freed_only_once_the_archive_has_their_deletion() {
     }
 }
 
+#[test]
+fn disks_without_space_for_a_deletion_keep_its_bytes_until_it_is_archived() {
+    let cluster = Cluster::start_replicated(0, 3);
+    let bodies = cluster.put_objects(20, 20_000);
+    cluster.collect_all_groups();
+    wait_for_goal(&cluster, ArchiveGoal::Redundant);
+    let set_full = |is_full| {
+        let condition = DiskCondition { is_full, ..Default::default() };
+        cluster.hosts.disks[..3].iter().for_each(|disk| disk.set_condition(condition));
+    };
+    let old_bytes = cluster.count_group_bytes(0);
+    set_full(true);
+    cluster.delete_objects(&bodies);
+    cluster.hosts.advance_time(20_000);
+    assert_eq!(cluster.count_group_bytes(0), old_bytes);
+    set_full(false);
+    cluster.wait_until(|| cluster.count_group_bytes(0) < old_bytes / 2);
+    LostIndex::create(cluster, 0..3).restore_cluster(3).assert_intact(&[]);
+}
+
 /// Includes the journal.
 fn count_archive_bytes(cluster: &Cluster) -> u64 {
     let disk = &cluster.hosts.disks[0];
@@ -301,6 +321,25 @@ fn second_restore_uses_the_archive_of_the_first_one() {
     live.extend(cluster.put_objects(10, 100));
     wait_for_goal(&cluster, ArchiveGoal::Redundant);
     LostIndex::create(cluster, 0..3).restore_cluster(3).assert_intact(&live);
+}
+
+#[test]
+fn changes_get_their_copies_before_the_new_snapshots_are_written() {
+    let cluster = Cluster::start_with_shards(0, 128);
+    let bodies = cluster.put_objects(500, 100);
+    wait_for_goal(&cluster, ArchiveGoal::Redundant);
+    let hosts = &cluster.hosts;
+    (0..2).for_each(|index| hosts.cut_power(index));
+    cluster.delete_objects(&bodies);
+    wait_for_goal(&cluster, ArchiveGoal::Durable);
+    // The 129 snapshots then take over 12 s.
+    let condition =
+        DiskCondition { extra_latency: Duration::from_millis(50), ..Default::default() };
+    hosts.disks[2].set_condition(condition);
+    (0..2).for_each(|index| hosts.start_node(index));
+    hosts.advance_time(6000);
+    let cluster = LostIndex::create(cluster, 0..2).restore_cluster(2);
+    assert!(bodies.iter().all(|body| !is_indexed(&cluster, body)));
 }
 
 #[test]
