@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 from feed_cluster import FeedCluster
 from site_proxy import SiteProxy
 
+from local_cluster import wait_until
 from s3_clients import list_keys, list_versions, send_unsigned_request
 
 COMPARED_FIELDS = ["ETag", "Metadata", "ContentType", "CacheControl", "ContentEncoding"]
@@ -113,6 +114,12 @@ def replicate_through_proxy(source, destination, hides_groupstore=False):
         yield replication, proxy
         arguments = [replication.bucket, "--target", replication.target]
         source.read_json("admin", "stop-replication", *arguments)
+
+
+def wait_for_recheck(replication, proxy, key):
+    proxy.forwarded_requests.clear()
+    wait_until(lambda: ("HEAD", f"/{replication.bucket}/{key}") in proxy.forwarded_requests)
+    replication.wait_until_caught_up()
 
 
 def put_raw_headers(replication, key, header_lines):

@@ -62,11 +62,16 @@ def test_parts_and_tags_are_copied_once(replication):
     assert list(replication.check_convergence()) == ["video"]
 
 
-def test_objects_that_kms_encrypts_are_copied_once_and_compared(replication):
+def enable_kms(replication):
     client, bucket = replication.destination_client, replication.bucket
     default = {"SSEAlgorithm": "aws:kms", "KMSMasterKeyID": KMS_KEY_ID}
     configuration = {"Rules": [{"ApplyServerSideEncryptionByDefault": default}]}
     client.put_bucket_encryption(Bucket=bucket, ServerSideEncryptionConfiguration=configuration)
+
+
+def test_objects_that_kms_encrypts_are_copied_once_and_compared(replication):
+    client, bucket = replication.destination_client, replication.bucket
+    enable_kms(replication)
     replication.upload_parts("video", [random.Random(1).randbytes(9 << 20), b"the last part"])
     replication.put_object("photo", b"photo", ContentEncoding="gzip")
     replication.put_object("empty")
@@ -75,6 +80,13 @@ def test_objects_that_kms_encrypts_are_copied_once_and_compared(replication):
     assert replication.list_differences() == {"photo": "content"}
     replication.start("--resync").wait_until_caught_up()
     assert replication.list_differences() == {}
+
+
+@pytest.mark.parametrize("sizes", [[5 << 20, 0], [0]])
+def test_an_empty_last_part_that_kms_encrypts_is_compared(replication, sizes):
+    enable_kms(replication)
+    replication.upload_parts("video", [bytes(size) for size in sizes])
+    check_stable_replicas(replication, 1)
 
 
 def test_an_object_with_many_metadata_entries_is_compared_and_deleted(replication):

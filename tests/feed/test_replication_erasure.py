@@ -2,10 +2,11 @@
 
 import pytest
 from feed_cluster import FeedCluster
-from replicated_bucket import replicate_through_proxy
-from site_proxy import Refusal
+from replicated_bucket import Replication, replicate_through_proxy
+from site_proxy import Refusal, SiteProxy
 
 from file_search import create_marker, list_files_with
+from local_cluster import wait_until
 from s3_clients import list_keys
 
 # A shard's replication leaves further changes in the feed.
@@ -63,3 +64,52 @@ def test_the_dead_letter_of_a_deletion_outlasts_its_erasure(source, secondary):
         erase_prefix(replication, "alice/")
         proxy.inspect_request = lambda request: None
         assert replication.check_convergence() == {}
+
+
+def test_a_sweep_stores_no_erased_name_and_outlasts_a_refused_deletion(source, secondary):
+    with replicate_through_proxy(source, secondary) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        name = create_marker("refused")
+        keys = [f"alice/{name}/{number}" for number in range(3)]
+        for key in keys:
+            replication.put_object(key)
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
+        erase_prefix(replication, "alice/")
+        proxy.refuse_requests(["DELETE"], f"{name}/0", Refusal(403, "AccessDenied"))
+        proxy.is_partitioned = False
+        wait_until(lambda: list_keys(client, bucket) == keys[:1])
+        feed = source.wait_for_feed(bucket, lambda feed: "403" in (feed["error"] or ""))
+        assert not feed["is_caught_up"]
+        proxy.inspect_request = lambda request: None
+        assert replication.check_convergence() == {}
+        assert list_files_with(source, name) == []
+
+
+def test_the_deletions_of_an_erasure_outlast_the_bucket(source, secondary):
+    with SiteProxy(secondary.manifest["endpoints"][0], hides_groupstore=True) as proxy:
+        replication = Replication(source, secondary, proxy.url).start()
+        replication.put_object("alice/photo")
+        replication.wait_until_caught_up()
+        proxy.is_partitioned = True
+        erase_prefix(replication, "alice/")
+        replication.source_client.delete_bucket(Bucket=replication.bucket)
+        proxy.is_partitioned = False
+        wait_until(lambda: replication.bucket not in source.run("admin", "list-targets").stdout)
+        assert list_keys(replication.destination_client, replication.bucket) == []
+
+
+def test_an_erasure_wins_over_the_earlier_changes_of_the_other_site(sites):
+    forward, backward = sites.forward, sites.backward
+    for key in ["alice/overwritten", "alice/tagged", "alice/later"]:
+        forward.put_object(key, b"original")
+    sites.check_convergence()
+    sites.forward_proxy.is_partitioned = sites.backward_proxy.is_partitioned = True
+    backward.put_object("alice/overwritten", b"edited")
+    backward.set_tag("alice/tagged", "new")
+    erase_prefix(forward, "alice/")
+    backward.put_object("alice/later", b"later")
+    sites.backward_proxy.is_partitioned = False
+    backward.wait_until_caught_up()
+    sites.forward_proxy.is_partitioned = False
+    assert sites.check_convergence() == {"alice/later": b"later"}

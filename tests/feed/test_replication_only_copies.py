@@ -8,17 +8,11 @@ from pathlib import Path
 import botocore.auth
 import pytest
 from feed_cluster import FeedCluster
-from replicated_bucket import Replication, replicate_through_proxy
+from replicated_bucket import Replication, replicate_through_proxy, wait_for_recheck
 from site_proxy import Refusal
 
 from local_cluster import create_certificate, wait_until
 from s3_clients import list_keys, list_versions, read_object, set_versioning
-
-
-def wait_for_recheck(replication, proxy, key):
-    proxy.forwarded_requests.clear()
-    wait_until(lambda: ("HEAD", f"/{replication.bucket}/{key}") in proxy.forwarded_requests)
-    replication.wait_until_caught_up()
 
 
 def test_a_restart_during_a_resync_keeps_the_objects_of_another_writer(primary, secondary):
@@ -211,12 +205,29 @@ def test_the_deletion_of_an_unreadable_key_reaches_the_target(tmp_path, secondar
         assert replication.check_convergence() == {}
 
 
+@pytest.mark.parametrize("attributes", [{"Metadata": {"owner": "other"}}, {"Tagging": "a=b"}])
+def test_a_recheck_keeps_the_bytes_of_a_late_write_with_other_attributes(
+    primary, secondary, attributes
+):
+    with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
+        client, bucket = replication.destination_client, replication.bucket
+        proxy.hold_next("PUT")
+        replication.put_object("photo", b"same")
+        replication.wait_until_caught_up()
+        replication.delete_object("photo")
+        replication.wait_until_caught_up()
+        client.put_object(Bucket=bucket, Key="photo", Body=b"same", **attributes)
+        wait_for_recheck(replication, proxy, "photo")
+        assert list_keys(client, bucket) == ["photo"]
+
+
 class LostObjectError(AssertionError):
     """The known issue itself, and no failure of a test's set-up."""
 
 
 @pytest.mark.xfail(raises=LostObjectError, strict=True, reason="known issue")
 def test_a_recheck_keeps_another_writers_object_with_the_bytes_of_a_late_write(primary, secondary):
+    """A store other than MinIO keeps no marker, so this object equals the late write in every way."""
     with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
         client, bucket = replication.destination_client, replication.bucket
         proxy.hold_next("PUT")

@@ -160,9 +160,10 @@ impl Worker {
     }
 
     async fn retry_removal(&self, key: ErasureKey) {
+        let mut wait_deadline = None;
         for attempt_index in 0_u64.. {
             let start = Instant::now();
-            let Err(error) = self.run_removal(key).await else { break };
+            let Err(error) = self.run_removal(key, &mut wait_deadline).await else { break };
             warn_rate_limited!(id = %key.id, %error, "the removal of an erasure will be retried");
             let expires_at =
                 Instant::now() + start.elapsed().min(REQUEST_TIMEOUT) + 4 * POLL_INTERVAL;
@@ -174,7 +175,8 @@ impl Worker {
     }
 
     /// Holds the prefixes only together with a slot, which bounds the memory of waiting removals.
-    async fn run_removal(&self, key: ErasureKey) -> Result {
+    /// All attempts share `wait_deadline`, until which the targets can receive the changes.
+    async fn run_removal(&self, key: ErasureKey, wait_deadline: &mut Option<Instant>) -> Result {
         let fetch_removal = || self.client.run_query::<Option<Removal>>(Query::GetRemoval(key));
         let version_slot = self.version_slots.acquire().await;
         let Some(removal) = fetch_removal().await? else { return Ok(()) };
@@ -182,7 +184,7 @@ impl Worker {
         let prefixes = remove_prefixes(&self.subscriptions.index, key, removal).await?;
         drop(version_slot);
 
-        let wait_deadline = Instant::now() + delivery_timeout;
+        let wait_deadline = *wait_deadline.get_or_insert_with(|| Instant::now() + delivery_timeout);
         let _feed_slot = self.get_feed_slots(bucket_id).acquire_owned().await;
         let Some(removal) = fetch_removal().await? else { return Ok(()) };
         let Some(erasure) = self.client.fetch_erasure(key.id).await? else { return Ok(()) };

@@ -1,7 +1,8 @@
 //! Removes the names of erased keys from a bucket's feeds, and leaves every other change.
 //!
 //! A replication that is behind still owes its target the deletions. So a digest of each such key is
-//! recorded first, by which a listing of the target finds the key again.
+//! recorded first, by which a listing of the target finds the key again. MinIO does not list `a/b` while
+//! it has `a`, so the erasure of such a key waits for the target instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,24 +14,31 @@ use groupstore_index::IndexClient;
 use groupstore_index::erasure::PrefixSet;
 use groupstore_index::feed::{
     Action, BucketFeed, Checkpoint, ConsumerReport, ConsumerRequest, Cursor, DeadLetter,
-    DeadLetterChange, ErasedEntries, ErasedKey, FindErasedEntries, GetCheckpoint, KeyDigest,
-    ListFeeds, ReadFeed, SavedConsumer, Sequence,
+    DeadLetterChange, ErasedEntries, ErasedKey, FindErasedEntries, GetCheckpoint, GetErasedKey,
+    KeyDigest, ListFeeds, ReadFeed, SavedConsumer, Sequence,
 };
 use groupstore_index::protocol::{Outcome, Receipt, Rejection};
 use groupstore_index::queries::GetVersion;
-use groupstore_types::{BucketId, ObjectKey, ShardId};
+use groupstore_types::{BucketId, ObjectKey, ShardId, codec};
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::consumer::run_action;
-use crate::replication::{State, decode_deferred_key, find_change_timestamp};
+use crate::replication::{
+    MAX_REQUEST_AGE_MS, SentWrite, State, decode_deferred_key, decode_deferred_writes,
+    find_change_timestamp,
+};
 use crate::{
     DeadLetterReader, FeedSettings, Subscription, SubscriptionError, SubscriptionKind,
     Subscriptions,
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+const MAX_RECORDS_PER_COMMAND: usize = 512;
 /// The pause while a checkpoint has no room for the write IDs of further erased keys.
 const FULL_CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
+/// The pause before an erasure that needs its target is attempted again.
+const UNLISTED_KEY_DELAY: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// A watcher holds its own cursor, so it gets this long to read the deletions.
 const WATCHER_DELAY: Duration = Duration::from_secs(1);
@@ -44,8 +52,36 @@ struct ShardErasure<'a> {
 }
 
 pub fn compute_key_digest(index: &IndexClient, bucket_id: BucketId, key: &str) -> KeyDigest {
-    let scope = [b"key:", &bucket_id.0.to_be_bytes(), key.as_bytes()].concat();
-    let digest = index.groups().rpc_client().secret().derive_stable_erasure_id(&scope);
+    derive_digest(index, &[b"key:", &bucket_id.0.to_be_bytes(), key.as_bytes()].concat())
+}
+
+/// Identifies a record of the kind `kind` about `object`, without its name.
+pub fn compute_record_digest(
+    index: &IndexClient,
+    kind: &str,
+    object: &ObjectKey,
+    detail: &impl Serialize,
+) -> KeyDigest {
+    derive_digest(index, &codec::encode_after(format!("{kind}:").into_bytes(), &(object, detail)))
+}
+
+/// Its record has the time until which the target can apply `write`.
+pub fn compute_write_digest(
+    index: &IndexClient,
+    object: &ObjectKey,
+    write: SentWrite,
+) -> KeyDigest {
+    compute_record_digest(index, "write", object, &write)
+}
+
+/// Has a record once the consumer has found that its target is no groupstore.
+pub fn compute_other_store_digest(index: &IndexClient, subscription: &Subscription) -> KeyDigest {
+    let object = ObjectKey { bucket_id: subscription.bucket_id, key: String::new() };
+    compute_record_digest(index, "other store", &object, &subscription.id)
+}
+
+fn derive_digest(index: &IndexClient, scope: &[u8]) -> KeyDigest {
+    let digest = index.groups().rpc_client().secret().derive_stable_erasure_id(scope);
     KeyDigest(*digest.first_chunk().expect("it has 32 bytes"))
 }
 
@@ -102,7 +138,7 @@ impl Subscriptions {
 }
 
 impl ShardErasure<'_> {
-    async fn run(self, wait_deadline: Instant) -> Result<Vec<String>, ExecuteError> {
+    async fn run(self, wait_deadline: Instant) -> Result<Vec<String>, SubscriptionError> {
         let Self { client, shard_id, bucket_id, .. } = self;
         let query = ReadFeed { bucket_id, position: None, max_entry_count: 0 };
         let head =
@@ -143,9 +179,11 @@ impl ShardErasure<'_> {
 
     /// Returns `None` if `key` has a version or a delete marker.
     async fn find_absence(&self, key: &str) -> Result<Option<Rejection>, ExecuteError> {
-        let Self { client, shard_id, bucket_id, .. } = *self;
-        let query =
-            GetVersion { object: ObjectKey { bucket_id, key: key.into() }, version_id: None };
+        let Self { client, bucket_id, .. } = *self;
+        let object = ObjectKey { bucket_id, key: key.into() };
+        let shard_id =
+            if key.is_empty() { self.shard_id } else { client.index.find_shard(&object) };
+        let query = GetVersion { object, version_id: None };
         Ok(client.index.query(shard_id, query, client.compute_deadline()).await?.err())
     }
 
@@ -204,16 +242,75 @@ impl ShardErasure<'_> {
         &self,
         subscription: &Subscription,
         timestamps: &BTreeMap<String, u64>,
-    ) -> Result<(), ExecuteError> {
+    ) -> Result<(), SubscriptionError> {
         let SubscriptionKind::Replication(rule) = &subscription.kind else { return Ok(()) };
         if !rule.replicates_deletions || timestamps.is_empty() {
             return Ok(());
+        }
+        if self.has_unlisted_key(subscription, timestamps.keys()).await? {
+            sleep(UNLISTED_KEY_DELAY).await;
+            return Err(SubscriptionError::Invalid(format!(
+                "target={:?} has not received the deletion of a key below another object, which MinIO \
+                 does not list; the erasure waits until it has, or until `stop-replication`",
+                subscription.target_name
+            )));
         }
         let keys = timestamps.iter().map(|(key, &deleted_unix_ms)| ErasedKey {
             digest: compute_key_digest(&self.client.index, self.bucket_id, key),
             deleted_unix_ms,
         });
-        self.run_action(Action::RecordErasedKeys { keys: keys.collect() }).await.map(drop)
+        _ = self.run_action(Action::RetainErasedKeys { keys: keys.collect() }).await?;
+        Ok(())
+    }
+
+    /// Whether the target may be MinIO, and one of `keys` continues an existing key after a `/`.
+    async fn has_unlisted_key(
+        &self,
+        subscription: &Subscription,
+        keys: impl Iterator<Item = &String>,
+    ) -> Result<bool, ExecuteError> {
+        let Self { client, shard_id, bucket_id, .. } = *self;
+        let list_parents = |key: &String| {
+            Vec::from_iter(key.match_indices('/').map(|(end, _)| key[..end].to_owned()))
+        };
+        let parents = BTreeSet::from_iter(keys.flat_map(list_parents).filter(|x| !x.is_empty()));
+        let query = GetErasedKey {
+            bucket_id,
+            digest: compute_other_store_digest(&client.index, subscription),
+        };
+        if parents.is_empty()
+            || client.index.query(shard_id, query, client.compute_deadline()).await?.is_none()
+        {
+            return Ok(false);
+        }
+        let lookups = stream::iter(parents).map(|key| async move { self.find_absence(&key).await });
+        lookups
+            .buffered(MAX_CONCURRENT_LOOKUPS)
+            .try_any(|absence| std::future::ready(absence.is_none()))
+            .await
+    }
+
+    /// Records the late writes of each key, by which a sweep recognizes their effect.
+    async fn record_late_writes(
+        &self,
+        key_writes: Vec<(String, Vec<SentWrite>)>,
+    ) -> Result<(), ExecuteError> {
+        let Self { client, bucket_id, .. } = *self;
+        let now_unix_ms = client.controller.rpc_client().environment().system.get_unix_time_ms();
+        let mut keys = Vec::new();
+        for (key, writes) in key_writes.into_iter().filter(|(_, writes)| !writes.is_empty()) {
+            let digest = compute_key_digest(&client.index, bucket_id, &key);
+            keys.push(ErasedKey { digest, deleted_unix_ms: 0 });
+            let object = ObjectKey { bucket_id, key };
+            keys.extend(writes.into_iter().map(|write| ErasedKey {
+                digest: compute_write_digest(&client.index, &object, write),
+                deleted_unix_ms: now_unix_ms + MAX_REQUEST_AGE_MS,
+            }));
+        }
+        for keys in keys.chunks(MAX_RECORDS_PER_COMMAND) {
+            _ = self.run_action(Action::RetainErasedKeys { keys: keys.into() }).await?;
+        }
+        Ok(())
     }
 
     /// Returns the next nonempty page, and advances `position`.
@@ -278,7 +375,10 @@ impl ShardErasure<'_> {
 
     /// Removes the erased keys from the checkpoint and the dead letters, and returns whether there
     /// were any. The owner moves keys between the two, so it ends only when both have none.
-    async fn erase_pending_keys(&self, subscription: &Subscription) -> Result<bool, ExecuteError> {
+    async fn erase_pending_keys(
+        &self,
+        subscription: &Subscription,
+    ) -> Result<bool, SubscriptionError> {
         let consumer_id = subscription.id;
         let mut had_keys = false;
         let mut had_letters = false;
@@ -304,6 +404,8 @@ impl ShardErasure<'_> {
                 self.read_erased_letters(&mut reader, decode_deferred_key).await?
             {
                 had_letters = true;
+                self.record_late_writes(page.iter().filter_map(decode_deferred_writes).collect())
+                    .await?;
                 let changes = page.into_iter().map(|x| DeadLetterChange::Remove(x.id)).collect();
                 _ = self.run_action(Action::ChangeDeferredWork { consumer_id, changes }).await?;
             }
@@ -320,7 +422,7 @@ impl ShardErasure<'_> {
         &self,
         subscription: &Subscription,
         restarts_owner: bool,
-    ) -> Result<bool, ExecuteError> {
+    ) -> Result<bool, SubscriptionError> {
         loop {
             let Some(saved) = self.fetch_consumer(subscription).await? else { return Ok(false) };
             let Some(mut state) = decode_replication_state(&saved) else { return Ok(false) };
@@ -336,6 +438,8 @@ impl ShardErasure<'_> {
                 continue;
             }
             self.record_keys(subscription, &state.list_change_timestamps(&keys)).await?;
+            let late_writes = keys.iter().map(|key| (key.clone(), state.list_late_writes(key)));
+            self.record_late_writes(late_writes.collect()).await?;
             let compute_digest =
                 |key: &str| compute_key_digest(&self.client.index, self.bucket_id, key);
             state.remove_keys(&keys, compute_digest, now_unix_ms);

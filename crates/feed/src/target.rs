@@ -109,6 +109,8 @@ pub struct RemoteWrite {
     pub expected_timestamps: Option<Timestamps>,
     pub origin: ReplicaOrigin,
     pub tags_unix_ms: u64,
+    /// The value of [`MARKER_HEADER`] for a new object.
+    pub marker: Option<u64>,
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
@@ -137,6 +139,16 @@ pub struct RemoteObject {
     pub tags_origin: Option<ReplicaOrigin>,
     /// Whether a groupstore's object is encrypted with SSE-C. Its headers are then unknown.
     pub has_customer_key: bool,
+    pub marker: RemoteMarker,
+}
+
+/// The [`MARKER_HEADER`] of an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RemoteMarker {
+    /// The store is not known to keep the header.
+    Unknown,
+    Absent,
+    Present(u64),
 }
 
 #[derive(Debug, Default, Clone, PartialEq, Eq)]
@@ -283,6 +295,9 @@ pub const STATE_HEADER: &str = "x-groupstore-state";
 pub const REPLICATION_START_HEADER: &str = "x-groupstore-replication-start";
 /// Likewise, for the number of the site's shards.
 pub const SHARD_COUNT_HEADER: &str = "x-groupstore-shard-count";
+/// Distinguishes a copy from another writer's object. MinIO stores the header with the object and
+/// returns it, but not as user metadata. Other stores ignore it.
+pub const MARKER_HEADER: &str = "x-minio-meta-groupstore";
 /// See [`RemoteKey::may_be_lost`].
 pub const LOST_STATE: &str = "lost";
 /// See [`RemoteObject::has_customer_key`].

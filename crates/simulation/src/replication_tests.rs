@@ -3,16 +3,18 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use groupstore_checker::history::State;
 use groupstore_controller::{ControllerClient, Role, find_leaders};
 use groupstore_feed::{RemoteObject, Subscriptions, fetch_statuses};
 use groupstore_index::erasure::PrefixSet;
-use groupstore_index::feed::{self, Action, ConsumerRequest};
+use groupstore_index::feed::{
+    self, Action, Checkpoint, ConsumerId, ConsumerRequest, Cursor, GetCheckpoint,
+};
 use groupstore_index::get_raft_group_id;
 use groupstore_index::protocol::Command;
 use groupstore_object_store::create_deadline;
-use groupstore_types::ShardId;
+use groupstore_types::{ShardId, Versioning};
 use tokio::time::Instant;
 
 use crate::parameters::{LONG_FEED_RETENTION, Parameters};
@@ -35,6 +37,8 @@ const MAX_RETRY_COUNT: u32 = 100;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const SIGNATURE_LIFETIME_MS: u64 = 20 * 60_000;
 const CLOCK_STEP_MS: u64 = 86_400_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_PHASE_COUNT: u32 = 20;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns a cluster whose empty bucket has a replication that has caught up.
@@ -165,22 +169,105 @@ fn a_deletion_that_is_lost_during_its_keys_transfer_is_replicated() -> anyhow::R
 #[test]
 fn a_scan_replaces_a_copy_from_before_the_clocks_were_set_back() -> anyhow::Result<()> {
     let mut world = start_cluster(1)?;
-    write_key(&mut world, "key", VersionedAction::Put("old".into()))?;
+    // One key for each phase of the feed's poll, which may read a change before it is discarded.
+    let keys = Vec::from_iter((0..POLL_PHASE_COUNT).map(|number| format!("key/{number}")));
+    for key in &keys {
+        write_key(&mut world, key, VersionedAction::Put("old".into()))?;
+    }
     world.run_for(CATCH_UP_DURATION)?;
     for host in &world.hosts {
         host.system.unix_time_ms.fetch_sub(CLOCK_STEP_MS, Ordering::Relaxed);
     }
-    world.run_for(CATCH_UP_DURATION)?;
-    // The gap leaves both changes to the scan.
-    write_key(&mut world, "key", VersionedAction::Delete { version_id: None })?;
-    write_key(&mut world, "key", VersionedAction::Put("new".into()))?;
-    run_action(&mut world, ShardId(0), Action::Trim { retention_ms: 0 })?;
-    world.run_for(CATCH_UP_DURATION)?;
-    world.call_gateway(Gateway::check_subscriptions)?;
-    let targets = world.targets.state.lock();
-    let contents = Vec::from_iter(targets.replica_states["key"].iter().map(|state| state.content));
-    ensure!(matches!(contents[..], [State::Present(_), State::Present(_)]), "{contents:?}");
+    let mut scanned_count = 0;
+    for key in &keys {
+        world.run_for(CATCH_UP_DURATION + POLL_INTERVAL / POLL_PHASE_COUNT)?;
+        // The gap leaves both changes to the scan.
+        write_key(&mut world, key, VersionedAction::Delete { version_id: None })?;
+        write_key(&mut world, key, VersionedAction::Put("new".into()))?;
+        run_action(&mut world, ShardId(0), Action::Trim { retention_ms: 0 })?;
+        world.run_for(CATCH_UP_DURATION)?;
+        world.call_gateway(Gateway::check_subscriptions)?;
+        let targets = world.targets.state.lock();
+        let contents =
+            Vec::from_iter(targets.replica_states[key].iter().map(|state| state.content));
+        println!("{key} {contents:?}");
+        match contents[..] {
+            [State::Present(old), State::Present(new)] if old != new => scanned_count += 1,
+            [State::Present(old), State::Absent, State::Present(new)] if old != new => {}
+            _ => bail!("{key}: {contents:?}"),
+        }
+    }
+    ensure!(scanned_count > 0, "every deletion was replicated");
     Ok(())
+}
+
+#[test]
+fn a_scan_keeps_the_copies_of_objects_that_format_4_removed_without_a_record() -> anyhow::Result<()>
+{
+    for is_other_store in [false, true] {
+        let mut world = start_cluster_with_target(2, is_other_store)?;
+        world.call_gateway(|gateway| {
+            gateway.set_versioning(FEED_BUCKET, FEED_BUCKET_ID, Versioning::Enabled)
+        })?;
+        for key in ["older version", "deleted later"] {
+            write_key(&mut world, key, VersionedAction::Put("old".into()))?;
+        }
+        world.run_for(CATCH_UP_DURATION)?;
+        let expected_objects = {
+            let objects = &mut world.targets.state.lock().objects;
+            let mut lost_copy = objects["older version"].clone();
+            (lost_copy.etag, lost_copy.plain_etag) = ("lost".into(), Some("lost".into()));
+            lost_copy.origin.iter_mut().for_each(|origin| origin.modified_unix_ms += 1);
+            let copies =
+                ["older version", "removed"].map(|key| (key.to_owned(), lost_copy.clone()));
+            objects.extend(copies.clone());
+            copies
+        };
+        let consumer_id = install_format_4_checkpoint(&mut world)?;
+        // The first one starts before the target's first listing has ended.
+        for _ in 0..2 {
+            for shard_id in [ShardId(0), ShardId(1)] {
+                let requests = vec![ConsumerRequest::Resynchronize { prunes: false }];
+                run_action(&mut world, shard_id, Action::AppendRequests { consumer_id, requests })?;
+            }
+            world.run_for(CATCH_UP_DURATION)?;
+            world.call_gateway(Gateway::check_subscriptions)?;
+            let objects = &world.targets.state.lock().objects;
+            for (key, expected) in &expected_objects {
+                ensure!(objects.get(key) == Some(expected), "key={key:?} has lost its last copy");
+            }
+        }
+
+        // A scan still repairs the changes that are lost after that listing.
+        write_key(&mut world, "deleted later", VersionedAction::Delete { version_id: None })?;
+        write_key(&mut world, "older version", VersionedAction::Put("new".into()))?;
+        for shard_id in [ShardId(0), ShardId(1)] {
+            run_action(&mut world, shard_id, Action::Trim { retention_ms: 0 })?;
+        }
+        world.run_for(CATCH_UP_DURATION)?;
+        let objects = &world.targets.state.lock().objects;
+        ensure!(objects["older version"].etag != "lost", "a later write was not replicated");
+        ensure!(is_other_store || !objects.contains_key("deleted later"), "a stale copy remains");
+    }
+    Ok(())
+}
+
+/// Gives the replication the idle state of format 4 in shard 0, and returns its ID.
+fn install_format_4_checkpoint(world: &mut World) -> anyhow::Result<ConsumerId> {
+    let (consumer_id, saved) = world.call_gateway(|gateway| async move {
+        let settings = gateway.create_subscriptions().fetch_settings().await?;
+        let subscription = settings.subscriptions.iter().find(|x| x.target_name == "site");
+        let consumer_id = subscription.context("the bucket is not replicated")?.id;
+        let query = GetCheckpoint { bucket_id: FEED_BUCKET_ID, consumer_id };
+        let saved = gateway.objects.index().query(ShardId(0), query, create_deadline()).await?;
+        Ok((consumer_id, saved.context("the shard has no consumer")?))
+    })?;
+    let expected_token = saved.checkpoint.token;
+    let state = [&b"\xff\xff\x04"[..], &[0; 7]].concat();
+    let checkpoint = Checkpoint { token: !expected_token, state, ..saved.checkpoint };
+    let cursor = Cursor { consumer_id, position: saved.position };
+    run_action(world, ShardId(0), Action::SaveCheckpoint { cursor, expected_token, checkpoint })?;
+    Ok(consumer_id)
 }
 
 #[test]

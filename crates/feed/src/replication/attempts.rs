@@ -65,7 +65,7 @@ impl Replicator {
                 is_retry: task.failure.is_some() || task.has_dead_letter,
                 late_writes,
                 signal: self.consumer.clone_signal(),
-                intent_sender: self.intent_sender.clone(),
+                intent_sender: Some(self.intent_sender.clone()),
             };
             task.phase = Phase::Running;
             let replication = self.replication.clone();
@@ -94,11 +94,8 @@ impl Replicator {
             // A dead letter of the key stays, because its own cause may still ask for a write.
             AttemptResult::Done | AttemptResult::Ignored => self.close_task(key, task, successor),
             AttemptResult::Skipped(reason) => {
-                get_event_counter("replication_skipped").inc();
                 warn_rate_limited!(key, reason, "an object is not replicated");
-                self.consumer.report.skipped_count += 1;
-                self.consumer.report.last_skip_unix_ms = Some(self.get_unix_time_ms());
-                self.consumer.report.last_skip_reason = Some(reason);
+                self.count_skip(reason);
                 match task.has_dead_letter || task.cause.has_change() {
                     true => self.complete_task(key, task, successor),
                     false => self.close_task(key, task, successor),
@@ -117,7 +114,14 @@ impl Replicator {
         }
     }
 
-    fn add_recheck(&mut self, key: &str, write: Option<SentWrite>) {
+    pub(super) fn count_skip(&mut self, reason: String) {
+        get_event_counter("replication_skipped").inc();
+        self.consumer.report.skipped_count += 1;
+        self.consumer.report.last_skip_unix_ms = Some(self.get_unix_time_ms());
+        self.consumer.report.last_skip_reason = Some(reason);
+    }
+
+    pub(super) fn add_recheck(&mut self, key: &str, write: Option<SentWrite>) {
         let now_unix_ms = self.get_unix_time_ms();
         if !self.state.rechecks.add_key(key, write, now_unix_ms) {
             self.defer_recheck(key, Vec::from_iter(write));

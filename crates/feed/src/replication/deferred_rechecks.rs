@@ -35,7 +35,12 @@ struct DeferredRecheck {
 
 /// Returns the key of a row of the queue.
 pub fn decode_deferred_key(letter: &DeadLetter) -> Option<String> {
-    codec::decode(&letter.payload).ok().map(|recheck: DeferredRecheck| recheck.key)
+    decode_deferred_writes(letter).map(|(key, _)| key)
+}
+
+/// Returns the key of a row of the queue, with its late writes.
+pub fn decode_deferred_writes(letter: &DeadLetter) -> Option<(String, Vec<SentWrite>)> {
+    codec::decode(&letter.payload).ok().map(|DeferredRecheck { key, writes }| (key, writes))
 }
 
 impl Replicator {

@@ -14,6 +14,8 @@ mod attempts;
 mod cause;
 mod deferred_rechecks;
 mod erased_writes;
+mod late_writes;
+mod loss_audit;
 mod object;
 mod plan;
 mod recheck;
@@ -24,7 +26,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use groupstore_index::feed::{Action, ConsumerRequest, DeadLetterChange, Entry, EntryContent};
+use groupstore_index::feed::{
+    Action, ConsumerRequest, DeadLetterChange, Entry, EntryContent, ErasedKey,
+};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_types::ShardId;
 use tokio::sync::mpsc;
@@ -33,15 +37,17 @@ use tokio::time::{Instant, sleep};
 
 use self::cause::Cause;
 pub use self::cause::find_change_timestamp;
-pub use self::deferred_rechecks::decode_deferred_key;
+pub use self::deferred_rechecks::{decode_deferred_key, decode_deferred_writes};
+use self::loss_audit::LossAudit;
 pub use self::object::Replication;
 use self::object::{AttemptResult, WriteIntent};
 use self::recheck::DueRecheck;
+pub use self::recheck::{MAX_REQUEST_AGE_MS, SentWrite};
 pub use self::state::State;
 use self::state::{Phase, Scan, Successor, Task};
-use self::sweep::Sweep;
+use self::sweep::{Sweep, SweptPage};
 use crate::consumer::{Consumer, OwnershipLost, compute_backoff, retry_index_call, run_action};
-use crate::erasure::compute_key_digest;
+use crate::erasure::{compute_key_digest, compute_other_store_digest};
 
 const MAX_TASK_COUNT: usize = 256;
 /// Leaves the other half of the window to new changes.
@@ -56,8 +62,9 @@ struct Replicator {
     replication: Arc<Replication>,
     state: State,
     attempts: JoinSet<(String, AttemptResult)>,
-    sweeps: JoinSet<Result<Option<String>, String>>,
+    sweeps: JoinSet<Result<SweptPage, String>>,
     sweep_error: Option<String>,
+    loss_audit: LossAudit,
     /// Returns the IDs of the erased writes that it has fenced.
     fences: JoinSet<Vec<u64>>,
     /// Holds at most one intent of each running attempt.
@@ -66,13 +73,15 @@ struct Replicator {
     /// While the target fails, attempts start one at a time, and the next one at this time.
     next_probe_at: Option<Instant>,
     unsaved_rechecks: Vec<DeadLetterChange>,
+    is_other_store_recorded: bool,
 }
 
 pub async fn replicate_shard(
     consumer: Consumer,
     replication: &Arc<Replication>,
 ) -> Result<Infallible, OwnershipLost> {
-    let state = State::decode(consumer.get_saved_state());
+    let mut state = State::decode(consumer.get_saved_state());
+    state.needs_loss_audit &= consumer.shard_id == SWEEP_SHARD_ID;
     let (intent_sender, intent_receiver) = mpsc::unbounded_channel();
     let mut replicator = Replicator {
         consumer,
@@ -81,11 +90,13 @@ pub async fn replicate_shard(
         attempts: JoinSet::new(),
         sweeps: JoinSet::new(),
         sweep_error: None,
+        loss_audit: LossAudit::default(),
         fences: JoinSet::new(),
         intent_receiver,
         intent_sender,
         next_probe_at: None,
         unsaved_rechecks: Vec::new(),
+        is_other_store_recorded: false,
     };
     replicator.run_feed_action(replicator.consumer.shard_id, Action::EnableTimestamps).await;
     loop {
@@ -99,6 +110,7 @@ impl Replicator {
             let (key, result) = result.expect("a panic aborts the process");
             self.finish_attempt(key, result).await;
         }
+        self.record_other_store().await;
         self.save_deferred_rechecks().await;
         self.start_deferred_rechecks().await?;
         self.state.erased_writes.remove_expired(self.get_unix_time_ms());
@@ -108,6 +120,7 @@ impl Replicator {
         self.scan_objects().await;
         self.retry_dead_letters().await;
         self.advance_sweep();
+        self.advance_loss_audit();
         self.save_state().await?;
         self.start_attempts();
         if self.state.tasks.is_empty() && !self.consumer.report.is_scanning {
@@ -116,6 +129,18 @@ impl Replicator {
             sleep(ROUND_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// Tells erasures that the target may not list all keys, also while it is unreachable.
+    async fn record_other_store(&mut self) {
+        if self.is_other_store_recorded || !self.replication.is_other_store() {
+            return;
+        }
+        let Consumer { objects, subscription, shard_id, .. } = &self.consumer;
+        let digest = compute_other_store_digest(objects.index(), subscription);
+        let keys = vec![ErasedKey { digest, deleted_unix_ms: 0 }];
+        self.run_feed_action(*shard_id, Action::RetainErasedKeys { keys }).await;
+        self.is_other_store_recorded = true;
     }
 
     fn generate_write_id(&self) -> u64 {
@@ -268,19 +293,29 @@ impl Replicator {
     fn advance_sweep(&mut self) {
         if let Some(result) = self.sweeps.try_join_next() {
             let result = result.expect("a panic aborts the process");
-            self.sweep_error = result.map(|key| Sweep::advance(&mut self.state.sweep, key)).err();
+            self.sweep_error = result.map_or_else(Some, |page| self.finish_sweep_page(page));
         }
         if let Some(sweep) = self.state.sweep.as_ref().filter(|_| self.sweeps.is_empty()) {
             let replication = self.replication.clone();
             let sweep = sweep.clone();
+            let signal = self.consumer.clone_signal();
             let delay =
                 self.sweep_error.as_ref().map_or(Duration::ZERO, |_| compute_backoff(u32::MAX));
             self.sweeps.spawn(async move {
                 sleep(delay).await;
-                let _permit = replication.limiter.acquire_permit(!delay.is_zero()).await;
-                replication.sweep_page(&sweep).await
+                replication.sweep_page(&sweep, !delay.is_zero(), &signal).await
             });
         }
+    }
+
+    /// Returns the error of a key of `page`.
+    fn finish_sweep_page(&mut self, page: SweptPage) -> Option<String> {
+        if page.needs_repetition {
+            Sweep::repeat(&mut self.state.sweep, page.key_error.is_some());
+        }
+        Sweep::advance(&mut self.state.sweep, page.last_key);
+        page.skip_reasons.into_iter().for_each(|reason| self.count_skip(reason));
+        page.key_error
     }
 
     /// Whether no recheck can be waiting, in the window or behind a full one.
@@ -306,23 +341,29 @@ impl Replicator {
     }
 
     async fn save_state(&mut self) -> Result<(), OwnershipLost> {
-        let state = &mut self.state;
         let mut confirmations = Vec::new();
         while let Ok(WriteIntent { key, write, confirmation }) = self.intent_receiver.try_recv() {
-            state.sent_writes.insert(key, write);
+            match write {
+                SentWrite::BeforeErasure => self.add_recheck(&key, Some(write)),
+                _ => _ = self.state.sent_writes.insert(key, write),
+            }
             confirmations.push(confirmation);
         }
+        self.save_deferred_rechecks().await;
+        let state = &mut self.state;
         let report = &mut self.consumer.report;
         let tasks = || state.tasks.values();
         report.oldest_pending_unix_ms = tasks().filter_map(|task| task.pending_since_unix_ms).min();
         report.is_scanning = state.scan.is_some()
             || state.sweep.is_some()
+            || state.needs_loss_audit
             || state.erased_writes.list_unfenced_ids().next().is_some()
             || tasks().any(|task| task.pending_since_unix_ms.is_none() && !task.has_dead_letter);
         let failures = tasks().filter_map(|task| task.failure.as_ref());
         let latest_failure = failures.max_by_key(|failure| failure.retry_at);
+        let listing_error = self.sweep_error.as_ref().or(self.loss_audit.error.as_ref());
         report.error =
-            latest_failure.map(|failure| failure.description.clone()).or(self.sweep_error.clone());
+            latest_failure.map(|failure| &failure.description).or(listing_error).cloned();
         if confirmations.is_empty() && !tasks().any(|task| task.phase == Phase::Unsaved) {
             return self.consumer.save_progress(|| state.encode()).await;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use groupstore_consensus::ExecuteError;
 use groupstore_controller::MapWatch;
-use groupstore_index::feed::{GetCheckpoint, GetErasedKey, GetKeyRecord};
+use groupstore_index::feed::{GetCheckpoint, GetErasedKey, GetKeyRecord, KeyDigest};
 use groupstore_index::protocol::{ListPage, ListQuery, Query, Rejection};
 use groupstore_index::rows::{ObjectRow, VersionSummary};
 use groupstore_object_store::{ObjectStore, create_deadline};
@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use super::cause::{Cause, Trigger};
+use super::loss_audit::UNRECORDED_LOSS_REASON;
 use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, is_echo};
 use super::recheck::SentWrite;
 use crate::consumer::FeedSignal;
@@ -97,7 +98,8 @@ pub struct Attempt {
     /// The key's earlier writes that the target may have applied late.
     pub late_writes: Vec<SentWrite>,
     pub signal: watch::Receiver<FeedSignal>,
-    pub intent_sender: mpsc::UnboundedSender<WriteIntent>,
+    /// `None` for an erased key, which has no task. Such an attempt can only delete.
+    pub intent_sender: Option<mpsc::UnboundedSender<WriteIntent>>,
 }
 
 /// Asks the shard's consumer to save `write` in its checkpoint.
@@ -109,8 +111,9 @@ pub struct WriteIntent {
 
 impl Attempt {
     async fn save_intent(&self, write: SentWrite) -> TargetResult {
+        let Some(sender) = &self.intent_sender else { return Ok(()) };
         let (confirmation, receiver) = oneshot::channel();
-        _ = self.intent_sender.send(WriteIntent { key: self.key.clone(), write, confirmation });
+        _ = sender.send(WriteIntent { key: self.key.clone(), write, confirmation });
         receiver.await.map_err(|_| create_stop_error())
     }
 
@@ -126,7 +129,7 @@ fn create_stop_error() -> TargetError {
     TargetError::Unavailable("the shard's consumer has stopped".into())
 }
 
-fn convert_index_error(error: ExecuteError) -> TargetError {
+pub(super) fn convert_index_error(error: ExecuteError) -> TargetError {
     TargetError::Unavailable(format!("index: {error}"))
 }
 
@@ -148,6 +151,11 @@ impl Replication {
             return Ok(site_id);
         }
         self.refresh_target_site_id().await
+    }
+
+    /// Whether the target's latest answer has shown that it is no groupstore.
+    pub(super) fn is_other_store(&self) -> bool {
+        *self.target_site_id.lock() == Some(None)
     }
 
     async fn refresh_target_site_id(&self) -> TargetResult<Option<u64>> {
@@ -235,18 +243,33 @@ impl Replication {
         Ok(())
     }
 
-    /// Returns the pending deletion of `remote` that an erasure has removed from the feed.
+    /// Returns the time that the shard of `object` stores under `digest`.
+    pub(super) async fn find_record(
+        &self,
+        object: &ObjectKey,
+        digest: KeyDigest,
+    ) -> TargetResult<Option<u64>> {
+        let index = self.objects.index();
+        let query = GetErasedKey { bucket_id: object.bucket_id, digest };
+        let result = index.query(index.find_shard(object), query, create_deadline()).await;
+        result.map_err(convert_index_error)
+    }
+
+    /// Returns `None` unless an erasure has removed the key from the replication. The time is that of
+    /// its pending deletion, or 0 if only late writes were pending.
+    pub(super) async fn find_erasure(&self, object: &ObjectKey) -> TargetResult<Option<u64>> {
+        let digest = compute_key_digest(self.objects.index(), object.bucket_id, &object.key);
+        self.find_record(object, digest).await
+    }
+
+    /// Returns the pending deletion that an erasure has removed from the feed, unless it was before
+    /// `min_unix_ms`.
     async fn find_erased_deletion(
         &self,
         object: &ObjectKey,
-        remote: &RemoteObject,
+        min_unix_ms: u64,
     ) -> TargetResult<Option<Cause>> {
-        let index = self.objects.index();
-        let ObjectKey { bucket_id, ref key } = *object;
-        let query = GetErasedKey { bucket_id, digest: compute_key_digest(index, bucket_id, key) };
-        let result = index.query(index.find_shard(object), query, create_deadline()).await;
-        let written_unix_ms = remote.origin.map_or(remote.modified_unix_ms, |x| x.modified_unix_ms);
-        let unix_ms = result.map_err(convert_index_error)?.filter(|&x| written_unix_ms <= x);
+        let unix_ms = self.find_erasure(object).await?.filter(|&x| min_unix_ms <= x);
         Ok(unix_ms
             .map(|unix_ms| Cause { deleted_unix_ms: unix_ms, ..Cause::from_request(unix_ms) }))
     }
@@ -285,32 +308,6 @@ impl Replication {
         Ok(digests.any(|digest| remote.has_plain_etag(digest.etag)))
     }
 
-    /// Whether `remote` is the effect of one of the attempt's late writes, which `row` has replaced.
-    async fn has_late_write(
-        &self,
-        attempt: &Attempt,
-        row: Option<&ObjectRow>,
-        remote: Option<&RemoteObject>,
-    ) -> TargetResult<bool> {
-        let current_write = row.map(|row| SentWrite::from_object(&row.value));
-        for &write in &attempt.late_writes {
-            let is_applied = match (write, remote) {
-                _ if Some(write) == current_write => false,
-                (SentWrite::Deletion, None) => true,
-                (SentWrite::Object { etag, .. }, Some(remote)) => remote.has_plain_etag(etag),
-                (SentWrite::Tags { .. }, Some(remote)) => {
-                    row.is_some_and(|row| remote.matches_value(&row.value))
-                        && SentWrite::from_tags(&self.site.get_tags(&attempt.key).await?) == write
-                }
-                _ => false,
-            };
-            if is_applied {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     async fn synchronize_key(
         &self,
         attempt: &Attempt,
@@ -341,18 +338,44 @@ impl Replication {
             }
             result => result?,
         };
+        if attempt.intent_sender.is_none() && (row.is_some() || remote.object.is_none()) {
+            return Ok(AttemptResult::Ignored);
+        }
+        // A write from before the key's erasure, or a sweep's deletion, may still replace this state.
+        if target_site_id.is_none()
+            && row.is_some()
+            && cause.trigger != Trigger::Recheck
+            && self.find_erasure(&object).await?.is_some()
+        {
+            attempt.save_intent(SentWrite::BeforeErasure).await?;
+        }
+        // The target's write may have arrived after a later erasure here, whose task is gone.
+        if let Some(origin) = row.map(|row| row.get_origins().content)
+            && Some(origin.site_id) == target_site_id
+            && let Some(deletion) = self
+                .find_erased_deletion(&object, origin.modified_unix_ms.saturating_add(1))
+                .await?
+        {
+            cause = cause.merge(deletion);
+        }
+        let mut late_writes = &attempt.late_writes[..];
         if let Some(remote) = &mut remote.object {
+            if row.is_none() && cause.trigger == Trigger::Scan {
+                let unix_ms = remote.origin.map_or(remote.modified_unix_ms, |x| x.modified_unix_ms);
+                cause = self.find_erased_deletion(&object, unix_ms).await?.unwrap_or(cause);
+            }
+            if target_site_id.is_some() || row.is_none() && cause.has_change() {
+                // A late write would not change the plan.
+                late_writes = &[];
+            }
             if row.is_some_and(|row| row.value.digest.size == remote.size)
-                || !attempt.late_writes.is_empty()
+                || !late_writes.is_empty()
             {
                 remote.resolve_plain_etag(&*self.site, key).await?;
             }
-            if row.is_none() && cause.trigger == Trigger::Scan {
-                cause = self.find_erased_deletion(&object, remote).await?.unwrap_or(cause);
-            }
         }
         let origin = remote.object.as_ref().and_then(|remote| remote.origin);
-        if self.has_late_write(attempt, row, remote.object.as_ref()).await? {
+        if self.has_late_write(&object, late_writes, row, remote.object.as_ref()).await? {
             cause = cause.merge(Cause::CHANGE);
         } else if cause.trigger == Trigger::Recheck
             && origin.is_none_or(|origin| origin.site_id != self.subscription.site_id)
@@ -379,6 +402,8 @@ impl Replication {
     ) -> TargetResult<AttemptResult> {
         let target_site_id = state.target_site_id;
         let remote = state.remote.object.as_ref();
+        let marker = (state.local.row.as_ref().filter(|_| target_site_id.is_none()))
+            .and_then(|row| self.select_marker(&attempt.key, &row.value));
         let create_write = |Timestamps { content_unix_ms, tags_unix_ms }| RemoteWrite {
             key: attempt.key.clone(),
             write_id: attempt.write_id,
@@ -391,6 +416,7 @@ impl Replication {
                 modified_unix_ms: content_unix_ms,
             },
             tags_unix_ms,
+            marker,
         };
         let begin_write = |write| async move {
             if target_site_id.is_none() {
@@ -407,6 +433,12 @@ impl Replication {
         {
             return Ok(AttemptResult::Skipped(KEPT_VERSION_REASON.into()));
         }
+        if let (Plan::Delete { .. } | Plan::PutObject(_), Some(remote)) = (&plan, remote)
+            && !state.cause.has_change()
+            && self.has_unrecorded_loss(&object, state.local.row.as_ref(), remote).await?
+        {
+            return Ok(AttemptResult::Skipped(UNRECORDED_LOSS_REASON.into()));
+        }
         match plan {
             Plan::PutObject(_) if self.is_seeded_copy(state).await? => {
                 return Ok(AttemptResult::Skipped(SEEDED_COPY_REASON.into()));
@@ -418,7 +450,7 @@ impl Replication {
             Plan::PutObject(timestamps) | Plan::ReplaceStoredVersion(timestamps) => {
                 let objects = self.objects.clone();
                 let source = SourceObject { objects, object, value: get_value().clone() };
-                begin_write(SentWrite::from_object(&source.value)).await?;
+                begin_write(SentWrite::from_object(&source.value, marker.is_some())).await?;
                 let permit = self.limiter.acquire_transfer_permit(source.value.digest.size).await;
                 self.check_hold()?;
                 let result = self.site.put_object(&create_write(timestamps), &source).await;

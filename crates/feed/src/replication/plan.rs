@@ -16,7 +16,7 @@ use super::cause::Cause;
 use crate::{RemoteKey, RemoteObject, ReplicationRule, Subscription};
 
 /// S3 refuses a request whose time differs by more.
-const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
+pub const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
 const CUSTOMER_KEY_REASON: &str = "it is encrypted with a customer's key (SSE-C)";
 const UNREPLICABLE_REASON: &str =
     "the target's object cannot be replicated, because of SSE-C or its metadata";

@@ -10,6 +10,8 @@ use groupstore_types::codec;
 use groupstore_types::object::{ETag, Tags};
 use serde::{Deserialize, Serialize};
 
+use crate::{list_replicated_headers, rewrite_headers};
+
 const MIN_INTERVAL_MS: u64 = 2000;
 /// Exceeds the 15 minutes for which S3 accepts a signed request.
 pub const MAX_REQUEST_AGE_MS: u64 = 20 * 60_000;
@@ -24,16 +26,45 @@ const MAX_WRITE_COUNT: usize = 16;
 /// A write that was sent to a site without fences, in a form by which its effect is recognized.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SentWrite {
-    Object { etag: ETag, attributes_digest: u64 },
-    Tags { digest: u64 },
+    /// Is no longer created, but stored checkpoints have it. Only its ETag is recognized.
+    Object {
+        etag: ETag,
+        attributes_digest: u64,
+    },
+    Tags {
+        digest: u64,
+    },
     Deletion,
+    /// A new object. `is_marked` says whether it had a [`crate::MARKER_HEADER`].
+    Copy {
+        etag_digest: u64,
+        attributes_digest: u64,
+        is_marked: bool,
+    },
+    /// Any deletion, or any write that an erasure of the key has recorded.
+    BeforeErasure,
 }
 
 impl SentWrite {
-    pub fn from_object(value: &ObjectValue) -> Self {
-        let attributes_digest =
-            compute_digest(&(&value.attributes.headers, &value.attributes.tags));
-        Self::Object { etag: value.digest.etag, attributes_digest }
+    pub fn from_object(value: &ObjectValue, is_marked: bool) -> Self {
+        let headers = list_replicated_headers(value);
+        Self::from_attributes(
+            &value.digest.etag.to_string(),
+            headers,
+            &value.attributes.tags,
+            is_marked,
+        )
+    }
+
+    /// `headers` are in the form of [`crate::normalize_headers`].
+    pub fn from_attributes(
+        etag: &str,
+        headers: Vec<(String, Vec<u8>)>,
+        tags: &Tags,
+        is_marked: bool,
+    ) -> Self {
+        let attributes_digest = compute_digest(&(rewrite_headers(headers), tags));
+        Self::Copy { etag_digest: compute_digest(&etag), attributes_digest, is_marked }
     }
 
     pub fn from_tags(tags: &Tags) -> Self {
@@ -41,7 +72,7 @@ impl SentWrite {
     }
 }
 
-fn compute_digest(value: &impl Serialize) -> u64 {
+pub(super) fn compute_digest(value: &impl Serialize) -> u64 {
     twox_hash::XxHash3_64::oneshot(&codec::encode(value))
 }
 

@@ -14,7 +14,9 @@ use super::recheck::{MAX_REQUEST_AGE_MS, Rechecks, SentWrite};
 use super::sweep::Sweep;
 
 /// Format 3 starts with its number of tasks, a varint that is never this large.
-const ENCODING_PREFIX: &[u8] = b"\xff\xff\x05";
+const ENCODING_PREFIX: &[u8] = b"\xff\xff\x06";
+/// Precedes the same fields while [`State::needs_loss_audit`] is set.
+const UNAUDITED_PREFIX: &[u8] = b"\xff\xff\x05";
 const FORMAT_4_PREFIX: &[u8] = b"\xff\xff\x04";
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +29,10 @@ pub struct State {
     pub sent_writes: BTreeMap<String, SentWrite>,
     pub deferred: DeferredRechecks,
     pub erased_writes: ErasedWrites,
+    /// Whether the replication ran under a release that did not record the loss of an object, and
+    /// has not searched its target for the copies of such objects yet.
+    #[serde(skip)]
+    pub needs_loss_audit: bool,
 }
 
 /// A pass over the shard's existing objects.
@@ -114,6 +120,8 @@ impl State {
     pub fn decode(bytes: &[u8]) -> Self {
         let state = if let Some(bytes) = bytes.strip_prefix(ENCODING_PREFIX) {
             codec::decode(bytes)
+        } else if let Some(bytes) = bytes.strip_prefix(UNAUDITED_PREFIX) {
+            codec::decode(bytes).map(|state| Self { needs_loss_audit: true, ..state })
         } else if let Some(bytes) = bytes.strip_prefix(FORMAT_4_PREFIX) {
             codec::decode(bytes).map(Format4State::upgrade)
         } else {
@@ -127,17 +135,28 @@ impl State {
             sent_writes: BTreeMap::new(),
             deferred: DeferredRechecks::default(),
             erased_writes: ErasedWrites::default(),
+            needs_loss_audit: false,
         })
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_after(ENCODING_PREFIX.to_vec(), self)
+        let prefix = if self.needs_loss_audit { UNAUDITED_PREFIX } else { ENCODING_PREFIX };
+        codec::encode_after(prefix.to_vec(), self)
     }
 
     /// Every key whose name the state holds.
     pub fn list_keys(&self) -> BTreeSet<String> {
         // The pattern has no `..`, so a new field does not compile until it is used here.
-        let Self { tasks, scan, sweep, rechecks, sent_writes, deferred, erased_writes: _ } = self;
+        let Self {
+            tasks,
+            scan,
+            sweep,
+            rechecks,
+            sent_writes,
+            deferred,
+            erased_writes: _,
+            needs_loss_audit: _,
+        } = self;
         let keys = tasks.keys().chain(sent_writes.keys()).chain(rechecks.list_keys());
         let keys = keys.chain(deferred.due_writes.keys()).cloned();
         let sweep_key = sweep.as_ref().map(|sweep| sweep.start_after.clone());
@@ -152,6 +171,14 @@ impl State {
             Some((key.clone(), unix_ms))
         });
         timestamps.collect()
+    }
+
+    /// The writes of `key` that a site without fences may still apply.
+    pub fn list_late_writes(&self, key: &str) -> Vec<SentWrite> {
+        let mut writes = self.rechecks.list_writes(key);
+        writes.extend(self.deferred.due_writes.get(key).into_iter().flatten());
+        writes.extend(self.sent_writes.get(key));
+        writes
     }
 
     /// Forgets `keys`. A scan or a sweep that has reached one of them starts again.
@@ -205,6 +232,7 @@ impl Format4State {
             sent_writes: BTreeMap::new(),
             deferred: DeferredRechecks::default(),
             erased_writes: ErasedWrites::default(),
+            needs_loss_audit: true,
         }
     }
 }

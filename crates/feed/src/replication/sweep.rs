@@ -1,4 +1,7 @@
 //! Lists the target, and has each key that is absent here checked by the consumer of its shard.
+//!
+//! Invariant: the name of a key that an erasure has removed from the replication is not stored again.
+//! So the sweep deletes such an object itself, and its position is never that key.
 
 use std::collections::BTreeMap;
 
@@ -7,12 +10,16 @@ use groupstore_index::feed::{Action, ConsumerRequest};
 use groupstore_object_store::create_deadline;
 use groupstore_types::ObjectKey;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::Replication;
-use crate::TargetError;
-use crate::consumer::run_action;
+use super::cause::Cause;
+use super::object::{Attempt, AttemptResult, FailureScope};
+use super::recheck::SentWrite;
+use crate::consumer::{FeedSignal, run_action};
+use crate::{RemotePage, TargetResult};
 
-const MAX_CONCURRENT_LOOKUPS: usize = 64;
+pub const MAX_CONCURRENT_LOOKUPS: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sweep {
@@ -23,7 +30,31 @@ pub struct Sweep {
     successor: Option<Box<Sweep>>,
 }
 
+#[derive(Default)]
+pub struct SweptPage {
+    /// `None` after the last page.
+    pub last_key: Option<String>,
+    pub skip_reasons: Vec<String>,
+    /// Why an erased key could not be deleted.
+    pub key_error: Option<String>,
+    /// Whether another sweep may find an erased key.
+    pub needs_repetition: bool,
+}
+
+#[derive(PartialEq, Eq)]
+enum LocalState {
+    Present,
+    Absent,
+    Erased,
+}
+
 impl Sweep {
+    /// Requests another sweep, which prunes only if this one does and `has_failed`.
+    pub fn repeat(sweep: &mut Option<Self>, has_failed: bool) {
+        let prunes = has_failed && sweep.as_ref().is_some_and(|sweep| sweep.prunes);
+        Self::request(sweep, prunes);
+    }
+
     pub fn request(sweep: &mut Option<Self>, prunes: bool) {
         let new_sweep = Self { start_after: String::new(), prunes, successor: None };
         match sweep {
@@ -42,23 +73,71 @@ impl Sweep {
 }
 
 impl Replication {
-    /// Returns the page's last key if more follow, or the description of a failure.
-    pub(super) async fn sweep_page(&self, sweep: &Sweep) -> Result<Option<String>, String> {
-        let page =
-            self.site.list_objects(&sweep.start_after).await.map_err(|error| error.to_string())?;
-        let last_key = page.items.last().filter(|_| page.is_truncated).map(|item| item.key.clone());
+    pub(super) async fn list_target(
+        &self,
+        start_after: &str,
+        is_retry: bool,
+    ) -> TargetResult<RemotePage> {
+        let _permit = self.limiter.acquire_permit(is_retry).await;
+        self.site.list_objects(start_after).await
+    }
+
+    /// Continues with further pages while they have only erased keys. The error describes a failure
+    /// that is no single key's.
+    pub(super) async fn sweep_page(
+        &self,
+        sweep: &Sweep,
+        is_retry: bool,
+        signal: &watch::Receiver<FeedSignal>,
+    ) -> Result<SweptPage, String> {
+        let mut swept = SweptPage::default();
+        let mut start_after = sweep.start_after.clone();
+        loop {
+            let page = self.list_target(&start_after, is_retry).await.map_err(|x| x.to_string())?;
+            let lookups = stream::iter(page.items).map(|item| self.find_local_state(item.key));
+            let keys: Vec<_> = (lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await)
+                .map_err(|error| error.to_string())?;
+            let select_objects = |expected| {
+                Vec::from_iter(keys.iter().filter(|(_, x)| *x == expected).map(|(x, _)| x.clone()))
+            };
+            self.request_checks(select_objects(LocalState::Absent), sweep.prunes).await?;
+            self.delete_erased_keys(
+                select_objects(LocalState::Erased),
+                sweep.prunes,
+                signal,
+                &mut swept,
+            )
+            .await?;
+            let Some((last, _)) = keys.last().filter(|_| page.is_truncated) else {
+                return Ok(swept);
+            };
+            if let Some((object, _)) = keys.iter().rfind(|(_, state)| *state != LocalState::Erased)
+            {
+                return Ok(SweptPage { last_key: Some(object.key.clone()), ..swept });
+            }
+            start_after = last.key.clone();
+        }
+    }
+
+    async fn find_local_state(&self, key: String) -> TargetResult<(ObjectKey, LocalState)> {
+        let object = ObjectKey { bucket_id: self.subscription.bucket_id, key };
+        let state = if self.find_row(&object).await?.is_some() {
+            LocalState::Present
+        } else if self.find_erasure(&object).await?.is_some() {
+            LocalState::Erased
+        } else {
+            LocalState::Absent
+        };
+        Ok((object, state))
+    }
+
+    async fn request_checks(&self, objects: Vec<ObjectKey>, prunes: bool) -> Result<(), String> {
         let index = self.objects.index();
         let bucket_id = self.subscription.bucket_id;
-        let lookups = stream::iter(page.items).map(|item| async move {
-            let object = ObjectKey { bucket_id, key: item.key };
-            Ok::<_, TargetError>(self.find_row(&object).await?.is_none().then_some(object))
-        });
-        let absent_objects: Vec<_> = (lookups.buffered(MAX_CONCURRENT_LOOKUPS).try_collect().await)
-            .map_err(|error| error.to_string())?;
         let mut shard_requests = BTreeMap::<_, Vec<_>>::new();
-        for object in absent_objects.into_iter().flatten() {
+        for object in objects {
             let requests = shard_requests.entry(index.find_shard(&object)).or_default();
-            requests.push(match sweep.prunes {
+            requests.push(match prunes {
                 true => ConsumerRequest::ForceKey(object.key),
                 false => ConsumerRequest::CheckKey(object.key),
             });
@@ -69,6 +148,50 @@ impl Replication {
             // A rejection means that the subscription is being removed.
             _ = result.map_err(|error| format!("index: {error}"))?;
         }
-        Ok(last_key)
+        Ok(())
+    }
+
+    /// These deletions need no fence. At a groupstore the timestamps of a later write refuse them, and
+    /// elsewhere such a write is rechecked for [`SentWrite::BeforeErasure`].
+    async fn delete_erased_keys(
+        &self,
+        objects: Vec<ObjectKey>,
+        prunes: bool,
+        signal: &watch::Receiver<FeedSignal>,
+        swept: &mut SweptPage,
+    ) -> Result<(), String> {
+        let environment = self.objects.environment();
+        let now_unix_ms = environment.system.get_unix_time_ms();
+        let attempts = stream::iter(objects).map(|object| async move {
+            let attempt = Attempt {
+                key: object.key,
+                write_id: u64::from_le_bytes(environment.generate_bytes()),
+                cause: if prunes { Cause::from_request(now_unix_ms) } else { Cause::SCAN },
+                is_fence: false,
+                is_retry: false,
+                late_writes: vec![SentWrite::BeforeErasure],
+                signal: signal.clone(),
+                intent_sender: None,
+            };
+            self.run_attempt(&attempt).await
+        });
+        let mut results = attempts.buffered(MAX_CONCURRENT_LOOKUPS);
+        while let Some(result) = results.next().await {
+            match result {
+                AttemptResult::Failed(failure) if failure.scope == FailureScope::AllKeys => {
+                    return Err(failure.description);
+                }
+                AttemptResult::Failed(failure) => {
+                    swept.key_error =
+                        Some(format!("cannot delete an erased key: {}", failure.description));
+                    swept.needs_repetition = true;
+                }
+                AttemptResult::Skipped(reason) => swept.skip_reasons.push(reason),
+                // MinIO lists `a/b` only after `a` is deleted.
+                AttemptResult::Done => swept.needs_repetition |= self.is_other_store(),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 }

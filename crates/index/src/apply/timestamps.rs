@@ -7,7 +7,7 @@ use groupstore_types::{BucketId, ObjectKey};
 
 use super::versions::OpenKey;
 use super::{Applier, ApplyResult};
-use crate::feed::{encode_floor_key, encode_loss_key};
+use crate::feed::{are_records_needed, encode_floor_key, encode_loss_key, encode_record_range};
 use crate::protocol::Rejection;
 use crate::rows::ObjectRow;
 
@@ -108,10 +108,10 @@ impl Applier<'_, '_> {
     }
 
     pub(super) fn remove_timestamp_rows(&mut self, bucket_id: BucketId) -> io::Result<()> {
-        if self.find_timestamp_floor(bucket_id)?.is_some() {
-            let start = encode_floor_key(bucket_id);
-            let end = [&start[..], &[u8::MAX]].concat();
-            self.transaction.delete_range(start..end);
+        if self.find_timestamp_floor(bucket_id)?.is_some()
+            && !are_records_needed(self.transaction, bucket_id)?
+        {
+            self.transaction.delete_range(encode_record_range(bucket_id));
         }
         Ok(())
     }

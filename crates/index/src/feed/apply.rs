@@ -6,16 +6,19 @@ use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{LogTime, Transaction};
 use groupstore_types::{BucketId, codec};
 
-use super::erasure::is_key_erased;
+use super::erasure::{encode_record_range, encode_retention_key, is_key_erased};
 use super::{
     Action, BodySummary, Checkpoint, Command, ConsumerId, ConsumerRequest, Cursor,
-    DeadLetterChange, DeadLetterId, DeadLetterQueue, Entry, EntryContent, FeedState, ObjectChange,
-    SEQUENCE_COUNTER_BITS, Sequence, WatchLease, encode_checkpoint_key, encode_entry_key,
-    encode_entry_successor, encode_floor_key, encode_leases_key, encode_state_key,
+    DeadLetterChange, DeadLetterId, DeadLetterQueue, Entry, EntryContent, ErasedKey, FeedState,
+    ObjectChange, SEQUENCE_COUNTER_BITS, Sequence, WatchLease, encode_checkpoint_key,
+    encode_entry_key, encode_entry_successor, encode_floor_key, encode_leases_key,
+    encode_state_key,
 };
 use crate::apply::ApplyResult;
 use crate::change::Change;
+use crate::keys::encode_deletion_key;
 use crate::protocol::{Receipt, Rejection};
+use crate::rows::BucketState;
 
 const MAX_ENTRIES_PER_TRIM: usize = 1024;
 
@@ -86,10 +89,11 @@ impl FeedWriter {
                 let queue = feed.get_queue(consumer_id).get_deferred_queue();
                 queue.apply_changes(feed.transaction, changes)?;
             }
-            Action::RecordErasedKeys { keys } => {
-                for key in keys {
-                    key.store(feed.transaction, feed.bucket_id)?;
-                }
+            Action::RecordErasedKeys { keys } => feed.store_erased_keys(keys)?,
+            Action::RetainErasedKeys { keys } => {
+                feed.store_erased_keys(keys)?;
+                feed.transaction.put(encode_retention_key(feed.bucket_id), &());
+                feed.remove_unused_records()?;
             }
             Action::EraseEntries { sequences } => feed.erase_entries(&sequences)?,
             Action::EraseDeadLetters { consumer_id, ids } => {
@@ -168,6 +172,22 @@ impl<'a, 'store> Feed<'a, 'store> {
             let queue = self.get_queue(cursor.consumer_id);
             queue.remove_all(self.transaction)?;
             queue.get_deferred_queue().remove_all(self.transaction)?;
+        }
+        self.remove_unused_records()
+    }
+
+    fn store_erased_keys(&mut self, keys: Vec<ErasedKey>) -> io::Result<()> {
+        keys.into_iter().try_for_each(|key| key.store(self.transaction, self.bucket_id))
+    }
+
+    /// Removes what a deleted bucket has kept for its consumers, once it has none.
+    fn remove_unused_records(&mut self) -> io::Result<()> {
+        if self.state.cursors.is_empty()
+            && self.transaction.get::<()>(&encode_retention_key(self.bucket_id))?.is_some()
+            && self.transaction.get(&encode_deletion_key(self.bucket_id))?
+                == Some(BucketState::Deleted)
+        {
+            self.transaction.delete_range(encode_record_range(self.bucket_id));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use groupstore_consensus::store::ScanStep;
 use groupstore_consensus::{Reader, Transaction};
@@ -9,7 +10,8 @@ use groupstore_types::{BucketId, ObjectKey, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ConsumerRequest, Entry, EntryContent, Sequence, encode_entry_successor, encode_floor_key,
+    ConsumerRequest, Entry, EntryContent, FeedState, Sequence, encode_entry_successor,
+    encode_floor_key, encode_state_key,
 };
 use crate::erasure::PrefixSet;
 use crate::versions::RowSource;
@@ -40,7 +42,8 @@ pub struct ErasedEntries {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct KeyDigest(pub [u8; 16]);
 
-/// An erased key whose deletion may not have reached a replication's target.
+/// An erased key whose deletion may not have reached a replication's target. Replication stores its
+/// other facts about a key whose name must not be stored in the same form, under other digests.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ErasedKey {
     pub digest: KeyDigest,
@@ -72,6 +75,27 @@ impl ErasedKey {
         }
         Ok(())
     }
+}
+
+pub(super) fn encode_retention_key(bucket_id: BucketId) -> Vec<u8> {
+    [&encode_floor_key(bucket_id)[..], &[2]].concat()
+}
+
+/// The bucket's timestamp floor, losses and erased keys.
+pub(crate) fn encode_record_range(bucket_id: BucketId) -> Range<Vec<u8>> {
+    let start = encode_floor_key(bucket_id);
+    let end = [&start[..], &[u8::MAX]].concat();
+    start..end
+}
+
+/// Whether a replication may still owe its target the deletions of the bucket's erased keys.
+pub(crate) fn are_records_needed(
+    transaction: &Transaction,
+    bucket_id: BucketId,
+) -> io::Result<bool> {
+    let state: Option<FeedState> = transaction.get(&encode_state_key(bucket_id))?;
+    Ok(state.is_some_and(|state| !state.cursors.is_empty())
+        && transaction.get::<()>(&encode_retention_key(bucket_id))?.is_some())
 }
 
 /// A key that was written again is not erased: its name is stored anyway, and its consumers need it.

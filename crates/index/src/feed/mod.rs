@@ -15,6 +15,7 @@
 //! | `e`, 8, bucket ID | the timestamp floor of a replicated bucket |
 //! | `e`, 8, bucket ID, 0, hash of a key | [`KeyRecord::lost_unix_ms`] |
 //! | `e`, 8, bucket ID, 1, [`KeyDigest`] | [`ErasedKey::deleted_unix_ms`] |
+//! | `e`, 8, bucket ID, 2 | `()` if these rows outlast the bucket, see [`Action::RetainErasedKeys`] |
 //! | `e`, 9, bucket ID | the [`WatchLease`]s that [`FeedState::watch`] combines, if there are several |
 //! | `j`, bucket ID, sequence | [`Entry`] |
 
@@ -31,6 +32,7 @@ pub use dead_letters::{
     GetDeadLetter, ListDeadLetters,
 };
 pub use erasure::{ErasedEntries, ErasedKey, FindErasedEntries, GetErasedKey, KeyDigest};
+pub(crate) use erasure::{are_records_needed, encode_record_range};
 use groupstore_types::object::{ETag, ReplicaOrigin, Timestamps};
 use groupstore_types::{BucketId, VersionId};
 pub use query::{GetCheckpoint, ListFeeds, ListProgress, Query, ReadFeed, run_query};
@@ -249,7 +251,7 @@ pub enum Action {
     RenewWatch {
         retention_ms: u64,
     },
-    /// The records stay until the bucket is deleted.
+    /// `RetainErasedKeys` as older logs hold it. The records stay only until the bucket is deleted.
     RecordErasedKeys {
         keys: Vec<ErasedKey>,
     },
@@ -257,6 +259,10 @@ pub enum Action {
     ChangeDeferredWork {
         consumer_id: ConsumerId,
         changes: Vec<DeadLetterChange>,
+    },
+    /// The bucket's records stay until it is deleted and has no consumer.
+    RetainErasedKeys {
+        keys: Vec<ErasedKey>,
     },
 }
 

@@ -12,8 +12,9 @@ use futures::TryStreamExt;
 use groupstore_checker::history::State;
 use groupstore_checker::versions::{Delivery, ReplicaState, StoredVersion, VersionChange};
 use groupstore_feed::{
-    ChangeKind, Connector, Event, EventSink, RemoteItem, RemoteKey, RemoteObject, RemotePage,
-    RemoteWrite, Site, SourceObject, Target, TargetError, TargetResult, list_replicated_headers,
+    ChangeKind, Connector, Event, EventSink, RemoteItem, RemoteKey, RemoteMarker, RemoteObject,
+    RemotePage, RemoteWrite, Site, SourceObject, Target, TargetError, TargetResult,
+    list_replicated_headers,
 };
 use groupstore_types::VersionId;
 use groupstore_types::object::{ETag, Tags};
@@ -251,6 +252,7 @@ impl Site for Targets {
             origin: (!self.state.lock().is_other_store).then_some(write.origin),
             tags_origin: None,
             has_customer_key: false,
+            marker: RemoteMarker::Unknown,
         };
         self.send_write(write, Some(object), content).await
     }

@@ -24,17 +24,30 @@ impl S3Site {
         let mut hasher = Md5::new();
         let mut start = 0;
         for part_number in 1..=part_count {
-            let request = (self.client.head_object().bucket(&self.bucket_name))
-                .key(escape_key(key))
-                .if_match(&if_match)
-                .part_number(i32::from(part_number));
-            let request = request.customize().interceptor(HeaderCapture::default());
-            let output = run_request(0, request.send()).await?;
-            let end = start + require_field(output.content_length, "Content-Length")? as u64;
+            // MinIO refuses the HEAD of an empty part, and only the last one can be empty.
+            let end = match part_number == part_count {
+                true => object.size,
+                false => start + self.fetch_part_size(key, &if_match, part_number).await?,
+            };
             hasher.update(self.hash_range(key, &if_match, start..end).await?);
             start = end;
         }
         Ok(ETag { md5: hasher.finalize().into(), part_count })
+    }
+
+    async fn fetch_part_size(
+        &self,
+        key: &str,
+        if_match: &str,
+        part_number: u16,
+    ) -> TargetResult<u64> {
+        let request = (self.client.head_object().bucket(&self.bucket_name))
+            .key(escape_key(key))
+            .if_match(if_match)
+            .part_number(i32::from(part_number));
+        let request = request.customize().interceptor(HeaderCapture::default());
+        let output = run_request(0, request.send()).await?;
+        Ok(require_field(output.content_length, "Content-Length")? as u64)
     }
 
     async fn hash_range(

@@ -10,7 +10,8 @@ use aws_sdk_s3::config::{ConfigBag, Intercept, RuntimeComponents};
 use aws_sdk_s3::error::BoxError;
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
-    SourceObject, TargetError, TargetResult, list_replicated_headers, rewrite_headers,
+    MARKER_HEADER, SourceObject, TargetError, TargetResult, list_replicated_headers,
+    rewrite_headers,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use http::{HeaderMap, HeaderName, HeaderValue};
@@ -32,7 +33,7 @@ pub struct ObjectHeaders {
 impl ObjectHeaders {
     /// Before it verifies a signature, a server replaces each run of white space in a header with
     /// one space. MinIO does so beyond ASCII too.
-    pub fn new(source: &SourceObject, is_minio: bool) -> TargetResult<Self> {
+    pub fn new(source: &SourceObject, marker: Option<u64>, is_minio: bool) -> TargetResult<Self> {
         let mut stored = list_replicated_headers(&source.value);
         if is_minio {
             stored = rewrite_headers(stored);
@@ -43,6 +44,7 @@ impl ObjectHeaders {
         });
         let tagging = Vec::from_iter(tags).join("&");
         stored.extend((!tagging.is_empty()).then(|| ("x-amz-tagging".into(), tagging.into())));
+        stored.extend(marker.map(|x| (MARKER_HEADER.into(), format!("{x:016x}").into())));
         let mut headers = Self { signed: Vec::new(), sent: HeaderMap::new() };
         for (name, value) in stored {
             let create_error =

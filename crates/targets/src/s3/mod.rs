@@ -23,10 +23,10 @@ use aws_sdk_s3::primitives::DateTime;
 use aws_sdk_s3::types::{EncodingType, ServerSideEncryption, Tag, Tagging};
 use aws_smithy_runtime_api::http::Headers;
 use groupstore_feed::{
-    CUSTOMER_KEY_STATE, LOST_STATE, ORIGIN_HEADER, REPLICATION_START_HEADER, RemoteItem, RemoteKey,
-    RemoteObject, RemotePage, RemoteWrite, SHARD_COUNT_HEADER, STATE_HEADER, Site, SourceObject,
-    TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target, TargetError, TargetResult, format_origin,
-    format_timestamps, normalize_headers, parse_origin,
+    CUSTOMER_KEY_STATE, LOST_STATE, MARKER_HEADER, ORIGIN_HEADER, REPLICATION_START_HEADER,
+    RemoteItem, RemoteKey, RemoteMarker, RemoteObject, RemotePage, RemoteWrite, SHARD_COUNT_HEADER,
+    STATE_HEADER, Site, SourceObject, TAGS_ORIGIN_HEADER, TIMESTAMPS_HEADER, Target, TargetError,
+    TargetResult, format_origin, format_timestamps, normalize_headers, parse_origin,
 };
 use groupstore_s3_protocol::attributes::is_stored_header;
 use groupstore_types::object::{ETag, ReplicaOrigin, Tags, Timestamps};
@@ -47,6 +47,8 @@ pub struct S3Site {
     bucket_name: String,
     /// From the latest HEAD of an object, which precedes every write.
     is_minio: AtomicBool,
+    /// Whether any object had a marker. A proxy in front of MinIO can replace the `Server` header.
+    has_returned_marker: AtomicBool,
     /// From the latest confirmed HEAD of the bucket.
     has_request_ids: AtomicBool,
 }
@@ -57,6 +59,7 @@ impl S3Site {
             client: create_client(target),
             bucket_name: bucket_name.into(),
             is_minio: AtomicBool::new(false),
+            has_returned_marker: AtomicBool::new(false),
             has_request_ids: AtomicBool::new(false),
         }
     }
@@ -83,6 +86,17 @@ impl S3Site {
             require_field(answer.request_id(), REQUEST_ID_HEADER)?;
         }
         Ok(())
+    }
+
+    fn parse_marker(&self, headers: &Headers, is_minio: bool) -> RemoteMarker {
+        match headers.get(MARKER_HEADER).and_then(|text| u64::from_str_radix(text, 16).ok()) {
+            Some(marker) => {
+                self.has_returned_marker.store(true, Relaxed);
+                RemoteMarker::Present(marker)
+            }
+            None if is_minio || self.has_returned_marker.load(Relaxed) => RemoteMarker::Absent,
+            None => RemoteMarker::Unknown,
+        }
     }
 
     /// Returns `None` unless the site is a groupstore, which answers the header with a number.
@@ -227,6 +241,7 @@ impl Site for S3Site {
             origin: find_origin(&response_headers),
             tags_origin: response_headers.get(TAGS_ORIGIN_HEADER).and_then(parse_origin),
             has_customer_key: state == Some(CUSTOMER_KEY_STATE),
+            marker: self.parse_marker(&response_headers, is_minio),
         };
         Ok(RemoteKey { object: Some(object), may_be_lost: false })
     }
@@ -325,6 +340,7 @@ impl Site for S3Site {
             expected_timestamps: None,
             origin: UNKNOWN_ORIGIN,
             tags_unix_ms: 0,
+            marker: None,
         };
         match self.delete_object(&write).await {
             Err(TargetError::Conflict) => Ok(()),

@@ -68,8 +68,12 @@ struct UploadedPart {
 }
 
 impl S3Site {
-    fn create_headers(&self, source: &SourceObject) -> TargetResult<ObjectHeaders> {
-        ObjectHeaders::new(source, self.is_minio.load(Relaxed))
+    fn create_headers(
+        &self,
+        write: &RemoteWrite,
+        source: &SourceObject,
+    ) -> TargetResult<ObjectHeaders> {
+        ObjectHeaders::new(source, write.marker, self.is_minio.load(Relaxed))
     }
 
     /// The target verifies the body against the MD5 and the checksum of the original upload.
@@ -96,7 +100,7 @@ impl S3Site {
                 ChecksumAlgorithm::Sha256 => request.checksum_sha256(value),
             };
         }
-        let request = request.customize().interceptor(self.create_headers(source)?);
+        let request = request.customize().interceptor(self.create_headers(write, source)?);
         let request = request.mutate_request(identify_write(write));
         let output = run_request(digest.size, request.send()).await?;
         check_etag(digest.etag, output.e_tag(), is_kms(output.server_side_encryption()))
@@ -112,7 +116,7 @@ impl S3Site {
         let request = request
             .key(escape_key(&write.key))
             .customize()
-            .interceptor(self.create_headers(source)?);
+            .interceptor(self.create_headers(write, source)?);
         let upload_id = require_field(run_request(0, request.send()).await?.upload_id, "UploadId")?;
         let result = self.complete_upload(write, source, part_sizes, &upload_id).await;
         if result.is_err() {
