@@ -24,6 +24,8 @@ pub struct TargetLimiter {
     permits: Arc<Semaphore>,
     /// Half as many, so that what keeps failing leaves the other half to everything else.
     retry_permits: Arc<Semaphore>,
+    /// Three quarters of those, so that no other retry waits behind a queue of dead letters.
+    letter_permits: Arc<Semaphore>,
     success_count: AtomicU64,
     small_transfers: TransferWindow,
     large_transfers: TransferWindow,
@@ -34,6 +36,7 @@ pub struct TargetPermit<'a> {
     limiter: &'a TargetLimiter,
     permit: OwnedSemaphorePermit,
     retry_permit: Option<OwnedSemaphorePermit>,
+    letter_permit: Option<OwnedSemaphorePermit>,
     acquired_at: Instant,
 }
 
@@ -55,6 +58,7 @@ impl TargetLimiter {
             permit_count,
             permits: Arc::new(Semaphore::new(permit_count)),
             retry_permits: Arc::new(Semaphore::new(permit_count / 2)),
+            letter_permits: Arc::new(Semaphore::new((permit_count * 3 / 8).max(1))),
             success_count: AtomicU64::new(0),
             small_transfers: TransferWindow::default(),
             large_transfers: TransferWindow::default(),
@@ -79,24 +83,38 @@ impl TargetLimiter {
 
     /// `is_retry` says that the caller's previous attempt failed.
     pub async fn acquire_permit(&self, is_retry: bool) -> TargetPermit<'_> {
-        let acquire = async |semaphore: &Arc<Semaphore>| {
-            semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
-        };
-        let retry_permit = if is_retry { Some(acquire(&self.retry_permits).await) } else { None };
-        let permit = acquire(&self.permits).await;
-        TargetPermit { limiter: self, permit, retry_permit, acquired_at: Instant::now() }
+        let retry_permit =
+            if is_retry { Some(acquire_owned_permit(&self.retry_permits).await) } else { None };
+        let permit = acquire_owned_permit(&self.permits).await;
+        TargetPermit {
+            limiter: self,
+            permit,
+            retry_permit,
+            letter_permit: None,
+            acquired_at: Instant::now(),
+        }
     }
+
+    /// For the retry of a single dead letter.
+    pub async fn acquire_letter_permit(&self) -> TargetPermit<'_> {
+        let letter_permit = Some(acquire_owned_permit(&self.letter_permits).await);
+        TargetPermit { letter_permit, ..self.acquire_permit(true).await }
+    }
+}
+
+async fn acquire_owned_permit(semaphore: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
 }
 
 impl TargetPermit<'_> {
     pub fn finish(self, is_success: bool) {
-        let Self { limiter, permit, retry_permit, acquired_at } = self;
+        let Self { limiter, permit, retry_permit, letter_permit, acquired_at } = self;
         if is_success {
             limiter.success_count.fetch_add(1, Relaxed);
         } else {
             tokio::spawn(async move {
                 sleep_until(acquired_at + MIN_FAILURE_DURATION).await;
-                drop((permit, retry_permit));
+                drop((permit, retry_permit, letter_permit));
             });
         }
     }

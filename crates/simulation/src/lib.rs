@@ -7,6 +7,8 @@
 //! redundancy must return. Then all hosts lose power, every key and version is read, and the whole
 //! history is checked: the clients', the webhook's and the second site's.
 
+#[cfg(test)]
+mod dead_letter_tests;
 pub mod disk;
 #[cfg(test)]
 mod drain_tests;

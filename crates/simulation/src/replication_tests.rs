@@ -42,7 +42,7 @@ const POLL_PHASE_COUNT: u32 = 20;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns a cluster whose empty bucket has a replication that has caught up.
-fn start_cluster(shard_count: u16) -> anyhow::Result<World> {
+pub fn start_cluster(shard_count: u16) -> anyhow::Result<World> {
     start_cluster_with_target(shard_count, false)
 }
 
@@ -65,7 +65,7 @@ fn start_cluster_with_target(shard_count: u16, is_other_store: bool) -> anyhow::
     Ok(world)
 }
 
-fn run_action(world: &mut World, shard_id: ShardId, action: Action) -> anyhow::Result<()> {
+pub fn run_action(world: &mut World, shard_id: ShardId, action: Action) -> anyhow::Result<()> {
     let command = Command::Feed(feed::Command { bucket_id: FEED_BUCKET_ID, action });
     world.call_gateway(|gateway| async move {
         gateway.objects.index().run_command(shard_id, &command, create_deadline()).await??;
@@ -73,7 +73,7 @@ fn run_action(world: &mut World, shard_id: ShardId, action: Action) -> anyhow::R
     })
 }
 
-fn write_key(world: &mut World, key: &str, action: VersionedAction) -> anyhow::Result<()> {
+pub fn write_key(world: &mut World, key: &str, action: VersionedAction) -> anyhow::Result<()> {
     let request_id = world.random.draw_number(0..u128::MAX);
     let request = VersionedRequest { key: key.into(), request_id, action };
     // The shard's queue is small, and a checkpoint with many tasks fills it.
@@ -190,7 +190,6 @@ fn a_scan_replaces_a_copy_from_before_the_clocks_were_set_back() -> anyhow::Resu
         let targets = world.targets.state.lock();
         let contents =
             Vec::from_iter(targets.replica_states[key].iter().map(|state| state.content));
-        println!("{key} {contents:?}");
         match contents[..] {
             [State::Present(old), State::Present(new)] if old != new => scanned_count += 1,
             [State::Present(old), State::Absent, State::Present(new)] if old != new => {}

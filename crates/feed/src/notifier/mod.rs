@@ -111,7 +111,13 @@ impl Webhook {
         rules.map(|rule| Event { rule_id: rule.id.clone(), ..event.clone() }).collect()
     }
 
-    async fn send_message(&self, message: &Message, permit: TargetPermit<'_>) -> TargetResult {
+    /// Without `delays_failure`, a failure frees `permit` at once, so the caller must bound its rate.
+    async fn send_message(
+        &self,
+        message: &Message,
+        permit: TargetPermit<'_>,
+        delays_failure: bool,
+    ) -> TargetResult {
         let Self { bucket_name, sink, .. } = self;
         let result = match message {
             Message::Changes(entries) => {
@@ -125,7 +131,9 @@ impl Webhook {
             Message::Gap => sink.deliver_gap(bucket_name).await,
             Message::Erasure => sink.deliver_erasure(bucket_name).await,
         };
-        permit.finish(result.is_ok());
+        if result.is_ok() || delays_failure {
+            permit.finish(result.is_ok());
+        }
         result.inspect_err(|_| get_event_counter("event_delivery_failed").inc())
     }
 }
@@ -214,6 +222,7 @@ pub async fn deliver_notifications(
         biased;
         result = deliver_batches => result,
         never = redelivery.run_passes() => match never {},
+        never = redelivery.run_batch_passes() => match never {},
     }
 }
 
@@ -323,7 +332,7 @@ impl<'a> Notifier<'a> {
             return Ok(());
         }
         let result = match batch.message.as_ref().zip(permit) {
-            Some((message, permit)) => self.webhook.send_message(message, permit).await,
+            Some((message, permit)) => self.webhook.send_message(message, permit, true).await,
             None => Ok(()),
         };
         match result {

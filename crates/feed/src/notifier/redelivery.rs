@@ -2,8 +2,12 @@
 //!
 //! Invariant: a dead letter is removed only after its delivery, and is sent only after the earlier
 //! ones of its key. So passes need no checkpoint, and those of two owners only repeat events.
+//!
+//! A pass sends each key's letter by itself, so that it depends on no other key. The rate of failing
+//! requests is bounded, so while a pass takes too long, all letters are also sent in batches.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +17,10 @@ use groupstore_index::feed::{
 };
 use groupstore_object_store::ObjectStore;
 use groupstore_types::{ShardId, codec};
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use super::Webhook;
+use super::{MAX_ENTRIES_PER_REQUEST, Message, Webhook};
 use crate::consumer::{Consumer, retry_index_call, run_action};
 use crate::dead_letters::{MIN_PASS_INTERVAL, find_dead_letter};
 
@@ -24,6 +28,10 @@ use crate::dead_letters::{MIN_PASS_INTERVAL, find_dead_letter};
 /// be retried within 30 s.
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(25);
 const MAX_CONCURRENT_KEYS: usize = 16;
+/// Batches start after a pass has taken this long, which leaves them 20 of the 30 s.
+const SLOW_PASS_DURATION: Duration = Duration::from_secs(10);
+const BATCH_PASS_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_CONCURRENT_BATCHES: usize = 8;
 
 #[derive(Default)]
 struct PassOutcome {
@@ -40,6 +48,8 @@ pub struct Redelivery<'a> {
     pub additions: Notify,
     /// Ends the pause between two passes.
     pub retry_requests: Notify,
+    /// Whether the latest pass has exceeded [`SLOW_PASS_DURATION`].
+    is_pass_slow: watch::Sender<bool>,
 }
 
 impl<'a> Redelivery<'a> {
@@ -55,6 +65,7 @@ impl<'a> Redelivery<'a> {
             webhook,
             additions,
             retry_requests: Notify::new(),
+            is_pass_slow: watch::Sender::new(false),
         }
     }
 
@@ -66,13 +77,80 @@ impl<'a> Redelivery<'a> {
             loop {
                 _ = timeout_at(started_at + interval, self.retry_requests.notified()).await;
                 started_at = Instant::now();
-                interval = match self.run_pass().await {
+                interval = match self.run_timed_pass().await {
                     PassOutcome { has_failure: false, .. } => break,
                     // What fails now may be an event that was not attempted before.
                     PassOutcome { has_delivery: true, .. } => MIN_PASS_INTERVAL,
                     _ => MAX_PASS_INTERVAL.min(interval * 2),
                 };
             }
+            self.is_pass_slow.send_replace(false);
+        }
+    }
+
+    async fn run_timed_pass(&self) -> PassOutcome {
+        let mut pass = pin!(self.run_pass());
+        let result = timeout(SLOW_PASS_DURATION, &mut pass).await;
+        self.is_pass_slow.send_replace(result.is_err());
+        match result {
+            Ok(outcome) => outcome,
+            Err(_) => pass.await,
+        }
+    }
+
+    pub async fn run_batch_passes(&self) -> Infallible {
+        let mut is_pass_slow = self.is_pass_slow.subscribe();
+        loop {
+            _ = is_pass_slow.wait_for(|is_slow| *is_slow).await;
+            let next_pass_at = Instant::now() + BATCH_PASS_INTERVAL;
+            let mut query = Some(ListDeadLetters::new(self.queue, MAX_ENTRIES_PER_REQUEST));
+            while query.is_some() {
+                let mut deliveries = Vec::new();
+                while deliveries.len() < MAX_CONCURRENT_BATCHES && query.is_some() {
+                    deliveries
+                        .push(self.redeliver_batch(self.read_oldest_letters(&mut query).await));
+                }
+                join_all(deliveries).await;
+            }
+            sleep_until(next_pass_at).await;
+        }
+    }
+
+    /// Returns the oldest letter of each key of the page that `query` selects, and advances `query`
+    /// beyond those keys. It is `None` after the last page.
+    async fn read_oldest_letters(&self, query: &mut Option<ListDeadLetters>) -> Vec<DeadLetter> {
+        let Some(current) = query.take() else { return Vec::new() };
+        let read = |deadline| self.objects.index().query(self.shard_id, current.clone(), deadline);
+        let mut letters = retry_index_call(read).await;
+        letters.dedup_by(|later, earlier| later.id.key == earlier.id.key);
+        *query = letters.last().map(|letter| {
+            let after = DeadLetterId { key: letter.id.key.clone(), sequence: Sequence(u64::MAX) };
+            ListDeadLetters { after: Some(after), ..current }
+        });
+        letters
+    }
+
+    /// A failure is not recorded, because it may be that of another letter.
+    async fn redeliver_batch(&self, letters: Vec<DeadLetter>) {
+        let index = self.objects.index();
+        let (mut entries, mut changes) = (Vec::new(), Vec::new());
+        for DeadLetter { id, payload, .. } in letters {
+            if self.webhook.has_predecessor_letter(index, self.shard_id, &id.key).await {
+                continue;
+            }
+            if let Ok(Message::Changes(letter_entries)) = codec::decode(&payload) {
+                entries.extend(letter_entries);
+                changes.push(DeadLetterChange::Remove(id));
+            } else {
+                self.redeliver_key(id.key).await;
+            }
+        }
+        if entries.is_empty() {
+            return;
+        }
+        let permit = self.webhook.limiter.acquire_permit(true).await;
+        if self.webhook.send_message(&Message::Changes(entries), permit, false).await.is_ok() {
+            self.apply_changes(changes).await;
         }
     }
 
@@ -83,14 +161,9 @@ impl<'a> Redelivery<'a> {
         while query.is_some() {
             let mut deliveries = Vec::new();
             while deliveries.len() < MAX_CONCURRENT_KEYS
-                && let Some(current) = query.take()
+                && let Some(letter) = self.read_oldest_letters(&mut query).await.pop()
             {
-                let read =
-                    |deadline| self.objects.index().query(self.shard_id, current.clone(), deadline);
-                let Some(letter) = retry_index_call(read).await.pop() else { break };
-                deliveries.push(self.redeliver_key(letter.id.key.clone()));
-                let after = Some(DeadLetterId { sequence: Sequence(u64::MAX), ..letter.id });
-                query = Some(ListDeadLetters { after, ..current });
+                deliveries.push(self.redeliver_key(letter.id.key));
             }
             for outcome in join_all(deliveries).await {
                 total.has_delivery |= outcome.has_delivery;
@@ -113,12 +186,12 @@ impl<'a> Redelivery<'a> {
             match self.deliver_letter(&letter).await {
                 Ok(()) => {
                     outcome.has_delivery = true;
-                    self.apply_change(DeadLetterChange::Remove(id)).await;
+                    self.apply_changes(vec![DeadLetterChange::Remove(id)]).await;
                 }
                 Err(reason) => {
                     outcome.has_failure = true;
                     if letter.reason.as_ref() != Some(&reason) {
-                        self.apply_change(DeadLetterChange::SetReason { id, reason }).await;
+                        self.apply_changes(vec![DeadLetterChange::SetReason { id, reason }]).await;
                     }
                 }
             }
@@ -129,13 +202,13 @@ impl<'a> Redelivery<'a> {
     async fn deliver_letter(&self, letter: &DeadLetter) -> Result<(), String> {
         let message = codec::decode(&letter.payload)
             .map_err(|error| format!("cannot decode the event: {error}"))?;
-        let permit = self.webhook.limiter.acquire_permit(true).await;
-        self.webhook.send_message(&message, permit).await.map_err(|error| error.to_string())
+        let permit = self.webhook.limiter.acquire_letter_permit().await;
+        self.webhook.send_message(&message, permit, true).await.map_err(|error| error.to_string())
     }
 
-    async fn apply_change(&self, change: DeadLetterChange) {
+    async fn apply_changes(&self, changes: Vec<DeadLetterChange>) {
         let DeadLetterQueue { bucket_id, consumer_id } = self.queue;
-        let action = Action::ChangeDeadLetters { consumer_id, changes: vec![change] };
+        let action = Action::ChangeDeadLetters { consumer_id, changes };
         let index = self.objects.index();
         let attempt =
             |deadline| run_action(index, self.shard_id, bucket_id, action.clone(), deadline);

@@ -51,6 +51,8 @@ pub struct TargetState {
     /// Whether the second site is a store without fences and origins.
     pub is_other_store: bool,
     pub deliveries: BTreeMap<String, Vec<Delivery>>,
+    /// The webhook refuses the events of these keys, and records the time of each attempt.
+    pub refused_keys: BTreeMap<String, Vec<Instant>>,
     pub gap_count: u64,
     pub replica_states: BTreeMap<String, Vec<ReplicaState>>,
     pub objects: BTreeMap<String, RemoteObject>,
@@ -79,6 +81,11 @@ fn convert_event(event: &Event) -> VersionChange {
 }
 
 impl TargetState {
+    fn refuse_key(&mut self, event: &Event) -> bool {
+        let times = self.refused_keys.get_mut(&event.change.key);
+        times.map(|times| times.push(Instant::now())).is_some()
+    }
+
     /// Refuses some events for long enough that they become dead letters, and then accepts them.
     fn refuse_event(&mut self, event: &Event) -> bool {
         if !event.unix_time_ms.is_multiple_of(REFUSED_EVENT_INTERVAL) {
@@ -173,7 +180,8 @@ impl EventSink for Targets {
     async fn deliver_events(&self, _: &str, events: &[Event]) -> TargetResult {
         let events = events.to_vec();
         self.send_request(|state| {
-            if events.iter().any(|event| state.refuse_event(event)) {
+            let is_refused = events.iter().filter(|event| state.refuse_key(event)).count() > 0;
+            if is_refused || events.iter().any(|event| state.refuse_event(event)) {
                 return Err(TargetError::Rejected("refused".into()));
             }
             for event in events {
