@@ -8,7 +8,7 @@ from pathlib import Path
 import botocore.auth
 import pytest
 from feed_cluster import FeedCluster
-from replicated_bucket import Replication, replicate_through_proxy, wait_for_recheck
+from replicated_bucket import Replication, post_fields, replicate_through_proxy, wait_for_recheck
 from site_proxy import Refusal
 
 from local_cluster import create_certificate, wait_until
@@ -172,6 +172,22 @@ def test_a_prune_keeps_an_object_whose_metadata_is_not_utf_8(primary, secondary,
     assert read_object(client, bucket, "photo") == b"only copy"
 
 
+def test_a_prune_keeps_the_objects_that_no_request_head_can_carry(primary, secondary):
+    forward = Replication(primary, secondary)
+    backward = Replication(secondary, primary, bucket=forward.bucket)
+    client, bucket = forward.destination_client, forward.bucket
+    forward.put_object("overwritten", b"old")
+    for key in ["fields", "overwritten"]:
+        post_fields(backward, key, {f"x-amz-meta-{number:x}": "x" for number in range(100)})
+    for key in ["tags", "plain"]:
+        backward.put_object(key)
+    tags = [{"Key": f"{number}{'写' * 127}", "Value": "真" * 256} for number in range(10)]
+    client.put_object_tagging(Bucket=bucket, Key="tags", Tagging={"TagSet": tags})
+    forward.start().start("--resync", "--prune").wait_until_caught_up()
+    expected = {"fields": "only_at_target", "overwritten": "content", "tags": "only_at_target"}
+    assert forward.list_differences() == expected
+
+
 def test_a_rewrite_of_the_same_bytes_renews_the_copy_at_another_store(primary, secondary):
     """Otherwise a lifecycle rule of the target counts the days from the first write."""
     with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
@@ -227,7 +243,7 @@ class LostObjectError(AssertionError):
 
 @pytest.mark.xfail(raises=LostObjectError, strict=True, reason="known issue")
 def test_a_recheck_keeps_another_writers_object_with_the_bytes_of_a_late_write(primary, secondary):
-    """A store other than MinIO keeps no marker, so this object equals the late write in every way."""
+    """Only MinIO keeps a marker, so here this object equals the late write in every way."""
     with replicate_through_proxy(primary, secondary, hides_groupstore=True) as (replication, proxy):
         client, bucket = replication.destination_client, replication.bucket
         proxy.hold_next("PUT")

@@ -16,6 +16,9 @@ use groupstore_types::object::{ETag, ReplicaOrigin, ReplicaWrite, Tags, Timestam
 use crate::{Event, Target};
 
 const DEFAULT_CONTENT_TYPE: &[u8] = b"binary/octet-stream";
+/// What remains of a groupstore's 100 headers and 32 KiB beside those of the SDK and of a proxy.
+const MAX_OBJECT_HEADER_COUNT: usize = 75;
+const MAX_OBJECT_HEAD_BYTES: usize = 30 << 10;
 
 /// The texts appear in `status` and in logs, so they hold no secret.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -241,6 +244,17 @@ impl RemoteObject {
             name.starts_with("x-amz-") && str::from_utf8(value).is_err()
         };
         self.has_customer_key || self.origin.is_some() && self.headers.iter().any(is_unsignable)
+    }
+
+    /// Whether the head of a PUT of this object with `key` and `tags` may exceed a groupstore's limits.
+    /// A form and PutObjectTagging can store more than one head carries.
+    pub fn may_exceed_request_head(&self, key: &str, tags: &Tags) -> bool {
+        // The signature repeats each name, and the URL encoding triples a byte.
+        let header_bytes =
+            self.headers.iter().map(|(name, value)| 2 * name.len() + value.len() + 5);
+        let tag_bytes = tags.iter().map(|(key, value)| 3 * (key.len() + value.len()) + 2);
+        let byte_count = 3 * key.len() + header_bytes.chain(tag_bytes).sum::<usize>();
+        self.headers.len() > MAX_OBJECT_HEADER_COUNT || byte_count > MAX_OBJECT_HEAD_BYTES
     }
 
     pub async fn resolve_plain_etag(&mut self, site: &dyn Site, key: &str) -> TargetResult {

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use super::cause::{Cause, Trigger};
 use super::loss_audit::UNRECORDED_LOSS_REASON;
-use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, is_echo};
+use super::plan::{KeyState, ONLY_AT_TARGET_REASON, Plan, UNREPLICABLE_REASON, is_echo};
 use super::recheck::SentWrite;
 use crate::consumer::FeedSignal;
 use crate::erasure::compute_key_digest;
@@ -433,11 +433,18 @@ impl Replication {
         {
             return Ok(AttemptResult::Skipped(KEPT_VERSION_REASON.into()));
         }
-        if let (Plan::Delete { .. } | Plan::PutObject(_), Some(remote)) = (&plan, remote)
-            && !state.cause.has_change()
-            && self.has_unrecorded_loss(&object, state.local.row.as_ref(), remote).await?
-        {
-            return Ok(AttemptResult::Skipped(UNRECORDED_LOSS_REASON.into()));
+        if let (Plan::Delete { .. } | Plan::PutObject(_), Some(remote)) = (&plan, remote) {
+            if !state.cause.has_change()
+                && self.has_unrecorded_loss(&object, state.local.row.as_ref(), remote).await?
+            {
+                return Ok(AttemptResult::Skipped(UNRECORDED_LOSS_REASON.into()));
+            }
+            if state.has_later_original()
+                && remote
+                    .may_exceed_request_head(&object.key, &self.site.get_tags(&object.key).await?)
+            {
+                return Ok(AttemptResult::Skipped(UNREPLICABLE_REASON.into()));
+            }
         }
         match plan {
             Plan::PutObject(_) if self.is_seeded_copy(state).await? => {

@@ -18,8 +18,8 @@ use crate::{RemoteKey, RemoteObject, ReplicationRule, Subscription};
 /// S3 refuses a request whose time differs by more.
 pub const MAX_CLOCK_SKEW_MS: u64 = 15 * 60_000;
 const CUSTOMER_KEY_REASON: &str = "it is encrypted with a customer's key (SSE-C)";
-const UNREPLICABLE_REASON: &str =
-    "the target's object cannot be replicated, because of SSE-C or its metadata";
+pub const UNREPLICABLE_REASON: &str =
+    "the target's object cannot be replicated, because of SSE-C, its metadata or its tags";
 const UNREADABLE_REASON: &str =
     "it was removed here as unreadable, so the target has the last copy";
 pub const ONLY_AT_TARGET_REASON: &str =
@@ -234,6 +234,20 @@ impl KeyState<'_> {
             true => deletion,
             false => Plan::Superseded,
         }
+    }
+
+    /// Whether a groupstore has an object of another site, which no client's change here has followed.
+    /// Only `--prune` replaces it.
+    pub fn has_later_original(&self) -> bool {
+        let Some(remote) = &self.remote.object else { return false };
+        let is_followed = match self.local.row.as_ref().filter(|row| !self.is_row_outdated(row)) {
+            Some(row) => self.is_later(row.get_origins().content, remote.origin),
+            None => {
+                self.cause.expired_etag.is_some()
+                    || remote.get_timestamps().content_unix_ms < self.cause.deleted_unix_ms
+            }
+        };
+        remote.origin.is_some() && !self.is_own_copy(remote) && !is_followed
     }
 
     /// Whether a scan compares equal bytes that the target had before this replication started.

@@ -9,7 +9,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Context;
-use groupstore_controller::catalog::{Bucket, Query};
+use groupstore_controller::catalog::{Bucket, Deletion, Query};
 use groupstore_controller::protocol;
 use groupstore_feed::{Subscriptions, WatchCursor};
 use groupstore_targets::HttpConnector;
@@ -122,7 +122,8 @@ impl FeedClient {
     async fn fetch_bucket(&self, name: &str) -> anyhow::Result<Bucket> {
         let (_, bucket): (u64, Option<Bucket>) =
             self.query_catalog(Query::GetBucket(name.into())).await?;
-        bucket.with_context(|| format!("bucket={name:?} does not exist"))
+        (bucket.filter(|bucket| bucket.deletion != Some(Deletion::Committed)))
+            .with_context(|| format!("bucket={name:?} does not exist"))
     }
 }
 
