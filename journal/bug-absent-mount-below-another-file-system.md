@@ -9,6 +9,9 @@ mount point, and so would have filled the outer file system.
 
 **Fix.** An empty directory is also refused if the deepest mount point that `/etc/fstab` lists for it is deeper than the one that is mounted.
 
+A tester then showed that a mount point with a symbolic link or an escaped space was not matched. Both are now resolved
+(`tests/cases/storage/absent_mount_behind_symlink.py`).
+
 **Cost.** A stale line in `/etc/fstab` keeps a node from using a new directory, until it is removed or `allow_root_filesystem` is set.
 
 **Test.** `absent_mount_is_detected_below_another_file_system` in `crates/groupstore/src/node/mounts.rs`.

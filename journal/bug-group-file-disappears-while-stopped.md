@@ -12,9 +12,11 @@ nothing was rebuilt, while `fsck --check-only` found degraded chunks.
 After a crash there is no such record. A deletion removes the group's record list first, so a list without its group is reported in the
 same way. The saved group table was not used for that: it lags deletions by a minute, so most crashes would verify the whole disk.
 
-**Limit.** If a crash takes the list too, only a read or the 30-day scrub finds the loss.
+A tester showed that a second restart before the report forgot the saved IDs. They now count until a start has been reported.
+
+**Limit.** If a crash takes the list too, or a file is only shortened, then as for other damage only a read or the 30-day scrub finds the loss.
 
 **Cost.** The new optional file `shutdown-groups`, and two more syncs at shutdown. A group that a running job deletes in the last moment
 before the exit costs one scan of the index.
 
-**Test.** `tests/operations/test_missing_group_file.py`, after SIGTERM and after SIGKILL.
+**Test.** `tests/operations/test_missing_group_file.py`, after SIGTERM and after SIGKILL, and `tests/cases/storage/missing_group_is_forgotten.py`.

@@ -7,7 +7,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use groupstore_archive::{ArchiveDisk, ArchiveStore};
 use groupstore_commit_log::{Disk, MonitoredDisk};
 use groupstore_controller::{
@@ -24,13 +26,17 @@ use groupstore_rpc::Router;
 use groupstore_runtime::Environment;
 use groupstore_storage::{Volume, VolumeOptions, add_storage_handlers, probe_disk};
 use groupstore_types::NodeId;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 /// A hung disk must not keep the process from exiting.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct StorageNode {
     workers: DiskWorkers,
+    /// Those that the start omitted because they hung.
+    stalled_disks: Vec<Arc<dyn Disk>>,
+    io_timeout: Duration,
     environment: Environment,
 }
 
@@ -38,6 +44,26 @@ impl StorageNode {
     /// Returns each open disk with its directory ID. I/O on it counts toward its health.
     pub fn list_disks(&self) -> impl Iterator<Item = (u64, Arc<dyn Disk>)> {
         self.workers.values().map(|worker| (worker.get_directory_id(), worker.volume.disk()))
+    }
+
+    /// Resolves once a disk that hung during the start passes a probe in time.
+    pub async fn wait_for_resumed_disk(&self) {
+        // Without a timeout, so that a hung disk occupies only one thread.
+        let waits = self.stalled_disks.iter().map(async |disk| {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                let start = Instant::now();
+                if probe_disk(&**disk).await.is_ok() && start.elapsed() < self.io_timeout {
+                    return tracing::warn!(
+                        disk = disk.get_name(),
+                        "restarting, to use a disk that has resumed"
+                    );
+                }
+            }
+        });
+        if FuturesUnordered::from_iter(waits).next().await.is_none() {
+            std::future::pending().await
+        }
     }
 
     /// Stops acknowledging appends and records that on each disk. The caller then exits.
@@ -61,7 +87,8 @@ struct BoundDirectory {
     disk: Arc<dyn Disk>,
 }
 
-/// Returns at least one directory. The controller treats an omitted one as a failed disk.
+/// Returns at least one directory, and the disks that hung. The controller treats an omitted one as a
+/// failed disk.
 ///
 /// A registration makes a disk active and restarts its repair delay, so only a disk that has just
 /// passed a probe is returned.
@@ -70,11 +97,11 @@ async fn bind_directories(
     disks: Vec<(u64, Arc<dyn Disk>)>,
     failure_domain: &str,
     io_timeout: Duration,
-) -> Result<Vec<BoundDirectory>, MaintenanceError> {
+) -> Result<(Vec<BoundDirectory>, Vec<Arc<dyn Disk>>), MaintenanceError> {
     let map = retry_until_available(|deadline| controller.fetch_map(deadline)).await;
     let map = &map.map_err(ControllerError::from)?;
     let mut bindings = Vec::new();
-    for (directory_id, disk) in disks {
+    for (directory_id, disk) in disks.iter().cloned() {
         bindings.push(async move {
             let monitored = MonitoredDisk::new(disk.clone(), io_timeout);
             let bind = async {
@@ -98,17 +125,19 @@ async fn bind_directories(
     }
     let mut directories = Vec::new();
     let mut last_error = io::Error::other("the node has no disk");
-    for result in join_all(bindings).await {
+    let mut stalled_disks = Vec::new();
+    for ((_, disk), result) in disks.into_iter().zip(join_all(bindings).await) {
         match result {
             Ok(directory) => directories.push(directory),
             Err(MaintenanceError::Io(error)) => {
                 tracing::error!(%error, "cannot open the disk; running without it");
+                stalled_disks.extend((error.kind() == io::ErrorKind::TimedOut).then_some(disk));
                 last_error = error;
             }
             Err(error) => return Err(error),
         }
     }
-    if directories.is_empty() { Err(last_error.into()) } else { Ok(directories) }
+    if directories.is_empty() { Err(last_error.into()) } else { Ok((directories, stalled_disks)) }
 }
 
 struct OpenedDisks {
@@ -179,8 +208,9 @@ pub async fn start_storage_node(
     router: &mut Router,
 ) -> Result<StorageNode, MaintenanceError> {
     let failure_domain = descriptor.get_failure_domain();
-    let directories =
-        bind_directories(controller, disks, failure_domain, volume_options.io_timeout).await?;
+    let io_timeout = volume_options.io_timeout;
+    let (directories, stalled_disks) =
+        bind_directories(controller, disks, failure_domain, io_timeout).await?;
     let index_id = directories[0].index_id;
     let directory_ids = directories.iter().map(|directory| directory.directory_id).collect();
     let registration = controller.register_node(node_id, descriptor, directory_ids);
@@ -207,5 +237,10 @@ pub async fn start_storage_node(
     tokio::spawn(run_erasure_worker(controller.clone(), maps.clone(), node_id));
     start_maintenance(controller, maps, node_id, index_id, workers.clone(), options, router);
     add_storage_handlers(router, workers.values().map(|worker| worker.volume.clone()).collect());
-    Ok(StorageNode { workers, environment: controller.rpc_client().environment().clone() })
+    Ok(StorageNode {
+        workers,
+        stalled_disks,
+        io_timeout,
+        environment: controller.rpc_client().environment().clone(),
+    })
 }

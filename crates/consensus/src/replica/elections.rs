@@ -63,8 +63,19 @@ impl Replica {
         } else if elapsed_ticks >= self.compute_election_timeout(context) {
             self.start_campaign(context);
         } else if state == StateRole::PreCandidate && elapsed_ticks <= PRE_VOTE_REPEAT_TICKS {
-            self.node.campaign().expect("`raft` accepts every MsgHup");
+            self.request_votes(context);
         }
+    }
+
+    /// `raft` does not campaign while a committed membership is above its applied index. This replica
+    /// adopts each one when it scans it, and if its store has failed, that index never advances.
+    fn request_votes(&mut self, context: &Context) {
+        let applied_index = self.node.raft.raft_log.applied;
+        if context.apply_pool.has_failed(self.group_id) {
+            self.node.raft.raft_log.applied = self.scanned_index;
+        }
+        self.node.campaign().expect("`raft` accepts every MsgHup");
+        self.node.raft.raft_log.applied = applied_index;
     }
 
     pub(super) fn record_current_leader(&mut self) {
@@ -135,7 +146,7 @@ impl Replica {
     fn start_campaign(&mut self, context: &Context) {
         self.election_timer.jitter_ticks = context.environment.generate_in_range(0..2) as usize;
         self.node.raft.election_elapsed = 0;
-        self.node.campaign().expect("`raft` accepts every MsgHup");
+        self.request_votes(context);
         self.observe_leadership();
     }
 

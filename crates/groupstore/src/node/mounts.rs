@@ -1,7 +1,7 @@
 //! Keeps a node whose disk is not mounted from filling the root file system instead.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// The package's state directory, which may be on the root file system.
@@ -24,10 +24,17 @@ pub fn is_unmounted(directory: &Path) -> io::Result<bool> {
 }
 
 /// Returns the deepest mount point above `directory`, or itself. `table` has the syntax of fstab.
-fn find_mount_point<'a>(directory: &Path, table: &'a str) -> Option<&'a Path> {
+fn find_mount_point(directory: &Path, table: &str) -> Option<PathBuf> {
     let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
-    let mount_points = entries.filter_map(|line| line.split_whitespace().nth(1)).map(Path::new);
-    mount_points.filter(|mount_point| directory.starts_with(mount_point)).max()
+    let fields = entries.filter_map(|line| line.split_whitespace().nth(1));
+    fields.map(resolve_mount_point).filter(|mount_point| directory.starts_with(mount_point)).max()
+}
+
+/// Undoes fstab's escapes, and follows symbolic links as `mount` does.
+fn resolve_mount_point(field: &str) -> PathBuf {
+    let path =
+        PathBuf::from(field.replace(r"\040", " ").replace(r"\011", "\t").replace(r"\134", r"\"));
+    path.canonicalize().unwrap_or(path)
 }
 
 /// Whether `directory` is on an outer file system, such as `/srv`, although `fstab` lists an inner one.

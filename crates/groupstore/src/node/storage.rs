@@ -144,6 +144,7 @@ impl Options {
         tokio::select! {
             () = shutdown => {}
             () = node.wait_for_returned_directory(&omitted_paths, node_id) => schedule_restart(),
+            () = storage.wait_for_resumed_disk() => schedule_restart(),
         }
         storage.shut_down().await;
         Ok(())

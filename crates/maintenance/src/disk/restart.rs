@@ -62,15 +62,16 @@ async fn matches_marker(volume: &Volume, marker: &ShutdownMarker) -> io::Result<
     Ok(is_previous_complete && find_end(volume, marker.incarnation).await? >= marker.end)
 }
 
-/// Returns a range with every group whose file has disappeared since `incarnation` ran. A crash
-/// saves no IDs, and then only the group's record list shows that it existed.
+/// Returns a range with every group whose file has disappeared since `reported_incarnation` ran.
+/// A crash saves no IDs, and then only the group's record list shows that it existed.
 async fn find_missing_groups(
     volume: &Volume,
-    incarnation: u32,
+    reported_incarnation: u32,
 ) -> io::Result<Option<Range<GroupId>>> {
     let saved =
         read_state_file::<(u32, Vec<GroupId>)>(&*volume.disk(), GROUP_IDS_FILE_NAME).await?;
-    let (_, mut group_ids) = saved.filter(|saved| saved.0 == incarnation).unwrap_or_default();
+    let (_, mut group_ids) =
+        saved.filter(|saved| saved.0 >= reported_incarnation).unwrap_or_default();
     let existing_ids = volume.list_group_ids().await?;
     group_ids.retain(|group_id| existing_ids.binary_search(group_id).is_err());
     group_ids.extend(volume.get_missing_group_ids());
@@ -89,7 +90,7 @@ pub async fn find_suspects(
 ) -> Option<Range<GroupId>> {
     // An unreadable marker or group only costs a scan.
     let marker = read_state_file::<ShutdownMarker>(&*volume.disk(), MARKER_FILE_NAME).await;
-    let missing_groups = (find_missing_groups(volume, incarnation - 1).await)
+    let missing_groups = (find_missing_groups(volume, reported_incarnation).await)
         .unwrap_or(Some(GroupId::default()..GroupId { incarnation, sequence: 0 }));
     if let Ok(Some(marker)) = marker
         && marker.incarnation == incarnation - 1

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use groupstore_commit_log::{Disk, format_file_name};
 use groupstore_consensus::protocol::MembershipChange;
+use groupstore_consensus::store::{ScanStep, Store, StoreReader};
 use groupstore_consensus::{CorruptionError, NodeOptions};
 use groupstore_simulation::disk::DiskCondition;
 
 use crate::harness::{Cluster, GROUP_ID, LONG_LOG, SECOND, get_peer};
-use crate::table::write_row;
+use crate::table::{READING_VALUE, write_row};
 
 const MARKER: &str = "erased-name";
 
@@ -152,6 +153,36 @@ fn damaged_node_stops_although_it_has_missed_the_move_of_another_replica() {
     cluster.report_corruption(0);
     cluster.wait_until(|cluster| cluster.list_failed_hosts() == [0]);
     cluster.write_rows(0..3);
+}
+
+#[test]
+fn damaged_node_with_the_longest_log_is_elected_although_it_cannot_apply_a_membership() {
+    const KEY: u32 = 0x7777_7777;
+    let mut cluster = Cluster::start(4, 3, 1, LONG_LOG);
+    cluster.run_task(write_row(cluster.client.clone(), GROUP_ID, KEY, MARKER.into())).unwrap();
+    cluster.hosts[0].directory.store.flush().unwrap();
+    let store = cluster.hosts[0].directory.take_snapshot().store;
+    cluster.kill_node(2);
+    let old_directory = cluster.hosts[1].directory.take_snapshot();
+    let write = write_row(cluster.client.clone(), GROUP_ID, KEY, READING_VALUE.into());
+    cluster.run_task(write).unwrap();
+    cluster.change_membership(MembershipChange::AddLearner(get_peer(3)));
+    cluster.write_rows(0..3);
+
+    (0..2).for_each(|host| cluster.kill_node(host));
+    cluster.hosts[1].directory = old_directory;
+    cluster.hosts[0].directory.store = store.clone();
+    let mut keys = Vec::new();
+    let mut collect_key = |key: &[u8], _: &[u8]| {
+        keys.push(key.to_vec());
+        Ok(ScanStep::Next)
+    };
+    store.scan(b"", &[0xff], &mut collect_key).unwrap();
+    let row_index = keys.iter().position(|key| key.ends_with(&KEY.to_be_bytes())).unwrap();
+    assert!(store.corrupt_row(row_index as u64));
+    (0..3).for_each(|host| cluster.start_node(host));
+    cluster.wait_until(|cluster| cluster.list_failed_hosts() == [0]);
+    cluster.assert_rows(0..3);
 }
 
 #[test]

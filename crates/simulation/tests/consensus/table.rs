@@ -35,6 +35,9 @@ impl StateMachine for Table {
         EXECUTED_COMMAND_COUNT.set(EXECUTED_COMMAND_COUNT.get() + commands.len());
         for command in commands {
             let (key, value): (u32, &str) = codec::decode(command)?;
+            if value == READING_VALUE {
+                transaction.get::<String>(&key.to_be_bytes())?;
+            }
             transaction.put(key.to_be_bytes().into(), &value);
         }
         Ok(vec![codec::encode(&time.unix_time_ms); commands.len()])
@@ -50,6 +53,9 @@ impl StateMachine for Table {
         Ok(codec::encode(&values.collect::<io::Result<Vec<_>>>()?))
     }
 }
+
+/// The command that writes this value first reads its row.
+pub const READING_VALUE: &str = "reading";
 
 pub fn create_value(key: u32) -> String {
     format!("{key:01000}")
