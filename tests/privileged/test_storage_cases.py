@@ -19,6 +19,7 @@ from case_runner import Case, parametrize_cases, run_case
     Case("storage/missing_group_is_forgotten", 20),
     Case("storage/absent_mount_behind_symlink", 8),
     Case("storage/absent_mount_behind_symlink", 8, flags="--space"),
+    Case("storage/bad_sector_in_state_file", 15),
     Case("storage/scrub_reads_page_cache", 7),
     Case("storage/scrub_reads_cached_log", 7),
     Case("storage/hold_keeps_freeing", 60),

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use groupstore_commit_log::{CorruptFileError, Disk, read_state_file, write_state_file};
+use groupstore_commit_log::{
+    CorruptFileError, Disk, is_media_error, read_state_file, write_state_file,
+};
 use groupstore_controller::ClusterMap;
 use groupstore_index::maintenance::{Command, GroupRanges};
 use groupstore_storage::Volume;
@@ -53,7 +55,7 @@ pub async fn detect_domain_change(
             store_domain(disk, domain).await?;
             Ok(domain != new_domain)
         }
-        Err(error) if CorruptFileError::is_cause_of(&error) => Ok(true),
+        Err(error) if CorruptFileError::is_cause_of(&error) || is_media_error(&error) => Ok(true),
         Err(error) => Err(error),
     }
 }

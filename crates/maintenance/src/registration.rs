@@ -10,7 +10,9 @@
 
 use std::io::ErrorKind;
 
-use groupstore_commit_log::{Disk, list_file_ids, read_state_file, write_state_file};
+use groupstore_commit_log::{
+    Disk, is_media_error, list_file_ids, read_state_file, write_state_file,
+};
 use groupstore_controller::protocol::{DirectoryRegistration, Query};
 use groupstore_controller::{ControllerClient, ControllerError, retry_until_available};
 use groupstore_index::maintenance::IndexId;
@@ -37,7 +39,7 @@ pub async fn bind_directory(
             .map_err(ControllerError::from)?;
     let stored_id = match read_state_file(disk, INDEX_ID_FILE_NAME).await {
         // The controller can still vouch for the directory.
-        Err(error) if error.kind() == ErrorKind::InvalidData => None,
+        Err(error) if error.kind() == ErrorKind::InvalidData || is_media_error(&error) => None,
         result => result?,
     };
     if let Some(file_id) = list_file_ids(disk, GROUP_FILE_EXTENSION).await?.pop() {
