@@ -180,6 +180,11 @@ impl ExpectedDigest {
         Self { trailers, ..self }
     }
 
+    /// A client may send a source's `Content-MD5` among the metadata of its copy.
+    pub fn without_md5(self) -> Self {
+        Self { md5: None, ..self }
+    }
+
     pub fn algorithm(&self) -> Option<ChecksumAlgorithm> {
         self.algorithm
     }

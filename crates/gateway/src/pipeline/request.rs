@@ -293,6 +293,13 @@ impl<'a> Request<'a> {
             expected_digest
                 .verify_digest(&compute_body_digest(&document, expected_digest.algorithm()))?;
         }
+        // On a copy, the checksum would seem to verify the copied bytes.
+        if matches!(self.operation, Operation::CopyObject | Operation::UploadPartCopy) {
+            let actual = compute_body_digest(&document, expected_digest.algorithm());
+            expected_digest.without_md5().verify_digest(&actual).map_err(|_| {
+                s3_error!(InvalidRequest, "A copy cannot verify an x-amz-checksum- header.")
+            })?;
+        }
         if self.operation.get_body_kind() == BodyKind::Empty && !document.is_empty() {
             Err(s3_error!(InvalidRequest, "{} takes no body.", self.operation))?;
         }

@@ -1,6 +1,5 @@
 //! The `Condition` element of a statement.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Mutex;
@@ -17,12 +16,12 @@ use crate::{Operation, S3Result};
 pub(super) struct Condition {
     /// Unique in the process.
     id: u64,
-    key: Key,
-    key_name: String,
-    test: Test,
-    is_negated: bool,
+    pub key: Key,
+    pub key_name: String,
+    pub test: Test,
+    pub is_negated: bool,
     /// Whether a request without the key meets the condition.
-    is_met_if_absent: bool,
+    pub is_met_if_absent: bool,
     /// Whether the operator asks if the request names the key, as `Null` and `IfExists` do. Any
     /// other sees the key's default value.
     tests_presence: bool,
@@ -34,7 +33,7 @@ pub(super) struct Condition {
 pub struct ConditionResults(Mutex<BTreeMap<u64, bool>>);
 
 /// A request passes if it matches any of the values.
-enum Test {
+pub(super) enum Test {
     Equals(Vec<String>),
     EqualsIgnoringCase(Vec<String>),
     MatchesPattern(Vec<String>),
@@ -171,8 +170,13 @@ impl Condition {
     }
 
     fn test_request(&self, requester: Requester) -> bool {
-        let default = self.key.get_default().filter(|_| !self.tests_presence).map(Cow::from);
-        let Some(text) = self.key.find_text(requester).or(default) else {
+        self.test_value(self.key.find_text(requester).as_deref(), Some(requester.address))
+    }
+
+    /// `text` is the key's value in a request that defines it, and `address` that request's source.
+    pub(super) fn test_value(&self, text: Option<&str>, address: Option<IpAddr>) -> bool {
+        let default = self.key.get_default().filter(|_| !self.tests_presence);
+        let Some(text) = text.or(default) else {
             return self.is_met_if_absent;
         };
         let is_match = |text: &str| match &self.test {
@@ -184,12 +188,12 @@ impl Condition {
             Test::MatchesPattern(patterns) => {
                 patterns.iter().any(|pattern| matches_pattern(pattern, text))
             }
-            Test::InNetwork(networks) => {
-                networks.iter().any(|network| network.contains(&requester.address.to_canonical()))
-            }
+            Test::InNetwork(networks) => address.is_some_and(|address| {
+                networks.iter().any(|network| network.contains(&address.to_canonical()))
+            }),
             Test::IsPresent => true,
         };
-        (is_match(&text) || self.key.find_synonym(&text).is_some_and(is_match)) != self.is_negated
+        (is_match(text) || self.key.find_synonym(text).is_some_and(is_match)) != self.is_negated
     }
 
     /// As on AWS, a block that is wider than /8 in IPv4 or /32 in IPv6 restricts nothing.

@@ -105,7 +105,7 @@ impl Key {
     }
 
     /// Every value that S3 defines for the key, if they are few.
-    fn list_values(self) -> Option<&'static [&'static str]> {
+    pub fn list_values(self) -> Option<&'static [&'static str]> {
         Some(match self {
             Self::SecureTransport => &["true", "false"],
             Self::MetadataDirective => &["COPY", "REPLACE"],

@@ -4,6 +4,7 @@
 //! and an ignored action would narrow a `Deny`.
 
 mod conditions;
+mod contradictions;
 mod document;
 mod keys;
 mod options;

@@ -2,6 +2,7 @@
 //! protect the bucket. A stored policy is not checked again, so that its other statements stay in force.
 
 use super::conditions::Condition;
+use super::contradictions::refuse_contradictions;
 use super::document::{INERT_ACTIONS, create_error, list_actions};
 use super::{Identity, Policy, Principal, Statement, matches_pattern};
 use crate::{OWNER_ID, S3Result};
@@ -59,7 +60,8 @@ impl Statement {
                 "the operator {operator:?} has no condition key"
             )));
         }
-        self.conditions.iter().try_for_each(Condition::check_values)
+        self.conditions.iter().try_for_each(Condition::check_values)?;
+        refuse_contradictions(&self.conditions)
     }
 
     fn check_actions(&self, bucket: &str) -> S3Result {

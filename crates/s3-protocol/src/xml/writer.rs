@@ -103,6 +103,14 @@ impl XmlWriter {
         self.write_element(name, |xml| xml.write_characters(value));
     }
 
+    /// Like [`Self::write_text`] for a value that the request named. Omits one for which an XML 1.0
+    /// parser would refuse the document.
+    pub fn write_echo(&mut self, name: &str, text: &str) {
+        let is_valid =
+            |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+        self.write_texts(name, text.chars().all(is_valid).then_some(text));
+    }
+
     /// Writes one element for each of `values`, which may be an `Option`.
     pub fn write_texts(&mut self, name: &str, values: impl IntoIterator<Item: Display>) {
         values.into_iter().for_each(|value| self.write_text(name, value));

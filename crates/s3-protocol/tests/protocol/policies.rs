@@ -171,6 +171,33 @@ fn new_condition_that_can_match_nothing_is_refused() {
 }
 
 #[test]
+fn new_conditions_that_contradict_each_other_are_refused() {
+    for (key, (first_operator, first_value), operator, contradiction, alternative) in [
+        ("aws:SecureTransport", ("Bool", "true"), "StringEquals", "false", "true"),
+        ("aws:SourceIp", ("IpAddress", "10.1.0.0/16"), "NotIpAddress", "10.0.0.0/8", "10.1.0.0/17"),
+        ("aws:SourceIp", ("IpAddress", "10.0.0.0/8"), "IpAddress", "::/0", "10.9.9.9"),
+        ("aws:SourceIp", ("NotIpAddress", "0.0.0.0/0"), "NotIpAddress", "::/0", "::/1"),
+        ("aws:SourceIp", ("IpAddress", "10.0.0.0/8"), "StringEquals", "11.0.0.1", "10.0.0.1"),
+        ("aws:Referer", ("StringEquals", "a"), "StringNotEquals", "a", "b"),
+        ("aws:Referer", ("StringEquals", "ab"), "StringLike", "b*", "a*"),
+        ("aws:Referer", ("StringLike", "ab*"), "StringNotLike", "a*", "ab?*"),
+        ("aws:Referer", ("StringLike", "a*"), "Null", "true", "false"),
+        ("aws:Referer", ("StringEqualsIgnoreCase", "a"), "StringNotEqualsIgnoreCase", "A", "b"),
+        ("s3:x-amz-acl", ("StringLike", "public*"), "StringLike", "private*", "*write"),
+    ] {
+        for value in [contradiction, alternative] {
+            let condition = format!(
+                r#""Condition": {{"{first_operator}": {{"{key}": "{first_value}"}},
+                "{operator}": {{"{key}": "{value}"}}}}"#
+            );
+            let members = format!("{}, {condition}", PUBLIC_READ.replace("Get", "Put"));
+            let result = parse_statement(&members).unwrap().check_statements("photos", &[]);
+            assert_eq!(result.is_ok(), value == alternative, "{condition}");
+        }
+    }
+}
+
+#[test]
 fn operator_without_keys_is_refused_and_permits_nothing_if_stored() {
     for (effect, expected) in [("Allow", None), ("Deny", Some(Effect::Deny))] {
         let members = PUBLIC_READ.replace("Allow", effect) + r#", "Condition": {"IpAdress": {}}"#;

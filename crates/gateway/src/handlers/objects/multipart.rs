@@ -56,7 +56,7 @@ pub async fn create_multipart_upload(
         service.objects.create_upload(request.context, write, attributes, scheme).await?;
     let mut response = create_xml_response("InitiateMultipartUploadResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);
-        xml.write_text("Key", &request.head.key);
+        xml.write_echo("Key", &request.head.key);
         xml.write_text("UploadId", upload_id);
     });
     request.encryption.insert_headers(response.headers_mut());
@@ -181,7 +181,7 @@ pub async fn complete_multipart_upload(
     let mut response = create_xml_response("CompleteMultipartUploadResult", |xml| {
         xml.write_text("Location", head.format_object_url(request.is_https));
         xml.write_text("Bucket", &head.bucket);
-        xml.write_text("Key", &head.key);
+        xml.write_echo("Key", &head.key);
         write_etag(xml, written.value.digest.etag);
         write_object_checksum(xml, &written.value.digest);
     });
@@ -221,7 +221,7 @@ pub async fn list_parts(service: &Service, request: &mut Request<'_>) -> Request
     let parts = &stored.parts[..max_parts.min(stored.parts.len())];
     Ok(create_xml_response("ListPartsResult", |xml| {
         xml.write_text("Bucket", &request.head.bucket);
-        xml.write_text("Key", &object.key);
+        xml.write_echo("Key", &object.key);
         write_upload(xml, &stored.upload.summary);
         xml.write_text("PartNumberMarker", marker);
         xml.write_texts("NextPartNumberMarker", parts.last().map(|part| part.part_number));

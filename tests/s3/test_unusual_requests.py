@@ -1,0 +1,44 @@
+"""Requests that are served as they were sent, or refused."""
+
+import json
+
+import pytest
+
+from request_headers import add_headers
+from s3_clients import expect_error, list_keys, read_object
+
+
+def test_copy_with_a_checksum_value_is_refused(writer, bucket):
+    writer.put_object(Bucket=bucket, Key="source", Body=b"photo")
+    arguments = {"Bucket": bucket, "Key": "copy", "CopySource": f"{bucket}/source"}
+    with add_headers(writer, {"x-amz-checksum-crc32": "AQIDBA=="}), expect_error("InvalidRequest"):
+        writer.copy_object(**arguments)
+    assert list_keys(writer, bucket) == ["source"]
+    with add_headers(writer, {"x-amz-checksum-crc32": "AAAAAA=="}):
+        writer.copy_object(**arguments)
+
+
+@pytest.mark.parametrize("key", ["a\u0001", "a\uffff"])
+def test_multipart_upload_of_a_key_that_xml_cannot_hold(writer, bucket, key):
+    upload = {"Bucket": bucket, "Key": key}
+    upload["UploadId"] = writer.create_multipart_upload(**upload)["UploadId"]
+    writer.upload_part(**upload, PartNumber=1, Body=b"part")
+    parts = [{"PartNumber": 1, "ETag": writer.list_parts(**upload)["Parts"][0]["ETag"]}]
+    writer.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    assert read_object(writer, bucket, key) == b"part"
+
+
+def test_policy_with_contradictory_conditions_is_refused(writer, bucket):
+    statement = {
+        "Effect": "Deny",
+        "Principal": "*",
+        "Action": "s3:GetObject",
+        "Resource": f"arn:aws:s3:::{bucket}/*",
+        "Condition": {
+            "IpAddress": {"aws:SourceIp": "10.1.0.0/16"},
+            "NotIpAddress": {"aws:SourceIp": "10.0.0.0/8"},
+        },
+    }
+    policy = json.dumps({"Version": "2012-10-17", "Statement": [statement]})
+    with expect_error("MalformedPolicy"):
+        writer.put_bucket_policy(Bucket=bucket, Policy=policy)
