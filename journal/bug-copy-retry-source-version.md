@@ -8,9 +8,8 @@ although the new one was copied. A later retry named none. A copy of over 1.6 s 
 **Cause.** The record of a copy lacked its source version, so each attempt combined its own read with another attempt's
 receipt. The early 200 was sent before the commit, which assigns the version ID.
 
-**Fix.** The record holds the source version. If either bucket is versioned, the early 200 waits for 26.6 s. This is
-partial: a longer copy has no version ID headers, nor has one of over 1.6 s from the C++ SDK or from an SDK's retry
-(`bug-silent-copy-times-out.md`).
+**Fix.** The record holds the source version. If either bucket is versioned, the early 200 waits for 26.6 s.
+`bug-slow-copy-lacks-version-id.md` covers longer copies.
 
 **Cost.** A copy in a versioned bucket can be silent for 26.6 s. Format 5 has a new receipt.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An attempt that its SDK marks as a retry gets the early 200 after 1.6 s.
 
-**Cost.** Such a client loses its first attempt. A slow retry has no version ID headers.
+**Cost.** Such a client loses its first attempt.
 
 **Test.** `tests/cases/clients/silent_copy_times_out.py`.

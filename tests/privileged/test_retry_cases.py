@@ -1,6 +1,6 @@
 """Runs the cases of retries, copies and S3 responses."""
 
-from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
+from case_runner import Case, parametrize_cases, run_case
 
 
 @parametrize_cases(
@@ -41,7 +41,7 @@ from case_runner import TIMING_BUG, Case, parametrize_cases, run_case
     Case("clients/silent_copy_times_out", 50),
     Case("consensus/cpp_retry_of_bucket_setting", 10),
     Case("consensus/resent_bucket_deletion_after_404", 10),
-    Case("known/slow_copy_lacks_version_id", 35, TIMING_BUG, "--cpp-sdk"),
+    Case("known/slow_copy_lacks_version_id", 35, flags="--cpp-sdk"),
 )
 def test_case(case, tmp_path):
     run_case(case, tmp_path)

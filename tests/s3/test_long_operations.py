@@ -3,8 +3,12 @@
 import random
 import time
 
+import pytest
+from botocore.exceptions import ConnectionClosedError
+from urllib3.exceptions import ProtocolError
+
 from local_cluster import LocalCluster
-from s3_clients import create_client, list_versions, read_object, set_versioning
+from s3_clients import create_client, list_versions, put_version, read_object, set_versioning
 
 READ_TIMEOUT_SECONDS = 2.5
 
@@ -29,6 +33,36 @@ def test_copy_outlasts_the_read_timeout(tmp_path):
         )
         assert time.monotonic() - start > READ_TIMEOUT_SECONDS
         assert read_object(client, "videos", "copy") == body
+
+
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_slow_copy_names_its_versions(tmp_path, is_overwritten):
+    with LocalCluster(tmp_path, "--shards=1", "--sync-latency-ms=1") as cluster:
+        writer = create_client(cluster, 1)
+        writer.create_bucket(Bucket="videos")
+        set_versioning(writer, "videos", "Enabled")
+        source_id = put_version(writer, "videos", "source", bytes(256 << 20))
+        set_sync_latency(cluster, cluster.list_nodes("storage") + cluster.list_nodes("index"), 150)
+        # This SDK gets its head after 1.6 s.
+        client = create_client(cluster, user_agent="aws-sdk-cpp/1.11.500")
+        other_ids = []
+
+        def send_request(request, **_):
+            request.stream_output = True
+            response = client._endpoint.http_session.send(request)
+            if is_overwritten and response.status_code == 200 and not other_ids:
+                other_ids.append(put_version(writer, "videos", "copy"))
+            try:
+                assert response.content
+            except ProtocolError as error:
+                raise ConnectionClosedError(endpoint_url=request.url) from error
+            return response
+
+        client.meta.events.register("before-send.s3.CopyObject", send_request)
+        response = client.copy_object(Bucket="videos", Key="copy", CopySource="videos/source")
+        assert response["CopySourceVersionId"] == source_id
+        listed_ids = [id for key, id in list_versions(writer, "videos") if key == "copy"]
+        assert sorted(listed_ids) == sorted([response["VersionId"], *other_ids])
 
 
 def test_slow_completion_is_refused_and_its_retry_gets_the_version_id(tmp_path):

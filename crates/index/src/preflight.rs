@@ -26,6 +26,7 @@ fn get_max_space_level(command: &Command) -> SpaceLevel {
         | Command::AppendChunk { .. }
         | Command::AppendUnits { .. }
         | Command::MoveInlineChunk { .. }
+        | Command::ReserveVersion { .. }
         | Command::StoreDataKey(_) => SpaceLevel::Normal,
         Command::AbortBlob(_)
         | Command::AdvanceBucket { .. }

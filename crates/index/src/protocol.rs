@@ -89,6 +89,9 @@ pub enum Command {
     /// Gives the download grace to `blob_id`, the only chunk of a version of `object`. Answers
     /// `NoSuchVersion` if that chunk was released.
     ProtectChunk { object: ObjectKey, blob_id: BlobId },
+    /// Issues a version ID for [`Condition::PreferredVersion`], as a [`Receipt::Version`]. Answers
+    /// `Done` if the bucket was never versioned.
+    ReserveVersion { object: ObjectKey, nonce: u64 },
 }
 
 /// A change that is applied at most once per request ID.

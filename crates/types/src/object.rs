@@ -180,6 +180,9 @@ pub enum Condition {
     ModifiedUnixSeconds(u64),
     /// Concerns the source of a copy onto itself, which may be a noncurrent version.
     SourceUnchanged(Box<SourceState>),
+    /// Always met. A PUT with this as its last condition gets this reserved ID, unless its key has a
+    /// newer version.
+    PreferredVersion(crate::VersionId),
 }
 
 /// Identifies the row that a copy read, and those of its copied fields that can change in place.

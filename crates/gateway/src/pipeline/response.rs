@@ -13,13 +13,11 @@ use groupstore_s3_protocol::xml::{Document, XmlWriter};
 use groupstore_s3_protocol::{OWNER_ID, S3Error};
 use groupstore_types::object::ETag;
 use http::{HeaderMap, HeaderValue, StatusCode, header};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use super::RequestResult;
 use crate::server::{BodyError, RequestRecord};
 
-/// Lets a request that fails at its deadline report that in its status.
-const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn create_empty_response(status: StatusCode) -> Response {
@@ -57,7 +55,6 @@ pub fn create_error_response(error: S3Error, record: &mut RequestRecord) -> Resp
 /// The result of an operation that may outlast the head of its response.
 pub struct LateResult {
     pub document: Document,
-    /// Omitted if the head was already sent.
     pub headers: HeaderMap,
 }
 
@@ -69,30 +66,40 @@ impl LateResult {
     }
 }
 
-/// Answers with the result of `operation`, whose document has `root_name`. If that is still making
-/// progress after `head_deadline`, sends `200`, the start tag and whitespace, so that the client keeps
-/// waiting. A later failure aborts the response, because some clients take an `Error` document for a
-/// success, and then delete a copy's source. The unclosed tag shows the failure even where a proxy
-/// completes the response.
+/// Answers with the result of `operation`, whose document has `root_name`. If `early_headers`
+/// resolves first, sends `200`, those headers, the start tag and whitespace, so that the client keeps
+/// waiting. A later failure, or a result with other headers, aborts the response, because some clients
+/// take an `Error` document for a success, and then delete a copy's source. The unclosed tag shows the
+/// failure even where a proxy completes the response.
 pub async fn answer_with_keep_alive(
     request_id: TraceId,
-    head_deadline: Instant,
+    early_headers: impl Future<Output = Option<HeaderMap>>,
     root_name: &str,
     operation: impl Future<Output = RequestResult<LateResult>> + Send + 'static,
 ) -> RequestResult<Response> {
     let mut operation = Box::pin(operation);
-    if let Ok(result) = timeout_at(head_deadline + DEADLINE_MARGIN, &mut operation).await {
-        return Ok(result?.into_response());
-    }
+    let headers = tokio::select! {
+        biased;
+        result = &mut operation => return Ok(result?.into_response()),
+        Some(headers) = early_headers => headers,
+    };
+    let sent_headers = headers.clone();
     let opening = Document::format_opening(root_name);
     let opening_length = opening.len();
     let operation = operation.map(move |result| match result {
+        Ok(result) if result.headers != sent_headers => {
+            let message = "The result has other version IDs than the head of its response. Retry.";
+            Err(BodyError::from(&S3Error::create_refusal("version_changed", message)).into())
+        }
         Ok(result) => Ok(result.document.into_bytes().slice(opening_length..)),
         Err(error) => Err(BodyError::from(&*error).into()),
     });
     let remainder = stream_whitespace(TraceId::enter_scope(Some(request_id), operation));
     let chunks = stream::iter([Ok(opening)]).chain(remainder);
-    Ok(create_typed_response("application/xml", ResponseBody::Chunked(chunks.boxed())))
+    let mut response =
+        create_typed_response("application/xml", ResponseBody::Chunked(chunks.boxed()));
+    response.headers_mut().extend(headers);
+    Ok(response)
 }
 
 /// Yields whitespace until `document` is ready, and then the document.
@@ -143,7 +150,7 @@ async fn only_a_late_failure_follows_a_200() {
         let request_id = TraceId(std::num::NonZeroU64::MIN);
         answer_with_keep_alive(
             request_id,
-            groupstore_object_store::create_deadline(),
+            tokio::time::sleep(Duration::from_millis(1600)).map(|()| Some(HeaderMap::new())),
             "Result",
             operation,
         )

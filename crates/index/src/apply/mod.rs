@@ -114,6 +114,9 @@ impl<'a, 'store> Applier<'a, 'store> {
                 self.move_current_chunk(&object, blob_id, MAX_FIXED_INLINE_LENGTH)?
             }
             Command::ProtectChunk { object, blob_id } => self.protect_chunk(&object, blob_id)?,
+            Command::ReserveVersion { object, nonce } => {
+                return self.reserve_version(&object, nonce);
+            }
             Command::AbortBlob(blob_id) => self.abort_blob(blob_id)?,
             Command::ExpireObjects { bucket_id, keys, cutoff_unix_ms, not_before_unix_ms } => {
                 let target = ExpiryTarget::CurrentOfFormat3;

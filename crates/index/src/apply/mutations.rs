@@ -53,7 +53,7 @@ impl Applier<'_, '_> {
         }
         // A mutation that writes an object returns early: the row is the record of its request.
         let receipt = match mutation {
-            Mutation::Put(value) => return Ok(self.put_object(key, request, *value)?),
+            Mutation::Put(value) => return Ok(self.put_object(key, request, conditions, *value)?),
             Mutation::CompleteUpload(completion) => {
                 let value = self.complete_upload(key, *completion)?;
                 let row = self.create_row(object, request, value, None)?;
@@ -132,6 +132,7 @@ impl Applier<'_, '_> {
         &mut self,
         key: &mut OpenKey,
         request: RequestIdentity,
+        conditions: &[Condition],
         value: ObjectValue,
     ) -> io::Result<Receipt> {
         if let Content::Blobs(extents) = &value.content {
@@ -143,7 +144,12 @@ impl Applier<'_, '_> {
             RequestSource::Form => ChangeKind::Post,
             _ => ChangeKind::Put,
         };
-        let row = self.create_row(key.object, request, value, None)?;
+        let mut row = self.create_row(key.object, request, value, None)?;
+        if let (Some(&Condition::PreferredVersion(id)), Some(issued)) =
+            (conditions.last(), row.version)
+        {
+            row.version = self.find_reserved_version(key, id, issued)?.or(row.version);
+        }
         self.store_object(key, row, kind)
     }
 
@@ -314,6 +320,7 @@ pub fn check_conditions(conditions: &[Condition], current: Option<&ObjectRow>) -
             (Condition::OtherETag(etag), _) => !current.is_some_and(|row| has_etag(row, etag)),
             // `check_source` tests it against another row.
             (Condition::SourceUnchanged(_), _) => true,
+            (Condition::PreferredVersion(_), _) => true,
             (_, None) => return Err(Rejection::NoSuchKey.into()),
             (Condition::Exists, _) => true,
             (Condition::ETag(etag), Some(row)) => has_etag(row, etag),

@@ -5,9 +5,10 @@ use std::io;
 
 use groupstore_types::{ObjectKey, VersionId, Versioning};
 
-use super::Applier;
 use super::marker_hints::MarkerHint;
+use super::{Applier, ApplyResult};
 use crate::keys::{FORMAT_KEY, encode_null_version_key, encode_object_key, encode_version_key};
+use crate::protocol::{Receipt, VersionReceipt};
 use crate::rows::{Content, DeleteMarker, ObjectRow, Version, VersionRow};
 use crate::versions::RowSource;
 
@@ -62,6 +63,38 @@ impl Applier<'_, '_> {
             _ => VersionId::Null,
         };
         Ok(Some(Version { sequence, id }))
+    }
+
+    pub(super) fn reserve_version(
+        &mut self,
+        object: &ObjectKey,
+        nonce: u64,
+    ) -> ApplyResult<Receipt> {
+        self.check_bucket(object.bucket_id)?;
+        let versioning = self.get_versioning(object)?;
+        Ok(self.issue_version(object, versioning, nonce)?.map_or(Receipt::Done, |version| {
+            let version_id = version.id;
+            Receipt::Version(VersionReceipt { version_id, is_delete_marker: false, summary: None })
+        }))
+    }
+
+    /// Returns `reserved_id` as a version if it can replace `issued` as the latest of `key`.
+    pub(super) fn find_reserved_version(
+        &self,
+        key: &OpenKey,
+        reserved_id: VersionId,
+        issued: Version,
+    ) -> io::Result<Option<Version>> {
+        let (VersionId::Unique { sequence, .. }, VersionId::Unique { .. }) =
+            (reserved_id, issued.id)
+        else {
+            return Ok(None);
+        };
+        let is_latest = (1..issued.sequence).contains(&sequence)
+            && key.current.as_ref().is_none_or(|row| row.get_version().sequence < sequence)
+            && self.find_marker_hint(key.object)?.is_none_or(|hint| hint.last_sequence < sequence)
+            && self.transaction.find_version_row_above(key.object, sequence - 1)?.is_none();
+        Ok(is_latest.then_some(Version { sequence, id: reserved_id }))
     }
 
     /// `None` selects the current object.

@@ -11,6 +11,7 @@ mod null_versions;
 mod periods;
 mod reconciliation;
 mod repeated_ids;
+mod reserved_versions;
 mod scan_cursors;
 mod undelete;
 mod upgraded_requests;

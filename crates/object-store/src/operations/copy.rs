@@ -7,16 +7,19 @@
 //! reverts a concurrent write.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::future::try_join;
 use futures::{Stream, TryStreamExt, stream};
-use groupstore_index::protocol::{Condition, Mutation, Receipt, Rejection};
+use groupstore_index::protocol::{Command, Condition, Mutation, Receipt, Rejection};
 use groupstore_index::rows::{
     CannedAcl, ChecksumAlgorithm, ObjectRow, ObjectSummary, ObjectValue, RequestIdentity, Tags,
 };
-use groupstore_types::{ObjectKey, StreamReader};
+use groupstore_types::{ObjectKey, StreamReader, VersionId};
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     BodySource, PartTarget, ReadConditions, RequestScope, WriteRequest, Written,
@@ -50,6 +53,20 @@ pub struct CopyOptions {
     pub checksum_algorithm: Option<ChecksumAlgorithm>,
 }
 
+/// The version IDs in the result of a copy.
+#[derive(Clone, Copy)]
+pub struct CopyVersions {
+    pub version_id: Option<VersionId>,
+    pub source_version_id: Option<VersionId>,
+}
+
+/// Gets the version IDs that a copy expects, if it is still copying bytes at `time`. Its result has
+/// others if a concurrent write or another attempt commits first.
+pub struct CopyForecast {
+    pub time: Instant,
+    pub sender: watch::Sender<Option<CopyVersions>>,
+}
+
 struct CopyPlan {
     row: ObjectRow,
     range: Range<u64>,
@@ -68,6 +85,25 @@ fn limit_each_read<T>(
         context.extend_deadline(progress);
         Ok(block.map(|block| (block, blocks)))
     }))
+}
+
+/// Runs `prediction` too if `transfer` outlasts the time of `forecast`, and then returns its version ID.
+async fn run_transfer<T>(
+    transfer: impl Future<Output = Result<T, GatewayError>>,
+    forecast: Option<&CopyForecast>,
+    prediction: impl Future<Output = Result<CopyVersions, GatewayError>>,
+) -> Result<(T, Option<VersionId>), GatewayError> {
+    let mut transfer = pin!(transfer);
+    let Some(CopyForecast { time, sender }) = forecast else { return Ok((transfer.await?, None)) };
+    if let Ok(result) = timeout_at(*time, &mut transfer).await {
+        return Ok((result?, None));
+    }
+    let send_prediction = async {
+        let versions = prediction.await?;
+        sender.send_replace(Some(versions));
+        Ok(versions.version_id)
+    };
+    try_join(transfer, send_prediction).await
 }
 
 impl CopyOptions {
@@ -131,10 +167,14 @@ impl ObjectStore {
         request: WriteRequest,
         source: CopySource,
         options: CopyOptions,
+        forecast: Option<&CopyForecast>,
     ) -> Result<Written<ObjectSummary>, GatewayError> {
         let retry_deadline = context.get_deadline();
         loop {
-            match self.attempt_copy(context, request.clone(), &source, options.clone()).await {
+            match self
+                .attempt_copy(context, request.clone(), &source, options.clone(), forecast)
+                .await
+            {
                 Err(GatewayError::Rejected(Rejection::SourceChanged))
                     if Instant::now() < retry_deadline => {}
                 Err(error @ GatewayError::Rejected(Rejection::RequestIdReused)) => {
@@ -175,6 +215,7 @@ impl ObjectStore {
         mut request: WriteRequest,
         source: &CopySource,
         options: CopyOptions,
+        forecast: Option<&CopyForecast>,
     ) -> Result<Receipt, GatewayError> {
         let mut identity = request.create_copy_identity(source, &options);
         let mut attribute_change = request.find_attribute_change(source, &options);
@@ -213,16 +254,21 @@ impl ObjectStore {
         let attributes =
             value.attributes.clone().replace_fields(options.headers, options.tags, options.acl);
         let customer_key = request.source_customer_key.clone();
-        let blocks = self
-            .open_reader(
-                context,
-                DownloadRequest { object: source.object.clone(), value, range, customer_key },
-                REQUEST_TIMEOUT,
-            )
-            .await?;
-        let reader = StreamReader::new(limit_each_read(context, &self.read_progress, blocks));
-        let source = BodySource::new(reader, Some(size), checksum_algorithm);
-        let (body, digest) = self.store_source(context, &request, source).await?;
+        let transfer = async {
+            let blocks = self
+                .open_reader(
+                    context,
+                    DownloadRequest { object: source.object.clone(), value, range, customer_key },
+                    REQUEST_TIMEOUT,
+                )
+                .await?;
+            let reader = StreamReader::new(limit_each_read(context, &self.read_progress, blocks));
+            let source = BodySource::new(reader, Some(size), checksum_algorithm);
+            self.store_source(context, &request, source).await
+        };
+        let prediction = self.predict_versions(&request, identity, options.part);
+        let ((body, digest), reserved_id) = run_transfer(transfer, forecast, prediction).await?;
+        request.conditions.extend(reserved_id.map(Condition::PreferredVersion));
         if size == 0 && options.part.is_none() {
             Box::pin(self.record_empty_write(context, &request.object, &identity)).await?;
         }
@@ -239,6 +285,31 @@ impl ObjectStore {
             })),
         };
         self.commit_mutation(context, request, identity, mutation).await
+    }
+
+    /// Returns the IDs of the recorded attempt, or else reserves one.
+    async fn predict_versions(
+        &self,
+        request: &WriteRequest,
+        identity: RequestIdentity,
+        part: Option<PartTarget>,
+    ) -> Result<CopyVersions, GatewayError> {
+        let (object, context) = (&request.object, &RequestContext::start_now());
+        if let Some(Ok(receipt)) = self.find_outcome(context, object, identity).await? {
+            let Written { version_id, source_version_id, .. } =
+                request.convert_copy_receipt(receipt)?;
+            return Ok(CopyVersions { version_id, source_version_id });
+        }
+        let mut version_id = None;
+        if part.is_none() {
+            let nonce = u64::from_le_bytes(self.environment().generate_bytes());
+            let command = Command::ReserveVersion { object: object.clone(), nonce };
+            let shard_id = self.index().find_shard(object);
+            let receipt = self.index().run_command(shard_id, &command, context.get_deadline());
+            version_id = Written::new((), &receipt.await??).version_id;
+        }
+        let source_version_id = identity.source_version_id.or(request.source_version_id);
+        Ok(CopyVersions { version_id, source_version_id })
     }
 
     async fn plan_copy(

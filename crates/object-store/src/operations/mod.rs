@@ -16,7 +16,7 @@ mod versions;
 mod write;
 
 pub use buckets::DeletionResult;
-pub use copy::{CopyOptions, CopySource};
+pub use copy::{CopyForecast, CopyOptions, CopySource, CopyVersions};
 pub use encryption::{ChecksumCipher, Encryption, check_customer_key};
 use groupstore_index::protocol::{Command, Mutation, Outcome, Receipt, Rejection};
 use groupstore_index::queries::{FindOutcome, ShardQuery};

@@ -39,7 +39,10 @@ impl RequestOption {
     /// The option that `conditions` of a write or a deletion amount to.
     pub fn find_in_conditions(conditions: &[Condition]) -> Option<Self> {
         let is_comparison = |condition: &Condition| match condition {
-            Condition::Absent | Condition::Exists | Condition::SourceUnchanged(_) => false,
+            Condition::Absent
+            | Condition::Exists
+            | Condition::SourceUnchanged(_)
+            | Condition::PreferredVersion(_) => false,
             Condition::ETag(_)
             | Condition::OtherETag(_)
             | Condition::Size(_)

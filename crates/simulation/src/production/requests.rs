@@ -189,7 +189,7 @@ impl Gateway {
                     conditions,
                 };
                 self.objects
-                    .copy_object(context, request, source, CopyOptions::default())
+                    .copy_object(context, request, source, CopyOptions::default(), None)
                     .await
                     .map(drop)
             }

@@ -98,8 +98,13 @@ impl Gateway {
                     range: None,
                     conditions: Default::default(),
                 };
-                let copy =
-                    self.objects.copy_object(context, request, source, CopyOptions::default());
+                let copy = self.objects.copy_object(
+                    context,
+                    request,
+                    source,
+                    CopyOptions::default(),
+                    None,
+                );
                 copy.await.map(|written| describe_write(&written, Some(&written.value.digest)))
             }
             VersionedAction::Delete { version_id } => {

@@ -244,7 +244,8 @@ fn absent_chunk_row_is_a_loss_for_copies_and_downloads_until_its_object_is_repla
                 conditions: Default::default(),
             };
             let context = &RequestContext::start_now();
-            let copy = store.copy_object(context, create_write("copy"), source, Default::default());
+            let copy =
+                store.copy_object(context, create_write("copy"), source, Default::default(), None);
             copy.await.map(drop)
         };
         assert_eq!(classify_failure(cluster.hosts.run(copy)), ErrorClass::DataLost);

@@ -7,7 +7,9 @@ use groupstore_controller::catalog::Bucket;
 use groupstore_http1::Response;
 use groupstore_index::protocol::Rejection;
 use groupstore_index::rows::{ObjectSummary, VersionRow};
-use groupstore_object_store::{CopyOptions, CopySource, GatewayError, WriteRequest, Written};
+use groupstore_object_store::{
+    CopyForecast, CopyOptions, CopySource, CopyVersions, GatewayError, WriteRequest, Written,
+};
 use groupstore_s3_protocol::checksums::{
     parse_algorithm_header, write_checksum, write_object_checksum,
 };
@@ -22,16 +24,21 @@ use groupstore_s3_protocol::xml::Document;
 use groupstore_s3_protocol::{self as protocol, Operation, S3Result, s3_error};
 use groupstore_types::{BucketId, ObjectKey, VersionId, Versioning};
 use http::HeaderMap;
-use tokio::time::Instant;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use super::multipart::parse_part_target;
 use super::{extract_attributes, parse_conditions};
 use crate::pipeline::response::{LateResult, answer_with_keep_alive, write_etag, write_time};
 use crate::pipeline::{Authority, OptionTarget, Request, RequestResult, Service, create_denial};
 
-/// How much longer the head of a response waits if it has version IDs. The sum stays below the Java
-/// SDK's read timeout of 30 s.
+/// How much longer the head of a response waits if it has version IDs, which a concurrent write can
+/// still change. The sum stays below the Java SDK's read timeout of 30 s.
 const VERSIONED_HEAD_DELAY: Duration = Duration::from_secs(25);
+/// A running copy reserves its version ID this long before its head is due.
+const RESERVATION_LEAD_TIME: Duration = Duration::from_millis(500);
+/// Lets a copy that misses its deadline fail with a status.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 
 struct ResolvedSource {
     source: CopySource,
@@ -92,11 +99,16 @@ fn get_root_name(is_part: bool) -> &'static str {
     if is_part { "CopyPartResult" } else { "CopyObjectResult" }
 }
 
+fn create_version_headers(versions: CopyVersions) -> HeaderMap {
+    let mut headers = HeaderMap::new();
+    insert_new_version_id(&mut headers, versions.version_id);
+    insert_source_version_id(&mut headers, versions.source_version_id);
+    headers
+}
+
 fn describe_copy(written: Written<ObjectSummary>, is_part: bool) -> LateResult {
     let Written { value: summary, version_id, source_version_id, .. } = written;
-    let mut headers = HeaderMap::new();
-    insert_new_version_id(&mut headers, version_id);
-    insert_source_version_id(&mut headers, source_version_id);
+    let headers = create_version_headers(CopyVersions { version_id, source_version_id });
     let document = Document::create(get_root_name(is_part), |xml| {
         write_time(xml, "LastModified", summary.modified_unix_ms);
         write_etag(xml, summary.digest.etag);
@@ -177,8 +189,16 @@ async fn run_copy(
     let is_part = options.part.is_some();
     let context = request.context.clone();
     let head_deadline = choose_head_deadline(request, &source_bucket);
+    let (sender, mut forecasts) = watch::channel(None);
+    let forecast = CopyForecast { time: head_deadline - RESERVATION_LEAD_TIME, sender };
+    // A copy that stored its bytes before its forecast was due has only its commit left.
+    let early_headers = async move {
+        sleep_until(head_deadline + DEADLINE_MARGIN).await;
+        let versions = *forecasts.wait_for(Option::is_some).await.ok()?;
+        versions.map(create_version_headers)
+    };
     let copy = async move {
-        let result = objects.copy_object(&context, write, source, options).await;
+        let result = objects.copy_object(&context, write, source, options, Some(&forecast)).await;
         match result {
             // The source's cached ID may be stale, and the pipeline refreshes only the target's.
             Err(GatewayError::Rejected(Rejection::BucketDeleted)) => {
@@ -195,7 +215,7 @@ async fn run_copy(
         Ok(describe_copy(result?, is_part))
     };
     let mut response =
-        answer_with_keep_alive(request.request_id, head_deadline, get_root_name(is_part), copy)
+        answer_with_keep_alive(request.request_id, early_headers, get_root_name(is_part), copy)
             .await?;
     if is_encrypted {
         request.encryption.insert_headers(response.headers_mut());
