@@ -4,18 +4,18 @@ import json
 
 import pytest
 
-from request_headers import add_headers
-from s3_clients import expect_error, list_keys, read_object
+from s3_clients import expect_error, list_keys, read_object, send_raw_request
 
 
-def test_copy_with_a_checksum_value_is_refused(writer, bucket):
+def test_copy_with_a_checksum_value_is_refused(cluster, writer, bucket):
     writer.put_object(Bucket=bucket, Key="source", Body=b"photo")
-    arguments = {"Bucket": bucket, "Key": "copy", "CopySource": f"{bucket}/source"}
-    with add_headers(writer, {"x-amz-checksum-crc32": "AQIDBA=="}), expect_error("InvalidRequest"):
-        writer.copy_object(**arguments)
-    assert list_keys(writer, bucket) == ["source"]
-    with add_headers(writer, {"x-amz-checksum-crc32": "AAAAAA=="}):
-        writer.copy_object(**arguments)
+    for checksum, expected_status, expected_keys in [
+        ("AQIDBA==", 400, ["source"]),
+        ("AAAAAA==", 200, ["copy", "source"]),
+    ]:
+        headers = {"x-amz-copy-source": f"{bucket}/source", "x-amz-checksum-crc32": checksum}
+        status, _ = send_raw_request(cluster, "PUT", f"/{bucket}/copy", headers=headers)
+        assert (status, list_keys(writer, bucket)) == (expected_status, expected_keys)
 
 
 @pytest.mark.parametrize("key", ["a\u0001", "a\uffff"])
