@@ -15,13 +15,8 @@ A later tester found that a storage node that had restarted or joined since the 
 replaced the archive. If the controller has never been recovered, such a node now logs the rollback and waits. The same tester let
 the log outgrow the archive in the same term, so a file of the leader's own term that another process wrote now counts too.
 
-**Not covered.** The rolled-back shard still answers from its old state, and a restore loses what it accepts meanwhile. In a
-cluster that was recovered before, such a node cannot tell a rollback from a repeated restore. It puts reclamation on hold as a
-recovery does, so the archive is replaced. A rollback to before a recovery is not detected either, nor is one whose
-log passes the archive's end and then its term before any storage node answers.
-
-If a storage node has joined since the snapshot (`--add-node`), 1 of 5 runs still lost 26 of 100 objects. That was not diagnosed. The
-old map lacks that node, so a leader may take a listing as complete while the nodes with the other copies are still starting.
+**Later fixes.** [A rolled-back shard served its old state](bug-rolled-back-shard-serves.md), and
+[a rollback could still go unnoticed](bug-rollback-unnoticed.md).
 
 **Cost.** A new kind of archive file. A new leader that finds no archive starts none while more than `parity` failure domains
 neither answer nor are marked as lost.

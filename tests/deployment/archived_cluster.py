@@ -11,7 +11,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 from configured_cluster import ConfiguredCluster, run_command
 
 from local_cluster import wait_until
-from s3_clients import read_object
+from s3_clients import create_client, read_object
 
 BUCKET = "photos"
 MAX_LOSS_SECONDS = 5
@@ -20,6 +20,39 @@ MAX_LOSS_SECONDS = 5
 class ArchivedCluster(ConfiguredCluster):
     def run_admin(self, *arguments):
         return self.run_on_index("admin", *arguments, flag="--join")
+
+    def create_bucket(self):
+        self.create_cluster()
+        self.client = create_client(self)
+        self.client.create_bucket(Bucket=BUCKET)
+
+    def put_objects(self, prefix, bucket=BUCKET):
+        bodies = {f"{prefix}-{index}": f"{prefix} {index}".encode() for index in range(40)}
+        for key, body in bodies.items():
+            self.client.put_object(Bucket=bucket, Key=key, Body=body)
+        return bodies
+
+    def wait_for_archive(self):
+        started_at = time.monotonic()
+
+        def is_archived():
+            # The reported lag can be one poll interval old.
+            elapsed_ms = (time.monotonic() - started_at - 1) * 1000
+            return elapsed_ms > self.get_status()["archive_lag_ms"]
+
+        wait_until(is_archived)
+
+    def add_index_node(self):
+        """Returns each group's voters, once replicas have moved to the fourth node."""
+
+        def is_balanced():
+            groups = self.get_status()["groups"]
+            is_stable = all(len(group["voters"]) == 3 and not group["learners"] for group in groups)
+            return is_stable and sum("index-3" in group["voters"] for group in groups) >= 3
+
+        self.start_nodes("index-3")
+        wait_until(is_balanced)
+        return {group["name"]: set(group["voters"]) for group in self.get_status()["groups"]}
 
     def list_archive_files(self, pattern="*"):
         return sorted(self.directory.glob(f"storage-*/index-{pattern}archive"))

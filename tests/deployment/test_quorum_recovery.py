@@ -2,13 +2,12 @@
 
 import json
 import re
-import time
 
 import pytest
 from archived_cluster import BUCKET, ArchivedCluster, read_bodies
 
 from local_cluster import wait_until
-from s3_clients import create_client, read_object
+from s3_clients import read_object
 
 SURVIVOR, *LOST_NAMES = ArchivedCluster.INDEX_NAMES
 
@@ -23,31 +22,10 @@ class QuorumCluster(ArchivedCluster):
             role_keys = self.index_keys if name.startswith("index") else {}
             super().spawn_nodes(name, **role_keys, **extra_keys)
 
-    def create_bucket(self):
-        self.create_cluster()
-        self.client = create_client(self)
-        self.client.create_bucket(Bucket=BUCKET)
-
-    def put_objects(self, prefix, bucket=BUCKET):
-        bodies = {f"{prefix}-{index}": f"{prefix} {index}".encode() for index in range(40)}
-        for key, body in bodies.items():
-            self.client.put_object(Bucket=bucket, Key=key, Body=body)
-        return bodies
-
     def stop_replica(self, name):
         wait_until(lambda: not any(group["lag_entries"] for group in self.get_status()["groups"]))
         self.processes[name].terminate()
         self.processes.pop(name).wait()
-
-    def wait_for_archive(self):
-        started_at = time.monotonic()
-
-        def is_archived():
-            # The reported lag can be one poll interval old.
-            elapsed_ms = (time.monotonic() - started_at - 1) * 1000
-            return elapsed_ms > self.get_status()["archive_lag_ms"]
-
-        wait_until(is_archived)
 
     def lose_quorum(self):
         self.kill_nodes(*LOST_NAMES)
@@ -190,20 +168,10 @@ def test_node_that_waits_for_a_recovered_controller_gets_an_unused_disk_id(clust
 
 
 def test_release_removes_the_objects_of_a_lost_bucket_only_if_the_operator_accepts_it(cluster):
-    def list_voters():
-        return {group["name"]: set(group["voters"]) for group in cluster.get_status()["groups"]}
-
-    def is_balanced():
-        groups = cluster.get_status()["groups"]
-        is_stable = all(len(group["voters"]) == 3 and not group["learners"] for group in groups)
-        return is_stable and sum("index-3" in group["voters"] for group in groups) >= 3
-
     def count_chunks():
         return int(re.search(r'"chunk_count": (\d+)', cluster.run_admin("fsck", "--json"))[1])
 
-    cluster.start_nodes("index-3")
-    wait_until(is_balanced)
-    stale_name, *lost_names = sorted(list_voters()["controller"])
+    stale_name, *lost_names = sorted(cluster.add_index_node()["controller"])
     cluster.stop_replica(stale_name)
     cluster.client.create_bucket(Bucket="lost")
     cluster.put_objects("lost", bucket="lost")

@@ -28,6 +28,7 @@ mod placement;
 mod protocol;
 mod reader;
 mod restore;
+mod rollback_gate;
 mod service;
 mod store;
 mod writer;
@@ -40,6 +41,7 @@ use groupstore_rpc::RpcError;
 pub use mirror::{DirectoryTarget, Mirror, MirrorTarget};
 pub use protocol::{ArchiveGoal, wait_for_archive};
 pub use restore::{Archive, ArchivedGroup};
+pub use rollback_gate::report_rollback;
 pub use service::{Archiver, LAG_GAUGE_NAME};
 pub use store::{ArchiveDisk, ArchiveStore, serve_until_restored};
 
@@ -87,13 +89,17 @@ pub enum ArchiveError {
     )]
     ForeignMirror,
     #[error(
-        "the index was rolled back, and lacks changes that its archive has, so the archive and the \
-         object bytes are kept; stop the clients and run `groupstore admin restore`, from the \
+        "the index was rolled back, and lacks changes that its archive has, so it refuses requests, \
+         and the archive and the object bytes are kept; run `groupstore admin restore`, from the \
          archive or, to discard those changes, from a new backup"
     )]
     RolledBack,
     #[error("more than parity_count={0} failure domains do not list their archive files")]
     IncompleteListing(u8),
+    #[error(
+        "it waits for the storage nodes that are starting, to rule out a rollback of the index"
+    )]
+    AwaitingDisks,
     #[error(transparent)]
     Controller(#[from] ControllerError),
     #[error(transparent)]

@@ -25,6 +25,7 @@ use crate::floor::{Confirmation, LogPosition};
 use crate::leader_changes::LeaderChanges;
 use crate::mirror::{Copier, CopierHandle, Mirror, add_mirror_handlers, compare_mirrors};
 use crate::protocol::{ArchiveGoal, GoalStatus, WaitForGoal, wait_for_group};
+use crate::rollback_gate::RollbackGate;
 use crate::writer::{Writer, WriterHandle};
 
 /// The age of the least recent archive or mirror among the groups that the node leads.
@@ -43,6 +44,7 @@ pub struct Resources {
     pub controller: ControllerClient,
     pub consensus: Arc<ConsensusNode>,
     pub store: Arc<dyn Store>,
+    pub rollback_gate: Arc<RollbackGate>,
     pub snapshot_permits: Arc<Semaphore>,
     pub mirror: Option<Arc<Mirror>>,
     /// The highest number that this process has given to a file of each group.
@@ -116,7 +118,9 @@ impl Archiver {
         store: Arc<dyn Store>,
         mirror: Option<Mirror>,
         router: &mut Router,
-    ) -> Arc<Self> {
+    ) -> io::Result<Arc<Self>> {
+        let rollback_gate =
+            RollbackGate::start(controller.clone(), consensus.clone(), &*store, router)?;
         let snapshot_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_SNAPSHOTS));
         let mirror = mirror.map(Arc::new);
         add_mirror_handlers(router, mirror.clone(), controller.rpc_client().environment());
@@ -124,6 +128,7 @@ impl Archiver {
             controller,
             consensus,
             store,
+            rollback_gate,
             snapshot_permits,
             mirror,
             last_file_numbers: Mutex::default(),
@@ -153,7 +158,7 @@ impl Archiver {
                 .find_blocker()
                 .map_or(GoalStatus::InProgress, |reason| GoalStatus::Blocked { reason })
         });
-        archiver
+        Ok(archiver)
     }
 
     fn find_leadership(&self, group_id: RaftGroupId) -> Option<Leadership> {

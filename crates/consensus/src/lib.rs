@@ -48,7 +48,8 @@ pub use change_log::{ChangeLog, ConfirmedLeader};
 pub use client::{ExecuteError, RaftGroupClient};
 pub use keyspace::{RaftGroupMeta, Reader, RowPrefix};
 pub use node::{
-    ConsensusNode, HookStatus, NodeCondition, NodeOptions, NodeResources, PassHook, StorePasses,
+    CallFilter, ConsensusNode, HookStatus, NodeCondition, NodeOptions, NodeResources, PassHook,
+    StorePasses,
 };
 pub use processes::FencedError;
 pub use row_cache::RowCache;

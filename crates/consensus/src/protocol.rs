@@ -74,6 +74,10 @@ pub enum RaftGroupError {
     /// Its node gives up the leadership, so a retry may succeed.
     #[error("query failed on a damaged replica: {0}")]
     ReplicaDamaged(String),
+    #[error("the group is not yet compared with its archive, to rule out a rollback; not applied")]
+    RollbackNotExcluded,
+    #[error("the group was rolled back, and needs `groupstore admin restore`; not applied")]
+    RolledBack,
 }
 
 /// The response is `None` if the node knows no leader.

@@ -35,7 +35,7 @@ pub use index_space::{IndexSpaces, add_space_handler};
 pub use map::{
     ClusterMap, ClusterSettings, DiskEntry, DiskSpace, DiskState, NodeDescriptor, NodeEntry, Role,
 };
-pub use membership::{MapChange, Registration};
+pub use membership::{IDS_PER_RESTORE, MapChange, Registration, compute_range_number};
 pub use reconciler::replicas::find_leaders;
 pub use service::{ControllerService, ServiceOptions};
 pub use state_machine::{RECOVERY_HOLD_REASON, read_stored_map};

@@ -16,6 +16,17 @@ const RECOVERY_ID_MARGIN: u32 = 4096;
 const DISK_ID_OFFSET_COUNT: u32 = 1 << 23;
 const RECOVERY_VERSION_MARGIN: u64 = 1 << 20;
 
+/// The number of bucket IDs and incarnations that can be issued between two restores, and twice
+/// that of disk IDs.
+pub const IDS_PER_RESTORE: u32 = 1 << 24;
+/// A recovery raises the map's version to at least its `id_floor`, shifted by this.
+const VERSION_FLOOR_SHIFT: u32 = 16;
+
+/// The range of IDs that the recovery `recovery_id`, which is a map version, has selected.
+pub fn compute_range_number(recovery_id: Option<u64>) -> u64 {
+    (recovery_id.unwrap_or(0) >> VERSION_FLOOR_SHIFT) / u64::from(IDS_PER_RESTORE)
+}
+
 /// Exists once the cluster is initialized.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Counters {
@@ -84,8 +95,8 @@ impl Counters {
         for id in incarnations.chain([&mut self.last_disk_id, &mut self.incarnation_floor]) {
             *id = raise_identifier(*id, id_floor);
         }
-        self.map_version =
-            (self.map_version + RECOVERY_VERSION_MARGIN).max(u64::from(id_floor) << 16);
+        self.map_version = (self.map_version + RECOVERY_VERSION_MARGIN)
+            .max(u64::from(id_floor) << VERSION_FLOOR_SHIFT);
     }
 
     /// Two restores from one copy of the secret get the same range of IDs, and cannot know of each

@@ -5,39 +5,49 @@
 //! their group files have incarnations that the restored controller has not issued. Disk IDs also
 //! start at a random offset in the range, for the disks that join before such a directory returns.
 
-use std::time::Duration;
+use std::sync::Once;
 
-use groupstore_archive::ArchiveError;
+use groupstore_archive::{ArchiveError, report_rollback};
 use groupstore_controller::protocol::{Command, DirectoryRegistration, Query, Rejection};
-use groupstore_controller::{ClusterMap, ControllerClient, retry_until_available};
-use tokio::time::sleep;
-
-const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The number of bucket IDs and incarnations that can be issued between two restores, and twice
-/// that of disk IDs.
-pub(crate) const IDS_PER_RESTORE: u32 = 1 << 24;
+use groupstore_controller::{
+    ClusterMap, ControllerClient, DiskEntry, IDS_PER_RESTORE, retry_until_available,
+};
 
 pub(crate) fn find_next_range(id: u32) -> Result<u32, Rejection> {
     (id / IDS_PER_RESTORE + 1).checked_mul(IDS_PER_RESTORE).ok_or(Rejection::IdentifiersExhausted)
 }
 
-/// The range of IDs that the recovery `recovery_id` has selected. A recovery's ID is a map version,
-/// which it raises to at least `id_floor << 16`.
-pub(crate) fn compute_range_number(recovery_id: Option<u64>) -> u64 {
-    (recovery_id.unwrap_or(0) >> 16) / u64::from(IDS_PER_RESTORE)
+/// Whether only a rollback explains that the controller has not issued a directory's `incarnation`.
+/// The other cause is a restore into a used range, which each directory shows before it registers.
+fn is_rolled_back(
+    map: &ClusterMap,
+    directory_id: u64,
+    incarnation: u32,
+    recovery_id: Option<u64>,
+) -> bool {
+    let Some(recovery_id) = recovery_id else { return incarnation < IDS_PER_RESTORE };
+    // A recovery by a release before format 4 has `recovery_id` 0.
+    let has_registered = |disk: &DiskEntry| {
+        (1..map.nodes[&disk.node_id].registered_version).contains(&recovery_id) && !disk.has_failed
+    };
+    if let Some((_, disk)) = map.find_disk(directory_id) {
+        return has_registered(disk);
+    }
+    let mut disks = map.disks.values().filter(|disk| disk.provides_redundancy()).peekable();
+    disks.peek().is_some() && disks.all(has_registered)
 }
 
 /// Holds reclamation and moves the controller to an unused range, if it has not issued the
 /// `incarnation` that a directory stores. A storage node calls this before it registers.
 ///
-/// Only a recovery explains that. If the directory and the controller have seen none, the controller
-/// was rolled back, and this waits for a recovery: starting one would replace the newer archive.
+/// If the controller was rolled back, this reports that and waits for a restore, since a recovery
+/// would replace the newer archive.
 pub async fn skip_used_ids(
     controller: &ControllerClient,
     directory_id: u64,
     incarnation: u32,
 ) -> Result<(), Rejection> {
+    let logged = &Once::new();
     let check_directory = |deadline| async move {
         let map = controller.refresh_map(deadline).await?;
         let issued_incarnation = match map.find_disk(directory_id) {
@@ -49,14 +59,11 @@ pub async fn skip_used_ids(
         }
         let DirectoryRegistration { recovery_id, .. } =
             controller.run_query(&Query::FindDirectory { directory_id }, deadline).await?;
-        if recovery_id.is_none() && incarnation < IDS_PER_RESTORE {
-            tracing::error!(
-                directory_id,
-                incarnation,
-                issued_incarnation,
-                "{}",
-                ArchiveError::RolledBack
-            );
+        if is_rolled_back(&map, directory_id, incarnation, recovery_id) {
+            logged.call_once(|| {
+                let error = ArchiveError::RolledBack;
+                tracing::error!(directory_id, incarnation, issued_incarnation, "{error}");
+            });
             return Ok(false);
         }
         let id_floor = find_next_range(incarnation)?;
@@ -71,7 +78,7 @@ pub async fn skip_used_ids(
         Ok(true)
     };
     while !retry_until_available(check_directory).await? {
-        sleep(ROLLBACK_POLL_INTERVAL).await;
+        report_rollback(controller).await;
     }
     Ok(())
 }

@@ -16,14 +16,13 @@ use groupstore_commit_log::Disk;
 use groupstore_consensus::RaftGroupId;
 use groupstore_consensus::recovery::{RaftGroupExport, RaftGroupImport, force_membership};
 use groupstore_controller::protocol::{Command, DirectoryRegistration, Query};
-use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ClusterMap, compute_range_number};
 use groupstore_rpc::Client;
 use groupstore_types::codec;
 
 use crate::archive::{GroupCopy, copy_opened_group};
 use crate::backup::ProgressCallback;
 use crate::controller_rows::ControllerRows;
-use crate::id_ranges::compute_range_number;
 use crate::quorum::list_storage_addresses;
 use crate::restore::import_pages;
 use crate::{Error, LostQuorum, MAX_CONCURRENT_GROUPS, Survivors, compute_deadline};

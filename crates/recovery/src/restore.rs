@@ -11,12 +11,14 @@ use groupstore_consensus::protocol::Peer;
 use groupstore_consensus::recovery::RaftGroupImport;
 use groupstore_controller::catalog::{self, AccessKey, Bucket, BucketSummary, DataKeyEntry};
 use groupstore_controller::protocol::{Command, Query};
-use groupstore_controller::{BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap};
+use groupstore_controller::{
+    BootstrapError, CONTROLLER_RAFT_GROUP_ID, ClusterMap, IDS_PER_RESTORE,
+};
 use groupstore_rpc::{Client, ClusterSecret};
 
 use crate::backup::{GroupManifest, ProgressCallback, read_page};
 use crate::controller_rows::ControllerRows;
-use crate::id_ranges::{IDS_PER_RESTORE, find_next_range};
+use crate::id_ranges::find_next_range;
 use crate::{Backup, Error, MAX_CONCURRENT_GROUPS, Survivors};
 
 pub(crate) async fn import_pages(

@@ -7,16 +7,25 @@ The case passes if the later objects are readable, at once or after a restore fr
 --control deletes the index directories instead, which is a worse fault. --restart-all also restarts
 the storage nodes and the gateway. --map-change adds a gateway after the copies were taken.
 --no-reclaim omits `admin reclaim`, which stands for the periodic erasure pass.
---check-reads requires instead that no GET is answered from the old state.
+It also requires that no GET is answered from the old state.
 """
 
+import collections
 import signal
 import subprocess
 import sys
 import time
 
 from known_support import count_read_results, create_bodies, create_bucket
-from recovery_cluster import IS_CONTROL, Cluster, print_progress, put_objects, run_case
+from recovery_cluster import (
+    IS_CONTROL,
+    Cluster,
+    map_concurrently,
+    print_progress,
+    put_objects,
+    read_object,
+    run_case,
+)
 
 
 def find_violation():
@@ -48,6 +57,12 @@ def find_violation():
             )
             return sum(path.stat().st_blocks for path in paths) >> 11
 
+        def classify_read(key):
+            body = read_object(client, "photos", key, timeout_seconds=0)
+            if isinstance(body, str):
+                return body
+            return "correct" if body == bodies[key] else "other bytes"
+
         used_mib = get_used_mib()
         description = ""
         if not IS_CONTROL:
@@ -58,7 +73,7 @@ def find_violation():
                 (cluster.directory / f"{name}.copy").rename(cluster.directory / name)
             cluster.spawn_nodes(*names)
             time.sleep(15)
-            results = count_read_results(client, bodies)
+            results = collections.Counter(map_concurrently(classify_read, bodies))
             description = (
                 f"after the rollback: {results}, status {cluster.get_status()['health']}; "
             )
@@ -67,8 +82,8 @@ def find_violation():
                 "map version",
                 cluster.run_admin("show-map", check=False).output[:60].split(),
             )
-            if "--check-reads" in sys.argv:
-                return bool({"NoSuchKey", "other bytes"} & set(results)), description
+            if {"NoSuchKey", "other bytes"} & set(results):
+                return True, description
             if results == {"correct": len(bodies)}:
                 return False, description
             if "--no-reclaim" not in sys.argv:

@@ -27,6 +27,7 @@ use crate::file::{ArchiveFile, FileKind, FileNumber, Lineage};
 use crate::frame::{Frame, Position, compute_current_key_id};
 use crate::placement::{OpenFile, Placement, WRITE_TIMEOUT};
 use crate::protocol::{ArchiveGoal, FailureCause, wait_for_controller};
+use crate::rollback_gate::Verdict;
 use crate::service::Resources;
 use crate::{ArchiveError, Result};
 
@@ -146,6 +147,9 @@ impl Writer {
             let map = writer.resources.controller.get_cached_map();
             let Some(map) = map.clone().filter(|map| !map.disks.is_empty()) else {
                 let map_version = map.map_or(0, |map| map.version);
+                if map_version > 0 && writer.resources.rollback_gate.needs_check(group_id) {
+                    writer.resources.rollback_gate.set_verdict(group_id, Verdict::ProbablyCurrent);
+                }
                 let progress = Progress { has_no_disks: true, map_version, ..Progress::default() };
                 writer.handle.progress.send_replace(progress);
                 *writer.handle.current_at.lock() = Instant::now();

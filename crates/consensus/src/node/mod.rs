@@ -1,5 +1,6 @@
 //! Starts a consensus node, and admits requests to its driver.
 
+mod call_filters;
 mod log_upkeep;
 mod process_file;
 mod rebuild;
@@ -20,6 +21,8 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::call_filters::CallFilter;
+use self::call_filters::CallFilters;
 pub use self::store_passes::{HookStatus, PassHook, StorePasses};
 use crate::apply::ApplyPool;
 use crate::change_log::ChangeLog;
@@ -130,6 +133,7 @@ pub struct ConsensusNode {
     /// Merged queries that wait for a degraded group must not fill another group's queue.
     merged_query_quota: Arc<ReplicaQuota>,
     creation_lock: Mutex<()>,
+    call_filters: CallFilters,
 }
 
 impl ConsensusNode {
@@ -238,6 +242,7 @@ impl ConsensusNode {
             queue_quotas,
             merged_query_quota: query_pool.create_quota(),
             creation_lock: Mutex::default(),
+            call_filters: CallFilters::default(),
         });
         tokio::spawn(node.clone().save_process_tables(log_disk.0.clone()));
         tokio::spawn(node.clone().track_free_space(log_disk));
@@ -320,6 +325,9 @@ impl ConsensusNode {
         let Some(quotas) = self.queue_quotas.get(usize::from(group_id.0)) else {
             return responder.respond(&Err(RaftGroupError::NotLeader));
         };
+        if let Some(error) = self.call_filters.find_refusal(group_id, operation, &input) {
+            return responder.respond(&Err(error));
+        }
         let quota = match operation {
             Operation::MergedQuery => &self.merged_query_quota,
             _ if operation.is_write() => &quotas.commands,
@@ -433,6 +441,11 @@ impl ConsensusNode {
 
     pub fn change_log(&self) -> &ChangeLog {
         &self.change_log
+    }
+
+    /// Refuses the commands and queries of the group that `filter` selects, or with `None` no longer.
+    pub fn set_call_filter(&self, group_id: RaftGroupId, filter: Option<CallFilter>) {
+        self.call_filters.set_filter(group_id, filter);
     }
 
     pub fn update_peer(&self, peer: Peer) {

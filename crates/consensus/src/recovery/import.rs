@@ -7,7 +7,7 @@ use groupstore_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{CALL_TIMEOUT, RecoveryError, Rows, fetch_replica};
+use super::{CALL_TIMEOUT, RecoveryError, Rows, TERM_MARGIN, fetch_replica};
 use crate::keyspace::RaftGroupMeta;
 use crate::protocol::{CreateReplicas, DeclareIntact, Peer};
 use crate::snapshot::{ChunkId, SnapshotChunk};
@@ -16,8 +16,7 @@ use crate::{RaftGroupId, TICK_INTERVAL};
 
 /// The sender of a replacement's snapshot. No node has this ID, so the voters then hold an election.
 const REPLACEMENT_SENDER_ID: u64 = u64::MAX;
-/// More terms, and more log entries, than a group has after its last archived entry.
-const TERM_MARGIN: u64 = 1 << 20;
+/// More log entries than a group has after its last archived entry.
 const INDEX_MARGIN: u64 = 1 << 32;
 
 /// The response says whether the node accepted the chunk.

@@ -20,6 +20,8 @@ pub use crate::snapshot::Rows;
 use crate::{ExecuteError, RaftGroupId, TICK_INTERVAL};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A recovery adds this to a group's term, to exceed any term that the lost voters reached.
+pub const TERM_MARGIN: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {

@@ -13,10 +13,8 @@ use crate::context::Context;
 use crate::health::TransferReason;
 use crate::proposals::Call;
 use crate::protocol::{MembershipChange, MembershipError};
+use crate::recovery::TERM_MARGIN;
 use crate::wire::{CommandBatch, Membership};
-
-/// Added to the term by a forced membership, to exceed any term that the lost voters reached.
-const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
 impl Replica {
     pub(super) fn accept_membership_change(&mut self, context: &mut Context, call: Call) {
@@ -158,7 +156,7 @@ impl Replica {
             return false;
         }
         tracing::warn!(group_id = self.group_id.0, voters = ?membership.voters, "forcing a membership");
-        let term = self.node.raft.term + FORCED_TERM_INCREMENT;
+        let term = self.node.raft.term + TERM_MARGIN;
         let command_entry = command.map(|command| {
             let unix_time_ms = context.get_unix_time_ms();
             let commands = vec![bytes::Bytes::from(command)];

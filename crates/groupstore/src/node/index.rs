@@ -177,7 +177,7 @@ impl Options {
             store.clone(),
             mirror,
             &mut router,
-        );
+        )?;
         let hooks = vec![
             create_quarantine_hook(directory.to_owned(), node.controller.clone()),
             archiver.create_pass_hook(),

@@ -143,7 +143,7 @@ impl Node {
             store.clone(),
             None,
             &mut router,
-        );
+        )?;
         let hooks = vec![archiver.create_pass_hook()];
         StorePasses::start(node_id, consensus.clone(), store, groups, hooks, &mut router)?;
         let service =

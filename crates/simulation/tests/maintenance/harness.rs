@@ -131,7 +131,7 @@ async fn run_index_node(
     let mut router = Router::default();
     consensus.add_handlers(&mut router);
     let archiver =
-        Archiver::start(controller.clone(), consensus.clone(), store.clone(), None, &mut router);
+        Archiver::start(controller.clone(), consensus.clone(), store.clone(), None, &mut router)?;
     let groups = controller.raft_group_client().clone();
     let hooks = vec![archiver.create_pass_hook()];
     StorePasses::start(node_id, consensus.clone(), store, groups, hooks, &mut router)?;

@@ -1,0 +1,253 @@
+//! Keeps a group that was rolled back from serving its old state.
+//!
+//! A rollback needs a restart of every replica. So a node refuses the requests of the groups that it
+//! held at its start, until it has a [`Verdict`]: from its own writer if it leads, or else from a
+//! replica whose process has run for longer. Only the storage nodes can show a rollback. If they do
+//! not answer within [`CHECK_TIMEOUT`], the group serves, and its archive stays unchanged until they do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use groupstore_consensus::protocol::{NodeStatus, Operation, RaftGroupError};
+use groupstore_consensus::store::Store;
+use groupstore_consensus::{CallFilter, ConsensusNode, RaftGroupId, RaftGroupMeta};
+use groupstore_controller::protocol::{Command, Query};
+use groupstore_controller::{CONTROLLER_RAFT_GROUP_ID, ControllerClient, Role};
+use groupstore_rpc::{Lane, Method, Request, Router};
+use groupstore_types::{NodeId, codec};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+/// How long a group waits for a first listing, and then its archive for the remaining disks.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A [`ReportRollback`] applies for this long.
+const REPORT_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// No listed file shows a rollback, but a disk that is not marked as down has not answered.
+    ProbablyCurrent,
+    Current,
+    RolledBack,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListVerdicts;
+
+impl Method for ListVerdicts {
+    const ID: u16 = 0x060a;
+    const LANE: Lane = Lane::Control;
+    type Response = BTreeMap<RaftGroupId, Verdict>;
+}
+
+/// From a storage node that has an incarnation which the controller has forgotten. It cannot
+/// register, so no leader sees its archive files.
+#[derive(Serialize, Deserialize)]
+struct ReportRollback;
+
+impl Method for ReportRollback {
+    const ID: u16 = 0x060b;
+    const LANE: Lane = Lane::Control;
+    type Response = ();
+}
+
+/// Tells the index nodes that the controller was rolled back. Returns when that must be repeated.
+pub async fn report_rollback(controller: &ControllerClient) {
+    let map = controller.get_cached_map();
+    let nodes = map.iter().flat_map(|map| map.list_nodes(Role::Index));
+    let deadline = Instant::now() + REPORT_INTERVAL;
+    let client = controller.rpc_client();
+    let calls = Vec::from_iter(
+        nodes.map(|(_, node)| client.call(&node.address, &ReportRollback, deadline)),
+    );
+    join(join_all(calls), sleep(REPORT_INTERVAL)).await;
+}
+
+/// Nodes must still register and read the map, so that the archive can be listed.
+fn is_client_state(operation: Operation, input: &[u8]) -> bool {
+    match operation {
+        Operation::Command => {
+            matches!(codec::decode(input), Ok(Command::Catalog(_) | Command::Erasure(_)))
+        }
+        _ => matches!(codec::decode(input), Ok(Query::Catalog(_) | Query::Erasure(_))),
+    }
+}
+
+#[derive(Default)]
+struct GroupState {
+    verdict: Option<Verdict>,
+    /// When `verdict` was set. Without one, when this node first knew a leader.
+    changed_at: Option<Instant>,
+}
+
+impl GroupState {
+    fn has_expired(&self) -> bool {
+        self.changed_at.is_some_and(|time| time.elapsed() >= CHECK_TIMEOUT)
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// Omits the groups whose replica was created by this process, until they have a verdict.
+    groups: BTreeMap<RaftGroupId, GroupState>,
+    reported_at: Option<Instant>,
+}
+
+impl State {
+    fn is_reported(&self) -> bool {
+        self.reported_at.is_some_and(|time| time.elapsed() < REPORT_LIFETIME)
+    }
+}
+
+pub struct RollbackGate {
+    consensus: Arc<ConsensusNode>,
+    state: Mutex<State>,
+}
+
+impl RollbackGate {
+    /// Must precede the serving of `router`.
+    pub fn start(
+        controller: ControllerClient,
+        consensus: Arc<ConsensusNode>,
+        store: &dyn Store,
+        router: &mut Router,
+    ) -> std::io::Result<Arc<Self>> {
+        let group_ids = RaftGroupMeta::load_all(store)?.into_keys();
+        let groups = group_ids.map(|group_id| (group_id, GroupState::default())).collect();
+        let gate =
+            Arc::new(Self { consensus, state: Mutex::new(State { groups, reported_at: None }) });
+        gate.update_filters(&gate.state.lock());
+        router.add_async_handler(&gate, |gate, _: Request<ListVerdicts>| async move {
+            let state = gate.state.lock();
+            state.groups.iter().filter_map(|(id, group)| Some((*id, group.verdict?))).collect()
+        });
+        router.add_async_handler(&gate, |gate, _: Request<ReportRollback>| async move {
+            let mut state = gate.state.lock();
+            state.reported_at = Some(Instant::now());
+            gate.update_filters(&state);
+        });
+        tokio::spawn(gate.clone().poll_peers(controller));
+        Ok(gate)
+    }
+
+    /// Whether the group's replica is from before this process, and may have been rolled back.
+    pub fn needs_check(&self, group_id: RaftGroupId) -> bool {
+        let state = self.state.lock();
+        state.groups.get(&group_id).is_some_and(|group| group.verdict != Some(Verdict::Current))
+    }
+
+    /// Whether a storage node has recently shown that the controller was rolled back.
+    pub fn is_reported(&self) -> bool {
+        self.state.lock().is_reported()
+    }
+
+    /// Whether the group has waited long enough for the disks that have not answered.
+    pub fn has_wait_expired(&self, group_id: RaftGroupId) -> bool {
+        self.state.lock().groups.get(&group_id).is_some_and(|group| {
+            group.verdict == Some(Verdict::ProbablyCurrent) && group.has_expired()
+        })
+    }
+
+    pub fn set_verdict(&self, group_id: RaftGroupId, verdict: Verdict) {
+        let mut state = self.state.lock();
+        let group = state.groups.entry(group_id).or_default();
+        if group.verdict != Some(verdict) {
+            *group = GroupState { verdict: Some(verdict), changed_at: Some(Instant::now()) };
+            self.update_filter(group_id, &state);
+        }
+    }
+
+    fn update_filters(&self, state: &State) {
+        state.groups.keys().for_each(|group_id| self.update_filter(*group_id, state));
+    }
+
+    fn update_filter(&self, group_id: RaftGroupId, state: &State) {
+        let group = &state.groups[&group_id];
+        let error = match group.verdict {
+            Some(Verdict::Current) => None,
+            Some(Verdict::RolledBack) => Some(RaftGroupError::RolledBack),
+            _ if state.is_reported() => Some(RaftGroupError::RolledBack),
+            None if !group.has_expired() => Some(RaftGroupError::RollbackNotExcluded),
+            _ => None,
+        };
+        let is_refused: fn(Operation, &[u8]) -> bool =
+            if group_id == CONTROLLER_RAFT_GROUP_ID { is_client_state } else { |_, _| true };
+        self.consensus
+            .set_call_filter(group_id, error.map(|error| CallFilter { is_refused, error }));
+    }
+
+    /// Returns the other voters of the groups that need a check.
+    fn observe_replicas(&self, status: &NodeStatus) -> BTreeSet<NodeId> {
+        let mut state = self.state.lock();
+        let mut peer_ids = BTreeSet::new();
+        for replica in &status.replicas {
+            if let Some(group) = state.groups.get_mut(&replica.group_id)
+                && group.verdict != Some(Verdict::Current)
+            {
+                group.changed_at = group.changed_at.or(replica.leader_id.map(|_| Instant::now()));
+                peer_ids.extend(replica.voters.iter().chain(&replica.leader_id));
+            }
+        }
+        // A later replica of a destroyed group is a copy of a running one.
+        let held_ids = BTreeSet::from_iter(status.replicas.iter().map(|replica| replica.group_id));
+        for (group_id, _) in state.groups.extract_if(.., |group_id, _| !held_ids.contains(group_id))
+        {
+            self.consensus.set_call_filter(group_id, None);
+        }
+        self.update_filters(&state);
+        peer_ids.remove(&status.node_id);
+        peer_ids
+    }
+
+    /// Only the leader's verdict replaces another, since a follower's can be outdated.
+    fn adopt_verdicts(
+        &self,
+        status: &NodeStatus,
+        peer_id: NodeId,
+        verdicts: &BTreeMap<RaftGroupId, Verdict>,
+    ) {
+        for replica in &status.replicas {
+            let own = self.state.lock().groups.get(&replica.group_id).map(|group| group.verdict);
+            if let Some(&verdict) = verdicts.get(&replica.group_id)
+                && own.is_some_and(|own| {
+                    own.is_none()
+                        || (own != Some(Verdict::Current) && replica.leader_id == Some(peer_id))
+                })
+            {
+                self.set_verdict(replica.group_id, verdict);
+            }
+        }
+    }
+
+    async fn poll_peers(self: Arc<Self>, controller: ControllerClient) {
+        loop {
+            if self
+                .state
+                .lock()
+                .groups
+                .values()
+                .any(|group| group.verdict != Some(Verdict::Current))
+            {
+                let status = self.consensus.get_status().await;
+                let map = controller.get_cached_map();
+                let peer_ids = self.observe_replicas(&status).into_iter();
+                let peers = peer_ids.filter_map(|node_id| map.as_ref()?.find_peer(node_id));
+                let (client, deadline) = (controller.rpc_client(), Instant::now() + CALL_TIMEOUT);
+                let mut calls = FuturesUnordered::from_iter(peers.map(|peer| async move {
+                    (peer.node_id, client.call(&peer.address, &ListVerdicts, deadline).await)
+                }));
+                while let Some((peer_id, response)) = calls.next().await {
+                    self.adopt_verdicts(&status, peer_id, &response.unwrap_or_default());
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
